@@ -6,15 +6,20 @@ It had lost only one disk, and node 3 came back with its own a few seconds later
 
 **Cause.** A vouch acts on all of a node's replicas. For a stranded one it accepts a loss that has happened. For one that waits for a peer it says that the disk is current, which the node knew to be false.
 
-**Fix.** If the node knows that its disk is not current, the command waits up to five seconds until no leaderless replica there lacks a peer's answer (`NodeStatus::endangered_by_vouch`).
+**Fix.** If the node knows that its disk is not current, the command waits up to five seconds until no replica there that is leaderless, or has lost entries, lacks a peer's answer (`NodeStatus::endangered_by_vouch`).
 Otherwise it changes nothing, and names the shard and the peer. `--force` goes ahead. The node knows if one of its replicas has a loss that is not made up for, or leads a shard that was rolled back.
 
 The first fix looked only for a stranded replica, and [a review](../reviews/vouches.md) broke it. A replica is stranded only once its peers have answered. So an operator who took the advice,
 but first restarted the nodes to back up their folders, still lost records. On five real nodes, 64 went that were on a sound disk. `status` also advises a vouch for a shard that was rolled back, which is not stranded.
 
-**Tests.** The three in `crates/sim/tests/simulator/refused_vouches.rs`. The last two fail with the first fix. The scenes on real nodes rest on timing, so they were run by hand, before and after each fix.
+The second fix checked in the command, which may then spend a second on peers that do not answer before it vouches. If the only complete copy fell silent meanwhile, a wiped replica stopped waiting for it and elected a laggard.
+Now the node makes the check itself as it acts (`Inquiry::VouchIfSafe`). A replica that has lost entries is not excused by having a leader, since the peer that it waits for may be that leader.
 
-**Cost.** An operator who has lost a disk and a whole node needs `--force`. A replica's status has one more field, `has_lost`, which is part of format 18.
+**Tests.** They are in `crates/sim/tests/simulator/refused_vouches.rs`. The second and third fail with the first fix. The fourth and fifth fail if the node takes every vouch, as it did with the second. The scenes on real nodes rest on timing, so they were run by hand, before and after each fix.
+
+**Cost.** An operator who has lost a disk and a whole node needs `--force`. A replica's status has one more field, `has_lost`, and there is one more inquiry. Both are part of format 18.
 
 **What remains.** A node does not know that it was restored from a backup, unless it leads a shard that lacks its milestone. To vouch for it is still [a false word](one-replica-gone-and-another-crashed.md), which `status` and the command's help warn against.
-The command checks before it vouches, so it misses a leader that has only just fallen silent. That was seen by reading, and has not been shown to lose a record.
+
+A node also forgets at a restart that its shard was rolled back, or was stopped by [disks that were mounted late](unmounted-spare-nodes-found-a-shard.md), since neither is stored. Until that shard's peers have answered again, a vouch goes ahead,
+and another shard gives up what its silent peer has (`known_issue_a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_another_shard`). Storing a note of the loss should cure that, and was not tried.

@@ -2,7 +2,7 @@
 
 The fixes are `daf8b12`, `b56e61e` and `2ad57dd`, taken together with the loss notes of spare nodes (`a61cbcd`).
 
-**Verdict.** Keep all three. `b56e61e` left a way to lose acknowledged records by taking the advice of `status`, which is now fixed. Nobody else has tried to break that fix.
+**Verdict.** Keep all three. `b56e61e` left a way to lose acknowledged records by taking the advice of `status`, which is now fixed. That fix has [a review of its own](#a-second-review-of-e735f54).
 
 ## What was tried
 
@@ -30,3 +30,21 @@ No fix was tried for [either](../bugs/vouch-does-not-restart-a-moved-shard.md).
 
 - **A learner has the newest log.** The small change is to leave a learner's log out of the floor after a vouch. That would give up acknowledged records that are on a sound, running node, which is worse than the wait.
 - **Every disk is lost, away from the founders.** The empty replicas would have to agree on new first voters from topologies that may differ. Two such groups could each found the shard.
+
+## A second review, of `e735f54`
+
+**Verdict.** Keep it. It left two ways to lose acknowledged records without `--force`. One is fixed, and nobody else has tried to break that fix. The other is a known issue.
+The scenes are in `crates/sim/tests/simulator/refused_vouches.rs`. No random runs were made.
+
+| scene | result |
+| --- | --- |
+| The leader has the only complete copy, and falls silent just as the command checks a wiped replica. The vouch arrives a second later. | **A record was lost.** [Fixed](../bugs/vouch-for-one-shard-costs-another-its-records.md): the node now checks as it acts. |
+| A wiped replica's poll lacks the answer of the node that it still takes for its leader. | The vouch was taken, which ends the wait for that leader. The same fix refuses it until the leader has answered. |
+| Late mounts stop a shard (`f6272f6`), and another shard on such a disk waits for a silent peer. | The vouch is refused. |
+| The same, but the nodes are restarted before the vouch, and one of the stopped shard's stays off. | **The other shard goes on without a record**, because the node has forgotten its loss. This is open, with an expected failure. |
+| Late mounts stop a shard, the nodes restart, and both emptied voters are vouched for while the only copy is off. | The shard stays stopped, and nothing is lost. |
+| One replica is gone for good, and another crashes. | The vouch works without `--force`, in the simulator and on real nodes (`status_names_the_command_that_frees_a_node_waiting_for_a_lost_peer`). |
+
+**The replaced test.** The unit test in `silent_peers.rs` went with the function that it called, and its replacement is at least as strict. Its three assertions are all kept: the refusal names the other shard and its silent peer,
+there is none once every peer has answered, and there is none for a disk that may be current. They now rest on the statuses of simulated nodes, and the first two end with the audit of all records.
+Neither the old test nor the new ones run the command's own loop and message.

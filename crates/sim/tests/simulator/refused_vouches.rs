@@ -130,7 +130,7 @@ fn a_crashed_replica_whose_peer_is_gone_for_good_is_vouched_for_without_force() 
 }
 
 #[test]
-fn a_vouch_is_refused_beside_a_silent_peer_once_late_mounts_have_stopped_a_shard() {
+fn a_shard_that_late_mounts_have_stopped_waits_for_its_only_copy_despite_a_vouch() {
     let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
     let mut old_disks = Vec::new();
     stage.run_for(ms(500));
