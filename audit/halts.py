@@ -105,8 +105,9 @@ class Halts:
 
         def is_whole():
             status = self.cluster.status()
-            for command in set(re.findall(r"No replica has got past it.*`tagline (shard skip .*?)`", "\n".join(status["warnings"]))):
-                if "--force" in command and not may_force:
+            for why, command in set(re.findall(r"No replica has got past it(.*)`tagline (shard skip .*?)`", "\n".join(status["warnings"]))):
+                # All have halted there. Nothing is spoilt on a disk, so one that had applied the entry would do so again after a restart.
+                if "--force" in command and not may_force and "before a restart" not in why:
                     continue
                 answer = self.cluster.command(*command.split())
                 print(f"  {command}: {(answer.stdout + answer.stderr).strip()}", flush=True)

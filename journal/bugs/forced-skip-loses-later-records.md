@@ -12,19 +12,24 @@ The skip then went ahead, and `status` said that the entry's appends had never b
 
 **Test.** `a_node_that_answers_from_an_empty_disk_does_not_show_that_nothing_was_acknowledged`.
 
-**Cost, and what remains.** A replica that merely lags now calls for `--force` too. That takes no second fault: a leader halts as soon as one follower has its bad entry, and may never send it to the other.
-One on an old disk that is then sent the bad entry by a peer stops there like the others, and nothing shows that it once applied it.
+**Cost.** A replica that merely lags now calls for `--force` too. That takes no second fault: a leader halts as soon as one follower has its bad entry, and may never send it to the other.
 
-## After a restart (open)
+## After a restart (fixed)
 
-**How it shows.** A leader applies and acknowledges an entry, and all three replicas restart before their next checkpoint. If none can decode the entry now, all stop there. `status` says that its appends were never acknowledged,
-and the command asks for no `--force`. The entry's records are lost, and so are the producer's later ones. That takes damage to every copy before it is sealed, or a build that cannot decode what the last one wrote.
+**How it showed.** A leader applied and acknowledged an entry, and all three replicas restarted before their next checkpoint. If none could decode the entry then, all stopped there. `status` said that its appends were never acknowledged,
+and the command asked for no `--force`. The entry's records were lost, and so were the producer's later ones. That takes damage to every copy before it is sealed, or a build that cannot decode what the last one wrote.
 
 **Cause.** A restart goes back to a checkpoint, so a halt shows only that the replica has not applied the entry in this life.
 
-**No fix was tried.** The command could demand `--force` for an entry from before a replica's start. That needs a field in the status, and would call for `--force` whenever a halted shard has been restarted.
+**Fix.** A replica already knows how far an earlier life may have come, because it serves no reads until it is there again: the end of its own log when it started, or of the best log that its peers reported.
+Its status now says whether it is short of that point, as `may_have_applied_more`. If any replica says so, the command demands `--force`, and `status` says why and what can be lost.
+The peers' logs count, so this also covers a replica on an empty or old disk that is sent the bad entry by a peer.
 
-**Test.** `known_issue_a_skip_needs_no_force_if_the_replica_that_applied_the_entry_has_restarted`, in `crates/log/tests/cluster/skips.rs`.
+**Tests.** In `crates/log/tests/cluster/skips.rs`, `a_replica_that_halts_at_an_entry_from_before_its_restart_says_that_it_may_have_applied_it` and the two after it check the new field.
+`crates/tagline/tests/control/halts.rs` checks the advice and the refusal on real processes.
+
+**Cost.** The status of a replica has one more field, in format 18. Once a replica of a halted shard has been restarted, the skip needs `--force` even if nothing was acknowledged, since no node can tell.
+The audit's `spoil_entries` therefore forces a skip at which all replicas have halted, where it used to run it without `--force`.
 
 ## With `--force` (open)
 

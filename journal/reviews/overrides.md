@@ -11,7 +11,7 @@ The question was whether an override lasts longer or reaches further than the op
 | Accepts the clocks that `status` shows, while another shard's are wrong. | **The wrong time was accepted too.** [Fixed](../bugs/clock-accept-takes-an-unseen-time.md). |
 | Accepts the clocks, which then step. | By reading, an acceptance is one command, and holds only for a reading from 5 s before to five minutes after the confirmed one. |
 | Accepts clocks that have come back from a time that was believed. | By reading, that also ends the warning that watermarks may be ahead, or keeps it from appearing. It was left so. |
-| Skips an entry at which every replica has stopped since a restart. | **Acknowledged records are lost without `--force`.** [Open](../bugs/forced-skip-loses-later-records.md#after-a-restart-open). This was shown on three nodes without I/O, since the simulator cannot spoil an entry. |
+| Skips an entry at which every replica has stopped since a restart. | **Acknowledged records were lost without `--force`.** [Fixed since](../bugs/forced-skip-loses-later-records.md#after-a-restart-fixed). This was shown on three nodes without I/O, since the simulator cannot spoil an entry. |
 | Orders a skip that finds no majority. | By reading, the order names one index, and lapses after 1,000 ticks or when a peer offers its state. A skip that a leader has already logged can commit later, like any entry. |
 | Removes a node. | By reading, that is refused while the node is a holder of any shard, and its id is never given out again. |
 | Backs up and restores as the guide says. | Only the guide and the checks of histories were read. A restore sets no override, and nothing new was found. |

@@ -87,6 +87,9 @@ pub struct ReplicaStatus {
     pub producer_table_percent: u8,
     /// Why it has stopped applying entries, if it has.
     pub halt: Option<Halt>,
+    /// Whether it may have applied later entries than `applied` before it restarted, on this disk or
+    /// on one that it has lost. If so, a halt does not show that nothing was acknowledged.
+    pub may_have_applied_more: bool,
     /// How often it has halted and been mended from its peers, since the node started.
     pub mends: u64,
     /// The last index at which it knows that most voters had the same digest of their state as it

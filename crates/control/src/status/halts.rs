@@ -69,17 +69,24 @@ fn no_peer_can(
     let command = format!("tagline shard skip {shard} {index}");
     let silent = place.holders().find(|&holder| replicas.iter().all(|&(node, _)| node != holder));
     let behind = replicas.iter().find(|(_, it)| it.halt != Some(Halt::Undecodable { index }));
-    match (silent, behind) {
-        (None, None) => format!(
+    let restarted = replicas.iter().find(|(_, it)| it.may_have_applied_more);
+    match (silent, behind, restarted) {
+        (None, None, None) => format!(
             "No replica has got past it, so the shard has stopped. To go on without that entry, \
              whose appends were never acknowledged, run `{command}`"
         ),
-        (None, Some((node, _))) => format!(
+        (None, None, Some((node, _))) => format!(
+            "No replica has got past it, so the shard has stopped. Node {node} may have applied it \
+             before a restart, so `{command}` is refused. If that node had another build or disk \
+             then, go back to it. Otherwise `{command} --force` goes on without that entry, and can \
+             lose whatever was acknowledged from there on"
+        ),
+        (None, Some((node, _)), _) => format!(
             "No replica has got past it, so the shard has stopped. If the disk of node {node} is \
              empty or old, put its latest disk back. Otherwise `{command} --force` goes on without \
              that entry, and can lose whatever that node acknowledged from there on"
         ),
-        (Some(silent), _) => format!(
+        (Some(silent), ..) => format!(
             "No replica that answers has got past it, so the shard has stopped. Bring back node \
              {silent}, which may have. If you cannot, `{command} --force` goes on without that \
              entry, and can lose whatever a silent node acknowledged from there on"

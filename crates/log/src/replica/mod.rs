@@ -333,6 +333,7 @@ impl Replica {
             damaged: self.copier.damaged() + usize::from(cx.store.has_pending_imports(self.shard)),
             producer_table_percent: self.state.producer_table_percent(),
             halt: self.halted.as_ref().map(|halted| halted.reason),
+            may_have_applied_more: !self.standing.is_cleared() || self.applied < self.needed(),
             mends: self.mends,
             agreed_index: self.comparison.agreed_index,
             differs_from: self.comparison.differing.clone(),

@@ -93,10 +93,17 @@ fn an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped()
     trio.expect_everywhere(&["before", "after"]);
 }
 
+/// For each replica, once all have halted at one entry, whether it calls for `--force`.
+fn doubts_once_all_halt(trio: &mut Trio) -> [bool; 3] {
+    trio.wait_for("all to halt", |it| NODES.iter().all(|&node| halted_at(it, node).is_some()));
+    assert!(NODES.iter().all(|&node| halted_at(trio, node) == halted_at(trio, NODES[0])));
+    trio.run(500);
+    NODES.map(|node| trio.replica(node).may_have_applied_more)
+}
+
 /// A restart goes back to a checkpoint, so that replica stops at the entry like the others.
 #[test]
-#[should_panic(expected = "an acknowledged record is lost")]
-fn known_issue_a_skip_needs_no_force_if_the_replica_that_applied_the_entry_has_restarted() {
+fn a_replica_that_halts_at_an_entry_from_before_its_restart_says_that_it_may_have_applied_it() {
     let mut trio = Trio::new();
     trio.run(300);
     publish_numbered(&mut trio, ["before", "poison", "after"]);
@@ -105,11 +112,36 @@ fn known_issue_a_skip_needs_no_force_if_the_replica_that_applied_the_entry_has_r
         spoil_on_disk(&mut trio, node);
     }
     NODES.into_iter().for_each(|node| trio.start(node));
-    trio.wait_for("all to halt", |it| NODES.iter().all(|&node| halted_at(it, node).is_some()));
-    let index = halted_at(&trio, NODES[0]).unwrap();
-    assert!(NODES.iter().all(|&node| halted_at(&trio, node) == Some(index)));
-    NODES.into_iter().for_each(|node| trio.inquire(node, Inquiry::Skip(SHARD, index)));
-    trio.publish("unnumbered");
-    let kept = trio.read(trio.leader().unwrap()).unwrap();
-    assert!(kept.contains(&"poison".into()), "an acknowledged record is lost: {kept:?}");
+    assert_eq!(doubts_once_all_halt(&mut trio), [true; 3]);
+}
+
+#[test]
+fn so_does_one_that_has_lost_its_disk_and_is_sent_the_bad_entry_by_a_peer() {
+    let (mut trio, leader) = (Trio::new(), NODES[0]);
+    trio.run(300);
+    publish_numbered(&mut trio, ["before", "poison", "after"]);
+    NODES.into_iter().for_each(|node| trio.cut_power(node));
+    trio.wipe(leader);
+    NODES[1..].iter().for_each(|&node| spoil_on_disk(&mut trio, node));
+    NODES.into_iter().for_each(|node| trio.start(node));
+    assert!(doubts_once_all_halt(&mut trio)[0]);
+}
+
+#[test]
+fn replicas_that_halt_at_an_entry_from_after_their_restart_do_not() {
+    let mut trio = Trio::new();
+    trio.publish("before");
+    NODES.into_iter().for_each(|node| trio.cut_power(node));
+    NODES.into_iter().for_each(|node| trio.start(node));
+    trio.publish("between");
+    trio.run(300);
+    let followers = match NODES.iter().position(|&node| trio.leader() == Some(node)).unwrap() {
+        0 => &[NODES[1], NODES[2]],
+        1 => &[NODES[0], NODES[2]],
+        _ => &[NODES[0], NODES[1]],
+    };
+    trio.network = poisoning(followers, false);
+    trio.publish("poison");
+    trio.wait_for("both to halt", |it| followers.iter().all(|&node| halted_at(it, node).is_some()));
+    assert!(NODES.iter().all(|&node| !trio.replica(node).may_have_applied_more));
 }

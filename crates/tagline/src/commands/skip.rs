@@ -22,8 +22,8 @@ pub struct Args {
     shard: u16,
     /// The entry's index, as `tagline status` gives it
     index: u64,
-    /// Go ahead although a replica does not answer, or has not stopped at the entry. If that one had
-    /// applied it, what it acknowledged from that entry on can be lost
+    /// Go ahead although a replica does not answer, has not stopped at the entry, or has restarted
+    /// since it was written. If that one had applied it, what it acknowledged from there on can be lost
     #[arg(long)]
     force: bool,
 }
@@ -37,6 +37,13 @@ pub async fn run(client: &Client, Args { shard, index, force }: Args) -> anyhow:
 
     let progress = Vec::from_iter(replicas.iter().map(|(node, it)| (*node, it.applied, it.halt)));
     let halted = halted_nodes(shard, index, &holders, &progress, force)?;
+    if let Some((node, _)) = replicas.iter().find(|(_, it)| it.may_have_applied_more && !force) {
+        bail!(
+            "node {node} may have applied entry {index} before a restart. If it had another build or \
+             disk then, go back to that. Otherwise add --force to risk whatever was acknowledged \
+             from that entry on"
+        );
+    }
 
     // Only one with the longest log can be elected, so all are told.
     for &node in &halted {

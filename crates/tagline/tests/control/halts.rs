@@ -55,7 +55,7 @@ async fn status_names_the_command_that_skips_an_entry_even_on_the_catalogs_own_s
     let index = plant_nonsense(&cluster, &name, ShardId::CONTROL).to_string();
     let nodes = Vec::from_iter(commands.iter().map(|command| cluster.spawn(command).unwrap()));
 
-    let advice = format!("`tagline shard skip 0 {index}`");
+    let advice = format!("before a restart, so `tagline shard skip 0 {index}` is refused");
     status_when(&admin, "all three say what to do", |status| {
         status.warnings.iter().filter(|warning| warning.contains(&advice)).count() == 3
     })
@@ -67,6 +67,9 @@ async fn status_names_the_command_that_skips_an_entry_even_on_the_catalogs_own_s
         .await;
     let refusal = cluster.cli().run(&["shard", "skip", "0", "1"]).unwrap_err();
     assert!(refusal.to_string().contains("no replica of shard 0 has stopped at entry 1"));
+    // For all that the nodes know, they applied the entry before they were killed.
+    let refusal = cluster.cli().run(&["shard", "skip", "0", &index]).unwrap_err();
+    assert!(refusal.to_string().contains("before a restart"), "{refusal}");
 
     kill(nodes[2]).await;
     let refusal = cluster.cli().run(&["shard", "skip", "0", &index]).unwrap_err();
