@@ -15,6 +15,13 @@ Their shard followed its third replica, which lagged, and went on without an ack
 
 **Cost.** If several empty nodes are forced, the later ones may find a majority, and then leave the note. A shard that is mostly on those stops until `tagline node vouch`, as it did if only the first were forced.
 
+## A forced join may also need a vouch (open)
+
+That cost breaks the promise that `--force-join` goes on with what is left. Four of five nodes lose their disks, and all four are forced, one after the other. Only the first needs the flag, since the second finds most of one shard's replicas.
+A shard that had one copy on the fifth node and two on the later ones stays stopped. Nothing more is lost, and a vouch restarts it. The fix is kept, because the old bug lost acknowledged records.
+
+**Tests.** `known_issue_a_shard_stays_stopped_although_every_empty_node_was_forced`, and `a_vouch_goes_on_where_a_forced_join_has_not`.
+
 ## While few answer (open)
 
 If most nodes are empty, or are only slower to boot, a flag that was left acts just as one that was meant. The node has the same options, folder and answers in both cases.

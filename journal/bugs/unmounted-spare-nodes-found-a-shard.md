@@ -29,7 +29,7 @@ But the loss can be noticed afterwards, and without an id for each folder.
 (`log/src/replica/standing.rs`). If the damaged are a majority, the shard stops and `status` says so, as when two disks are wiped. Nothing is stored, since every restart finds the same again. No format changes.
 The operator can go back to the folders under the mount points, which loses nothing, or vouch, which keeps all that the third replica has.
 
-There are two exceptions. A node whose process began on an empty folder has either left the note or been given `--force-join`. And if the third replica answers as the leader of the highest term, it refills the other two.
+There are two exceptions. A node whose process began on an empty folder, with a topology [that lists it](replacement-takes-itself-for-new.md), has either left the note or been given `--force-join`. And if the third replica answers as the leader of the highest term, it refills the other two.
 A later term that it has missed is left to the [milestone](shard-rolled-back-whole.md), which is offered at the start of each term.
 
 **Tests.** `a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_it_has_moved_to`, `a_shard_stops_if_one_such_disk_is_mounted_and_the_other_folder_is_wiped` and

@@ -40,8 +40,9 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub topology: Topology,
     pub store: Store,
-    /// Whether no earlier process has run on this folder.
-    pub began_empty: bool,
+    /// Whether no earlier process has run on this folder, and this one's first topology listed the
+    /// node. One that was not listed took itself for new, perhaps on the word of a stale peer.
+    pub began_empty_and_listed: bool,
     pub health: Health,
     pub rng: SmallRng,
     pub ticks: u64,

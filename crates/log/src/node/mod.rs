@@ -137,12 +137,14 @@ impl Node {
         let known = config.topology.filter(is_related).into_iter().chain(stored);
         let topology =
             known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
+        let began_empty_and_listed =
+            began_empty && topology.nodes.contains_key(&config.identity.node);
         let mut context = Context {
             me: config.identity.node,
             tuning: config.tuning,
             topology,
             store,
-            began_empty,
+            began_empty_and_listed,
             health: Health::default(),
             rng: SmallRng::seed_from_u64(seed),
             ticks: 0,

@@ -309,7 +309,8 @@ impl Replica {
         }
         let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
         let (own, members) = (self.log_end(), &self.state.members);
-        let concluded = self.standing.conclude(own, members, &upcoming, placement, cx.began_empty);
+        let concluded =
+            self.standing.conclude(own, members, &upcoming, placement, cx.began_empty_and_listed);
         let Some(term) = concluded else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);

@@ -150,14 +150,14 @@ impl Standing {
 
     /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
     /// `upcoming` are the voters by the entries that it has not applied.
-    /// A folder that `began_empty` in this process has noted its loss, unless an operator accepted it.
+    /// A node that `began_empty_and_listed` has noted its loss, unless an operator accepted it.
     pub fn conclude(
         &mut self,
         own: LogEnd,
         members: &Members,
         upcoming: &[NodeId],
         placement: &Placement,
-        began_empty: bool,
+        began_empty_and_listed: bool,
     ) -> Option<u64> {
         if !self.poll.is_open {
             return None;
@@ -209,7 +209,7 @@ impl Standing {
         let is_outnumbered = members.groups().iter().all(|it| 2 * damaged(it) < it.len());
         let has_lost_majority =
             |group: &Vec<NodeId>| group.contains(&self.me) && 2 * damaged(group) > group.len();
-        let is_accepted = self.is_vouched || began_empty;
+        let is_accepted = self.is_vouched || began_empty_and_listed;
         if is_emptied(&self.me, own)
             && !is_accepted
             && members.groups().iter().any(has_lost_majority)

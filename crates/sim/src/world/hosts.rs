@@ -11,7 +11,7 @@ use tagline_log::store::{
 };
 use tagline_log::{
     ClientContact, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output, PeerProcesses,
-    ProcessId, ReplicaStatus, ShardId, StartError,
+    ProcessId, ReplicaStatus, ShardId, StartError, Topology,
 };
 
 use super::clock_operator::accept_clocks;
@@ -100,17 +100,23 @@ impl World {
     pub fn start(&mut self, id: NodeId) -> Result<(), StartError> {
         // A real node learns from its peers' topology that it is not new.
         let is_listed = self.topology().nodes.contains_key(&node_on(id));
-        self.start_as(id, is_listed && self.hosts[&id].life > 0)
+        let topology = self.topologies.choose(&mut self.rng).cloned();
+        self.start_as(id, topology, is_listed && self.hosts[&id].life > 0)
     }
 
-    /// The same, but the caller says whether an empty folder stands for a lost disk.
-    pub fn start_as(&mut self, id: NodeId, has_had_disk: bool) -> Result<(), StartError> {
+    /// The same, but the caller gives the topology, and says whether an empty folder stands for a lost disk.
+    pub fn start_as(
+        &mut self,
+        id: NodeId,
+        topology: Option<Topology>,
+        has_had_disk: bool,
+    ) -> Result<(), StartError> {
         let config = NodeConfig {
             identity: Identity {
                 cluster: tagline_log::ClusterIdentity::new("simulated", 1),
                 node: node_on(id),
             },
-            topology: self.topologies.choose(&mut self.rng).cloned(),
+            topology,
             store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
             tuning: self.tuning.clone(),
         };

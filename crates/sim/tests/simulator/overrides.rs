@@ -3,7 +3,7 @@
 use tagline_control::startup::{Answers, Startup, Step};
 use tagline_control::status::check_clocks_agree;
 use tagline_log::store::{FolderState, Store};
-use tagline_log::{Introduction, NodeId, Placement, ShardId, WriterId, WriterSpec};
+use tagline_log::{ClockNotice, Introduction, NodeId, Placement, ShardId, WriterId, WriterSpec};
 use tagline_sim::{Shape, Stop, World, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
@@ -24,8 +24,8 @@ fn join(stage: &mut Stage, node: NodeId, answers: &Answers, force_join: bool) {
     let startup = Startup { node, address, name: None, id: None, genesis: None, seeds, force_join };
     stage.disk(node).wipe();
     match startup.decide(&FolderState::Empty, answers, 0) {
-        Step::Start(..) => stage.start_as(node, false).unwrap(),
-        Step::Rejoin(..) => stage.start_as(node, true).unwrap(),
+        Step::Start(_, topology) => stage.start_as(node, topology, false).unwrap(),
+        Step::Rejoin(_, topology) => stage.start_as(node, Some(topology), true).unwrap(),
         other => panic!("{other:?}"),
     }
 }
@@ -102,10 +102,88 @@ fn two_replacements_that_boot_unmounted_stop_their_shard() {
 }
 
 #[test]
-#[should_panic(expected = "the shard goes on without an acknowledged record")]
-fn known_issue_they_take_themselves_for_new_if_only_the_replaced_machine_answers() {
+fn they_stop_it_too_if_only_the_replaced_machine_answers() {
     let (stage, stale) = after_a_replacement();
     boot_unmounted(stage, [NODES[3], NODES[4]], &stale, false);
+}
+
+/// The shard was added on nodes 3 to 5 after node 1 had died. Its founders may rightly be empty.
+#[test]
+#[should_panic(expected = "the shard goes on without an acknowledged record")]
+fn known_issue_two_founders_take_themselves_for_new_if_only_the_replaced_machine_answers() {
+    let mut topology = five_nodes().topology().clone();
+    topology.shards.insert(HOME, Placement::new(vec![NODES[3], NODES[4], NODES[2]]));
+    let mut stage = Stage::around(World::with_topology(topology, 1));
+    stage.wait_for("a leader", |it| it.leader(HOME) == Some(NODES[3]));
+    let mut stale = answers_of(&stage, &NODES[..1]);
+    for answer in stale.values_mut() {
+        let FolderState::Used(_, old) = &mut answer.folder else { unreachable!() };
+        old.nodes.retain(|node, _| NODES[..3].contains(node));
+        old.shards.clear();
+        old.version = 0;
+    }
+    boot_unmounted(stage, [NODES[3], NODES[4]], &stale, false);
+}
+
+/// All disks but node 5's are lost for good, and the other nodes are forced, one after the other.
+fn forced_after_losing_four_disks() -> Stage {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 5, replicas: 3 }, None);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.start(NODES[4]).unwrap();
+    let mut up = vec![NODES[4]];
+    for &node in &NODES[..4] {
+        let answers = answers_of(&stage, &up);
+        join(&mut stage, node, &answers, true);
+        stage.run_for(ms(500));
+        up.push(node);
+    }
+    stage.run_for(ms(10_000));
+    stage
+}
+
+/// The shards that node 5 has a copy of, and that have no leader.
+fn stopped_shards(stage: &Stage) -> Vec<ShardId> {
+    let left = stage.topology().shards.iter().filter(|(_, it)| it.replicas.contains(&NODES[4]));
+    left.map(|(&shard, _)| shard).filter(|&shard| stage.leader(shard).is_none()).collect()
+}
+
+#[test]
+#[should_panic(expected = "a forced join does not go on with what is left")]
+fn known_issue_a_shard_stays_stopped_although_every_empty_node_was_forced() {
+    let stopped = stopped_shards(&forced_after_losing_four_disks());
+    assert!(stopped.is_empty(), "a forced join does not go on with what is left: {stopped:?}");
+}
+
+#[test]
+fn a_vouch_goes_on_where_a_forced_join_has_not() {
+    let mut stage = forced_after_losing_four_disks();
+    NODES[..4].iter().for_each(|&node| stage.vouch(node));
+    stage.wait_for("the shards to go on", |it| stopped_shards(it).is_empty());
+}
+
+#[test]
+fn idle_shards_agree_on_right_clocks_however_long_after_an_outage() {
+    for outage_ms in [3 * 3_600_000, 8 * 86_400_000] {
+        let mut stage = Stage::new(Shape { nodes: 5, shards: 4, replicas: 3 }, None);
+        stage.run_for(ms(3000));
+        stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+        for node in stage.nodes() {
+            stage.set_clock(node, outage_ms);
+            stage.start(node).unwrap();
+            stage.run_for(ms(40_000));
+        }
+        stage.run_for(ms(330_000));
+        // This renews one shard's reading, while the others stay idle.
+        stage.writer(HOME);
+        let doubts = Vec::from_iter(stage.topology().shards.keys().map(|&shard| {
+            let led = stage.replica(stage.leader(shard).unwrap(), shard).unwrap();
+            match led.clock_notice {
+                Some(ClockNotice::CatchingUp(skew)) => (shard, skew),
+                _ => (shard, led.clock_skew.unwrap()),
+            }
+        }));
+        assert_eq!(check_clocks_agree(&doubts), Ok(()));
+    }
 }
 
 #[test]
