@@ -27,6 +27,14 @@ A shard that had one copy on the fifth node and two on the later ones stays stop
 If most nodes are empty, or are only slower to boot, a flag that was left acts just as one that was meant. The node has the same options, folder and answers in both cases.
 The shard's milestone still stops it, if the catalog has one that the laggard lacks.
 
-The cure is for a forced node to leave the note as well, so that only a vouch gives records up. That was not tried. It would end the promise that `--force-join` goes on with what is left, which a test on real processes demands.
+**Two runs that no node can tell apart.** In one, two disks are lost for good, and the operator starts their nodes with the flag. In the other the flag was left, and the two disks are not mounted yet.
+The options, the folders and every message are the same. The guide promises that the shard goes on in the first run, and in the second that loses the record. So no fix is possible while the flag means what the guide says.
+
+**What was tried.** A forced node left the note as well, so that only a vouch gives records up. In the simulator the shard then stops, and the record is kept. But a group of three that had lost two disks stayed stopped although both nodes were forced.
+That ends the promise that `--force-join` goes on with what is left, so the change was dropped.
+
+**What was ruled out by reading.** To refuse the key in `tagline.toml` would break the promise that every flag can be a key, and a variable or a unit file can be left just as well.
+To refuse the flag on a folder that does not need it would stop `TAGLINE_FORCE_JOIN=true tagline up`, which gives it to the surviving node too. It would also come too late if the next start is the one without the disk.
+A flag that names one loss, for example by a time at which it lapses, would end the bug, but it is a different flag.
 
 **Test.** `known_issue_a_force_join_that_is_left_in_the_options_acts_again_while_few_nodes_answer`.

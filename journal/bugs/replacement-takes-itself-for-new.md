@@ -23,6 +23,10 @@ The rule also rests on the laggard's knowing that the two are voters. A laggard 
 
 **What limits it.** One answer from a node that knows of the newcomers is enough. A node whose disk is in `/etc/fstab` exits instead. The shard's milestone stops it, if the catalog has one that the laggard lacks.
 
+**What was tried.** A node that is not listed took its folder for lost if the first topology to list it also made it a founder. In the simulator that stops the shard until the disks are back.
+But two nodes that are really new see the same, if they miss the topology between their enrolment and the shard's addition. In that run the new shard was stranded, with no disk lost. So the change was dropped.
+It would also have been blind if a second stale node had first passed on a topology from between the two.
+
 **Other cures.** A new node could wait for a majority, as an old one does. But the guide promises that it joins through any one running node, and two replaced machines of three would still be a majority of their own topology.
 Every new node could leave the note. Then a shard that is added on two new nodes would [wait for a vouch](two-wiped-founders-stop-a-new-shard.md).
 A node could read the current catalog before it opens its store, and leave the note if that lists it. It needs the control shard to enrol anyway, so this looks right. It was not tried.
