@@ -26,7 +26,7 @@ No rule can refuse that record. Up to the acknowledgement, the nodes have the sa
 But the loss can be noticed afterwards, and without an id for each folder.
 
 **Fix.** A node that is not one of a shard's founders gets its vote only after it has caught up. So a voter that is not a founder, and whose log is empty, has lost its copy. A poll now counts such a voter as damaged
-(`log/src/replica/standing.rs`). If the damaged are a majority, the shard stops and `status` says so, as when two disks are wiped. Nothing is stored, since every restart finds the same again. No format changes.
+(`log/src/replica/standing.rs`). If the damaged are a majority, the shard stops and `status` says so, as when two disks are wiped. Each emptied replica [stores a note of that](vouch-for-one-shard-costs-another-its-records.md#a-loss-that-only-the-peers-answers-show).
 The operator can go back to the folders under the mount points, which loses nothing, or vouch, which keeps all that the third replica has.
 
 There are two exceptions. A node whose process began on an empty folder, with a topology [that lists it](replacement-takes-itself-for-new.md), has either left the note or been given `--force-join`. And if the third replica answers as the leader of the highest term, it refills the other two.

@@ -21,5 +21,22 @@ Now the node makes the check itself as it acts (`Inquiry::VouchIfSafe`). A repli
 
 **What remains.** A node does not know that it was restored from a backup, unless it leads a shard that lacks its milestone. To vouch for it is still [a false word](one-replica-gone-and-another-crashed.md), which `status` and the command's help warn against.
 
-A node also forgets at a restart that its shard was rolled back, or was stopped by [disks that were mounted late](unmounted-spare-nodes-found-a-shard.md), since neither is stored. Until that shard's peers have answered again, a vouch goes ahead,
-and another shard gives up what its silent peer has (`known_issue_a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_another_shard`). Storing a note of the loss should cure that, and was not tried.
+A node also forgets at a restart that its shard was rolled back, since it stores no milestone and finds that it lacks one only as the leader. Until it leads that shard again, a vouch goes ahead,
+and another shard gives up what its silent peer has (`known_issue_a_vouch_is_refused_after_a_restart_if_another_shard_was_rolled_back`). That is a case of the false word above, and no fix was tried.
+The note below does not fit it as it is: it would say that the leader has lost entries which its sound peers lack too, so their answers would clear it.
+
+## A loss that only the peers' answers show
+
+**How it showed.** [Disks that were mounted late](unmounted-spare-nodes-found-a-shard.md) stopped a shard, and the nodes were restarted, with one of that shard's staying off. A vouch then went ahead without `--force`,
+and another shard went on without an acknowledged record that its silent peer had.
+
+**Cause.** The replica had concluded from a poll that it had lost its copy, and kept that only in memory.
+
+**Fix.** It stores a note for that one shard (`Store::mark_shard_as_lost`), and after a restart it stands as a wiped replica does. The note goes when the replica has caught up, or an operator's vouch is taken.
+It is on the old disk, so the folders under the mount points have none, and one of them is enough to start the shard again.
+
+**Tests.** `a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_another_shard` was the expected failure. `a_note_of_a_late_mount_does_not_stop_the_shard_once_one_of_the_folders_is_back` shows that the note outlasts a restart, and then goes.
+The fix was not run on real processes, and nobody else has tried to break it.
+
+**Cost.** The store has one more kind of frame, `NoteLoss`, which is part of format 18. After a restart, such a replica takes a *forced* vouch while a silent founder has the only copy, as a wiped one does. It used to refuse that.
+A power cut in the moment before the note is synced still loses it.

@@ -33,7 +33,7 @@ No fix was tried for [either](../bugs/vouch-does-not-restart-a-moved-shard.md).
 
 ## A second review, of `e735f54`
 
-**Verdict.** Keep it. It left two ways to lose acknowledged records without `--force`. One is fixed, and nobody else has tried to break that fix. The other is a known issue.
+**Verdict.** Keep it. It left two ways to lose acknowledged records without `--force`. One is fixed, and that fix is [reviewed below](#a-third-review-of-ec135ca). The other was fixed later.
 The scenes are in `crates/sim/tests/simulator/refused_vouches.rs`. No random runs were made.
 
 | scene | result |
@@ -41,10 +41,26 @@ The scenes are in `crates/sim/tests/simulator/refused_vouches.rs`. No random run
 | The leader has the only complete copy, and falls silent just as the command checks a wiped replica. The vouch arrives a second later. | **A record was lost.** [Fixed](../bugs/vouch-for-one-shard-costs-another-its-records.md): the node now checks as it acts. |
 | A wiped replica's poll lacks the answer of the node that it still takes for its leader. | The vouch was taken, which ends the wait for that leader. The same fix refuses it until the leader has answered. |
 | Late mounts stop a shard (`f6272f6`), and another shard on such a disk waits for a silent peer. | The vouch is refused. |
-| The same, but the nodes are restarted before the vouch, and one of the stopped shard's stays off. | **The other shard goes on without a record**, because the node has forgotten its loss. This is open, with an expected failure. |
+| The same, but the nodes are restarted before the vouch, and one of the stopped shard's stays off. | **The other shard goes on without a record**, because the node has forgotten its loss. It has since been [fixed](../bugs/vouch-for-one-shard-costs-another-its-records.md#a-loss-that-only-the-peers-answers-show). |
 | Late mounts stop a shard, the nodes restart, and both emptied voters are vouched for while the only copy is off. | The shard stays stopped, and nothing is lost. |
 | One replica is gone for good, and another crashes. | The vouch works without `--force`, in the simulator and on real nodes (`status_names_the_command_that_frees_a_node_waiting_for_a_lost_peer`). |
 
 **The replaced test.** The unit test in `silent_peers.rs` went with the function that it called, and its replacement is at least as strict. Its three assertions are all kept: the refusal names the other shard and its silent peer,
 there is none once every peer has answered, and there is none for a disk that may be current. They now rest on the statuses of simulated nodes, and the first two end with the audit of all records.
 Neither the old test nor the new ones run the command's own loop and message.
+
+## A third review, of `ec135ca`
+
+**Verdict.** Keep it. No way was found past the node's check while the node knows of its loss. This review was by reading, apart from the last row. No random runs were made, and none on real processes.
+
+| attempt | result |
+| --- | --- |
+| A replica that the check excuses for having a leader takes the vouch. | It does not. It is excused only if it knows of no loss, and then `heeds_vouch` passes it over. |
+| The vouch arrives between two polls, when nobody is waited for, and the best peer has fallen silent. | The replica keeps the best log of the last poll as its floor, and the vouch does not waive the next poll. |
+| The command takes an accepted vouch for a refusal, or the reverse, since both get a status. | A refusal's status comes from the same state as the check. An accepted vouch opens no poll and adds no loss, so its status names no replica. |
+| A user without the right sends the new inquiry. | It is screened as `Vouch` is. |
+| The node refuses after the command has told the witnesses. | They have forgotten a clean stop for nothing, which can cost a wait but no record. |
+| A shard is rolled back, and its leader restarts before the vouch. | **Another shard goes on without a record**, as the bug's page says. That now has an expected failure of its own. |
+
+**The changed test helper.** `try_to_vouch` is at least as strict as before. It returns the same refusal from the same status, and no assertion was changed. It used to hold the vouch back itself, and now always sends it,
+so the tests also rest on the node's refusal. What it returns is still a prediction and not the node's reply, so only the assertions and audits after it show what the node did.

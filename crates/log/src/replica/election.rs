@@ -309,14 +309,19 @@ impl Replica {
         }
         let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
         let (own, members) = (self.log_end(), &self.state.members);
+        let knew_of_loss = self.lost().is_some();
         let concluded =
             self.standing.conclude(own, members, &upcoming, placement, cx.began_empty_and_listed);
+        // After a restart, the peers whose answers showed the loss may be silent.
+        if !knew_of_loss && self.lost().is_some() {
+            cx.store.mark_shard_as_lost(self.shard);
+        }
         let Some(term) = concluded else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);
         self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
         // After a cold start, let the preferred replica be the first to campaign.
-        if placement.replicas.first() == Some(&cx.me) {
+        if cx.placement(self.shard).replicas.first() == Some(&cx.me) {
             self.raft.raft.election_elapsed = self.election_ticks - 2 * HEARTBEAT_TICKS;
         }
     }

@@ -114,7 +114,7 @@ impl Store {
         Ok((store, recovered))
     }
 
-    fn write(&mut self, head: Head, data: Bytes) {
+    pub(super) fn write(&mut self, head: Head, data: Bytes) {
         let place = self.logs.wal.push(&head, data.clone(), || self.shards.standings());
         self.shards.apply(head, &data, place);
         self.cuts.note_change();

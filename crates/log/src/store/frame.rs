@@ -67,6 +67,8 @@ pub(super) enum Head {
     },
     /// In a value log. The data is an entry's.
     Value,
+    /// The shard's log may have lost anything, although this disk shows no damage.
+    NoteLoss(ShardId),
 }
 
 pub(super) type Standings = BTreeMap<ShardId, Standing>;

@@ -8,10 +8,14 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use bytes::Bytes;
+
+use super::frame::Head;
 use super::job::{Setback, synced};
 use super::manifest::Manifest;
 use super::page::checksum;
 use super::{Disk, FileName, Identity, OpenError, Store, StoreConfig, WriteMark};
+use crate::ShardId;
 
 /// Whether the store knows how far each of its logs once reached.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,6 +106,11 @@ impl Store {
     /// Whether any write to any shard, even one that is absent here, may be lost without a trace.
     pub fn has_lost_track(&self) -> bool {
         self.track == Track::Lost
+    }
+
+    /// Notes that one shard may have lost anything, until [`Store::forget_loss`] is called.
+    pub fn mark_shard_as_lost(&mut self, shard: ShardId) {
+        self.write(Head::NoteLoss(shard), Bytes::new());
     }
 
     /// Deletes the files that were set aside.

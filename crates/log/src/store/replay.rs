@@ -378,6 +378,7 @@ impl Replay<'_> {
                 | Head::Import { .. }
                 | Head::Indexed { .. }
                 | Head::ForgetLoss(_)
+                | Head::NoteLoss(_)
                 | Head::Value => {}
             }
         }

@@ -268,6 +268,7 @@ impl Shards {
             }
             Head::Remove(shard) => self.remove(shard),
             Head::ForgetLoss(shard) => self.admit(shard).log.lost_through = None,
+            Head::NoteLoss(shard) => self.admit(shard).log.note_loss(LogEnd::MAX),
         }
     }
 }

@@ -246,6 +246,23 @@ fn a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_it_has_moved_to(
 }
 
 #[test]
+fn a_note_of_a_late_mount_does_not_stop_the_shard_once_one_of_the_folders_is_back() {
+    let (mut stage, disks) = move_to_unmounted_spares();
+    publish_without(&mut stage, NODES[2], HOME, NODES[3]);
+    NODES[3..].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    let folder = vec![(NODES[3], stage.disk(NODES[3]).snapshot())];
+    mount(&mut stage, disks);
+    settle(&mut stage);
+    stage.restart(NODES[4], |_| {});
+    assert!(stage.replica(NODES[4], HOME).unwrap().has_lost, "the loss is forgotten");
+    mount(&mut stage, folder);
+    settle(&mut stage);
+    stage.restart(NODES[4], |_| {});
+    assert!(!stage.replica(NODES[4], HOME).unwrap().has_lost, "the note outlives the loss");
+    takes_a_record(stage, HOME);
+}
+
+#[test]
 fn a_shard_stops_if_one_such_disk_is_mounted_and_the_other_folder_is_wiped() {
     let (mut stage, mut disks) = move_to_unmounted_spares();
     publish_without(&mut stage, NODES[2], HOME, NODES[3]);

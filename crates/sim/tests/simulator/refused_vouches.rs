@@ -155,10 +155,9 @@ fn a_shard_that_late_mounts_have_stopped_waits_for_its_only_copy_despite_a_vouch
     stage.finish();
 }
 
-/// Such a loss is not stored, so after a restart the node knows of it only once its peers have answered.
+/// Only the peers' answers show such a loss, and one of those peers stays off after the restart.
 #[test]
-#[should_panic(expected = "the shard goes on without an acknowledged record")]
-fn known_issue_a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_another_shard() {
+fn a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_another_shard() {
     let mut stage = Stage::new(Shape { nodes: 5, shards: 2, replicas: 3 }, None);
     let mut old_disks = Vec::new();
     stage.run_for(ms(500));
@@ -181,4 +180,36 @@ fn known_issue_a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_ano
     start(&mut stage, &NODES[2..4]);
     NODES[2..4].iter().for_each(|&node| drop(try_to_vouch(&mut stage, node)));
     assert_eq!(stage.leader(ShardId(1)), None, "the shard goes on without an acknowledged record");
+}
+
+/// A node does not store a milestone, and finds that it lacks one only as the shard's leader.
+#[test]
+#[should_panic(expected = "the shard goes on without an acknowledged record")]
+fn known_issue_a_vouch_is_refused_after_a_restart_if_another_shard_was_rolled_back() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 2, replicas: 3 }, None);
+    let (other, restored) = (ShardId(1), &NODES[1..4]);
+    stage.run_for(ms(500));
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    let backups = Vec::from_iter(restored.iter().map(|&it| (it, stage.disk(it).snapshot())));
+    start(&mut stage, &NODES[..4]);
+    for (shard, tag) in [(HOME, ORDERS), (other, Tag::local(other, 100, 0))] {
+        let writer = stage.writer(shard);
+        stage.save(writer, tag);
+        stage.kill(writer.user);
+    }
+    stage.run_for(ms(500));
+    let milestone = stage.replica(stage.leader(other).unwrap(), other).unwrap().last_applied;
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    backups.iter().for_each(|(node, old)| stage.disk(*node).restore(old));
+    start(&mut stage, restored);
+    restored.iter().for_each(|&node| stage.tell_milestone(node, other, milestone));
+    stage.wait_for("node 2 to lead", |it| it.leader(other) == Some(NODES[1]));
+    stage.run_for(ms(500));
+    assert!(stage.replica(NODES[1], other).unwrap().is_rolled_back, "`status` advises a vouch");
+    assert_eq!(try_to_vouch(&mut stage, NODES[1]), Some((HOME, vec![NODES[0]])));
+    restored.iter().for_each(|&node| stage.stop(node, Stop::Kill));
+    start(&mut stage, &NODES[1..3]);
+    NODES[1..3].iter().for_each(|&node| stage.tell_milestone(node, other, milestone));
+    NODES[1..3].iter().for_each(|&node| drop(try_to_vouch(&mut stage, node)));
+    assert_eq!(stage.leader(HOME), None, "the shard goes on without an acknowledged record");
 }
