@@ -64,3 +64,4 @@ Neither the old test nor the new ones run the command's own loop and message.
 
 **The changed test helper.** `try_to_vouch` is at least as strict as before. It returns the same refusal from the same status, and no assertion was changed. It used to hold the vouch back itself, and now always sends it,
 so the tests also rest on the node's refusal. What it returns is still a prediction and not the node's reply, so only the assertions and audits after it show what the node did.
+With the node's check switched off, four tests in the file fail. `a_vouch_for_a_stranded_shard_does_not_give_up_what_another_shards_silent_peer_has` still passes, so it checks the prediction and not the node's refusal, as it did before.
