@@ -364,9 +364,10 @@ impl Replica {
     }
 
     /// A vouch is for all of a node's replicas. One that is catching up from a leader goes on doubting
-    /// its disk.
+    /// its disk. One that is out of Raft takes nothing from a leader, and never forgets the last it knew.
     fn heeds_vouch(&self) -> bool {
-        let is_being_mended = self.leader().is_some() && !self.standing.is_stranded();
+        let has_leader = self.standing.is_cleared() && self.leader().is_some();
+        let is_being_mended = has_leader && !self.standing.is_stranded();
         self.is_rolled_back() || !self.is_sound() && !is_being_mended
     }
 

@@ -136,3 +136,10 @@ fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
     assert_eq!(here, elsewhere);
     assert!(here.windows(2).all(|pair| pair[0] != pair[1]));
 }
+
+/// Node 4 leaves Raft for a stop that never comes, and then finishes a copy from a leader that dies.
+#[test]
+fn a_vouch_counts_for_a_returning_replica_that_still_remembers_a_dead_leader() {
+    let breaches = Trial::new(81014262).run().breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
