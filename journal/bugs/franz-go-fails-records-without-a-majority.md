@@ -12,4 +12,5 @@ A proxy that accepts a connection for a dead node and then closes it has the sam
 
 **No fix was tried.** The node could answer such a request with no leaders if it is the connection's first. That must not make a client forget the other nodes.
 
-**Test.** There is none yet that is expected to fail.
+**Test.** `known_issue_a_node_without_a_majority_answers_the_first_request_of_franz_go`, in `crates/tagline/tests/kafka/outnumbered.rs`, is expected to fail. It speaks the protocol by hand, so it shows the node's part and not the client's.
+It pauses two nodes, since the test cluster would restart killed ones, and waits until the third hangs up on an old connection. A new connection is then closed at its first request for metadata.

@@ -36,7 +36,7 @@ and another shard went on without an acknowledged record that its silent peer ha
 It is on the old disk, so the folders under the mount points have none, and one of them is enough to start the shard again.
 
 **Tests.** `a_vouch_is_refused_after_a_restart_if_late_mounts_had_stopped_another_shard` was the expected failure. `a_note_of_a_late_mount_does_not_stop_the_shard_once_one_of_the_folders_is_back` shows that the note outlasts a restart, and then goes. Both fail if the note is not written.
-The fix was not run on real processes, and nobody else has tried to break it.
+The fix was not run on real processes. [A review](../reviews/last-fixes.md) did not break it.
 
 **Cost.** The store has one more kind of frame, `NoteLoss`, which is part of format 18. After a restart, such a replica takes a *forced* vouch while a silent founder has the only copy, as a wiped one does. It used to refuse that.
 A power cut in the moment before the note is synced still loses it.

@@ -22,7 +22,7 @@ Each scene ran with the fix and without it. Only the one-way cuts were kept as a
 | --- | --- |
 | All 64 ways to cut the links between the copy and three followers, in either direction or both | Every copy ended, within 3.7 s either way. With reads of 1.5 s, the longest took 115 s with the fix and 168 s without. |
 | Latencies of 0.1 to 1.5 s each way | With all peers alive, the times differed by at most half a second. With two dead, the fix was always faster. |
-| Latencies of 3 and 3.9 s each way on every link | The replica had not caught up after ten minutes, with the fix or without it. The cause was not examined. |
+| Latencies of 3 and 3.9 s each way on every link | The replica had not caught up after ten minutes, with the fix or without it. It turned out that the shard [elects no leader](../bugs/shard-elects-no-leader-over-slow-links.md) then, which is a known issue. |
 | Reads of 0.6 to 7 s on every peer, with or without two dead peers and a fifth of all messages lost | Every copy ended. The fix was as fast or faster in 14 scenes, and up to 12% slower in two with reads of 7 s. |
 | One follower as the only source, over a link that takes 0.2 to 8 s for a page | The times were equal, and no page crossed the link twice. If its pages were lost for the first 20 s, the copy ended 8.5 s later with the fix. Pages that take longer than the 30 s for which a wait is prolonged were not tried. |
 

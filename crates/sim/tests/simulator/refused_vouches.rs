@@ -1,9 +1,9 @@
 //! When `tagline node vouch` goes ahead without `--force`.
 
-use tagline_log::{NodeId, Role, ShardId, Tag};
+use tagline_log::{NodeId, ReadSpec, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
 
 /// Does what the command does. Gives the shard for whose sake it refuses, and whom that waits for.
 fn try_to_vouch(stage: &mut Stage, node: NodeId) -> Option<(ShardId, Vec<NodeId>)> {
@@ -212,4 +212,44 @@ fn known_issue_a_vouch_is_refused_after_a_restart_if_another_shard_was_rolled_ba
     NODES[1..3].iter().for_each(|&node| stage.tell_milestone(node, other, milestone));
     NODES[1..3].iter().for_each(|&node| drop(try_to_vouch(&mut stage, node)));
     assert_eq!(stage.leader(HOME), None, "the shard goes on without an acknowledged record");
+}
+
+/// Node 3 has just been offered a snapshot of shard 0. Nodes 3 and 4 have lost their copies of shard 1.
+fn copying_beside_a_lost_shard() -> (Stage, Writer) {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 2, replicas: 3 }, None);
+    let writer = stage.writer(HOME);
+    NODES[2..4].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    stage.run_for(ms(3000));
+    stage.isolate(NODES[2]);
+    (0..300).for_each(|_| _ = stage.save(writer, ORDERS));
+    stage.heal();
+    let copies = |stage: &Stage| stage.coverage().count("catching up from a snapshot");
+    let earlier = copies(&stage);
+    stage.step_until(|it| copies(it) > earlier);
+    (stage, writer)
+}
+
+/// The copy ends after the replica has left Raft, and tells it of a leader. The check excuses it for that.
+#[test]
+#[should_panic(expected = "the shard goes on without an acknowledged record")]
+fn known_issue_a_vouch_is_refused_for_a_machine_that_was_restored_in_the_middle_of_a_copy() {
+    let [leader, laggard, restored, ..] = NODES;
+    let ((mut stage, writer), (snapshot, _)) =
+        (copying_beside_a_lost_shard(), copying_beside_a_lost_shard());
+    stage.run_for(ms(2000));
+    stage.cut(leader, laggard);
+    let saved = stage.save(writer, ORDERS);
+    stage.stop(leader, Stop::PowerCut);
+    stage.slow_reads(laggard, ms(300));
+    stage.restore_with_memory(restored, snapshot.into_world());
+    stage.run_for(ms(20_000));
+    assert_eq!(stage.role(restored), Role::Returning, "it knows that it has gone back in time");
+    let lost = |stage: &Stage| stage.replica(restored, ShardId(1)).unwrap();
+    stage.step_until(|it| lost(it).waiting_for.is_empty());
+    assert!(lost(&stage).has_lost);
+    try_to_vouch(&mut stage, restored);
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(20_000));
+    let is_lost = stage.leader(HOME).is_some() && !stage.seen(read).contains(&saved);
+    assert!(!is_lost, "the shard goes on without an acknowledged record");
 }

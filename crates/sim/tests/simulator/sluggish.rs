@@ -1,5 +1,5 @@
-//! Timeouts may affect speed only: a cluster that is slower than all of them still gets its work
-//! done.
+//! Timeouts may affect speed only: a cluster that is slower than all of them should still get its
+//! work done.
 
 use tagline_log::NodeId;
 use tagline_sim::{Fate, Stop, ms};
@@ -26,6 +26,24 @@ fn and_although_every_round_trip_does() {
     let mut stage = Stage::group(3);
     stage.weather.latency = ms(250);
     elect_and_save(stage);
+}
+
+/// The election timeout stops doubling at 3.2 s.
+#[test]
+#[should_panic(expected = "no leader is ever elected")]
+fn known_issue_a_leader_is_elected_although_every_round_trip_takes_six_seconds() {
+    let mut stage = Stage::group(3);
+    stage.weather.latency = ms(3000);
+    stage.restart(NODES[0], |_| {});
+    let is_ever_led = (0..6000).any(|_| {
+        stage.run_for(ms(100));
+        stage.leader(HOME).is_some()
+    });
+    stage.weather.latency = ms(1);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.finish();
+    assert!(is_ever_led, "no leader is ever elected");
 }
 
 #[test]

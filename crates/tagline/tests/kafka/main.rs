@@ -11,6 +11,7 @@ mod harness;
 mod hogs;
 mod idle;
 mod leaders;
+mod outnumbered;
 mod outputs;
 mod produce;
 mod renumbering;
