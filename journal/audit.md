@@ -979,3 +979,47 @@ Nothing ran with the default attribution of ten minutes, for want of time. So th
 - **A. [Run 910 demanded records of shards whose disks it kept full](bugs/audit-demands-records-of-full-disks.md).** The test was wrong, and its check has been replaced.
 - **B. A consumer of run 611 met [librdkafka's deadlock](bugs/librdkafka-deadlocks-in-a-check.md)**, as in the twelfth round. Its stacks showed both threads at their locks, and the audit hung in `close`, so the run was not judged.
   All its faults were over, every replica was in sync, and the job had no lag. To judge those faults, 611 was made once more with `--no-rebootstrap`, and was right, with 113,348 acknowledged records.
+
+## The fifteenth round
+
+By an auditor who wrote none of the product, on a release build of `6a37088`, after the last fixes, with folders in memory, on a machine whose load was 20 to 100 on 32 cores.
+Each run was made once. A seed such as 15804 has the options of run 804.
+
+| runs | result |
+| --- | --- |
+| 611, 809, 812, 902, 905, 908, 910, 1201, 1202 | right |
+| 15505, 15652, 15707, 15709, 15801 to 15806, 15808, 15810, 15901, 15904, 15906, 15907, 15913 | right |
+| 15807 | **hung**, as B below, and not judged; to judge its faults it was made again with `--no-rebootstrap`, and was right |
+| `test_other_clients`, on its usual seed | right, with 134,780 acknowledged records, but see A |
+| `test_jobs`, `test_poison`, `test_mixed_restore`, `test_refusals`, `test_tools`, `test_identity`, `test_commands` | right |
+
+Of the 2,092,257 records that the 27 judged numbered runs had acknowledged, none was lost or stored twice, and no row of billing was wrong. That leaves out the records that restores and skips undo on purpose.
+
+Ten cases were run once, and held: `old-offset-in-a-topic-made-again`, `restore-within-a-second`, `java-doubles-behind-an-expired-batch`, `one-writer-fills-the-producer-table`, `unmounted-disks-of-one-shard`, `stale-witness-after-vouch`,
+`vouch-during-a-drain-empties-a-shard`, `skip-gives-up-an-acknowledged-entry`, `expired-offset-before-a-loss-gives-no-error` and `restarts-keep-history-for-ever`. Builds of formats 17 and 18 refused each other's folders, and left them unchanged.
+No run had Sarama, an old librdkafka or `--force-join`, and speed was not measured again.
+
+Before that, a build from just before the last fixes to vouches, joins and skips had sixteen runs on other fresh seeds. Fourteen were right: 14631, 14650, 14802 to 14805, 14811, 14813, 14906 to 14908, and 14911 to 14913.
+**Run 14707 hung**, as B, and **run 14903 failed**, as C. **`test_other_clients` failed** with seed 1401, which led to A. None of those three seeds was tried on `6a37088`.
+
+### Findings
+
+- **A. [franz-go fails its records while most nodes are dead](bugs/franz-go-fails-records-without-a-majority.md).** In the test, a producer gave up when all nodes were killed. By its error, a connection was closed before `ApiVersions` was answered, which the audit's proxies do for a dead node.
+  But records also fail with no proxy, by hand. At `6a37088`, 1,460 of the 9,490 records of ten producers failed while two nodes of three were killed five times. None of those was stored, and all that were acknowledged were.
+- **B. Consumers of 14707 and 15807 met [librdkafka's deadlock](bugs/librdkafka-deadlocks-in-a-check.md)**, as their stacks showed, and the audit hung after the traffic had ended.
+- **C. In 14903, three shards stopped for as long as one rack was dead.** Another rack had been lost just before, so their replicas had been rebuilt two to this one, as [the guide](../docs/operations.md) says they may be.
+  The first rack had been back for under ten seconds, and they had not yet spread out again. So each lost its majority. They went on when the rack returned, and every answer was right. The audit does not wait for replicas to spread.
+
+### The promises
+
+All results were compared with the README's known issues and limits. **Now 46 promises held, and 39 are broken.** Runs of this round broke only B10, K9 and O4, which were broken already.
+
+| promise | change |
+| --- | --- |
+| K8 | It holds again, since a coordinator no longer gives or saves the offsets of a deleted topic. |
+| L9, O18 | They had held. A [wiped majority under its leader](bugs/wiped-majority-under-a-leader.md) serves, and `status` names no remedy. Empty nodes that [take themselves for new](bugs/replacement-takes-itself-for-new.md) do not wait, and [a vouch may not restart a shard](bugs/vouch-does-not-restart-a-moved-shard.md). |
+| O7 | It had held. Since a fix for lost records, [a forced join may also need a vouch](bugs/force-join-outlasts-its-loss.md). |
+| J2 | Its known issues are fixed. It still counts as broken, by reading, because [the fix](bugs/outage-changes-what-timers-do.md) excepts a source that reads `ahead`, and the promise did not. |
+| K5 | A commit is no longer lost when its topic is made again, but [clocks that all run fast](bugs/fast-clocks-age-records-early.md) expire offsets early. |
+| B1, B9, K1, K4, K11, L2, L4, O8, O16 | They are still broken, but fixes have removed or narrowed some of their known issues. |
+| B3, B7, B10, B11, B15, K9, O5, O8 | They are still broken, and have gained known issues. |
