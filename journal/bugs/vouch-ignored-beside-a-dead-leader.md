@@ -7,4 +7,4 @@ A replica that is out of Raft does not time its leader out, and one that has a l
 
 **Fix.** A leader counts against a vouch only while the replica takes part in Raft (`Replica::heeds_vouch`).
 
-**Test.** `a_vouch_counts_for_a_returning_replica_that_still_remembers_a_dead_leader`, in `crates/sim/tests/simulator/sample.rs`, runs the seed. It failed before the fix. **Cost.** It let [a vouch get past its check](vouch-passes-for-a-remembered-leader.md).
+**Test.** `a_vouch_counts_for_a_returning_replica_that_still_remembers_a_dead_leader`, in `crates/sim/tests/simulator/sample.rs`, runs the seed. It failed before the fix. **Cost.** It let [a vouch get past its check](vouch-passes-for-a-remembered-leader.md), which has been fixed.

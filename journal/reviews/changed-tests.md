@@ -91,9 +91,10 @@ With the tightened check, run 910 was made once on a build of `b90fd23`. It drew
 Two allowances remain, and we accept both. The excuse trusts `status` to say which disks are full, if their bytes are over two thirds of the quota. And it looks only from the 105th second on, so it does not ask why a write waited before that.
 A write that a bug holds up for good still fails the run within 15 s of the ballast's deletion.
 
-## Two late changes, each read by someone who did not write it
+## Three late changes, each read by someone who did not write it
 
 | change | verdict |
 | --- | --- |
 | `230b570`: the audit of `simulate room` trims once more for a follower that kept records have filled | Accepted. No promise has a full follower catch up without a trim. The seed, the workload and the 30 s are unchanged, a follower that lags with room still fails, and after the trim every replica must catch up and serve every tag. |
 | `1179674`: `halts.rs` and `audit/halts.py` follow the new advice to force a skip after a restart | Accepted. `halts.rs` only gains a check. The audit forces just the skip that it used to run unforced, where every replica has halted at the entry, and its checks for lost records are unchanged. |
+| `a_disk_may_be_vouched_for_beside_a_silent_peer_unless_one_of_its_shards_was_rolled_back` makes its rolled-back replica a leader | Accepted. Its hand-made status had a returning replica stand for a leader. The assertions are unchanged. |

@@ -1,6 +1,6 @@
 # An independent review of the last six fixes
 
-**Verdict.** Keep all six. `6a37088` opened one narrow way to lose an acknowledged record without `--force`. The others were not broken.
+**Verdict.** Keep all six. `6a37088` opened one narrow way to lose an acknowledged record without `--force`, which has since been closed. The others were not broken.
 The scenes ran in the simulator, or in a rehearsal of a job. No random runs were made, and none on real processes. Only the scene that lost a record was kept as a test.
 
 | fix | attempt | how | result |

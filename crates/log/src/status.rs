@@ -34,10 +34,11 @@ impl NodeStatus {
     pub fn endangered_by_vouch(&self) -> Option<&ReplicaStatus> {
         let is_outdated = self.replicas.iter().any(|it| it.has_lost || it.is_rolled_back);
         // One that awaits the only copy refuses a vouch. One that has a leader needs none, unless it
-        // has lost entries, and then the peer that it waits for may be that very leader.
+        // has lost entries, and then the peer that it waits for may be that very leader. A returning
+        // one only remembers its leader.
         let would_stop_waiting = |it: &&ReplicaStatus| {
             !it.waiting_for.is_empty()
-                && (it.leader.is_none() || it.has_lost)
+                && (it.leader.is_none() || it.has_lost || it.role == Role::Returning)
                 && !it.awaits_only_copy
         };
         self.replicas.iter().find(would_stop_waiting).filter(|_| is_outdated)

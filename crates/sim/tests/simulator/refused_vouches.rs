@@ -74,7 +74,7 @@ fn a_disk_may_be_vouched_for_beside_a_silent_peer_unless_one_of_its_shards_was_r
     assert!(status.replicas.iter().all(|it| !it.waiting_for.is_empty()));
     assert_eq!(status.endangered_by_vouch(), None, "the disk may be current");
     status.replicas[0].is_rolled_back = true;
-    status.replicas[0].leader = Some(NODES[2]);
+    (status.replicas[0].leader, status.replicas[0].role) = (Some(NODES[2]), Role::Leader);
     assert_eq!(status.endangered_by_vouch().map(|it| it.shard), Some(ShardId(1)));
 }
 
@@ -229,10 +229,9 @@ fn copying_beside_a_lost_shard() -> (Stage, Writer) {
     (stage, writer)
 }
 
-/// The copy ends after the replica has left Raft, and tells it of a leader. The check excuses it for that.
+/// The copy ends after the replica has left Raft, and tells it of a leader.
 #[test]
-#[should_panic(expected = "the shard goes on without an acknowledged record")]
-fn known_issue_a_vouch_is_refused_for_a_machine_that_was_restored_in_the_middle_of_a_copy() {
+fn a_vouch_is_refused_for_a_machine_that_was_restored_in_the_middle_of_a_copy() {
     let [leader, laggard, restored, ..] = NODES;
     let ((mut stage, writer), (snapshot, _)) =
         (copying_beside_a_lost_shard(), copying_beside_a_lost_shard());
