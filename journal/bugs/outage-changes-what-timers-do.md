@@ -87,6 +87,17 @@ Billing's join comes before its first shuffle, so its plan, its stores and its s
 
 **What is not promised.** These results follow from the log's order, as they always did within one partition. They may differ if the producers' records are logged in another order, or if a source reads `ahead`.
 
+## A source that reads ahead (open)
+
+**How it showed.** [The audit](../audit.md) found by reading that the fix above excepts a source that reads `ahead`, and that the promise did not. The test below confirms it: the same log gives other rows than in a live run.
+
+**Cause.** A serial shuffle passes on the order in which its sender took its input. A source that reads `ahead` is not taken in the log's order with the other sources, so timing decides that order.
+
+**Fix.** None was tried. A job avoids the bug by leaving `ahead` off those sources. Billing has it on no source.
+
+**Test.** `known_issue_timers_of_one_side_behind_a_source_that_reads_ahead`, in `outages/one_side.rs`, is expected to fail. One of its two sources reads `ahead`, and without that the job passes as `the_order_of_two_sides_timers`.
+By reading, the same can happen if both do and their partitions are on several shards. No test shows that, since a rehearsal has one shard.
+
 ## Timers and windows on each of two streams that meet later
 
 **How it showed.** In [a review](../reviews/serial-shuffles.md). Two processes with timers that wrote one stream gave other rows after a backlog. So did timers, or a second window, behind the merged rows of two windows.

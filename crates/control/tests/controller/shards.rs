@@ -58,6 +58,25 @@ fn a_node_that_stays_dead_is_replaced_on_its_rack_and_used_again_when_it_returns
     assert!(leads.len() == 6 && leads.values().all(|&count| count <= 2), "{leads:?}");
 }
 
+/// The lost rack may return at any moment. If another dies just then, only that one is down.
+#[test]
+#[should_panic(expected = "one rack holds a majority of these shards")]
+fn known_issue_healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {
+    let mut world = World::new(0);
+    assert_on_three_racks(&world.catalog);
+    world.live_nodes.retain(|_, node| node.rack != "rack-0");
+    world.run(millis(60_000));
+
+    let Catalog { nodes, shards, .. } = &world.catalog;
+    assert!(shards.values().all(|place| place.leaving.is_empty()), "a move has not ended");
+    let exposed = shards.iter().filter(|(_, place)| {
+        let held_by = |rack| place.replicas.iter().filter(|&id| nodes[id].rack == rack).count();
+        ["rack-1", "rack-2"].into_iter().any(|rack| held_by(rack) > place.replicas.len() / 2)
+    });
+    let exposed = Vec::from_iter(exposed.map(|(shard, _)| shard.0));
+    assert!(exposed.is_empty(), "one rack holds a majority of these shards: {exposed:?}");
+}
+
 #[test]
 fn a_long_pause_of_the_controller_kills_no_node() {
     let mut world = World::new(0);

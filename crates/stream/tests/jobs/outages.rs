@@ -27,9 +27,13 @@ const LATENESS_MS: Time = 20;
 /// Partitions and tasks.
 const LAYOUTS: [(u32, u32); 5] = [(1, 1), (1, 3), (3, 1), (3, 5), (2, 9)];
 
-fn read(job: &mut Job, stream: &str) -> Stream<Event> {
+fn source(stream: &str) -> Source<Event> {
     let source = Source::json(stream).timed_by(|event: &Event| event.1);
-    job.read(source.lateness(Duration::from_millis(LATENESS_MS as u64)))
+    source.lateness(Duration::from_millis(LATENESS_MS as u64))
+}
+
+fn read(job: &mut Job, stream: &str) -> Stream<Event> {
+    job.read(source(stream))
 }
 
 fn by_key(events: Stream<Event>) -> Keyed<u32, Event> {
