@@ -1,17 +1,25 @@
 # What the fixes cost
 
-This compares `76aff74`, from before [the bug fixes](bugs/README.md), with `6bb9519`. It measures the fixes together, and does not say which of them costs what.
-Every answer was checked, and was right in all 18 runs.
+This compares `76aff74`, from before [the bug fixes](bugs/README.md), with `6a37088`, after all of them but one line in the check of a vouch. It measures the fixes together, and does not say which of them costs what.
+Each commit had three runs of each of the commands below, in turn. Every answer was checked, and was right in all 18 runs. Each figure is a median, with its range in brackets. Times are in ms.
 
-- **Workers take 30 to 40% more processor time.** That is 0.6 to 1 core at 500,000 events/s. Log nodes take 4 to 8% more.
-  Billing as a whole went from 5.9 to 7.3 cores. We have not taken a profile, so the cause is not known.
-- During a takeover, the longest wait of a charge went from 95 to 105 ms by the medians. Every run after the fixes was slower than every run before them.
-- By the medians, billing's p50 is 0.5 ms higher, its p99 is 1.3 ms higher, and a takeover takes 10 ms longer. These ranges overlap, so three runs do not settle them.
-- A log leader's failover took 44 ms both before and after. An earlier comparison, with `c0277a5`, had found 36 and 45 ms.
+| at 500,000 events/s | `76aff74` | `6a37088` |
+| --- | --- | --- |
+| billing's p50 | 9.2 (9.2 to 10.2) | 10.4 (9.7 to 10.6) |
+| billing's p99 | 16.8 (15.9 to 22.8) | 20.9 (17.5 to 22.3) |
+| cores of log nodes and workers | 6.00 (5.85 to 6.44) | **7.27** (7.23 to 7.50) |
+| cores of workers alone | 2.55 (2.46 to 2.80) | **3.55** (3.53 to 3.75) |
+| a log leader's failover | 50 (40 to 51) | 48 (45 to 49) |
+| a takeover, until all of its tasks have committed again | 216 (214 to 224) | 215 (214 to 216) |
+| the longest that a charge waited in that takeover | 103 (94 to 113) | 110 (105 to 122) |
 
-A comparison with `d4cf0cb` found that [a takeover stalled other tasks](bugs/taking-a-task-stalled-its-thread.md), whose p99 went from 21 to 330 ms. The last table shows that this is gone.
+**Billing takes a fifth more processor time**, nearly all of it in the workers. We have not taken a profile, so the cause is not known. The ranges of the times overlap, so three runs do not settle them,
+but p50 and p99 were higher by the medians in each of the comparisons on this page. The host kept the machine's cores waiting for 13 s during the slowest turn of `76aff74`, and for 1 to 5 s during those of `6a37088`.
 
-## The runs
+At 2,000,000 events/s, [three of six runs](audit.md#speed) of `b90fd23` missed the target, and none of three of `76aff74` did.
+A comparison with `d4cf0cb` found that [a takeover stalled other tasks](bugs/taking-a-task-stalled-its-thread.md), whose p99 went from 21 to 330 ms. The takeover at `6bb9519`, below, shows that this is gone.
+
+## The commands, and their runs at `6bb9519`
 
 Each commit was built with `cargo build --release --bin tagline`. The cluster and the load shared one virtual machine with 32 cores (AMD EPYC), which ran nothing else.
 The commits took turns, three times each, and no run was left out. Each figure is a median, with its range in brackets. Times are in ms.
@@ -65,7 +73,7 @@ In the run with a p99 of 78.3, the host kept the machine's cores waiting for 10 
 
 All runs kept up with their load, but they are shorter than a window, so none counts as [held](../docs/billing.md). They had a sixtieth of the default attribution's state.
 
-- Any other rate. At 2,000,000 events/s, [earlier commits](../docs/benchmarks.md) took 8 to 9 cores against a target of 10, so that target may now be missed.
+- Processor time at any other rate. At 2,000,000 events/s, [earlier commits](../docs/benchmarks.md) took 8 to 9 cores against a target of 10, so that target may now be missed.
 - An idle job, the marker storm, the log by itself, catching up, and bytes written to disk.
 - A takeover with large state or with standbys, a node's restart, a restore, a network partition, and planned changes.
 - Several machines, TLS, and Kafka clients other than the built-in one.
