@@ -1023,3 +1023,18 @@ All results were compared with the README's known issues and limits. **Now 46 pr
 | K5 | A commit is no longer lost when its topic is made again, but [clocks that all run fast](bugs/fast-clocks-age-records-early.md) expire offsets early. |
 | B1, B9, K1, K4, K11, L2, L4, O8, O16 | They are still broken, but fixes have removed or narrowed some of their known issues. |
 | B3, B7, B10, B11, B15, K9, O5, O8 | They are still broken, and have gained known issues. |
+
+## The last checks
+
+These were made by the project's own engineers, once each, on a busy machine. `edf495b` differs from `6a37088` in one condition, which [refuses one more kind of vouch](bugs/vouch-passes-for-a-remembered-leader.md). Only tests and documents have changed since.
+
+| check | commit | result |
+| --- | --- | --- |
+| Audit runs 505, 802 to 804, 812, 903, 905, 907, 913 and 1201 | `edf495b` | All ten were right. |
+| The 104 cases as they were first written | `edf495b` | 103 held. `paused-node-trims-by-old-retention` could not set its scene, since its wait is shorter than the penalty for flapping. The copy in `tests/cases` waits longer. On an earlier build, at a load of 95, `wide-producers-freeze-every-node` could not set its scene either. |
+| 205,500 fresh seeds from 90000000, over all eleven subjects | `6a37088` | None failed. An earlier sweep had found [one bug](bugs/vouch-ignored-beside-a-dead-leader.md), which is fixed. The seeds of `room` that [the pages on full disks](bugs/only-complete-log-is-on-a-full-disk.md) name were not among them. |
+| `tagline chaos --seconds 1800 --output-retention 2m`, with seed 7145118044152 | `6a37088` | Every answer was right and P1 to P6 were kept, through 1,000 faults. Charges had a p99 of 6.7 s, and the latest window took 7.4 s, so it does not count as held for speed. |
+| `cargo test` on two cores, after a build on all | `6a37088` | It passed in 15 minutes. |
+| The README's demo in a fresh clone | `6ce0b9a` | Every answer was right. |
+
+The J2 of the fifteenth round has since been shown by a test, and so has the placement behind finding C. The [25-minute run under a quota](bugs/refuses-producers-before-it-reclaims.md) was not repeated.

@@ -20,6 +20,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [An idle worker lost its cluster when all the nodes were replaced](an-idle-worker-follows-the-cluster.md)
 - [A disk of a history that a restore had undone could hand on its slices, and keep its trims](an-undone-disk-leaked-slices-and-trims.md)
 - [A key that is an array was not found by its slice](array-key-is-not-found-by-its-slice.md)
+- [The audit demanded records of a shard whose disks it kept full](audit-demands-records-of-full-disks.md)
 - [The backlogs of several shards, arriving together, filled a follower's disk, and trims could not commit](backlogs-of-many-shards-fill-a-follower.md)
 - [A bad sector in one copy of the manifest kept the node from ever starting](bad-sector-in-one-manifest.md)
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
@@ -29,6 +30,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [After a full restart, one shard without a leader put consumers out of their groups](checked-commits-hold-up-heartbeats.md)
 - [The simulator's checker of time did not allow for a jump of the monotonic clock just before an acceptance](checker-misses-a-jump-before-an-acceptance.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
+- [`clock accept` took a time that the operator had not been shown](clock-accept-takes-an-unseen-time.md)
 - [Clocks that were ahead for two seconds at an election or a boot left all later clicks unbilled](clock-step-during-failover.md)
 - [After an outage in which the nodes' clocks stood still, valid events were acknowledged and then rejected for good](clocks-stand-still.md)
 - [A command whose output was closed stopped halfway, and exited 0](closed-pipe-cuts-a-command-short.md)
@@ -46,6 +48,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [After a power cut, all three replicas waited for a dead node that had never had a vote](dead-newcomer-stops-the-old-replicas.md)
 - [A full follower that put off its copy let one failure lose records or stop a shard for good](deferred-copy-loses-records.md)
 - [Timers behind an event that waited for its state all fired in one commit.](deferred-timers-make-a-huge-commit.md)
+- [A deleted topic kept its room in the producer table, and could have a producer forgotten early](deleted-topics-crowd-the-producer-table.md)
 - [`deploy/cluster start` never finished when it replaced a lost machine](deploy-cannot-replace-a-dead-machine.md)
 - [`deploy/cluster` could install half a program](deploy-installs-half-a-program.md)
 - [`deploy/cluster` kept a misspelt founder after the list was put right](deploy-keeps-a-misspelt-founder.md)
@@ -62,10 +65,12 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
 - [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
 - [A follower took entries whatever its room, far beyond its quota](follower-ignores-its-quota.md)
+- [`--force-join` outlasts the loss that it was given for](force-join-outlasts-its-loss.md)
 - [A skip could lose more than it said](forced-skip-loses-later-records.md)
 - [Another cluster's folder was adopted if its manifests were damaged, and was written to if it started first](foreign-folder.md)
 - [The retry of a forgotten producer was stored twice](forgotten-producer-doubles.md)
 - [Founders whose disks are all unmounted create a new cluster, whose records are then stranded](founders-on-empty-folders.md)
+- [franz-go fails its records while most nodes are dead (open)](franz-go-fails-records-without-a-majority.md)
 - [A disk with no byte left cannot free what was written since its last cut (open)](full-disk-keeps-what-follows-its-last-cut.md)
 - [A follower that had filled to the brim could not free the room of deleted streams](full-follower-cannot-make-room.md)
 - [A shard stopped if it lost a node while another of its replicas was too full to catch up](full-follower-is-needed.md)
@@ -77,6 +82,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [One user's groups could take 512 MiB on every shard, all of it on one node](groups-fill-every-shard.md)
 - [A login that was begun before a user's removal could be finished after it](half-done-login-outlives-removal.md)
 - [Healing after the loss of a rack filled the survivors' disks, and then not even a deletion worked](healing-fills-every-disk.md)
+- [After a rack's loss, healing puts a majority of a shard on one rack](healing-puts-a-majority-on-one-rack.md)
 - [After an outage of minutes, a workload's last windows and `no_impression` rows never came](heartbeats-after-an-outage.md)
 - [With an attribution of hundreds of millions of years, billing charged clicks that came before their impression](huge-attribution-charges-early-clicks.md)
 - [A leader whose disk hung kept its lead if another node was sick](hung-leader-beside-an-unvisited-node.md)
@@ -106,7 +112,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [`min.insync.replicas` was not reported](min-insync-replicas-is-not-reported.md)
 - [One user's seeks queued in a node's store without limit](native-calls-queue-without-limit.md)
 - [Searches that came faster than the disk answered them took all of a node's memory](native-queries-take-all-memory.md)
-- [A shard took half a minute over a copy that it needed (open)](needed-copy-is-slow.md)
+- [A copy that commits needed waited half a minute for peers that were gone](needed-copy-is-slow.md)
 - [A node with a new disk waited for ever beside two whole peers](new-disk-beside-drained-nodes.md)
 - [When the rest of a stored batch no longer fitted in one, librdkafka's new epoch stored it twice](new-epoch-cuts-a-stored-batch.md)
 - [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
@@ -147,6 +153,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Repairs after failed reads filled a node's disk, and producers were then refused](repairs-fill-the-disk.md)
 - [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
 - [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
+- [A replacement on an unmounted disk takes itself for new, on the word of the machine that it replaced (partly fixed)](replacement-takes-itself-for-new.md)
 - [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
 - [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
 - [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)
@@ -163,8 +170,9 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A run of `simulate room` could demand a record of disks that kept records fill](room-run-ends-on-full-disks.md)
 - [After Sarama had read for a group, its successor read the same records again](sarama-commits-an-inherited-epoch.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
+- [A shard elects no leader while every round trip takes over three seconds (open)](shard-elects-no-leader-over-slow-links.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
-- [A task that keeps restarting never trims its changelog, so each restore is longer (open)](short-lives-never-trim-the-changelog.md)
+- [A task that kept restarting never trimmed its changelog, so each restore was longer](short-lives-never-trim-the-changelog.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
 - [`shard skip` without `--force` gave up an entry whose good copy was on a node that was cut off](skip-gives-up-an-acknowledged-entry.md)
 - [A follower with a slow disk was taken for absent in a new term](slow-follower-taken-for-absent-in-a-new-term.md)
@@ -195,13 +203,13 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
 - [Behind a damaged write, a last write whose values were torn was taken as synced](torn-batch-taken-as-whole.md)
-- [A shard that is added on two nodes that are still making up for lost disks does not start](two-wiped-founders-stop-a-new-shard.md)
+- [A shard that was added on two nodes that were still making up for lost disks did not start](two-wiped-founders-stop-a-new-shard.md)
 - [After a record of the catalog that could not be decoded, nodes took the catalog before it for the current one](undecodable-record-leaves-an-old-catalog.md)
 - [An entry or a record that nobody can decode stops its shard, task, controller or coordinator](undecodable-record-stops-work.md)
 - [A follower that its leader could not hear kept its readers waiting for ever](unheard-follower-keeps-its-readers.md)
 - [A shard whose nodes started on empty folders began afresh, and overwrote its real disks](unmounted-disks-of-one-shard.md)
 - [Two folders whose disks were not mounted founded a new shard, and its records went with them](unmounted-founders-of-a-new-shard.md)
-- [Two spare nodes whose disks are not mounted found a new shard, and its records go with their folders](unmounted-spare-nodes-found-a-shard.md)
+- [Two spare nodes whose disks were not mounted founded a new shard, and its records went with their folders](unmounted-spare-nodes-found-a-shard.md)
 - [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
 - [Writes that waited for a sync stopped counting against a node's room](unsynced-writes-not-counted-against-room.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
@@ -211,12 +219,19 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A user was told that a stalled job was well](user-is-told-a-stalled-job-is-well.md)
 - [A user with no rights could push a shard's stamps an hour ahead](user-without-rights-pushes-stamps.md)
 - [A value log could give a missing segment's number to a new segment, whose bytes were then served as the lost ones](value-log-reuses-a-segment-number.md)
+- [A vouch does not always restart a shard that has moved](vouch-does-not-restart-a-moved-shard.md)
 - [A replica that had never received its shard elected itself on an operator's word](vouch-during-a-drain-empties-a-shard.md)
+- [A vouch for one shard cost another its records](vouch-for-one-shard-costs-another-its-records.md)
 - [A vouch could give up records that replicas still had](vouch-gives-up-intact-records.md)
+- [A returning replica that still remembered a dead leader ignored every vouch](vouch-ignored-beside-a-dead-leader.md)
+- [A vouch gave up the only copy later, when its node was silent for a second](vouch-outlasts-its-poll.md)
+- [A vouch got past its check if a returning replica remembered a leader](vouch-passes-for-a-remembered-leader.md)
+- [A node that was drained and asked back elected a laggard on an operator's word](vouched-newcomer-elects-a-laggard.md)
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
 - [A trim cannot commit if it needs a wiped follower that has no room for its copy (open)](wiped-follower-has-no-room-for-its-copy.md)
+- [Two wiped replicas stay out of sync while their leader stays in office](wiped-majority-under-a-leader.md)
 - [A worker that could not reach one leader kept its tasks, and the job stalled](worker-cut-off-from-one-node.md)
 - [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)
 - [A worker that could reach no node said that it was ready](worker-without-a-cluster-is-ready.md)
