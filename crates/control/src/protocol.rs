@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use postcard::ser_flavors::Size;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tagline_log::store::Committed;
@@ -179,15 +178,15 @@ pub struct Sightings {
 
 /// The bytes of a message.
 pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("a vector takes any message").into()
+    tagline_log::format::encode(message).into()
 }
 
 /// How many bytes [`encode`] would give.
 pub(crate) fn encoded_len(message: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(message, Size::default()).expect("any message can be counted")
+    tagline_log::format::encoded_len(message)
 }
 
 /// The message in these bytes, if they are one.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
+    tagline_log::format::decode(bytes).ok()
 }

@@ -9,6 +9,7 @@ mod capacity;
 mod client;
 mod cluster;
 mod command;
+pub mod format;
 mod health;
 mod net;
 mod node;
@@ -36,6 +37,7 @@ pub use capacity::Capacity;
 pub use client::*;
 pub use cluster::{ClusterId, ClusterIdError, ClusterIdentity};
 pub use command::*;
+pub use format::{FORMAT, FieldSince, OLDEST_FORMAT, VariantSince, WIRE_VERSION};
 pub use health::ClientContact;
 pub use net::*;
 pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning};
@@ -50,11 +52,6 @@ pub use status::*;
 pub use tag::*;
 pub use topology::*;
 pub use vetting::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
-
-/// The version of all that is stored or sent, by the log and by whatever is built on it.
-///
-/// A folder or a peer of any other is refused. It must rise whenever an encoding changes.
-pub const FORMAT: u32 = 18;
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);

@@ -3,7 +3,6 @@
 //! A session checks this so that it never sends what could not be answered, a node so that nothing
 //! bad enters its log, and every replica again because an entry may not have come from a leader.
 
-use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::record::PackedRun;
@@ -74,8 +73,7 @@ impl Operation {
 
     /// Whether a node would take it, as far as that can be told without a clock.
     pub(crate) fn vet_for_sending(&self) -> Result<(), Violation> {
-        let bytes = postcard::serialize_with_flavor(self, Size::default());
-        require(bytes.is_ok_and(|it: usize| it <= MAX_OPERATION_BYTES), Violation::TooLarge)?;
+        require(crate::format::encoded_len(self) <= MAX_OPERATION_BYTES, Violation::TooLarge)?;
         self.vet().map(drop)
     }
 }

@@ -91,7 +91,7 @@ impl Trace {
     /// Notes a message as it arrives.
     pub fn message(&mut self, now: Duration, from: Party, to: Party, it: impl Serialize + Debug) {
         self.scratch.clear();
-        postcard::to_io(&it, &mut self.scratch).expect("messages can be serialized");
+        tagline_log::format::append(&it, &mut self.scratch);
         self.flows.count(from, to, self.scratch.len());
         (now, from, to, &self.scratch).hash(&mut self.hasher);
         if self.verbosity >= Verbosity::Messages {

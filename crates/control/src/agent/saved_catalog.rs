@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tagline_log::{Client, ClusterId, FORMAT, NodeId, Topology};
+use tagline_log::{Client, ClusterId, FORMAT, NodeId, Topology, format};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
@@ -36,19 +36,19 @@ pub(super) struct CatalogFile {
 }
 
 impl CatalogFile {
-    /// None if the file is missing or damaged, or of another format or cluster.
+    /// None if the file is missing or damaged, or of a later format or another cluster.
     pub fn load(&self) -> Option<Catalog> {
         let bytes = fs::read(self.dir.join(FILE_NAME)).ok()?;
         let (body, checksum) = bytes.split_last_chunk()?;
-        let (label, rest): ((u32, ClusterId), _) = postcard::take_from_bytes(body).ok()?;
+        let ((_, cluster), rest): ((u32, ClusterId), _) = format::take(body).ok()?;
         let is_intact = crc_fast::crc32_iscsi(body) == u32::from_le_bytes(*checksum);
-        (is_intact && label == (FORMAT, self.cluster)).then(|| postcard::from_bytes(rest).ok())?
+        (is_intact && cluster == self.cluster).then(|| format::decode(rest).ok())?
     }
 
     /// Replaces the file in one step, and returns its size.
     fn save(&self, catalog: &Catalog) -> io::Result<usize> {
-        let mut bytes =
-            postcard::to_stdvec(&(FORMAT, self.cluster, catalog)).expect("it can be serialized");
+        let mut bytes = format::encode(&(FORMAT, self.cluster));
+        format::append(catalog, &mut bytes);
         bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
         let draft = self.dir.join(DRAFT_NAME);
         write_privately(&draft, &bytes).inspect_err(|_| drop(fs::remove_file(&draft)))?;

@@ -132,7 +132,7 @@ async fn last_marker(client: &Client, trail: &Trail) -> Result<Option<(Mark, Pro
     let Answer::Last(Some(slice)) = client.call(*home, Query::Last(info.tag)).await? else {
         return Err(Failure::Unknown);
     };
-    let (progress, _) = postcard::take_from_bytes(&slice.data).or(Err(Failure::Unknown))?;
+    let (progress, _) = tagline_log::format::take(&slice.data).or(Err(Failure::Unknown))?;
     Ok(Some((slice.mark, progress)))
 }
 

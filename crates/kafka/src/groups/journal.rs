@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tagline_log::{
     Answer, Client, Failure, Order, Position, Query, ReadError, ReadSpec, Record, RecordError,
-    ShardId, Stamp, Tag, Writer, WriterId, WriterSpec,
+    ShardId, Stamp, Tag, Writer, WriterId, WriterSpec, format,
 };
 
 use super::ledger::Piece;
@@ -29,8 +29,8 @@ pub enum JournalError {
     Read(#[from] ReadError),
     #[error(transparent)]
     Record(#[from] RecordError),
-    #[error("a change to a group cannot be encoded or decoded: {0}")]
-    Format(#[from] postcard::Error),
+    #[error("a change to a group cannot be decoded: {0}")]
+    Format(#[from] format::DecodeError),
 }
 
 pub struct Journal {
@@ -63,7 +63,7 @@ impl Journal {
                     let mut rest = &slice.data[..];
                     while !rest.is_empty() {
                         let change;
-                        (change, rest) = postcard::take_from_bytes(rest)?;
+                        (change, rest) = format::take(rest)?;
                         ledger.apply(change);
                     }
                 }
@@ -89,8 +89,9 @@ impl Journal {
     pub async fn save(&mut self, changes: &[Change]) -> Result<Position, JournalError> {
         let mut records = vec![Vec::new()];
         for change in changes {
-            let open = records.pop_if(|record| record.len() < RECORD_BYTES).unwrap_or_default();
-            records.push(postcard::to_extend(change, open)?);
+            let mut open = records.pop_if(|record| record.len() < RECORD_BYTES).unwrap_or_default();
+            format::append(change, &mut open);
+            records.push(open);
         }
         let mut appends = Vec::new();
         for data in records {

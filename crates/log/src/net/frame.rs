@@ -1,7 +1,7 @@
 //! The wire format: a versioned preamble, then checksummed frames of messages.
 //!
 //! ```text
-//! connection = "\xffTGL", format: u32, frame*
+//! connection = "\xffTGL", version: u32, frame*
 //! frame      = length: u32, crc32c: u32, message+
 //! ```
 //!
@@ -19,7 +19,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::traffic::{RECEIVED, SENT};
 use super::{RequestReader, Slot};
-use crate::FORMAT;
+use crate::format::in_format;
+use crate::{Appender, FORMAT, WIRE_VERSION};
 
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
 pub(super) const MAGIC: [u8; 4] = *b"\xffTGL";
@@ -46,9 +47,9 @@ pub enum WireError {
     /// It does not begin with our preamble.
     #[error("the other side does not speak Tagline's protocol")]
     Magic,
-    /// It has another [`FORMAT`].
+    /// It has another [`WIRE_VERSION`].
     #[error(
-        "the other side is a build of Tagline with format {0}, and this one has format {FORMAT}"
+        "the other side is a build of Tagline with wire version {0}, and this one has {WIRE_VERSION}"
     )]
     Version(u32),
     /// A frame is over the limit.
@@ -81,7 +82,7 @@ pub enum WireError {
 }
 
 pub(super) fn preamble() -> Vec<u8> {
-    [MAGIC, FORMAT.to_le_bytes()].concat()
+    [MAGIC, WIRE_VERSION.to_le_bytes()].concat()
 }
 
 /// Packs messages into frames.
@@ -101,7 +102,7 @@ impl Encoder {
             self.bytes.extend([0; HEADER_BYTES]);
             (self.bytes.len() - HEADER_BYTES, 0)
         });
-        postcard::serialize_with_flavor(message, crate::Appender(&mut self.bytes))
+        in_format(FORMAT, || postcard::serialize_with_flavor(message, Appender(&mut self.bytes)))
             .expect("our messages can be serialized");
         self.open = Some((start, messages + 1));
         if self.bytes.len() - start >= FULL_BYTES || messages + 1 == MAX_MESSAGES {
@@ -168,7 +169,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         }
         self.fill(4, &mut None).await?;
         match self.buffer.get_u32_le() {
-            FORMAT => Ok(()),
+            WIRE_VERSION => Ok(()),
             other => Err(WireError::Version(other)),
         }
     }
@@ -187,7 +188,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         self.warn_if_huge(len).await;
         self.fill(len, &mut reported).await?;
         self.warn_if_huge(len).await;
-        let messages = decode(&self.buffer[..len], crc);
+        let messages = in_format(FORMAT, || decode(&self.buffer[..len], crc));
         self.buffer.advance(len);
         if let Some(reader) = &mut self.limited {
             reader.finish(&mut self.buffer);

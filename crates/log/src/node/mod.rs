@@ -130,7 +130,7 @@ impl Node {
             opened => opened,
         }?;
         // To go on with an older one would delete the replicas that only the stored one names.
-        let stored = recovered.topology.map(|bytes| postcard::from_bytes(&bytes)).transpose();
+        let stored = recovered.topology.map(|bytes| crate::format::decode(&bytes)).transpose();
         let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
         let began_empty = stored.is_none();
         let is_related = |it: &Topology| stored.as_ref().is_none_or(|own| !it.conflicts_with(own));
@@ -226,7 +226,7 @@ impl Node {
     fn follow_topology(&mut self) {
         let cx = &mut self.context;
         let topology = cx.topology.clone();
-        cx.store.set_topology(postcard::to_stdvec(&topology).expect("it can be serialized").into());
+        cx.store.set_topology(crate::format::encode(&topology).into());
         cx.peers.retain(|peer, _| topology.nodes.contains_key(peer));
         let unmade = self.first_unmade_shard;
         self.first_unmade_shard = unmade.map(|it| it.max(topology.next_shard()));

@@ -1,7 +1,7 @@
 //! What a Raft entry holds, and how it is encoded.
 //!
 //! ```text
-//! data = payload in postcard, CRC-32C of those bytes: u32
+//! data = payload as in crate::format, CRC-32C of those bytes: u32
 //! ```
 //!
 //! The wire and the disk have checksums of their own, but an entry also passes through the memory
@@ -12,8 +12,8 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
-use crate::Appender;
 use crate::shard::{Change, Proposal, TermStart};
+use crate::{VariantSince, format};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Payload<B> {
@@ -29,6 +29,9 @@ pub(super) enum Payload<B> {
     ColdStart(Proposal<B>),
     /// The first entry of a term, with its leader's id: see [`history`](super::history).
     Begin(u32),
+    /// Later entries are applied by the rules of this format: see [`ShardState::format`](crate::shard::ShardState::format).
+    #[serde(with = "VariantSince::<19>")]
+    Format(u32),
 }
 
 /// The start of a [`Payload`], with the same kinds in the same order.
@@ -44,7 +47,7 @@ enum Prefix {
 
 /// The key under which an entry belongs in a value log, if it does. That affects only its place.
 pub(super) fn value_log_key(entry: &Entry) -> Option<u32> {
-    match (entry.entry_type, postcard::from_bytes(&entry.data)) {
+    match (entry.entry_type, format::decode(&entry.data)) {
         (EntryType::EntryNormal, Ok(Prefix::Values(space))) => Some(space),
         _ => None,
     }
@@ -60,7 +63,7 @@ pub(super) enum Decoded<'a> {
 /// `size_hint` is about how many bytes the payload takes.
 pub(super) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u8> {
     let mut data = Vec::with_capacity(size_hint + 80);
-    postcard::serialize_with_flavor(payload, Appender(&mut data)).expect("it can be serialized");
+    format::append_newest(payload, &mut data);
     let checksum = crc_fast::crc32_iscsi(&data);
     data.extend_from_slice(&checksum.to_le_bytes());
     // The log's memory is limited by the length of its entries, and queries add nothing to that.
@@ -76,14 +79,14 @@ pub(super) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
     if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
         return None;
     }
-    let (payload, rest) = postcard::take_from_bytes(body).ok()?;
+    let (payload, rest) = format::take(body).ok()?;
     rest.is_empty().then_some(Decoded::Payload(payload))
 }
 
 /// Raft encodes a change of members itself, so ours travels in the context field, with a checksum.
 /// Of the rest, Raft needs to know only whether it ends a joint group, which an empty list says.
 pub(super) fn seal_change(change: &Change, topology_version: u64) -> ConfChangeV2 {
-    let mut bytes = postcard::to_stdvec(&(change, topology_version)).expect("it can be serialized");
+    let mut bytes = format::encode(&(change, topology_version));
     bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
     let changes = (*change != Change::LeaveJoint).then(Default::default).into_iter().collect();
     ConfChangeV2 { changes, context: bytes.into(), ..Default::default() }
@@ -92,14 +95,14 @@ pub(super) fn seal_change(change: &Change, topology_version: u64) -> ConfChangeV
 pub(super) fn decode_change(entry: &Entry) -> Option<(Change, u64)> {
     let is_change = entry.entry_type == EntryType::EntryConfChangeV2;
     let sealed = is_change.then(|| ConfChangeV2::parse_from_bytes(&entry.data).ok())??;
-    let (change, topology_version) = postcard::from_bytes(&sealed.context).ok()?;
+    let (change, topology_version) = format::decode(&sealed.context).ok()?;
     (seal_change(&change, topology_version) == sealed).then_some((change, topology_version))
 }
 
 /// Whether `entry` says to skip the entry at `index`.
 pub(super) fn skips(entry: &Entry, index: u64) -> bool {
     // Spares the checksums of all that is too long to be one.
-    const LONGEST_SKIP_BYTES: usize = 16;
+    const LONGEST_SKIP_BYTES: usize = 17;
     entry.data.len() <= LONGEST_SKIP_BYTES
         && matches!(decode(entry), Some(Decoded::Payload(Payload::Skip(of))) if of == index)
 }

@@ -20,7 +20,9 @@ use super::steering::Steering;
 use crate::node::{Asker, Context};
 use crate::shard::{Proposal, ShardState};
 use crate::store::Space;
-use crate::{Answer, Command, Failure, Item, Operation, Query, Refusal, ShardId, Stamp, Tuning};
+use crate::{
+    Answer, Command, FORMAT, Failure, Item, Operation, Query, Refusal, ShardId, Stamp, Tuning,
+};
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
 const CEILING_MARGIN: u64 = 2_000_000_000;
@@ -31,6 +33,8 @@ pub(super) struct Leadership {
     is_proclaimed: bool,
     /// Whether its next proposal must be a [cold start](super::cold_start).
     owes_cold_start: bool,
+    /// Whether its first proposal must follow a switch to this build's format.
+    owes_format_switch: bool,
     /// Each with its [`weight`].
     queue: VecDeque<(Asker, Operation, usize, LeftOut)>,
     queued_bytes: usize,
@@ -61,11 +65,12 @@ struct InFlight {
 }
 
 impl Leadership {
-    fn new(term: u64, owes_cold_start: bool) -> Self {
+    fn new(term: u64, owes_cold_start: bool, state: &ShardState) -> Self {
         Self {
             term,
             is_proclaimed: false,
             owes_cold_start,
+            owes_format_switch: state.format < FORMAT,
             queue: VecDeque::new(),
             queued_bytes: 0,
             in_flight: VecDeque::new(),
@@ -190,6 +195,10 @@ impl Replica {
             && leadership.steering.heir.is_none()
             && self.raft.raft.lead_transferee.is_none()
         {
+            if std::mem::take(&mut leadership.owes_format_switch) {
+                let data = entry::encode(&Payload::Format(FORMAT), 0);
+                self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
+            }
             let (mut askers, mut commands, mut queries) = (Vec::new(), Vec::new(), Vec::new());
             let (mut bytes, key) = (0, leadership.next_value_log_key(&cx.tuning));
             while bytes < cx.tuning.proposal_bytes
@@ -307,7 +316,7 @@ impl Replica {
                 cx.health.note_lost_lead(cx.ticks);
             }
             self.abdicate(cx);
-            self.leadership = term.map(|term| Leadership::new(term, self.is_cold()));
+            self.leadership = term.map(|term| Leadership::new(term, self.is_cold(), &self.state));
         }
     }
 

@@ -282,7 +282,7 @@ impl Replica {
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let state = postcard::to_stdvec(&self.state).expect("the state can be serialized");
+        let state = crate::format::encode(&self.state);
         Checkpoint { end: self.applied, state: state.into() }
     }
 

@@ -11,7 +11,7 @@ use super::{Replica, tail};
 use crate::node::Context;
 use crate::shard::{Effect, Proposal, Stored};
 use crate::store::{Ballot, LogEnd, WriteMark};
-use crate::{Halt, NodeId};
+use crate::{FORMAT, Halt, NodeId};
 
 /// A replica whose entries wait this long for the disk takes it for hung.
 const HUNG_WRITE: Duration = Duration::from_secs(2);
@@ -124,10 +124,12 @@ impl Replica {
         let Some(decoded) = entry::decode(entry) else { return false };
         match &decoded {
             Decoded::Payload(Payload::Begin(_)) if entry.term == self.applied.term => return false,
+            Decoded::Payload(Payload::Format(format)) if *format > FORMAT => return false,
             _ => self.advance_to(entry),
         }
         match decoded {
             Decoded::Payload(Payload::Begin(_)) => {}
+            Decoded::Payload(Payload::Format(format)) => self.state.format = format,
             Decoded::Change(change, version) => self.apply_change(&change, version),
             Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
                 self.apply_proposal(proposal, entry, cx)

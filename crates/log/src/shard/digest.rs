@@ -12,9 +12,12 @@ use serde::ser::{self, Serialize};
 const SHARE_ENTRIES: usize = 4096;
 
 pub(super) fn digest(value: &impl Serialize, round: u64) -> u64 {
+    crate::format::in_oldest_format(|_| hash(value, round)).0
+}
+
+fn hash(value: &impl Serialize, round: u64) -> Result<u64, Error> {
     let mut hasher = Hasher { hash: 0, round };
-    value.serialize(&mut hasher).expect("hashing cannot fail");
-    hasher.hash
+    value.serialize(&mut hasher).map(|()| hasher.hash)
 }
 
 struct Hasher {
@@ -52,7 +55,7 @@ impl ser::SerializeMap for MapHasher<'_> {
 
     #[inline]
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), Error> {
-        self.key_hash = digest(&key, self.outer.round);
+        self.key_hash = hash(&key, self.outer.round)?;
         Ok(())
     }
 

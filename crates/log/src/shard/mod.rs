@@ -40,8 +40,8 @@ use writers::Writers;
 
 use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
-    Answer, Append, Capacity, Command, Counters, Mark, Moved, NodeId, Position, Refusal, ShardId,
-    Spaces, Stamp, Tag, Violation,
+    Answer, Append, Capacity, Command, Counters, FieldSince, Mark, Moved, NodeId, Position,
+    Refusal, ShardId, Spaces, Stamp, Tag, Violation,
 };
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
@@ -80,6 +80,10 @@ pub(crate) enum Effect {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShardState {
+    /// The format by whose rules entries are applied, or zero for format 18. An entry in the log
+    /// raises it, so every replica judges a tail that an older build wrote as that build did.
+    #[serde(with = "FieldSince::<19>")]
+    pub format: u32,
     shard: ShardId,
     /// Every later record is stamped above this, so it is a frontier that any replica can give.
     pub last_stamp: Stamp,
@@ -108,6 +112,7 @@ pub(crate) struct ShardState {
 impl ShardState {
     pub fn new(shard: ShardId, founders: &[NodeId]) -> Self {
         Self {
+            format: 0,
             shard,
             last_stamp: Stamp::ZERO,
             ceiling: Stamp::ZERO,
@@ -136,7 +141,7 @@ impl ShardState {
 
     /// The state in a checkpoint, if a replica of `shard` can go on from it.
     pub fn decode(bytes: &[u8], shard: ShardId) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().filter(|state: &Self| state.is_sound(shard))
+        crate::format::decode(bytes).ok().filter(|state: &Self| state.is_sound(shard))
     }
 
     /// Whether a replica of `shard` can go on from it. A snapshot may not have come from a leader.

@@ -212,7 +212,7 @@ fn retire(spaces: std::ops::Range<u32>) -> Command<&'static [u8]> {
 #[test]
 fn a_shard_that_is_full_of_tags_has_room_again_once_they_are_retired() {
     let mut shard = Shard::new();
-    let empty_bytes = postcard::to_stdvec(&shard.state).unwrap().len();
+    let empty_bytes = crate::format::encode(&shard.state).len();
     let hold = |space| {
         let tags = (0..50_000).map(|index| Tag::local(HERE, space, index));
         Command::Hold(tags.map(|tag| (HolderId(1), tag, Stamp::ZERO)).collect())
@@ -222,7 +222,7 @@ fn a_shard_that_is_full_of_tags_has_room_again_once_they_are_retired() {
     (200..205).for_each(|space| assert_eq!(shard.run(retire(space..space + 1)), Ok(Answer::Done)));
     // A late hold must not bring them back.
     shard.run(hold(200)).unwrap();
-    assert!(postcard::to_stdvec(&shard.state).unwrap().len() < empty_bytes + 10);
+    assert!(crate::format::encode(&shard.state).len() < empty_bytes + 10);
     assert_eq!(shard.run(hold(205)), Ok(Answer::Done));
 }
 
@@ -308,13 +308,13 @@ fn a_move_stays_given_up_however_many_follow_it_and_one_that_was_begun_goes_on()
     }
     assert_eq!(shard.run(arrival(2, tag(2))), Err(Refusal::GivenUp));
     assert_eq!(shard.run(arrival(1, tag(1))), Ok(Answer::Done));
-    assert!(postcard::to_stdvec(&shard.state).unwrap().len() < 3 * moves::MAX_GIVEN_UP);
+    assert!(crate::format::encode(&shard.state).len() < 3 * moves::MAX_GIVEN_UP);
 }
 
 #[test]
 fn retired_writers_are_forgotten_whether_they_stayed_or_left_and_their_zombies_stay_refused() {
     let mut shard = Shard::new();
-    let empty_bytes = postcard::to_stdvec(&shard.state).unwrap().len();
+    let empty_bytes = crate::format::encode(&shard.state).len();
     shard.fence(1, 1).unwrap();
     let writers = Vec::from_iter((100..200).map(|index| WriterId(WRITER.0 + index)));
     let what = Move { number: 1, from: HERE, to: ShardId(9), writers, tags: Vec::new() };
@@ -325,7 +325,7 @@ fn retired_writers_are_forgotten_whether_they_stayed_or_left_and_their_zombies_s
     assert_eq!(shard.append(1, 1, &[LOCAL]), Err(Refusal::Replaced));
     assert_eq!(shard.fence(2, 2), Err(Refusal::Replaced));
     assert!(shard.run(Command::Seal(what)).is_ok(), "a repeat is never refused");
-    assert!(postcard::to_stdvec(&shard.state).unwrap().len() < empty_bytes + 10);
+    assert!(crate::format::encode(&shard.state).len() < empty_bytes + 10);
     assert!(shard.run(Command::Fence { writer: WriterId(1 << 32), claim: 1, token: 1 }).is_ok());
 }
 

@@ -291,6 +291,7 @@ impl Store {
             last_table: self.upkeep.last_table,
             trims: self.shards.trims(),
             gaps,
+            has_older_format: false,
         });
         Chore::Save { manifest, weaker_copy: self.cuts.weaker_copy, len: 0 }
     }

@@ -117,7 +117,7 @@ impl Head {
         let start = output.len();
         output.put_u32_le(0);
         output.put_u32_le(u32::try_from(data_len).expect("a frame is under 4 GiB"));
-        postcard::to_io(self, &mut *output).expect("a vector takes any head");
+        crate::format::append(self, output);
         let head_len = output.len() - start - LENGTHS_BYTES;
         (&mut output[start..]).put_u32_le(head_len as u32);
     }
@@ -136,7 +136,7 @@ pub(super) fn frames(payload: &[u8]) -> impl Iterator<Item = (Head, Range<usize>
         let mut rest = &payload[start..];
         let head_len = rest.try_get_u32_le().ok()? as usize;
         let data_len = rest.try_get_u32_le().ok()? as usize;
-        let head = postcard::from_bytes(&rest.get(..head_len + data_len)?[..head_len]).ok()?;
+        let head = crate::format::decode(&rest.get(..head_len + data_len)?[..head_len]).ok()?;
         start += LENGTHS_BYTES + head_len + data_len;
         Some((head, start - data_len..start))
     })

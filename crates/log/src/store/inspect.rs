@@ -52,7 +52,7 @@ fn read_state(disk: &dyn Disk) -> Result<FolderState, replay::Refusal> {
         let was_used = has_data(&files) || files.contains_key(&FileName::LossNote);
         return Ok(if was_used { FolderState::Damaged } else { FolderState::Empty });
     };
-    let topology = manifest.cut.topology.as_ref().and_then(|it| postcard::from_bytes(it).ok());
+    let topology = manifest.cut.topology.as_ref().and_then(|it| crate::format::decode(it).ok());
     Ok(match topology {
         Some(topology) => FolderState::Used(manifest.identity, topology),
         None => FolderState::Formatted(manifest.identity),

@@ -245,7 +245,8 @@ pub enum OpenError {
     /// A release with another format wrote it.
     #[error(
         "{folder} was written by another build of Tagline, in format {version}, and this one reads \
-         format {}. The folder is unchanged; use the build that wrote it",
+         formats {} to {}. The folder is unchanged; use the build that wrote it",
+        crate::OLDEST_FORMAT,
         crate::FORMAT
     )]
     OtherFormat {

@@ -26,7 +26,7 @@ use super::stream::Boundary;
 use super::table::Table;
 use super::value_log::{LogId, VALUE_LOGS};
 use super::{Disk, FileName, Identity, StoreConfig};
-use crate::{FORMAT, ShardId, Stamp, Tag};
+use crate::{FORMAT, OLDEST_FORMAT, ShardId, Stamp, Tag, format};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
 const HEADER_BYTES: usize = MAGIC.len() + 12;
@@ -114,6 +114,9 @@ pub(super) struct Manifest {
     pub gaps: Vec<(Tenancy, Gap)>,
     /// How far the stream went beyond the cut, if an opening had no room to make a new one.
     pub witness: Witness,
+    /// Whether the copy that was read names an earlier format than this build writes.
+    #[serde(skip)]
+    pub has_older_format: bool,
 }
 
 /// What one copy turned out to be.
@@ -142,6 +145,7 @@ impl Manifest {
             trims,
             gaps,
             witness,
+            has_older_format: false,
         }
     }
 
@@ -169,15 +173,19 @@ impl Manifest {
             return None;
         }
         // The checksum rules out damage, so what does not decode was written by another build.
-        let manifest = (format == FORMAT).then(|| postcard::from_bytes(&rest[..len]).ok());
-        Some(manifest.flatten().map_or(Copy::OtherFormat(format), Copy::Valid))
+        Some(match format::decode::<Self>(&rest[..len]) {
+            Ok(it) if (OLDEST_FORMAT..=FORMAT).contains(&format) => {
+                Copy::Valid(Box::new(Self { has_older_format: format < FORMAT, ..it }))
+            }
+            _ => Copy::OtherFormat(format),
+        })
     }
 
     /// Writes both copies, and returns their length. `weaker` names the copy to write first: the
     /// other is whole, and at least as new. That holds again afterwards, even after a failure.
     pub fn save(&self, disk: &dyn Disk, weaker: &mut u32) -> Result<u64, Setback> {
         let mut bytes = vec![0; HEADER_BYTES];
-        postcard::to_io(self, &mut bytes).expect("a vector takes any manifest");
+        format::append(self, &mut bytes);
         let body_len =
             u32::try_from(bytes.len() - HEADER_BYTES).expect("a manifest is under 4 GiB");
         let (magic, rest) = bytes.split_at_mut(MAGIC.len());

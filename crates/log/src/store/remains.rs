@@ -45,7 +45,7 @@ pub(super) fn remove_note(disk: &dyn Disk) -> Result<(), Setback> {
 }
 
 fn owner_mark(owner: &Identity) -> FileName {
-    FileName::Owner(checksum(&postcard::to_stdvec(owner).expect("it can be serialized")))
+    FileName::Owner(checksum(&crate::format::encode(owner)))
 }
 
 /// The marks among `files` that are not `owner`'s.

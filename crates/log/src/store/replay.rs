@@ -200,6 +200,11 @@ pub(super) fn load_or_format(
         Some((found, _)) if found.identity != *identity => {
             return Err(Refusal::Foreign(found.identity));
         }
+        // An older build must refuse the folder from now on, or it would take new bytes for damage.
+        Some((found, mut weaker)) if found.has_older_format => {
+            found.save(disk, &mut weaker).map_err(Setback::into_error)?;
+            (found, weaker)
+        }
         Some(found) => found,
         None if !has_data(&files) => {
             let first = Manifest::first(identity.clone(), config);

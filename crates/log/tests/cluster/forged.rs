@@ -44,8 +44,7 @@ fn commands(number: u64) -> Vec<Command> {
 
 /// Changes a few bytes of an envelope's last entry, or its kind, and says whether it did.
 fn forge_entry(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
-    let (mut bytes, floor) =
-        (postcard::to_stdvec(envelope).unwrap(), postcard::to_stdvec(&WALL_NS));
+    let (mut bytes, floor) = (tagline_log::format::encode(envelope), postcard::to_stdvec(&WALL_NS));
     let floor = floor.unwrap();
     let data = (floor.len()..bytes.len()).find(|&at| bytes[at..].starts_with(&floor));
     let Some(data) = data.filter(|_| bytes.len() < 400).map(|floor| floor - 1) else {
@@ -57,12 +56,12 @@ fn forge_entry(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
     }
     // Before the data are its kind and its length, which takes two bytes.
     bytes[data - 3] ^= u8::from(rng.random_ratio(1, 10));
-    postcard::from_bytes(&bytes).map(|forged| *envelope = forged).is_ok()
+    tagline_log::format::decode(&bytes).map(|forged| *envelope = forged).is_ok()
 }
 
 /// Changes a number or two in any envelope, and says whether it did.
 fn forge_letter(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
-    let mut bytes = postcard::to_stdvec(envelope).unwrap();
+    let mut bytes = tagline_log::format::encode(envelope);
     for _ in 0..rng.random_range(1..3) {
         // Half the time it is near the start, where terms and indexes are.
         let end = if rng.random() { bytes.len() } else { bytes.len().min(48) };
@@ -72,7 +71,7 @@ fn forge_letter(envelope: &mut Envelope, rng: &mut SmallRng) -> bool {
         let number = numbers[rng.random_range(0..numbers.len())];
         bytes.splice(at..=at, postcard::to_stdvec(&number).unwrap());
     }
-    postcard::from_bytes(&bytes).map(|forged| *envelope = forged).is_ok()
+    tagline_log::format::decode(&bytes).map(|forged| *envelope = forged).is_ok()
 }
 
 /// Runs three nodes under load for each seed, and starts them again. `deliver` is given the tick,

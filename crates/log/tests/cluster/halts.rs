@@ -31,9 +31,9 @@ pub fn is_a(kind: &str, envelope: &Envelope) -> bool {
 /// peer's state reaches anyone.
 pub fn poisoning(victims: &'static [NodeId], allows_mending: bool) -> Network {
     Box::new(move |to, envelope| {
-        let mut bytes = postcard::to_stdvec(envelope).unwrap();
+        let mut bytes = tagline_log::format::encode(envelope);
         if victims.contains(&to) && is_a("Raft", envelope) && flip(&mut bytes, b"poison") {
-            *envelope = postcard::from_bytes(&bytes).unwrap();
+            *envelope = tagline_log::format::decode(&bytes).unwrap();
         }
         allows_mending || !is_a("State", envelope)
     })

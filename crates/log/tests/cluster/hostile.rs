@@ -2,6 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use tagline_log::format::{FORMAT, in_format};
 use tagline_log::protocol::{Request, RequestId, Response, Subscription};
 use tagline_log::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -16,11 +17,11 @@ fn frame(body: &[u8]) -> Vec<u8> {
 }
 
 fn message(message: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(message).unwrap()
+    in_format(FORMAT, || postcard::to_stdvec(message)).unwrap()
 }
 
 fn preamble() -> Vec<u8> {
-    [*b"\xffTGL", tagline_log::FORMAT.to_le_bytes()].concat()
+    [*b"\xffTGL", tagline_log::WIRE_VERSION.to_le_bytes()].concat()
 }
 
 /// A client's greeting to node 1, followed by `rest`.
@@ -184,7 +185,7 @@ async fn receive(socket: &mut TcpStream, mut count: usize, is_counted: fn(&Respo
         let mut rest = &body(socket).await[..];
         while count > 0 && !rest.is_empty() {
             let response;
-            (response, rest) = postcard::take_from_bytes(rest).unwrap();
+            (response, rest) = in_format(FORMAT, || postcard::take_from_bytes(rest)).unwrap();
             count -= usize::from(is_counted(&response));
         }
     }

@@ -12,10 +12,11 @@ fn middle_of(record: u64) -> String {
 }
 
 /// Each record has whole pages to itself, and the one to be lost is no longer in any Raft log.
+/// Its middle is twice as long as what `damage` looks for, so one half lies within a page.
 fn filled() -> (Trio, SliceRange) {
     let (mut trio, padding) = (Trio::new(), ".".repeat(600));
     for record in 0..RECORDS {
-        trio.publish(&[&*padding, &middle_of(record).repeat(2), &padding].concat());
+        trio.publish(&[&*padding, &middle_of(record).repeat(4), &padding].concat());
         trio.run(5);
     }
     trio.run(2000);

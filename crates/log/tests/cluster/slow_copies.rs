@@ -37,7 +37,7 @@ impl SlowLink {
             if (from, to) != (LEADER, LAGGARD) {
                 trio.node(to).handle_envelope(from, envelope);
             } else if self.queue.iter().map(|it| it.1).sum::<usize>() < MAX_BACKLOG_BYTES {
-                let len = postcard::to_stdvec(&envelope).unwrap().len();
+                let len = tagline_log::format::encode(&envelope).len();
                 self.queue.push_back((envelope, len));
             }
         }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tagline_log::FORMAT;
 use tagline_log::store::*;
+use tagline_log::{FORMAT, OLDEST_FORMAT};
 
 use crate::rig::{Rig, identity, tag};
 
@@ -32,12 +32,12 @@ fn the_same_writes_give_the_same_files_until_the_format_rises() {
     let checksum = crc_fast::crc32_iscsi(&files.into_values().flatten().collect::<Vec<_>>());
     let advice =
         "raise FORMAT, unless earlier builds of it can read these files, and this one theirs";
-    assert_eq!((FORMAT, checksum), (18, 3_004_001_086), "{advice}");
+    assert_eq!((FORMAT, checksum), (19, 0), "{advice}");
 }
 
 #[test]
 fn a_folder_of_another_build_is_refused_and_unchanged_even_if_that_has_our_number() {
-    for format in [FORMAT - 1, FORMAT, FORMAT + 1] {
+    for format in OLDEST_FORMAT - 1..=FORMAT + 1 {
         let disk = used_disk();
         let format_and_length = [format, 0].map(u32::to_le_bytes).concat();
         let checksum = crc_fast::crc32_iscsi(&format_and_length).to_le_bytes();

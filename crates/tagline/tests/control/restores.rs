@@ -200,8 +200,8 @@ async fn a_shard_that_is_rolled_back_with_the_control_shard_stops_if_another_nod
     let witness = status.nodes_of(Role::Log).find(|it| !control.contains(&it.id)).unwrap();
     eventually("the fourth node has saved the shard's new term", async || {
         let bytes = std::fs::read(witness.dir.join("catalog")).ok()?;
-        let ((_, _, saved), _): ((u32, ClusterId, Catalog), _) =
-            postcard::take_from_bytes(&bytes).ok()?;
+        let (_, rest): ((u32, ClusterId), _) = tagline_log::format::take(&bytes).ok()?;
+        let saved: Catalog = tagline_log::format::decode(rest).ok()?;
         (saved.milestones.get(&ShardId(shard))?.end.term >= term).then_some(())
     })
     .await;

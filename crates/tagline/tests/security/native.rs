@@ -107,8 +107,8 @@ async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
 fn peers_hello(login: Option<Bytes>) -> Vec<u8> {
     let hello = (None::<()>, Some((NodeId(2), Some(Route::Live), 1u64, "")), login);
     let body = &encode(&hello)[..];
-    let words =
-        [tagline_log::FORMAT, body.len() as u32, crc_fast::crc32_iscsi(body)].map(u32::to_le_bytes);
+    let words = [tagline_log::WIRE_VERSION, body.len() as u32, crc_fast::crc32_iscsi(body)]
+        .map(u32::to_le_bytes);
     [b"\xffTGL", words.as_flattened(), body].concat()
 }
 

@@ -1,11 +1,11 @@
 //! The part of the producer table that goes with tags to another shard.
 
-use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use super::Producers;
 use super::owners::{Forgotten, Key};
 use super::window::{Summary, Window};
+use crate::format::encoded_len;
 use crate::{Spaces, Tag};
 
 /// The most that the producers in one handover take on the wire. The summary of a single producer
@@ -32,10 +32,6 @@ impl MovedProducers {
     }
 }
 
-fn wire_bytes(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, Size::default()).expect("it can be serialized")
-}
-
 impl Producers {
     /// What must go with `tags`, which are in order, for as many producers from `first` on as fit in
     /// a handover. Also gives the first that did not fit.
@@ -57,9 +53,9 @@ impl Producers {
             if self.active.contains_key(&key) {
                 windows.extend(moving.into_iter().map(|(tag, window)| (key, tag, window)));
             }
-            let mut bytes = wire_bytes(&(&summary, &windows));
+            let mut bytes = encoded_len(&(&summary, &windows));
             if bytes > MAX_MOVED_BYTES {
-                (bytes, windows) = (wire_bytes(&summary), Vec::new());
+                (bytes, windows) = (encoded_len(&summary), Vec::new());
             }
             total_bytes += bytes;
             if total_bytes > MAX_MOVED_BYTES && !moved.summaries.is_empty() {

@@ -88,8 +88,8 @@ impl Shard {
     }
 
     fn restart(&mut self) -> usize {
-        let checkpoint = postcard::to_stdvec(&self.state).unwrap();
-        self.state = postcard::from_bytes(&checkpoint).unwrap();
+        let checkpoint = crate::format::encode(&self.state);
+        self.state = crate::format::decode(&checkpoint).unwrap();
         assert!(self.state.producers.is_sound());
         checkpoint.len()
     }

@@ -48,7 +48,7 @@ fn carry(
 }
 
 fn wire_bytes(handover: &Handover) -> usize {
-    postcard::to_stdvec(handover).unwrap().len()
+    crate::format::encode(handover).len()
 }
 
 #[test]
@@ -196,7 +196,7 @@ fn the_producers_in_a_handover_take_at_most_four_mebibytes_however_large_their_w
         while let Some(first) = next {
             let moved;
             (moved, next) = table.pack(&tags, first);
-            assert!(postcard::to_stdvec(&moved).unwrap().len() <= (4 << 20) + 16);
+            assert!(crate::format::encode(&moved).len() <= (4 << 20) + 16);
             arrived.unpack(moved, |_| true, 0, &Spaces::default());
         }
         assert_eq!(arrived.pairs(), table.pairs());

@@ -1,0 +1,121 @@
+//! Versions of what is stored, and how a build reads what earlier releases wrote.
+//!
+//! A build reads every disk format from [`OLDEST_FORMAT`] to [`FORMAT`]. Stored types only grow: a
+//! later format adds [fields](FieldSince) and [variants](VariantSince), and a value is written in the
+//! oldest format that can express it. A value with nothing new in it therefore keeps its bytes, and
+//! no data directory is ever converted. `docs/formats.md` has the recipe.
+//!
+//! ```text
+//! value  = [prefix] postcard             without a prefix, it is of format 18
+//! prefix = 0x80 + (format - 18), 0x00    a padded varint, which postcard never writes
+//! ```
+
+mod since;
+#[cfg(test)]
+mod tests;
+
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use since::in_oldest_format;
+pub use since::{FieldSince, VariantSince, in_format};
+
+use crate::Appender;
+
+/// The newest disk format that this build reads and writes.
+pub const FORMAT: u32 = 19;
+/// The oldest disk format that this build reads.
+pub const OLDEST_FORMAT: u32 = 18;
+/// The version of the protocol between Tagline's own processes. Both ends must have the same.
+pub const WIRE_VERSION: u32 = 19;
+
+/// The format of a value that has no prefix.
+const PLAIN_FORMAT: u32 = 18;
+const PREFIX_BYTES: usize = 2;
+
+/// Why bytes are not a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// A later build wrote them.
+    #[error("it is in format {0}, which only a newer build of Tagline reads")]
+    TooNew(u32),
+    /// No build wrote them.
+    #[error("it is malformed")]
+    Malformed,
+}
+
+/// The bytes of `value`, in the oldest format that can express it.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    append(value, &mut bytes);
+    bytes
+}
+
+/// Adds what [`encode`] would give to the end of `bytes`.
+#[inline]
+pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    let ((), format) = in_oldest_format(|format| {
+        bytes.truncate(start);
+        if format > PLAIN_FORMAT {
+            bytes.extend(prefix(format));
+        }
+        postcard::serialize_with_flavor(value, Appender(bytes))
+    });
+    // Only a value that begins with raw bytes can look as if it had a prefix.
+    if format == PLAIN_FORMAT && split_prefix(&bytes[start..]).is_some() {
+        bytes.splice(start..start, prefix(format));
+    }
+}
+
+/// Adds `value` in this build's own format. That is one pass, however late a new field comes in it.
+#[inline]
+pub fn append_newest(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    bytes.extend(prefix(FORMAT));
+    in_format(FORMAT, || postcard::serialize_with_flavor(value, Appender(bytes)))
+        .expect("the newest format expresses every value");
+}
+
+/// About how many bytes [`encode`] would give.
+pub fn encoded_len(value: &impl Serialize) -> usize {
+    let (len, format): (usize, _) =
+        in_oldest_format(|_| postcard::serialize_with_flavor(value, Size::default()));
+    len + if format > PLAIN_FORMAT { PREFIX_BYTES } else { 0 }
+}
+
+/// The value at the start of `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    take(bytes).map(|(value, _)| value)
+}
+
+/// The value at the start of `bytes`, and what follows it.
+#[inline]
+pub fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), DecodeError> {
+    take_up_to(FORMAT, bytes)
+}
+
+/// The same for a reader that knows no format after `newest`.
+#[inline]
+fn take_up_to<'a, T: Deserialize<'a>>(
+    newest: u32,
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    let (format, body) = split_prefix(bytes).unwrap_or((PLAIN_FORMAT, bytes));
+    if format > newest {
+        return Err(DecodeError::TooNew(format));
+    }
+    in_format(format, || postcard::take_from_bytes(body)).or(Err(DecodeError::Malformed))
+}
+
+fn prefix(format: u32) -> [u8; PREFIX_BYTES] {
+    const _: () = assert!(FORMAT - PLAIN_FORMAT < 0x80);
+    [0x80 + (format - PLAIN_FORMAT) as u8, 0]
+}
+
+#[inline]
+fn split_prefix(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    match bytes {
+        [first @ 0x80..=0xff, 0, body @ ..] => Some((PLAIN_FORMAT + u32::from(first - 0x80), body)),
+        _ => None,
+    }
+}
