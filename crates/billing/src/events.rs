@@ -1,12 +1,10 @@
 //! The four kinds of input, and what makes one bad (rule 7).
 
 use serde::{Deserialize, Serialize};
+pub use tagline_stream::Id;
 use tagline_stream::{Decoded, Message, Time};
 
 use crate::json::{Field, fields};
-
-/// An id or an advertiser. It is kept inline, so that no event allocates.
-pub type Id = arrayvec::ArrayString<64>;
 
 const MAX_PRICE: u64 = 1_000_000_000;
 const MAX_BUDGET: u64 = 1_000_000_000_000_000;

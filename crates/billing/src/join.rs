@@ -121,7 +121,7 @@ impl Join {
         for _ in 0..RELEASE_CLICKS {
             let Some(click) = self.waiting.pop_due(id, watermark) else { return };
             if let Waiting { click_id, ts, reason: Some(reason) } = click {
-                let row = Unbilled { click_id, impression_id: *id, reason, ts };
+                let row = Unbilled { click_id, impression_id: id.clone(), reason, ts };
                 out.emit_at(ts, Either::Right(row));
             }
         }
@@ -130,7 +130,7 @@ impl Join {
 }
 
 fn pack(id: &Id) -> Packed {
-    Packed::new(id).expect("an id has 1 to 64 bytes")
+    Packed::new(id).expect("an id has 1 to 512 bytes")
 }
 
 fn charge(id: &Id, held: &mut Held, click: Waiting, out: &mut Out<'_, Outcome>) {
@@ -139,7 +139,7 @@ fn charge(id: &Id, held: &mut Held, click: Waiting, out: &mut Out<'_, Outcome>) 
     let Waiting { click_id, ts, .. } = click;
     out.emit_at(
         ts,
-        Either::Left(Billable { click_id, impression_id: *id, advertiser, amount, ts }),
+        Either::Left(Billable { click_id, impression_id: id.clone(), advertiser, amount, ts }),
     );
 }
 

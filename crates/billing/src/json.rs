@@ -71,12 +71,12 @@ impl Field<'_> {
     #[inline(always)]
     pub fn id(self) -> Result<Id, String> {
         let id = match self.value {
-            Some(Value::Plain(text)) => Id::from(text).ok(),
-            Some(Value::Json(text)) => short_string(text),
+            Some(Value::Plain(text)) => Some(Id::new(text)),
+            Some(Value::Json(text)) => string(text),
             _ => None,
         };
-        let id = id.filter(|id| !id.is_empty());
-        id.ok_or_else(|| self.error(format_args!("a string of 1 to 64 bytes")))
+        let id = id.filter(|id| (1..=512).contains(&id.len()));
+        id.ok_or_else(|| self.error(format_args!("a string of 1 to 512 bytes")))
     }
 
     #[cold]
@@ -100,7 +100,7 @@ impl<'a> Visitor<'a> for Object<'_, 'a> {
 
     fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<(), M::Error> {
         while let Some((name, value)) = map.next_entry::<&RawValue, &RawValue>()? {
-            let Some(name) = short_string(name.get()) else { continue };
+            let Some(name) = string(name.get()) else { continue };
             if let Some(field) = self.0.iter_mut().find(|field| *field.name == *name) {
                 field.value = Some(Value::Json(value.get()));
             }
@@ -109,10 +109,10 @@ impl<'a> Visitor<'a> for Object<'_, 'a> {
     }
 }
 
-/// The string that sound JSON text stands for, if it is one of at most 64 bytes.
-fn short_string(text: &str) -> Option<Id> {
+/// The string that sound JSON text stands for, if it is one.
+fn string(text: &str) -> Option<Id> {
     match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-        Some(plain) if !plain.contains('\\') => Id::from(plain).ok(),
+        Some(plain) if !plain.contains('\\') => Some(Id::new(plain)),
         _ => serde_json::from_str(text).ok(),
     }
 }

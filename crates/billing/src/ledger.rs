@@ -16,7 +16,7 @@ impl Entry {
     pub fn advertiser(&self) -> Id {
         match self {
             Self::Click(Billable { advertiser, .. }) | Self::Budget(Budget { advertiser, .. }) => {
-                *advertiser
+                advertiser.clone()
             }
         }
     }
@@ -58,6 +58,7 @@ impl Account {
             Entry::Click(Billable { click_id, impression_id, amount, ts, .. }) => {
                 let (seq, total) = (self.seq + 1, self.total + u128::from(amount));
                 (self.seq, self.total) = (seq, total);
+                let advertiser = advertiser.clone();
                 let charge = Charge { click_id, impression_id, advertiser, amount, seq, total, ts };
                 out.emit(Either::Left(charge));
             }

@@ -54,12 +54,12 @@ fn billing(job: &mut Job) {
     job.pace(["impressions", "clicks"], attribution, pace_above.as_u64());
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (billable, unbilled) = impressions
-        .key_by(|impression| impression.impression_id)
+        .key_by(|impression| impression.impression_id.clone())
         .already_partitioned()
-        .connect(clicks.key_by(|click| click.impression_id).already_partitioned())
+        .connect(clicks.key_by(|click| click.impression_id.clone()).already_partitioned())
         .process(|state| Join::new(state, millis(attribution)))
         .split();
-    unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id));
+    unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id.clone()));
 
     // Rules 3 and 4: the ledger, and cutoffs. It waits for no shard but the one that has news.
     let (billable, charged) = billable.branch(Activity::of_charge);
@@ -70,17 +70,17 @@ fn billing(job: &mut Job) {
         .ahead()
         .scan("accounts", Account::post)
         .split();
-    charges.write(Sink::json("charges").keyed_by(|it: &Charge| it.advertiser));
-    cutoffs.write(Sink::json("cutoffs").keyed_by(|it: &Cutoff| it.advertiser));
+    charges.write(Sink::json("charges").keyed_by(|it: &Charge| it.advertiser.clone()));
+    cutoffs.write(Sink::json("cutoffs").keyed_by(|it: &Cutoff| it.advertiser.clone()));
 
     // Rule 5: windows.
     bids.map(Activity::of_bid)
         .merge(shown.flat_map(|it| it))
         .merge(charged)
-        .key_by(|activity| activity.advertiser)
+        .key_by(|activity| activity.advertiser.clone())
         .tumbling(MINUTE)
         .merging_late_events()
         .aggregate("spend", |sum: &mut Counts, activity| sum.add(&activity.counts), Counts::add)
         .map(Spend::of)
-        .write(Sink::json("spend").keyed_by(|it: &Spend| it.advertiser));
+        .write(Sink::json("spend").keyed_by(|it: &Spend| it.advertiser.clone()));
 }

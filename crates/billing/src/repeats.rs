@@ -130,7 +130,7 @@ impl Repeats {
             suspect.expiry = Some(expiry);
             if (was_unseen || offset < inherited.blind_end) && suspect.end < summary.blind_end {
                 suspect.end = summary.blind_end;
-                self.unnamed.push(&ONLY, (*id, suspect.end));
+                self.unnamed.push(&ONLY, (id.clone(), suspect.end));
             }
         }
         if offset + 1 < suspect.end {

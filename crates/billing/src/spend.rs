@@ -40,12 +40,12 @@ impl Activity {
         impression
             .waits_from
             .is_none()
-            .then_some(Self { advertiser: impression.advertiser, counts })
+            .then_some(Self { advertiser: impression.advertiser.clone(), counts })
     }
 
     pub fn of_charge(click: &Billable) -> Self {
         let counts = Counts { clicks: 1, spend: click.amount, ..Counts::default() };
-        Self { advertiser: click.advertiser, counts }
+        Self { advertiser: click.advertiser.clone(), counts }
     }
 }
 

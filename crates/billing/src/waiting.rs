@@ -17,7 +17,7 @@ use crate::join::Reason;
 const FANOUT: u64 = 64;
 
 /// A click that has had no `unbilled` row.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Waiting {
     pub click_id: Id,
     pub ts: Time,
@@ -95,7 +95,7 @@ impl WaitingClicks {
         }
         let mut click = self.clicks.get_mut(id, number).expect("it was just found");
         click.reason = None;
-        Some(*click)
+        Some(click.clone())
     }
 
     /// A node is searched in vain again only if one more of its clicks has been passed for good.
@@ -108,7 +108,7 @@ impl WaitingClicks {
                 _ => Finding::Match(node.start),
             };
         }
-        if let Some(earliest) = self.earliest.get(&(*id, node)).filter(|it| **it > *times.end()) {
+        if let Some(earliest) = self.earliest.get(&(id.clone(), node)).filter(|it| **it > *times.end()) {
             return Finding::Earliest(*earliest);
         }
         let (width, mut earliest) = (node.width / FANOUT, Time::MAX);
@@ -120,7 +120,7 @@ impl WaitingClicks {
             }
         }
         if end <= numbers.end {
-            self.earliest.insert(&(*id, node), earliest);
+            self.earliest.insert(&(id.clone(), node), earliest);
         }
         Finding::Earliest(earliest)
     }
@@ -128,7 +128,7 @@ impl WaitingClicks {
     /// Takes the first click, with its final reason, if it has one at this watermark of `impressions`.
     pub fn pop_due(&mut self, id: &Id, watermark: Time) -> Option<Waiting> {
         let number = self.clicks.numbers(id).next()?;
-        let mut click = *self.clicks.get(id, number).expect("a queue has no gaps");
+        let mut click = self.clicks.get(id, number).expect("a queue has no gaps").clone();
         if click.reason == Some(Reason::NoImpression) {
             if self.is_duplicate(id, number, click.ts) {
                 click.reason = Some(Reason::Duplicate);
@@ -141,7 +141,7 @@ impl WaitingClicks {
         while self.duplicates.pop_if(id, |it| it.end <= end).is_some() {}
         let widths = std::iter::successors(Some(FANOUT), |width| width.checked_mul(FANOUT));
         for width in widths.take_while(|&width| end.is_multiple_of(width)) {
-            self.earliest.remove(&(*id, Node { start: end - width, width }));
+            self.earliest.remove(&(id.clone(), Node { start: end - width, width }));
         }
         Some(click)
     }

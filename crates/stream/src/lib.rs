@@ -13,6 +13,7 @@
 mod digest;
 mod encoding;
 mod flow;
+mod id;
 pub mod inspect;
 mod packed;
 mod plan;
@@ -29,6 +30,7 @@ pub use flow::{
     Chores, Decoded, Definition, Either, Job, Keyed, Message, Out, Params, Process, Reject,
     Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
 };
+pub use id::Id;
 pub use packed::Packed;
 pub use plan::{JobSpec, PlanError};
 pub use program::main;

@@ -2,7 +2,10 @@
 //!
 //! ```text
 //! packed = alphabet * 64 + length - 1: u8, codes          the first code in the lowest bits
+//!        | 0xc0, 0xff, text                               if it has over 64 bytes
 //! ```
+//!
+//! The second form starts as a text of the one byte 0xff would, which is not UTF-8.
 
 use std::fmt;
 
@@ -11,7 +14,12 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const MAX_LEN: usize = 64;
+use crate::Id;
+
+const MAX_SHORT: usize = 64;
+const MAX_LONG: usize = 512;
+const LONG_HEAD: u8 = 0xc0;
+const LONG_CODE: u8 = 0xff;
 
 /// The characters of ids in common use, narrowest first: hashes, UUIDs, and names or base64url.
 /// Any other text is stored as it is, as if by a fourth alphabet that has every byte.
@@ -40,36 +48,61 @@ static CODES: [[u8; 4]; 256] = {
     codes
 };
 
-/// A string of 1 to 64 bytes, for state that holds millions of them. Hex digits take half of their
-/// usual room, a UUID five eighths and most names three quarters. Nothing takes more.
+/// A string of 1 to 512 bytes, for state that holds millions of them. Hex digits take half of their
+/// usual room, a UUID five eighths and most names three quarters. One of over 64 bytes is not
+/// made smaller, and takes two bytes more.
 ///
 /// ```
 /// let id = tagline_stream::Packed::new("9f86d081884c7d65").unwrap();
 /// assert_eq!(id.text().as_str(), "9f86d081884c7d65");
 /// ```
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Packed {
+pub struct Packed(Form);
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Form {
+    Short(Short),
+    Long(Box<str>),
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Short {
     head: u8,
-    codes: ArrayVec<u8, MAX_LEN>,
+    codes: ArrayVec<u8, MAX_SHORT>,
 }
 
 /// The alphabet and the length that a head stands for.
 fn unfold(head: u8) -> (usize, usize) {
-    (usize::from(head) / MAX_LEN, usize::from(head) % MAX_LEN + 1)
+    (usize::from(head) / MAX_SHORT, usize::from(head) % MAX_SHORT + 1)
 }
 
 impl Packed {
     /// Packs the text, unless it is empty or too long.
     #[inline]
     pub fn new(text: &str) -> Option<Self> {
-        if !(1..=MAX_LEN).contains(&text.len()) {
-            return None;
+        match text.len() {
+            1..=MAX_SHORT => Some(Self(Form::Short(Short::new(text)))),
+            length => (1..=MAX_LONG).contains(&length).then(|| Self(Form::Long(text.into()))),
         }
+    }
+
+    /// The text that was packed.
+    pub fn text(&self) -> Id {
+        match &self.0 {
+            Form::Short(short) => Id::new(&short.text()),
+            Form::Long(text) => Id::new(text),
+        }
+    }
+}
+
+impl Short {
+    #[inline]
+    fn new(text: &str) -> Self {
         let codes_of = |byte: &u8| CODES[usize::from(*byte)];
         let seen = text.bytes().fold(0, |seen, byte| seen | u32::from_le_bytes(codes_of(&byte)));
         let alphabet = (0..3).find(|&it| seen.to_le_bytes()[it] & ABSENT == 0).unwrap_or(3);
         // Eight codes fill a whole number of bytes.
-        let (bits, mut all) = (BITS[alphabet], [0; MAX_LEN]);
+        let (bits, mut all) = (BITS[alphabet], [0; MAX_SHORT]);
         for (number, group) in text.as_bytes().chunks(8).enumerate() {
             let word =
                 group.iter().rfold(0, |word, it| word << bits | u64::from(codes_of(it)[alphabet]));
@@ -77,11 +110,10 @@ impl Packed {
         }
         let mut codes = ArrayVec::from(all);
         codes.truncate((text.len() * bits).div_ceil(8));
-        Some(Self { head: (alphabet * MAX_LEN + text.len() - 1) as u8, codes })
+        Self { head: (alphabet * MAX_SHORT + text.len() - 1) as u8, codes }
     }
 
-    /// The text that was packed.
-    pub fn text(&self) -> ArrayString<MAX_LEN> {
+    fn text(&self) -> ArrayString<MAX_SHORT> {
         let ((alphabet, len), mut text) = (unfold(self.head), ArrayString::new());
         let Some(characters) = ALPHABETS.get(alphabet) else {
             text.push_str(str::from_utf8(&self.codes).expect("checked when it was made"));
@@ -117,9 +149,13 @@ impl Serialize for Packed {
         if serializer.is_human_readable() {
             return serializer.serialize_str(&self.text());
         }
-        let mut tuple = serializer.serialize_tuple(1 + self.codes.len())?;
-        tuple.serialize_element(&self.head)?;
-        self.codes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        let Short { head, codes } = match &self.0 {
+            Form::Short(short) => short,
+            Form::Long(text) => return (LONG_HEAD, LONG_CODE, text).serialize(serializer),
+        };
+        let mut tuple = serializer.serialize_tuple(1 + codes.len())?;
+        tuple.serialize_element(head)?;
+        codes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
         tuple.end()
     }
 }
@@ -128,7 +164,7 @@ impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match deserializer.is_human_readable() {
             true => deserializer.deserialize_str(Reader),
-            false => deserializer.deserialize_tuple(1 + MAX_LEN, Reader),
+            false => deserializer.deserialize_tuple(1 + MAX_SHORT, Reader),
         }
     }
 }
@@ -139,7 +175,7 @@ impl<'de> Visitor<'de> for Reader {
     type Value = Packed;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a string of 1 to 64 bytes")
+        f.write_str("a string of 1 to 512 bytes")
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<Packed, E> {
@@ -151,11 +187,14 @@ impl<'de> Visitor<'de> for Reader {
         let head = next()?;
         let (alphabet, len) = unfold(head);
         let codes = (0..(len * BITS[alphabet]).div_ceil(8)).map(|_| next());
-        let codes: ArrayVec<u8, MAX_LEN> = codes.collect::<Result<_, _>>()?;
-        if alphabet == ALPHABETS.len() {
+        let codes: ArrayVec<u8, MAX_SHORT> = codes.collect::<Result<_, _>>()?;
+        if head == LONG_HEAD && codes[0] == LONG_CODE {
+            let text = bytes.next_element::<String>()?;
+            return self.visit_str(&text.ok_or_else(|| A::Error::custom("cut short"))?);
+        } else if alphabet == ALPHABETS.len() {
             str::from_utf8(&codes).map_err(A::Error::custom)?;
         }
-        Ok(Packed { head, codes })
+        Ok(Packed(Form::Short(Short { head, codes })))
     }
 }
 
@@ -173,18 +212,19 @@ mod tests {
     }
 
     #[test]
-    fn common_ids_take_fewer_bytes_and_none_takes_more() {
+    fn common_ids_take_fewer_bytes_and_no_short_one_takes_more() {
         assert_eq!(stored("9f86d081884c7d65").len(), 1 + 8);
         assert_eq!(stored("123E4567-e89b-12d3-a456-426614174000").len(), 1 + 23);
         assert_eq!(stored("Acme-Corp_12").len(), 1 + 9);
         assert_eq!(stored("crème brûlée").len(), 1 + 15);
-        assert!(Packed::new("").is_none() && Packed::new(&"0".repeat(65)).is_none());
+        assert_eq!(stored(&"0".repeat(512)).len(), 2 + 2 + 512);
+        assert!(Packed::new("").is_none() && Packed::new(&"0".repeat(513)).is_none());
     }
 
     proptest! {
         #[test]
         fn any_text_comes_back_from_between_other_values(
-            text in "[0-9a-f]{1,64}|[0-9a-fA-F_.:/+=#@|-]{1,64}|[0-9a-zA-Z_-]{1,64}|[ -~]{1,64}|.{1,16}"
+            text in "[0-9a-f]{1,64}|[0-9a-fA-F_.:/+=#@|-]{1,64}|[0-9a-zA-Z_-]{1,64}|[ -~]{1,70}|.{1,128}"
         ) {
             let bytes = [&stored(&text)[..], &[7]].concat();
             let (packed, next): (Packed, u8) = take(&mut &bytes[..]).unwrap();
