@@ -9,6 +9,7 @@ use crate::json::{Field, fields};
 const MAX_PRICE: u64 = 1_000_000_000;
 const MAX_BUDGET: u64 = 1_000_000_000_000_000;
 const HOUR_MS: Time = 3_600_000;
+const TEN_YEARS_MS: u64 = 315_576_000_000;
 
 type Decoding<T> = Result<Decoded<T>, String>;
 
@@ -98,8 +99,25 @@ fn timed<T>(
     rest: impl FnOnce() -> Result<T, String>,
 ) -> Decoding<T> {
     let ts = ts.number(Time::MAX as u64)? as Time;
-    if ts > message.logged + HOUR_MS {
-        return Err("ts is over an hour ahead of the time at which the record was logged".into());
+    if ts.abs_diff(message.logged) > HOUR_MS as u64 {
+        check_distant_time(ts, message.logged)?;
     }
     Ok(if heartbeat.is_true() { Decoded::Heartbeat(ts) } else { Decoded::Event(rest()?, ts) })
+}
+
+/// An old `ts` may be right, unless it would be a recent one in another unit.
+#[cold]
+fn check_distant_time(ts: Time, logged: Time) -> Result<(), String> {
+    const AHEAD: &str = "ts is over an hour ahead of the time at which the record was logged";
+    let readings = [
+        (ts, "milliseconds"),
+        (ts.saturating_mul(1000), "seconds"),
+        (ts / 1000, "microseconds"),
+        (ts / 1_000_000, "nanoseconds"),
+    ];
+    match readings.into_iter().find(|(ms, _)| ms.abs_diff(logged) <= TEN_YEARS_MS) {
+        Some((ms, unit)) if ms != ts => Err(format!("ts seems to be in {unit}, not milliseconds")),
+        _ if ts > logged => Err(AHEAD.into()),
+        _ => Ok(()),
+    }
 }

@@ -11,6 +11,10 @@ use tagline_stream::Message;
 
 use crate::events::Id;
 use crate::flat::{self, Value};
+use crate::number::{NotWhole, whole};
+
+const MAX_ID_BYTES: usize = 512;
+const NOT_A_NUMBER: &str = "is neither a number nor a string of digits alone";
 
 /// A field's name, and its value if the object has it.
 #[derive(Clone, Copy)]
@@ -25,8 +29,8 @@ pub fn fields<'a, const N: usize>(
     message: &Message<'a>,
     names: [&'static str; N],
 ) -> Result<[Field<'a>; N], String> {
-    let value = message.value.filter(|it| !it.is_empty()).ok_or("the value is null or empty")?;
-    let text = str::from_utf8(value).map_err(|_| "the value is not UTF-8")?;
+    let value = message.json().filter(|it| !it.is_empty()).ok_or("the value is null or empty")?;
+    let text = str::from_utf8(value).map_err(|_| not_utf8(message))?;
     let mut values = [None; N];
     let quickly = flat::read(
         text,
@@ -43,49 +47,107 @@ pub fn fields<'a, const N: usize>(
 }
 
 #[cold]
-fn parse<'a>(text: &'a str, fields: &mut [Field<'a>]) -> Result<(), String> {
-    let mut parser = serde_json::Deserializer::from_str(text);
-    let parsed = parser.deserialize_map(Object(fields)).and_then(|()| parser.end());
-    // The parser's own message may quote any amount of the value.
-    parsed.map_err(|error| format!("not one JSON object: see column {}", error.column()))
+fn not_utf8(message: &Message<'_>) -> &'static str {
+    match message.value {
+        Some([0xff, 0xfe, ..] | [0xfe, 0xff, ..]) => "the value is UTF-16, not UTF-8",
+        Some([0, ..]) => "the value is not UTF-8; it may be a schema registry's Avro or Protobuf",
+        _ => "the value is not UTF-8",
+    }
 }
 
-impl Field<'_> {
+#[cold]
+fn parse<'a>(text: &'a str, fields: &mut [Field<'a>]) -> Result<(), String> {
+    let mut parser = serde_json::Deserializer::from_str(text);
+    parser.deserialize_map(Object(fields)).map_err(|error| match error.is_data() {
+        // Here the parser's own message may quote any amount of the value.
+        true => "the value is not a JSON object".into(),
+        false => format!("bad JSON: {error}"),
+    })?;
+    parser.end().map_err(|error| format!("bytes follow the object, at column {}", error.column()))
+}
+
+impl<'a> Field<'a> {
     #[inline]
     pub fn is_true(self) -> bool {
         matches!(self.value, Some(Value::Json("true")))
     }
 
+    /// A whole number from 0 to `max`.
     #[inline(always)]
     pub fn number(self, max: u64) -> Result<u64, String> {
-        let number = match self.value {
-            Some(Value::Whole(number)) => Some(number),
-            // Signed, because `-0` is an integer in range.
-            Some(Value::Json(text)) => text.parse::<i64>().ok().and_then(|it| it.try_into().ok()),
-            _ => None,
-        };
-        let number = number.filter(|&number| number <= max);
-        number.ok_or_else(|| self.error(format_args!("an integer from 0 to {max}")))
+        match self.value {
+            Some(Value::Whole(number)) if number <= max => Ok(number),
+            _ => self.unusual_number(max),
+        }
     }
 
+    /// A string may have only digits, since in some countries `"1.000"` is a thousand.
+    #[cold]
+    fn unusual_number(self, max: u64) -> Result<u64, String> {
+        let number = match self.required()? {
+            Value::Whole(number) => Ok(number),
+            Value::Json(text) if matches!(text.as_bytes()[0], b'-' | b'0'..=b'9') => whole(text),
+            Value::Plain(text) if is_digits(text) => whole(text),
+            Value::Plain(_) => return Err(self.error(NOT_A_NUMBER)),
+            Value::Json(text) => {
+                let digits = string(text).filter(|text| is_digits(text));
+                whole(&digits.ok_or_else(|| self.error(NOT_A_NUMBER))?)
+            }
+        };
+        match number {
+            Ok(number) if number <= max => Ok(number),
+            Ok(_) | Err(NotWhole::TooLarge) => Err(self.error(format_args!("is over {max}"))),
+            Err(NotWhole::Negative) => Err(self.error("is negative")),
+            Err(NotWhole::Fractional) => Err(self.error("is not a whole number")),
+        }
+    }
+
+    /// A string of 1 to [`MAX_ID_BYTES`], or a number that has only digits.
     #[inline(always)]
     pub fn id(self) -> Result<Id, String> {
-        let id = match self.value {
-            Some(Value::Plain(text)) => Some(Id::new(text)),
-            Some(Value::Json(text)) => string(text),
-            _ => None,
-        };
-        let id = id.filter(|id| (1..=512).contains(&id.len()));
-        id.ok_or_else(|| self.error(format_args!("a string of 1 to 512 bytes")))
+        match self.value {
+            Some(Value::Plain(text)) if (1..=MAX_ID_BYTES).contains(&text.len()) => {
+                Ok(Id::new(text))
+            }
+            _ => self.unusual_id(),
+        }
     }
 
     #[cold]
-    fn error(self, expected: fmt::Arguments<'_>) -> String {
-        match self.value {
-            None => format!("{} is missing", self.name),
-            Some(_) => format!("{} is not {expected}", self.name),
+    fn unusual_id(self) -> Result<Id, String> {
+        let id = match self.required()? {
+            Value::Plain(text) => Id::new(text),
+            Value::Whole(number) => Id::new(itoa::Buffer::new().format(number)),
+            Value::Json(text) if is_digits(text) => Id::new(text),
+            Value::Json(text) if text.starts_with('"') => {
+                string(text).ok_or_else(|| self.error("has half of a surrogate pair"))?
+            }
+            Value::Json(_) => {
+                return Err(self.error("is neither a string nor a number of digits alone"));
+            }
+        };
+        match id.len() {
+            0 => Err(self.error("is empty")),
+            1..=MAX_ID_BYTES => Ok(id),
+            bytes => Err(self.error(format_args!("has {bytes} bytes, over {MAX_ID_BYTES}"))),
         }
     }
+
+    fn required(self) -> Result<Value<'a>, String> {
+        match self.value {
+            None => Err(self.error("is missing")),
+            Some(Value::Json("null")) => Err(self.error("is null")),
+            Some(value) => Ok(value),
+        }
+    }
+
+    fn error(self, cause: impl fmt::Display) -> String {
+        format!("{} {cause}", self.name)
+    }
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// Notes the values of the fields that are wanted.
@@ -132,13 +194,15 @@ mod tests {
         let odd = "-0 -1 00 01 1.0 1e2 1E2 1. true truex null [] {} {\"ts\":1} \"\\ud800\" \"\\n\"";
         let mut text = String::from("{");
         for _ in 0..rng.random_range(1..5) {
-            let value = match rng.random_range(0..8) {
+            let value = match rng.random_range(0..10) {
                 0 => odd.split(' ').nth(rng.random_range(0..16)).unwrap().to_string(),
-                1 => format!("\"{}\"", "é".repeat(rng.random_range(31..34))),
+                1 => format!("\"{}\"", "é".repeat(rng.random_range(255..258))),
                 2 => format!("\"{}\"", "a".repeat(rng.random_range(0..67))),
                 3 => "9".repeat(rng.random_range(17..22)),
                 4 => (1_000_000_000 + rng.random_range(-1..2)).to_string(),
                 5 => ((1_u128 << rng.random_range(63..65)) - rng.random_range(0..2)).to_string(),
+                6 => format!("\"{}\"", "1".repeat(rng.random_range(1..22))),
+                7 => format!("\"{}\"", ["007", "1.0", "-1", " 1", "1e3"][rng.random_range(0..5)]),
                 _ => rng.random_range(0..20).to_string(),
             };
             text += &format!("\"{}\":{value},", names[rng.random_range(0..names.len())]);
@@ -150,7 +214,8 @@ mod tests {
             let gone = at..text.len().min(at + usize::from(rng.random_ratio(1, 4)));
             text.splice(gone, [strays[rng.random_range(0..strays.len())]]);
         }
-        String::from_iter(text)
+        // A zero at the start would be a schema registry's, which neither parser sees.
+        String::from_iter(text).trim_start_matches('\0').into()
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod flat;
 mod join;
 mod json;
 mod ledger;
+mod number;
 mod repeats;
 mod spend;
 mod waiting;
@@ -28,7 +29,7 @@ use ledger::{Account, Charge, Cutoff, Entry};
 use spend::{Activity, Counts, Spend};
 
 /// The job, for a worker to run.
-pub const BILLING: Definition = Definition::new("billing", billing);
+pub const BILLING: Definition = Definition::new("billing", billing).version(2);
 
 const MINUTE: Duration = Duration::from_secs(60);
 

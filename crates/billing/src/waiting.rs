@@ -108,7 +108,9 @@ impl WaitingClicks {
                 _ => Finding::Match(node.start),
             };
         }
-        if let Some(earliest) = self.earliest.get(&(id.clone(), node)).filter(|it| **it > *times.end()) {
+        if let Some(earliest) =
+            self.earliest.get(&(id.clone(), node)).filter(|it| **it > *times.end())
+        {
             return Finding::Earliest(*earliest);
         }
         let (width, mut earliest) = (node.width / FANOUT, Time::MAX);

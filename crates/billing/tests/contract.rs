@@ -248,22 +248,22 @@ fn bad_input_gives_one_reject_each_and_moves_no_watermark() {
     let fields = [
         r#""cpc":1000000001"#,
         r#""cpc":-1"#,
-        r#""cpc":-0.0"#,
-        r#""cpc":1.0"#,
-        r#""cpc":1e3"#,
-        r#""cpc":"1""#,
+        r#""cpc":-0.1"#,
+        r#""cpc":1.5"#,
+        r#""cpc":1e-3"#,
+        r#""cpc":"one""#,
         r#""cpc":null"#,
         r#""cpc":01"#,
         r#""ts":99999999999999999999"#,
         r#""advertiser":"""#,
-        r#""advertiser":7"#,
+        r#""advertiser":-7"#,
         r#""advertiser":"\ud800""#,
         r#""other":"\x""#,
         r#""other":[1,]"#,
         r#""\x":1"#,
         "\"a\tb\":1",
         "1:1",
-        &format!(r#""advertiser":"{}\u00e9""#, "a".repeat(63)),
+        &format!(r#""advertiser":"{}\u00e9""#, "a".repeat(511)),
     ];
     let mut bad: Vec<Vec<u8>> = fields.map(|it| with(it).into_bytes()).into();
     let others = ["", "{", "{}", "null", r#"[99999,false,"i","a",1]"#, r#"{"heartbeat":true}"#];

@@ -13,6 +13,7 @@
 mod digest;
 mod encoding;
 mod flow;
+mod framing;
 mod id;
 pub mod inspect;
 mod packed;

@@ -164,13 +164,13 @@ impl<T: 'static> Source<T> {
     }
 
     /// A stream of JSON values. Each happened when it was logged, unless [`Source::timed_by`].
+    /// A value may have any of the framings that [`Message::json`] removes.
     pub fn json(stream: &str) -> Self
     where
         T: DeserializeOwned,
     {
         let source = Self::new(stream, |message| {
-            let event = serde_json::from_slice(message.value.ok_or("the value is null")?);
-            Ok(Decoded::Event(event.map_err(|error| error.to_string())?, message.logged))
+            Ok(Decoded::Event(crate::framing::from_json(message)?, message.logged))
         });
         Self { is_timed_by_log: true, ..source }
     }

@@ -20,7 +20,7 @@ pub(crate) enum Flaw {
     FarFuture,
     EmptyName,
     LongName,
-    /// Money out of range; on `clicks`, which has none, an id that is a number.
+    /// Money out of range; on `clicks`, which has none, an id that is a negative number.
     BadAmount,
     /// A heartbeat on `budgets`; elsewhere, one from the far future.
     BadHeartbeat,
@@ -62,8 +62,8 @@ impl Garbage {
         let far_future = ts + 2 * 3_600_000;
         let name = match flaw {
             Flaw::EmptyName => String::new(),
-            // 33 characters, but 66 bytes.
-            Flaw::LongName => r"\u00e9".repeat(33),
+            // 257 characters, but 514 bytes.
+            Flaw::LongName => r"\u00e9".repeat(257),
             _ => advertisers.name(self.advertiser).to_owned(),
         };
         let amount = |limit: u64| if flaw == Flaw::BadAmount { limit + 1 } else { 1 };
@@ -74,7 +74,7 @@ impl Garbage {
                 format!(r#""advertiser":"{name}","impression_id":"{id}","cpc":{price}"#)
             }
             Stream::Budgets => format!(r#""advertiser":"{name}","budget":{budget}"#),
-            _ if flaw == Flaw::BadAmount => format!(r#""click_id":7,"impression_id":"{id}""#),
+            _ if flaw == Flaw::BadAmount => format!(r#""click_id":-7,"impression_id":"{id}""#),
             _ => format!(r#""click_id":"{name}","impression_id":"{id}""#),
         };
         let text = match flaw {
@@ -84,7 +84,7 @@ impl Garbage {
             Flaw::NotAnObject => format!(r#"["{id}","{name}",1,{ts}]"#),
             Flaw::BytesAfter => format!(r#"{{{fields},"ts":{ts}}}x"#),
             Flaw::NoTime => format!("{{{fields}}}"),
-            Flaw::TimeAsText => format!(r#"{{{fields},"ts":"{ts}"}}"#),
+            Flaw::TimeAsText => format!(r#"{{{fields},"ts":"{ts} ms"}}"#),
             Flaw::FractionalTime => format!(r#"{{{fields},"ts":{ts}.5}}"#),
             Flaw::NegativeTime => format!(r#"{{{fields},"ts":-1}}"#),
             Flaw::FarFuture => format!(r#"{{{fields},"ts":{far_future}}}"#),

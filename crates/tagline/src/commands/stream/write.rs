@@ -14,6 +14,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 /// How much is gathered before it is sent, unless the input pauses first.
 const ROUND_BYTES: usize = 256 << 10;
 const MAX_LINE_BYTES: usize = MAX_BATCH_BYTES - 2 * ROUND_BYTES;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,9 +55,12 @@ pub async fn run(
     if args.records.is_empty() {
         let mut input = BufReader::with_capacity(ROUND_BYTES, tokio::io::stdin());
         let mut line = Vec::new();
-        while (&mut input).take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut line).await? > 0 {
+        let limit = (BYTE_ORDER_MARK.len() + MAX_LINE_BYTES + 1) as u64;
+        while (&mut input).take(limit).read_until(b'\n', &mut line).await? > 0 {
+            // Files that were joined have a mark at the start of each.
+            let text = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line);
             producer
-                .gather(client, stream, &args, line.strip_suffix(b"\n").unwrap_or(&line))
+                .gather(client, stream, &args, text.strip_suffix(b"\n").unwrap_or(text))
                 .await?;
             line.clear();
             if !input.buffer().contains(&b'\n') {
