@@ -105,4 +105,10 @@ fn cluster(page: &mut Metrics, status: &Status) {
     let watermark =
         jobs(|it| it.held_by.as_ref().map(|_| it.watermark_ms.unwrap_or(0) as f64 / 1e3));
     page.gauge("job_watermark_seconds", "Event time, or 0 while there is none", watermark);
+    let lead = jobs(|it| Some(it.watermark_lead_ms as f64 / 1e3));
+    page.gauge("job_watermark_lead_seconds", "How far a watermark is ahead of the log", lead);
+    let delay = jobs(|it| Some(it.watermark_delay_ms as f64 / 1e3));
+    page.gauge("job_watermark_delay_seconds", "How far one partition holds windows back", delay);
+    let warnings = jobs(|it| Some(it.warnings.len() as f64));
+    page.gauge("job_input_warnings", "Warnings in `status` about the job's input", warnings);
 }

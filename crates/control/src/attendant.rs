@@ -356,6 +356,11 @@ impl Attendant {
             }
         }
         let mut reports = Vec::from_iter(reports);
+        crate::input_report::abridge(
+            reports
+                .iter_mut()
+                .flat_map(|(task, report)| report.inputs.iter_mut().map(|input| (task.job, input))),
+        );
         let errors = Vec::from_iter(reports.iter_mut().filter_map(|(_, it)| it.error.as_mut()));
         let share = MAX_ERROR_BYTES.min(ALL_ERRORS_BYTES / errors.len().max(1));
         errors.into_iter().for_each(|error| error.truncate(error.floor_char_boundary(share)));

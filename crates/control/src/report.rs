@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_log::NodeId;
 
-use crate::{Job, JobId, TaskId};
+use crate::{InputReport, Job, JobId, TaskId};
 
 /// Everything that one worker should be doing. It stops whatever is not listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +88,8 @@ pub struct TaskReport {
     pub watermark_ms: Option<i64>,
     /// The input partition that holds its watermark back, unless a shuffle does.
     pub held_by: Option<String>,
+    /// What it has seen in each stream that it reads.
+    pub inputs: Vec<InputReport>,
     /// If the log refused its fence, the claim that outranked it.
     pub higher_claim: Option<u64>,
     /// Its last failure.

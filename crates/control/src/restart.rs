@@ -101,9 +101,10 @@ impl Admin {
 
 fn unrest(status: &Status) -> Vec<String> {
     let mut reasons = status.warnings.clone();
-    // This one can last for hours, and makes no restart less safe.
+    // These can last for hours, and make no restart less safe.
     let harmless = crate::status::clock_notice(&status.shards);
     reasons.retain(|reason| Some(reason) != harmless.as_ref());
+    reasons.retain(|reason| !status.jobs.iter().any(|job| job.warnings.contains(reason)));
     // Restarts are the cure for this one.
     reasons.retain(|reason| !reason.starts_with(crate::status::certificates::SUBJECT));
     reasons.extend(status.controller.is_none().then(|| "there is no controller".into()));

@@ -2,6 +2,7 @@
 
 pub(crate) mod certificates;
 mod halts;
+mod inputs;
 mod losses;
 mod stalls;
 mod survey;
@@ -11,7 +12,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tagline_log::{ClockNotice, ClockSkew, NodeId, ShardId};
 
-use crate::{TaskId, TaskReport, WorkerId};
+use crate::{InputReport, TaskId, TaskReport, WorkerId};
 
 /// The whole picture.
 #[derive(Clone, Debug, Serialize)]
@@ -173,6 +174,14 @@ pub struct JobStatus {
     pub watermark_ms: Option<i64>,
     /// What its windows wait for: that partition, or a task that is not running.
     pub held_by: Option<String>,
+    /// How far the highest watermark of its input partitions is ahead of the log's time.
+    pub watermark_lead_ms: i64,
+    /// By how much the lowest holds its windows back. Zero while a task is down or far behind.
+    pub watermark_delay_ms: i64,
+    /// What its running tasks have seen in each stream that it reads.
+    pub inputs: Vec<InputReport>,
+    /// Those of the [cluster's warnings](Status::warnings) that are about its input.
+    pub warnings: Vec<String>,
 }
 
 /// One task.

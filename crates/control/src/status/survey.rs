@@ -17,7 +17,8 @@ use super::{
 };
 use crate::protocol::Sightings;
 use crate::{
-    Admin, Catalog, Code, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat, WorkerId,
+    Admin, Catalog, Code, InputReport, Job, Phase, Reply, Request, TaskId, TaskReport, WorkerBeat,
+    WorkerId,
 };
 
 /// A node has so many times as long to answer as a majority took, within these limits.
@@ -47,7 +48,10 @@ impl Admin {
         let (mut status, catalog) = self.survey().await;
         let client = self.client().with_patience(LOG_PATIENCE);
         // If the time runs out, the tasks' own word stands.
-        let _ = timeout_at(deadline, status.judge_by_log(&client, &catalog)).await;
+        let now_ms = timeout_at(deadline, status.log_time_ms(&client));
+        let lags = timeout_at(deadline, status.judge_by_log(&client, &catalog));
+        let (now_ms, _) = join(now_ms, lags).await;
+        status.judge_inputs(now_ms.ok().flatten());
         status
     }
 
@@ -140,6 +144,10 @@ impl Survey {
                 waiting_ms: 0,
                 watermark_ms,
                 held_by,
+                watermark_lead_ms: 0,
+                watermark_delay_ms: 0,
+                inputs: InputReport::sum(own.iter().flat_map(|it| it.report.inputs.clone())),
+                warnings: Vec::new(),
             });
             tasks.extend(own);
         }

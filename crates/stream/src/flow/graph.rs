@@ -14,6 +14,7 @@ use tagline_log::Tag;
 use super::anatomy::Anatomy;
 use super::deferred::Deferred;
 use super::hidden_parts::Findings;
+use super::input_meter::InputMeter;
 use super::shuffle::Shuffle;
 use super::sink::Detour;
 use super::source::Cap;
@@ -177,6 +178,7 @@ pub(crate) type Notify = Box<dyn Fn(&mut Step, &Message<'_>, u64)>;
 /// A stream that the job reads.
 pub(crate) struct Inlet {
     pub stream: String,
+    pub meter: Rc<InputMeter>,
     pub feed: Feed,
     pub clock: Clock,
     /// What `clock` would show, if a leap of the clocks did not hold it back.

@@ -8,6 +8,7 @@ mod definition;
 mod graph;
 mod guesses;
 mod hidden_parts;
+mod input_meter;
 mod job;
 mod join;
 mod keyed;

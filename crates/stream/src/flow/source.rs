@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tagline_log::Mark;
 
 use super::graph::{Feed, Inlet, Notify, Outlet, Step, Timing};
+use super::input_meter::InputMeter;
 use crate::time::Clock;
 use crate::{Priority, Time, millis};
 
@@ -250,6 +251,8 @@ impl<T: 'static> Source<T> {
         });
         let uncapped = Clock::behind(Vec::new());
         let (name, watermark, full) = (stream.clone(), clock.clone(), uncapped.clone());
+        let meter = Rc::new(InputMeter::new());
+        let counts = meter.clone();
         let push = move |step: &mut Step, message: &Message<'_>, cap| {
             let decoded = match decode.borrow_mut()(message) {
                 // It could not wait for other partitions' events, since no watermark is later.
@@ -268,6 +271,7 @@ impl<T: 'static> Source<T> {
                         full.raise(decoded.timing(Cap::plain(message.logged), lateness).watermark);
                     }
                     if let Decoded::Event(event, time) = decoded {
+                        counts.note_event(time);
                         events.push_at(step, time, event);
                     }
                     watermark.raise(timing.watermark);
@@ -278,6 +282,7 @@ impl<T: 'static> Source<T> {
                         rejects.is_attached(),
                         "{error}; use Job::rejects to pass such records"
                     );
+                    counts.note_reject(step.now, message, &error);
                     let Message { partition, offset, logged, .. } = *message;
                     rejects.push_at(
                         step,
@@ -289,6 +294,7 @@ impl<T: 'static> Source<T> {
         };
         Inlet {
             stream,
+            meter,
             feed,
             clock,
             uncapped,

@@ -12,7 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::get;
 use parking_lot::Mutex;
-use tagline_control::{Duties, Duty, Latencies, Phase, TaskId, TaskReport};
+use tagline_control::{Duties, Duty, InputReport, Latencies, Phase, TaskId, TaskReport};
 use tagline_log::{Contact, Membership, Tag};
 use tagline_monitor::{Challenge, Distribution, Health, Labels, Metrics, Site};
 use tagline_security::refer_basic;
@@ -145,6 +145,15 @@ async fn metrics(State(board): State<Board>) -> Metrics {
     );
     let watermark = |it: &Row| Some((it.labels(), it.report.watermark_ms? as f64 / 1e3));
     page.gauge("task_watermark_seconds", "Event time", running().filter_map(watermark));
+    let inputs = |of: fn(&InputReport) -> u64| {
+        running().flat_map(move |row| {
+            row.report.inputs.iter().map(move |input| {
+                ([row.labels(), vec![("stream", input.stream.clone())]].concat(), of(input))
+            })
+        })
+    };
+    page.counter("task_events", "Input records that were events", inputs(|it| it.events));
+    page.counter("task_rejects", "Input records that were rejected", inputs(|it| it.rejects.count));
     page.histogram(
         "task_latency_seconds",
         "From an input's place in the log to that of the marker with its output",

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tagline_control::{Latencies, TaskReport};
+use tagline_control::{InputReport, Latencies, TaskReport};
 use tagline_log::Stamp;
 
 use super::Task;
@@ -62,6 +62,10 @@ impl Task {
         report.paced = self.markers.progress().paced;
         report.state_bytes = self.changelog.live_bytes();
         report.memory_bytes = self.memory_bytes();
+        let readers = self.lanes.iter().filter(|lane| lane.stage == 0);
+        report.inputs = InputReport::sum(readers.flat_map(|lane| {
+            lane.graph.inlets.iter().map(|inlet| inlet.report(now, lane.writable[0]))
+        }));
         report.counted_at_ms = now.as_millis() as u64;
     }
 }

@@ -5,6 +5,7 @@ mod full_stops;
 mod halts;
 mod hangs;
 mod identity;
+mod input_warnings;
 mod inspection;
 mod job_commands;
 mod jobs;

@@ -147,6 +147,7 @@ async fn input_that_pacing_holds_back_is_called_so_and_is_no_stall() {
     let is_paced = |it: &Status| it.jobs.iter().any(|job| job.paced > 0);
     let status = status_when(&admin, "input is paced", is_paced).await;
     let job = &status.jobs[0];
-    assert_eq!((job.lag, job.paced, job.waiting_ms, status.warnings.len()), (2, 2, 0, 0));
+    assert_eq!((job.lag, job.paced, job.waiting_ms), (2, 2, 0));
+    assert!(status.warnings.iter().all(|it| it.contains("has windows or timers held back by")));
     assert!(confirmed(&cluster, "job list").await.contains("2 held back by pacing"));
 }

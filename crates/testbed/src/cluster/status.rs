@@ -16,7 +16,17 @@ pub struct Status {
     /// The tasks of every job.
     #[serde(default)]
     pub tasks: Vec<Task>,
+    /// Jobs, running or stopped.
+    pub jobs: Vec<Job>,
     /// What needs a person's attention.
+    pub warnings: Vec<String>,
+}
+
+/// One job.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Job {
+    /// The cluster's warnings that are about this job's input, which a load may spoil on purpose.
+    #[serde(default)]
     pub warnings: Vec<String>,
 }
 
@@ -127,7 +137,9 @@ impl Status {
         let shards = self.shards.iter().filter(|it| !it.is_whole()).map(|it| format!("{it:?}"));
         let tasks = self.tasks.iter().filter(|task| !task.is_running()).take(5);
         let tasks = tasks.map(|task| format!("{} is {}", task.name, task.phase));
-        down.chain(shards).chain(tasks).chain(self.warnings.iter().cloned()).collect()
+        let is_about_input = |it: &String| self.jobs.iter().any(|job| job.warnings.contains(it));
+        let warnings = self.warnings.iter().filter(|it| !is_about_input(it)).cloned();
+        down.chain(shards).chain(tasks).chain(warnings).collect()
     }
 
     /// How many appends and fences of replaced instances the log has refused.
