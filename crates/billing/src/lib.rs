@@ -39,6 +39,7 @@ fn billing(job: &mut Job) {
     let pace_above = job.param("pace-above", ByteSize::mib(64));
     job.adjustable("lateness");
     job.adjustable("pace-above");
+    job.grace(Duration::ZERO);
     job.name_stages(["join", "ledger"]);
 
     // Rules 6 and 7: event time, and bad input. No leap of the clocks may expire impressions.

@@ -100,6 +100,7 @@ impl Process for Clerk {
 fn tally(job: &mut Job) {
     let (is_ahead, ballast_bytes) = (job.param("ahead", false), job.param("ballast", 0));
     job.adjustable("ballast");
+    job.grace(Duration::ZERO);
     let has_bulk_input = job.param("bulk", false);
     let mut read = |stream| {
         let source = Source::json(stream).timed_by(|payment: &Payment| payment.time);

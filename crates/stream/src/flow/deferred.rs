@@ -12,6 +12,7 @@ use std::rc::Rc;
 
 use super::graph::{Outlet, Step};
 use crate::Time;
+use crate::state::Age;
 use crate::task::Origin;
 use crate::time::Clock;
 
@@ -27,6 +28,7 @@ pub(crate) struct Deferred {
     pub time: Time,
     pub origin: Option<Origin>,
     pub row_stamp: Time,
+    pub age: Age,
     pub action: Action,
 }
 
@@ -46,8 +48,8 @@ impl Step {
 
     #[cold]
     pub fn defer(&mut self, action: Action) {
-        let Self { lane, time, origin, row_stamp, .. } = *self;
-        self.deferred.push_back(Deferred { lane, time, origin, row_stamp, action });
+        let Self { lane, time, origin, row_stamp, age, .. } = *self;
+        self.deferred.push_back(Deferred { lane, time, origin, row_stamp, age, action });
     }
 
     /// Does something now, or behind any events that wait.

@@ -19,7 +19,7 @@ use super::shuffle::Shuffle;
 use super::sink::Detour;
 use super::source::Cap;
 use super::stored_type::StoredType;
-use crate::state::{SharedStore, View};
+use crate::state::{Age, Grace, SharedStore, View};
 use crate::task::{Origin, Outbox, SerialAnnouncer};
 use crate::time::Clock;
 use crate::{Data, Message, Params, Priority, Time};
@@ -32,6 +32,8 @@ pub(crate) struct Step {
     pub origin: Option<Origin>,
     /// The [stamp](Step::stamp) of what comes from a window or a timer, or else `Time::MIN`.
     pub row_stamp: Time,
+    /// The task's age clock, as of whatever is being pushed.
+    pub age: Age,
     /// The worker's monotonic time. It may affect only when things happen.
     pub now: Duration,
     /// How much more work fits in this turn, in units of about one event.
@@ -289,6 +291,7 @@ pub(crate) struct Graph {
     pub marker_interval: Option<Duration>,
     /// How long changelogs are kept after a takeover has stopped needing them.
     pub history: Duration,
+    pub grace: Grace,
     /// The values of the parameters that are not adjustable.
     pub fixed: Params,
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.

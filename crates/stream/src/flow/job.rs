@@ -96,6 +96,15 @@ impl Job {
         self.param(name, humantime::Duration::from(default)).into()
     }
 
+    /// How long the job waits for events from producers that are behind the others. The default is an
+    /// hour, and an upgrade may change it.
+    ///
+    /// State that the watermark has passed is held for this long, by the log's own count of time, which
+    /// no producer can advance. With zero, the watermark alone lets it go.
+    pub fn grace(&mut self, grace: Duration) {
+        self.graph.borrow().grace.set(millis(grace));
+    }
+
     /// The events of a stream. It is created when the job starts, if it does not exist.
     pub fn read<T: 'static>(&mut self, source: Source<T>) -> Stream<T> {
         let (clock, inlet) = (Clock::behind(Vec::new()), self.graph.borrow().inlets.len());

@@ -2,14 +2,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use super::chores::Chores;
 use super::deferred::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use super::graph::{Due, Graph, Operator, Outlet, Step};
 use super::timers::{Side, Timers};
-use crate::state::{Agenda, Arena, Evictor, SharedStore, View};
+use crate::state::{
+    Agenda, Arena, Evictor, ExpireBy, Floor, Moment, Offer, OfferKey, SharedStore, View,
+};
 use crate::time::Clock;
-use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time};
+use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time, millis};
 
 /// The fuel that dropping one block of expiring state takes.
 const BLOCK_FUEL: usize = 16;
@@ -110,6 +113,8 @@ pub struct State<K> {
     chores: Vec<Chores<K>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
     evictors: Vec<Evictor>,
+    floors: Vec<Rc<RefCell<Floor>>>,
+    moment: Rc<Cell<Moment>>,
 }
 
 impl<K: Key> State<K> {
@@ -135,13 +140,44 @@ impl<K: Key> State<K> {
         queues
     }
 
-    /// A compact map whose entries expire with the watermark of all the process's input.
+    /// A compact map whose entries expire with the watermark of all the process's input. Each is held
+    /// for the job's [grace](crate::Job::grace) after that has passed it, and after it was written.
     pub fn expiring<Q: Data, V: Data>(&mut self, name: &str) -> Expiring<Q, V> {
+        let arena = self.keep_arena::<Q, V>(name, 0, ExpireBy::Watermark);
+        Expiring::new(arena, None, self.moment.clone())
+    }
+
+    /// The same for keys that must be taken only once, however late they come again. Its
+    /// [floor](Expiring::floor) rises only to the expiries of entries that it lets go, so that input
+    /// at or below it can be refused.
+    ///
+    /// An entry is held until the watermark has passed it, and for `lifetime` and the job's
+    /// [grace](crate::Job::grace) after it was written.
+    pub fn expiring_once<Q: Data, V: Data>(
+        &mut self,
+        name: &str,
+        lifetime: Duration,
+    ) -> Expiring<Q, V> {
+        let arena = self.keep_arena::<Q, V>(name, millis(lifetime), ExpireBy::Floor);
+        let floor = Floor::new(arena.clone());
+        let (name, offers) = (format!("{name} floor"), &floor.offers);
+        self.keep::<OfferKey, Offer>("a floor", &name, offers.store(), offers.view());
+        self.floors.push(Rc::new(RefCell::new(floor)));
+        Expiring::new(arena, self.floors.last().cloned(), self.moment.clone())
+    }
+
+    fn keep_arena<Q: Data, V: Data>(
+        &mut self,
+        name: &str,
+        lifetime: Time,
+        expire_by: ExpireBy,
+    ) -> Rc<RefCell<Arena>> {
         let arena = Rc::new(RefCell::new(Arena::new()));
+        arena.borrow_mut().hold_for(self.graph.borrow().grace.clone(), lifetime, expire_by);
         self.followed.push(self.clock.clone());
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.arenas.push(arena.clone());
-        Expiring::new(arena)
+        arena
     }
 
     /// Timers that follow the watermark of all the process's input.
@@ -205,6 +241,10 @@ struct Running<P: Process> {
     is_all_here: bool,
     is_after_shuffle: bool,
     evictors: Vec<Evictor>,
+    floors: Vec<Rc<RefCell<Floor>>>,
+    moment: Rc<Cell<Moment>>,
+    /// The watermark and the age that the arenas were last given.
+    expired_to: Option<(Time, Time)>,
     input: Clock,
     output: Clock,
     outlet: Outlet<P::Out>,
@@ -217,11 +257,18 @@ impl<P: Process> Running<P> {
     fn push(this: &Rc<RefCell<Self>>, step: &mut Step, key: P::Key, event: P::In) {
         let running = &mut *this.borrow_mut();
         if running.is_ready_for(&key, &event) && !step.is_deferring() {
+            running.show_stores(step);
             let Self { process, outlet, input, .. } = running;
             return process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
         }
         let this = this.clone();
         step.defer(Action::Call(Box::new(move |step| Self::push(&this, step, key, event))));
+    }
+
+    /// Tells its stores what is about to be handled.
+    #[inline]
+    fn show_stores(&self, step: &Step) {
+        self.moment.set(Moment { time: step.time, logged: step.age.logged });
     }
 
     /// Whether the event's state is here. What is not is asked for.
@@ -245,13 +292,14 @@ impl<P: Process> Running<P> {
 }
 
 impl<P: Process> Operator for Running<P> {
-    fn poll(&mut self, _: &mut Step) -> Option<Due> {
-        let (before, next) = (self.output.get(), self.next_timer().map(|(time, _)| time));
+    fn poll(&mut self, step: &mut Step) -> Option<Due> {
+        let next = self.next_timer().map(|(time, _)| time);
         let due = Due::holding_back(next, &self.input, &self.output);
         // Expiry follows the output, so that a timer still finds whatever had not expired by its time.
-        let watermark = self.output.get();
-        if watermark > before {
-            self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark));
+        let (watermark, age) = (self.output.get(), step.age.settled);
+        if self.expired_to.replace((watermark, age)) != self.expired_to {
+            self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark, age));
+            self.floors.iter().for_each(|floor| floor.borrow_mut().advance());
         }
         due
     }
@@ -263,6 +311,7 @@ impl<P: Process> Operator for Running<P> {
         let firing = Some(time.max(self.output.get()));
         self.firing.set(firing);
         step.time = time.saturating_sub(1);
+        self.show_stores(step);
         let (outlet, input) = (&self.outlet, &self.input);
         let count = || self.timers.iter().map(|it| it.agenda.borrow().len()).sum::<usize>();
         let before = count();
@@ -289,6 +338,7 @@ impl<P: Process> Operator for Running<P> {
         let Some((time, chores)) = first.filter(|_| step.spend(CHORE_FUEL)) else { return false };
         let (key, ()) = chores.0.borrow_mut().pop();
         step.time = time;
+        self.show_stores(step);
         let (outlet, input) = (&self.outlet, &self.input);
         self.process.on_chore(&key, &mut Out { step, outlet, input, firing: None });
         true
@@ -341,6 +391,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
             chores,
             arenas,
             evictors,
+            floors: Vec::new(),
+            moment: Rc::default(),
         };
         let process = make(&mut state);
         let State { graph, followed, firing, timers, chores, arenas, evictors, .. } = state;
@@ -359,6 +411,9 @@ impl<K: Key, T: Data> Keyed<K, T> {
             is_all_here: false,
             is_after_shuffle: stage > 0,
             evictors,
+            floors: state.floors,
+            moment: state.moment,
+            expired_to: None,
             input,
             output,
             outlet,

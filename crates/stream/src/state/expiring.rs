@@ -1,24 +1,29 @@
 //! A map for very many entries that are written once or twice and then expire. How it is kept and
 //! logged is in [`Arena`].
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use super::View;
 use super::arena::{Arena, Entry};
+use super::{Floor, Moment, View};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
 use crate::{Data, Lookup, Time};
 
-/// A map whose entries each last until the watermark is above their expiry. Made by
-/// [`State::expiring`](crate::State::expiring).
+/// A map whose entries each have an expiry in event time. Made by
+/// [`State::expiring`](crate::State::expiring) or [`State::expiring_once`](crate::State::expiring_once).
+///
+/// Any one producer can move the watermark, so an entry that it has passed is still held for the job's
+/// [grace](crate::Job::grace). Meanwhile it is seen by events whose own time is within its expiry.
 ///
 /// It takes about eight bytes of memory for each entry. The encoded entries themselves go to a local
 /// cache when the worker's memory is short. Values are decoded on every read, so keep them small. For
 /// ids, see [`Packed`](crate::Packed).
 pub struct Expiring<K, V> {
     arena: Rc<RefCell<Arena>>,
+    floor: Option<Rc<RefCell<Floor>>>,
+    moment: Rc<Cell<Moment>>,
     key: Vec<u8>,
     value: Vec<u8>,
     reads_back: bool,
@@ -26,8 +31,13 @@ pub struct Expiring<K, V> {
 }
 
 impl<K: Data, V: Data> Expiring<K, V> {
-    pub(crate) fn new(arena: Rc<RefCell<Arena>>) -> Self {
-        Self { arena, key: Vec::new(), value: Vec::new(), reads_back: true, entries: PhantomData }
+    pub(crate) fn new(
+        arena: Rc<RefCell<Arena>>,
+        floor: Option<Rc<RefCell<Floor>>>,
+        moment: Rc<Cell<Moment>>,
+    ) -> Self {
+        let (key, value) = Default::default();
+        Self { arena, floor, moment, key, value, reads_back: true, entries: PhantomData }
     }
 
     /// Has only debug builds read each entry back as it is inserted. This is for a map that takes most
@@ -45,7 +55,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
 
     pub(crate) fn view(arena: Rc<RefCell<Arena>>) -> View {
         Box::new(move |viewer| {
-            arena.borrow_mut().for_each(|Entry { key, value, expiry }| {
+            arena.borrow_mut().for_each(|Entry { key, value, expiry, .. }| {
                 viewer.show(&recall::<K>(key), Some(expiry), &recall::<V>(value));
             });
         })
@@ -66,17 +76,47 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow_mut().prefetch(&self.key);
     }
 
-    /// The key's value and expiry, unless it has expired.
+    /// The key's value and expiry, unless the watermark and the time of what is being handled are
+    /// both above that, or the entry is no longer held.
     pub fn get<Q>(&mut self, key: &Q) -> Option<(V, Time)>
     where
         Q: Lookup<K> + ?Sized,
     {
-        self.encode_key(key);
-        self.arena.borrow_mut().get(&self.key).map(|entry| (recall(entry.value), entry.expiry))
+        let watermark = self.arena.borrow().watermark();
+        self.read(key, watermark.min(self.moment.get().time))
     }
 
-    /// Sets the key's value, until the watermark is above `expiry`.
+    /// The key's value and expiry for as long as they are held, whatever the time.
+    pub fn get_held<Q>(&mut self, key: &Q) -> Option<(V, Time)>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.read(key, Time::MIN)
+    }
+
+    fn read(&mut self, key: &(impl Lookup<K> + ?Sized), least_expiry: Time) -> Option<(V, Time)> {
+        self.encode_key(key);
+        let mut arena = self.arena.borrow_mut();
+        let entry = arena.get(&self.key).filter(|entry| entry.expiry >= least_expiry)?;
+        Some((recall(entry.value), entry.expiry))
+    }
+
+    /// No entry that has been let go had an expiry above this. So a key that is not held, and whose
+    /// expiry is at or below the floor, may have been here before.
+    pub fn floor(&self) -> Time {
+        self.arena.borrow().cutoff().expiry - 1
+    }
+
+    /// Sets the key's value until `expiry`. Its age starts again.
     pub fn insert(&mut self, key: &K, value: &V, expiry: Time) {
+        self.insert_capped(key, value, expiry, expiry);
+    }
+
+    /// The same for an entry that must not lift the [floor](Expiring::floor) above `cap`, since its
+    /// expiry comes from a clock that may be fast. It is then held until other entries have lifted the
+    /// floor to its expiry. Only a map from [`State::expiring_once`](crate::State::expiring_once) heeds
+    /// the cap.
+    pub fn insert_capped(&mut self, key: &K, value: &V, expiry: Time, cap: Time) {
         self.encode_key(key);
         self.value.clear();
         put(&mut self.value, value);
@@ -84,12 +124,14 @@ impl<K: Data, V: Data> Expiring<K, V> {
             assert_readable(key, &self.key);
             assert_readable(value, &self.value);
         }
-        self.arena.borrow_mut().write(Entry { key: &self.key, value: &self.value, expiry });
+        let born = self.arena.borrow().birth(self.moment.get().logged);
+        self.arena.borrow_mut().write(Entry { key: &self.key, value: &self.value, expiry, born });
+        self.floor.iter().for_each(|floor| floor.borrow_mut().offer(born, expiry, cap));
     }
 
     /// Removes the key before its time.
     pub fn remove(&mut self, key: &K) {
         self.encode_key(key);
-        self.arena.borrow_mut().write(Entry { key: &self.key, value: &[], expiry: Time::MIN });
+        self.arena.borrow_mut().write(Entry::removal(&self.key));
     }
 }

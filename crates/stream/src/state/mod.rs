@@ -5,11 +5,13 @@
 //! is the snapshot. The [`Changelog`] keeps that stretch short by having the oldest entries
 //! written again, a few with each marker.
 
+mod age;
 mod agenda;
 mod arena;
 mod cache;
 mod changelog;
 mod expiring;
+mod floor;
 mod index;
 mod key_batch;
 mod lookup;
@@ -23,12 +25,14 @@ mod view;
 use std::cell::RefCell;
 use std::rc::Rc;
 
+pub(crate) use age::{Age, Grace, Moment};
 pub(crate) use agenda::Agenda;
-pub(crate) use arena::Arena;
+pub(crate) use arena::{Arena, ExpireBy};
 pub use cache::CacheFile;
 pub(crate) use cache::UnnamedFile;
 pub(crate) use changelog::{Changelog, Fetch};
 pub use expiring::Expiring;
+pub(crate) use floor::{Floor, Offer, OfferKey};
 pub(crate) use key_batch::KeyBatch;
 pub use lookup::Lookup;
 pub(crate) use memory::Unavailable;

@@ -11,8 +11,8 @@ use std::rc::Rc;
 use super::Store;
 use super::arena::{Arena, Entry};
 use super::slots::Slots;
+use crate::Data;
 use crate::read_back::put_readable;
-use crate::{Data, Time};
 
 /// Moves one entry of a table to its overflow, if the table is too large. Says whether it did.
 pub(crate) type Evictor = Box<dyn FnMut() -> bool>;
@@ -32,7 +32,7 @@ pub(super) fn evictor<V: Data>(slots: Rc<RefCell<Slots<V>>>, arena: Rc<RefCell<A
         }
         value.clear();
         put_readable(&mut value, slots.value(slot));
-        arena.write(Entry { key: slots.key(slot), value: &value, expiry: Time::MAX });
+        arena.write(Entry::lasting(slots.key(slot), &value));
         slots.remove(slot);
         true
     })

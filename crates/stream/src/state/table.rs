@@ -11,7 +11,7 @@ use super::slots::Slots;
 use super::{SharedStore, View};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
-use crate::{Data, Lookup, Time};
+use crate::{Data, Lookup};
 
 /// A map that is saved with each of its task's commits. Made by
 /// [`State::table`](crate::State::table).
@@ -91,8 +91,7 @@ impl<K: Data, V: Data> Table<K, V> {
     #[inline]
     fn take_overflow(&self) -> Option<V> {
         let value = self.read_overflow()?;
-        let removal = Entry { key: &self.key, value: &[], expiry: Time::MIN };
-        self.overflow.as_ref()?.borrow_mut().write(removal);
+        self.overflow.as_ref()?.borrow_mut().write(Entry::removal(&self.key));
         Some(value)
     }
 

@@ -269,13 +269,15 @@ impl Task {
         let step = &mut self.step;
         let mut rest = std::mem::take(&mut step.deferred);
         step.has_repeating_timers = false;
+        let latest_age = step.age;
         while !step.is_deferring()
-            && let Some(Deferred { lane: index, time, origin, row_stamp, action }) =
+            && let Some(Deferred { lane: index, time, origin, row_stamp, age, action }) =
                 rest.pop_front()
         {
             let lane = &mut self.lanes[index];
             lane.enter(index, step);
             (lane.wake, step.time, step.origin) = (Some(Duration::ZERO), time, origin);
+            step.age = age;
             match action {
                 Action::Call(call) => step.with_row_stamp(row_stamp, call),
                 // The end of the turn sees to it, within its limits.
@@ -297,7 +299,7 @@ impl Task {
                 }
             }
         }
-        step.origin = None;
+        (step.origin, step.age) = (None, latest_age);
         step.deferred.drain(..).rev().for_each(|it| rest.push_front(it));
         step.deferred = rest;
     }

@@ -54,7 +54,7 @@ use watermarks::{Announcer, Gatherer, stagger};
 use crate::encoding::Misfit;
 use crate::flow::{Feed, NamedStore, Output, Step};
 use crate::plan::Wiring;
-use crate::state::{Changelog, Shown, Viewer};
+use crate::state::{Age, Changelog, Shown, Viewer};
 use crate::time::Clock;
 use crate::{Definition, PlanError, Table, Time};
 
@@ -222,6 +222,7 @@ impl Task {
                 time: Time::MIN,
                 origin: None,
                 row_stamp: Time::MIN,
+                age: Age::default(),
                 now: Duration::ZERO,
                 fuel: 0,
                 wake: None,

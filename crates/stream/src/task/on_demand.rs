@@ -100,7 +100,7 @@ mod tests {
             job.run();
         }
         job.crash();
-        [1000, 800, 1001].iter().for_each(|number| job.send("numbers", "", number));
+        [1000, 700, 1001].iter().for_each(|number| job.send("numbers", "", number));
         let log = Vec::from_iter(job.stored().cloned());
         let mut task = job.into_first_task();
         let turn = |task: &mut Task| task.turn(Duration::ZERO, &mut Unpacker::new());

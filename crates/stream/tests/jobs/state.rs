@@ -1,6 +1,7 @@
 //! State survives crashes, and what a crash replays does not grow with history.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -97,6 +98,7 @@ fn cramped(sizes: Sizes) -> Rehearsal {
 }
 
 fn stores(job: &mut Job) {
+    job.grace(Duration::ZERO);
     let swaps = job.read(Source::json("in").timed_by(|swap: &Swap| swap.time));
     let keyed = swaps.key_by(|swap| swap.key).already_partitioned();
     keyed

@@ -1,20 +1,20 @@
 //! How an arena's changes are logged and replayed.
 //!
 //! ```text
-//! delta = watermark, first live block, sealed index or none, piece*
+//! delta = watermark, first live block, flags, the other clocks, [sealed index], piece*
 //! piece = block - first live block, offset in the block, length, bytes
 //! ```
 //!
 //! A replay may start anywhere. It passes over the pieces of a block whose start it missed, since that
 //! block is either dead by the last marker or described by a [sealed index](super::seal).
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use tagline_log::Position;
 
-use super::entry::{self, HEADER_BYTES, entry_at};
+use super::cutoff::LoggedClocks;
+use super::entry::{Header, entry_at, header_bytes};
 use super::ring::{Body, UNLOGGED};
 use super::seal::Seal;
 use super::{Arena, Span};
@@ -25,6 +25,10 @@ use crate::state::Store;
 /// A block is closed early once it is spread over this many times its size of changelog, which
 /// bounds what fetching it reads.
 const MAX_SPREAD: u64 = 16;
+
+const HAS_SEAL: u8 = 1;
+/// Only format 18 lacks this flag. It has no clock but the watermark.
+const HAS_AGES: u8 = 2;
 
 /// What has changed since the last delta, and which deltas are not saved yet.
 #[derive(Default)]
@@ -58,16 +62,21 @@ impl Unlogged {
 type Piece<'a> = (u64, usize, &'a [u8]);
 
 pub(super) struct Delta<'a> {
-    watermark: Time,
     first: u64,
     pub seal: Option<Seal<'a>>,
     pieces: &'a [u8],
 }
 
 impl<'a> Delta<'a> {
-    pub fn parse(mut bytes: &'a [u8]) -> Result<Self, Misfit> {
-        let (watermark, first, seal) = take(&mut bytes)?;
-        Ok(Self { watermark, first, seal, pieces: bytes })
+    pub fn parse(mut bytes: &'a [u8]) -> Result<(LoggedClocks, Self), Misfit> {
+        let (watermark, first, flags): (_, _, u8) = take(&mut bytes)?;
+        let clocks = match flags & !HAS_SEAL {
+            HAS_AGES => LoggedClocks::take(watermark, &mut bytes)?,
+            0 => LoggedClocks::of_format_18(watermark),
+            _ => return Err(Misfit),
+        };
+        let seal = (flags & HAS_SEAL != 0).then(|| Seal::take(&mut bytes, flags & HAS_AGES != 0));
+        Ok((clocks, Self { first, seal: seal.transpose()?, pieces: bytes }))
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Piece<'a>>, Misfit> {
@@ -125,9 +134,9 @@ impl Arena {
         (number, mut offset, mut piece): Piece<'_>,
     ) -> Result<bool, Misfit> {
         if offset == 0 && number >= self.ring.live().end {
-            (self.seed, _) = entry::parse_header(piece)?;
-            self.open_block(number, &piece[..HEADER_BYTES], place);
-            (offset, piece) = (HEADER_BYTES, &piece[HEADER_BYTES..]);
+            (self.seed, offset) = (Header::of(piece)?.seed, header_bytes(piece));
+            self.open_block(number, &piece[..offset], place);
+            piece = &piece[offset..];
         } else if self.open.is_none() && offset > 0 {
             self.ring.extend_to(number + 1);
             return Ok(false);
@@ -139,7 +148,7 @@ impl Arena {
         while offset < block.len() {
             let stored = entry_at(&block, offset)?;
             let fingerprint = self.fingerprint(stored.entry.key);
-            let earlier = self.index_appended(fingerprint, stored.entry.expiry, stored.bytes);
+            let earlier = self.index_appended(fingerprint, stored.entry, stored.bytes);
             earlier.into_iter().for_each(|number| self.discount_one(number));
             offset += stored.bytes;
         }
@@ -162,7 +171,14 @@ impl Store for Arena {
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
         let live = self.ring.live();
-        put(out, &(self.watermark, live.start));
+        let has_seal = self.seals.is_planned();
+        put(
+            out,
+            &(self.clocks.watermark, live.start, HAS_AGES | if has_seal { HAS_SEAL } else { 0 }),
+        );
+        // A replay may start with an index.
+        self.clocks.logs_samples |= has_seal;
+        self.clocks.put(out);
         self.write_seal(place, out);
         let Unlogged { bytes, pieces, has_news, unsaved } = &mut self.unlogged;
         let ends = pieces.iter().skip(1).map(|piece| piece.2).chain([bytes.len()]);
@@ -180,8 +196,8 @@ impl Store for Arena {
     }
 
     fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), Misfit> {
-        let mut delta = Delta::parse(delta)?;
-        self.watermark = delta.watermark;
+        let (clocks, mut delta) = Delta::parse(delta)?;
+        self.clocks.apply(clocks);
         self.forget_before(delta.first);
         if self.ring.live().start != delta.first {
             return Err(Misfit);
@@ -203,8 +219,9 @@ impl Store for Arena {
     fn resume(&mut self) {
         self.close_block();
         self.is_replaying = false;
-        let reviews = self.ring.iter().map(|(number, it)| Reverse((it.summary.review, number)));
-        self.reviews = reviews.collect();
+        for (number, block) in self.ring.iter() {
+            self.reviews.add(block.summary.review, number, self.ring.live());
+        }
     }
 
     fn live_bytes(&self) -> u64 {
@@ -212,7 +229,7 @@ impl Store for Arena {
     }
 
     fn memory_bytes(&self) -> usize {
-        let lists = self.reviews.capacity() * size_of::<(Time, u64)>() + self.seals.memory_bytes();
+        let lists = self.reviews.memory_bytes() + self.seals.memory_bytes();
         let open = self.open.map_or(0, |_| self.ring.memory.sizes().block_bytes);
         let blocks = self.ring.memory_bytes() + open + self.unlogged.bytes.capacity();
         blocks + self.index.memory_bytes() + lists

@@ -1,16 +1,20 @@
 //! The bytes of a block, which are the same in memory, in the cache and in the changelog.
 //!
 //! ```text
-//! block = seed: u64, base: i64, entry*
-//! entry = length of the rest, key length * 4 + flags, key, [expiry - base, value]
+//! block = seed: u64, base expiry: i64, 0: u8, base birth: i56, entry*
+//! entry = length of the rest, key length * 4 + flags, key, [expiry - base, [birth - base], value]
 //! ```
 //!
-//! An entry that removes its key has no expiry and no value.
+//! An entry that removes its key has no expiry and no value, and one that never expires has no birth.
+//!
+//! In format 18 the first entry, whose length is never 0, follows the base expiry. No entry has a birth
+//! there, and all count as born at age 0, which is when the job was upgraded.
 
 use crate::Time;
 use crate::encoding::{Misfit, put, take, take_bytes};
 
-pub(super) const HEADER_BYTES: usize = 16;
+const HEADER_BYTES: usize = 24;
+const FORMAT_18_HEADER_BYTES: usize = 16;
 const REMOVED: usize = 1;
 const COLLIDES: usize = 2;
 
@@ -21,6 +25,8 @@ pub(crate) struct Entry<'a> {
     pub value: &'a [u8],
     /// `Time::MIN` if the entry removes its key.
     pub expiry: Time,
+    /// The age clock's reading when it was written, or `Time::MIN` if age has no bearing on it.
+    pub born: Time,
 }
 
 /// An entry as it lies in a block.
@@ -32,44 +38,84 @@ pub(super) struct Stored<'a> {
     pub bytes: usize,
 }
 
-pub(super) fn header(seed: u64, base: Time) -> [u8; HEADER_BYTES] {
-    (u128::from(base as u64) << 64 | u128::from(seed)).to_le_bytes()
+/// What a block starts with.
+#[derive(Clone, Copy)]
+pub(super) struct Header {
+    pub seed: u64,
+    /// What its entries' expiries are counted from.
+    expiry: Time,
+    /// The same for their births, if they have any.
+    born: Option<Time>,
 }
 
-/// A block's seed, and the time that its expiries are counted from.
+impl Header {
+    pub fn encode(seed: u64, expiry: Time, born: Time) -> [u8; HEADER_BYTES] {
+        let words = [seed, expiry as u64, (born as u64) << 8].map(u64::to_le_bytes);
+        words.as_flattened().try_into().expect("three words")
+    }
+
+    #[inline]
+    pub fn of(block: &[u8]) -> Result<Self, Misfit> {
+        let word = |at: usize| {
+            block.as_chunks().0.get(at).map(|&it| Time::from_le_bytes(it)).ok_or(Misfit)
+        };
+        let born = (header_bytes(block) == HEADER_BYTES).then(|| word(2)).transpose()?;
+        Ok(Self { seed: word(0)? as u64, expiry: word(1)?, born: born.map(|it| it >> 8) })
+    }
+}
+
+/// Where a block's first entry starts.
 #[inline]
-pub(super) fn parse_header(block: &[u8]) -> Result<(u64, Time), Misfit> {
-    let both = u128::from_le_bytes(*block.first_chunk().ok_or(Misfit)?);
-    Ok((both as u64, (both >> 64) as Time))
+pub(super) fn header_bytes(block: &[u8]) -> usize {
+    match block.get(FORMAT_18_HEADER_BYTES) {
+        Some(0) => HEADER_BYTES,
+        _ => FORMAT_18_HEADER_BYTES,
+    }
+}
+
+fn zigzag(number: Time) -> u64 {
+    (number << 1 ^ number >> 63) as u64
 }
 
 fn varint_bytes(number: u64) -> usize {
     (number | 1).ilog2() as usize / 7 + 1
 }
 
-impl Entry<'_> {
+impl<'a> Entry<'a> {
+    pub fn removal(key: &'a [u8]) -> Self {
+        Self { key, value: &[], expiry: Time::MIN, born: Time::MIN }
+    }
+
+    /// One that stays until it is removed.
+    pub fn lasting(key: &'a [u8], value: &'a [u8]) -> Self {
+        Self { key, value, expiry: Time::MAX, born: Time::MIN }
+    }
+
     pub fn is_removal(self) -> bool {
         self.expiry == Time::MIN
     }
 
     /// The most that it can take in a block.
     pub(super) fn max_bytes(self) -> usize {
-        self.key.len() + self.value.len() + 20
+        self.key.len() + self.value.len() + 30
     }
 
     #[inline]
-    pub(super) fn put(self, out: &mut Vec<u8>, base: Time, collides: bool) {
+    pub(super) fn put(self, out: &mut Vec<u8>, base: Header, collides: bool) {
         let head = self.key.len() << 2 | if collides { COLLIDES } else { 0 };
         let keyed_bytes = varint_bytes(head as u64) + self.key.len();
         if self.is_removal() {
             put(out, &(keyed_bytes, head | REMOVED));
             return out.extend_from_slice(self.key);
         }
-        let ahead = self.expiry.wrapping_sub(base);
-        let zigzag = (ahead << 1 ^ ahead >> 63) as u64;
-        put(out, &(keyed_bytes + varint_bytes(zigzag) + self.value.len(), head));
+        let expiry = zigzag(self.expiry.wrapping_sub(base.expiry));
+        let born = base.born.filter(|_| self.expiry != Time::MAX);
+        let born = born.map(|base| zigzag(self.born.wrapping_sub(base)));
+        let times_bytes = varint_bytes(expiry) + born.map_or(0, varint_bytes);
+        put(out, &(keyed_bytes + times_bytes + self.value.len(), head));
         out.extend_from_slice(self.key);
-        put(out, &zigzag);
+        put(out, &expiry);
+        born.iter().for_each(|born| put(out, born));
         out.extend_from_slice(self.value);
     }
 }
@@ -93,24 +139,31 @@ pub(super) fn entry_at(block: &[u8], offset: usize) -> Result<Stored<'_>, Misfit
     let mut rest = block.get(offset..).ok_or(Misfit)?;
     let mut body = take_bytes(&mut rest)?;
     let (head, key) = take_key(&mut body)?;
-    let expiry = match head & REMOVED {
-        0 => parse_header(block)?.1.wrapping_add(take(&mut body)?),
-        _ => Time::MIN,
-    };
+    let mut entry = Entry::removal(key);
+    if head & REMOVED == 0 {
+        let base = Header::of(block)?;
+        let expiry = base.expiry.wrapping_add(take(&mut body)?);
+        let born = match (expiry, base.born) {
+            (Time::MAX, _) => Time::MIN,
+            (_, Some(base)) => base.wrapping_add(take(&mut body)?),
+            (_, None) => 0,
+        };
+        entry = Entry { key, value: body, expiry, born };
+    }
     let (collides, bytes) = (head & COLLIDES != 0, block.len() - offset - rest.len());
-    Ok(Stored { entry: Entry { key, value: body, expiry }, collides, bytes })
+    Ok(Stored { entry, collides, bytes })
 }
 
 /// The entries of a block that is known to be sound, oldest first.
 pub(super) fn entries(block: &[u8]) -> impl Iterator<Item = Stored<'_>> {
-    let mut offset = HEADER_BYTES;
+    let mut offset = header_bytes(block);
     std::iter::from_fn(move || entry_at(block, offset).ok().inspect(|it| offset += it.bytes))
 }
 
 /// The offset of the key's last entry in a block that is known to be sound.
 #[inline]
 pub(super) fn find(block: &[u8], key: &[u8]) -> Option<usize> {
-    let (mut rest, mut found) = (&block[HEADER_BYTES..], None);
+    let (mut rest, mut found) = (&block[header_bytes(block)..], None);
     loop {
         let offset = block.len() - rest.len();
         let Ok(mut body) = take_bytes(&mut rest) else { return found };

@@ -1,16 +1,79 @@
 //! When an arena drops a block, and what becomes of the entries that are still live in it.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use super::Arena;
-use super::entry::{Stored, entries};
+use super::cutoff::Cutoff;
+use super::entry::entries;
 use super::ring::{Block, Body, Ring, Summary};
 use crate::Time;
 
 /// Entries that expire within this many milliseconds of each other are dropped together.
 const CLOSE_EXPIRIES_MS: Time = 1_000;
 
+type Queue = BinaryHeap<Reverse<(Time, u64)>>;
+
+/// The closed blocks, in the order in which the cutoff will pass them.
+#[derive(Default)]
+pub(super) struct Reviews {
+    by_expiry: Queue,
+    /// Those whose expiry it has passed.
+    by_birth: Queue,
+}
+
+impl Reviews {
+    pub fn add(&mut self, review: Time, number: u64, live: Range<u64>) {
+        self.by_expiry.push(Reverse((review, number)));
+        // Blocks that were renewed long before their review must not leave it behind for ever.
+        for queue in [&mut self.by_expiry, &mut self.by_birth] {
+            if queue.len() as u64 > 2 * (live.end - live.start) {
+                queue.retain(|Reverse((_, number))| live.contains(number));
+            }
+        }
+    }
+
+    fn pop_due(&mut self, cutoff: Cutoff, ring: &Ring) -> Option<u64> {
+        let pop_below = |queue: &mut Queue, limit| {
+            queue.peek().filter(|Reverse((time, _))| *time < limit)?;
+            queue.pop().map(|Reverse((_, number))| number)
+        };
+        while let Some(number) = pop_below(&mut self.by_expiry, cutoff.expiry) {
+            self.by_birth
+                .extend(ring.get(number).map(|it| Reverse((it.summary.last_born, number))));
+        }
+        pop_below(&mut self.by_birth, cutoff.born)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        (self.by_expiry.capacity() + self.by_birth.capacity()) * size_of::<(Time, u64)>()
+    }
+}
+
 impl Arena {
+    #[inline]
+    pub fn cutoff(&self) -> Cutoff {
+        self.clocks.cutoff
+    }
+
+    #[inline]
+    pub fn watermark(&self) -> Time {
+        self.clocks.watermark
+    }
+
+    /// How long an entry is held after it was written, at the least.
+    #[inline]
+    pub fn least_age(&self) -> Time {
+        self.clocks.least_age()
+    }
+
+    /// The birth to give an entry whose event was logged at this age.
+    #[inline]
+    pub fn birth(&self, logged: Time) -> Time {
+        self.clocks.birth(logged)
+    }
+
     pub(super) fn drop_body(&mut self, number: u64) {
         self.discount(number, usize::MAX);
         self.ring.set_body(number, Body::Dropped);
@@ -36,18 +99,27 @@ impl Arena {
         }
     }
 
-    /// Expires what `watermark` is above.
-    pub fn expire(&mut self, watermark: Time) {
-        if watermark > self.watermark {
-            (self.watermark, self.last_lookup.1) = (watermark, None);
+    /// Lets go of what this watermark and this age allow.
+    #[inline]
+    pub fn expire(&mut self, watermark: Time, age: Time) {
+        self.clocks.advance(watermark, age);
+        self.unlogged.has_news |= self.clocks.logs_samples && !self.is_empty();
+        self.last_lookup.1 = None;
+    }
+
+    /// Lets go of the entries that expire at or before `floor`, as each becomes old enough.
+    pub fn raise_floor(&mut self, floor: Time) {
+        if floor >= self.clocks.cutoff.expiry {
+            self.clocks.cutoff.expiry = floor.saturating_add(1);
+            (self.unlogged.has_news, self.last_lookup.1) = (true, None);
         }
     }
 
     /// Drops one block, if there is one to drop.
     pub fn drop_expired_block(&mut self) -> bool {
-        let is_due = |it: &&Reverse<(Time, u64)>| it.0.0 < self.watermark;
-        let Some(&Reverse((_, number))) = self.reviews.peek().filter(is_due) else { return false };
-        self.reviews.pop();
+        let Some(number) = self.reviews.pop_due(self.clocks.cutoff, &self.ring) else {
+            return false;
+        };
         self.retire(number);
         true
     }
@@ -58,13 +130,13 @@ impl Arena {
         if number + 1 == self.ring.live().end {
             self.close_block();
         }
-        let Some(Block { body, summary, .. }) = self.ring.get(number) else { return true };
-        if summary.last_expiry >= self.watermark && !matches!(body, Body::Dropped) {
+        let Some(block) = self.ring.get(number) else { return true };
+        if self.may_hold_any(block) {
             if self.fetch_if_absent(number) {
                 return false;
             }
             let block = self.ring.read(number).to_vec();
-            for Stored { entry, .. } in self.current(&block, |key| self.leads_to(key, number)) {
+            for entry in self.held_in(number, &block) {
                 // It may have gone already, beside a key that it collides with.
                 if self.leads_to(entry.key, number) {
                     self.write(entry);

@@ -3,7 +3,6 @@
 //! The arena asks for *spans* of markers, and is given its own deltas from them. A block is taken only
 //! if it has the length and the checksum that its index gave.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use tagline_log::Stamp;
@@ -86,7 +85,7 @@ impl Arena {
         let number = self.fetches.awaited.remove(&span).expect("only what was asked for comes");
         let mut assembled = (u64::MAX, Vec::new());
         for delta in deltas {
-            let mut delta = Delta::parse(delta)?;
+            let (_, mut delta) = Delta::parse(delta)?;
             if self.is_replaying {
                 delta.seal.iter().try_for_each(|seal| self.load_seal(seal))?;
                 continue;
@@ -106,8 +105,8 @@ impl Arena {
                     tracing::debug!(number, "fetched a block of state");
                     self.ring.spill(2);
                     // Its review may have been put off for want of it.
-                    if summary.review < self.watermark {
-                        self.reviews.push(Reverse((summary.review, number)));
+                    if summary.review < self.clocks.cutoff.expiry {
+                        self.reviews.add(summary.review, number, self.ring.live());
                     }
                 }
             }

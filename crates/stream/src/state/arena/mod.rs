@@ -11,9 +11,10 @@
 //! - Blocks are forgotten strictly from the front. So an entry that was removed, or given an earlier
 //!   expiry, stays hidden for as long as a replay could find it.
 //!
-//! Expiry logs nothing but the number of the first live block. Only entries that outlive their
+//! Expiry logs nothing but the [cutoff] and the number of the first live block. Only entries that outlive their
 //! neighbours are written again.
 
+mod cutoff;
 mod delta;
 mod entry;
 mod expiry;
@@ -22,22 +23,23 @@ mod fingerprints;
 mod ring;
 mod seal;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BTreeSet;
 
 use siphasher::sip::SipHasher13;
 
+use cutoff::Clocks;
+pub(crate) use cutoff::ExpireBy;
 use delta::Unlogged;
 pub(crate) use entry::Entry;
-use entry::{Stored, entries, entry_at};
-use expiry::review_time;
+use entry::{Header, Stored, entries, entry_at};
+use expiry::{Reviews, review_time};
 use fetch::Fetches;
 pub(crate) use fetch::Span;
 use fingerprints::Fingerprints;
 use ring::{Block, Body, Ring, UNLOGGED, checksum};
 use seal::Seals;
 
-use super::{Memory, Sizes};
+use super::{Grace, Memory, Sizes};
 use crate::Time;
 
 pub(crate) struct Arena {
@@ -51,11 +53,10 @@ pub(crate) struct Arena {
     open: Option<Time>,
     /// The buffer in which blocks are filled. Using one again and again keeps it in the CPU's cache.
     spare: Vec<u8>,
-    /// Each closed block with the watermark above which it is dropped. A replay keeps none.
-    reviews: BinaryHeap<Reverse<(Time, u64)>>,
+    /// A replay keeps none.
+    reviews: Reviews,
     is_replaying: bool,
-    /// Entries that expire below this are gone, whether or not their bytes are.
-    watermark: Time,
+    clocks: Clocks,
     live_bytes: u64,
     live_keys: usize,
     /// The last key that was looked up, and where it is, until anything changes.
@@ -86,9 +87,9 @@ impl Arena {
             index: Fingerprints::default(),
             open: None,
             spare: Vec::new(),
-            reviews: BinaryHeap::new(),
+            reviews: Reviews::default(),
             is_replaying: true,
-            watermark: Time::MIN + 1,
+            clocks: Clocks::new(Grace::of(0), 0, ExpireBy::Watermark),
             live_bytes: 0,
             live_keys: 0,
             last_lookup: (Vec::new(), None),
@@ -103,6 +104,11 @@ impl Arena {
     pub fn attach(&mut self, memory: &Memory) {
         (self.seed, self.ring) = (memory.seed(), Ring::new(memory.clone(), 0));
         self.fingerprint_mask = u32::MAX >> (32 - memory.sizes().fingerprint_bits);
+    }
+
+    /// Has a new arena hold each entry for `lifetime` and the grace, as well as until its expiry.
+    pub fn hold_for(&mut self, grace: Grace, lifetime: Time, expire_by: ExpireBy) {
+        self.clocks = Clocks::new(grace, lifetime, expire_by);
     }
 
     pub fn sizes(&self) -> Sizes {
@@ -123,8 +129,13 @@ impl Arena {
     #[inline]
     fn block_of(&self, fingerprint: u32) -> Option<u64> {
         let number = self.index.get(fingerprint, self.ring.live().start)?;
-        let Block { body, summary, .. } = self.ring.get(number)?;
-        (summary.last_expiry >= self.watermark && !matches!(body, Body::Dropped)).then_some(number)
+        self.may_hold_any(self.ring.get(number)?).then_some(number)
+    }
+
+    #[inline]
+    fn may_hold_any(&self, Block { body, summary, .. }: &Block) -> bool {
+        self.clocks.cutoff.holds(summary.last_expiry, summary.last_born)
+            && !matches!(body, Body::Dropped)
     }
 
     fn leads_to(&self, key: &[u8], number: u64) -> bool {
@@ -147,30 +158,32 @@ impl Arena {
 
     #[inline]
     fn found(&mut self, lookup: Lookup) -> Option<Stored<'_>> {
-        let (watermark, offset) = (self.watermark, lookup.offset?);
+        let (cutoff, offset) = (self.clocks.cutoff, lookup.offset?);
         let stored = entry_at(self.ring.read(lookup.block?), offset).expect("it was found there");
-        (stored.entry.expiry >= watermark).then_some(stored)
+        cutoff.holds(stored.entry.expiry, stored.entry.born).then_some(stored)
     }
 
-    /// The key's entry, unless it has expired.
+    /// The key's entry, unless it is gone.
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Option<Entry<'_>> {
         let lookup = self.look_up(key);
         self.found(lookup).map(|stored| stored.entry)
     }
 
-    /// Sets a key. An entry that has already expired only removes the one before it.
+    /// Sets a key. An entry that is gone already only removes the one before it.
     #[inline]
     pub fn write(&mut self, mut entry: Entry<'_>) {
         let lookup = self.look_up(entry.key);
         let old = self.found(lookup).map(|it| (it.collides, it.bytes));
-        if entry.expiry < self.watermark {
+        if entry.is_removal() || !self.clocks.cutoff.holds(entry.expiry, entry.born) {
             if old.is_none() {
                 // It may have expired since the last delta, which a successor must know.
                 self.unlogged.has_news |= self.ring.get(self.ring.live().start).is_some();
                 return;
             }
-            entry.expiry = Time::MIN;
+            entry = Entry::removal(entry.key);
+        } else if entry.expiry == Time::MAX {
+            entry = Entry::lasting(entry.key, entry.value);
         }
         self.last_lookup.1 = None;
         match (lookup.block, old) {
@@ -178,7 +191,7 @@ impl Arena {
                 self.write_colliding(entry, lookup.fingerprint, number);
             }
             (block, old) => {
-                self.make_room(entry.max_bytes(), entry.expiry);
+                self.make_room(entry.max_bytes(), entry);
                 block.zip(old).inspect(|&(number, (_, bytes))| self.discount(number, bytes));
                 self.append(entry, lookup.fingerprint, false);
             }
@@ -193,7 +206,7 @@ impl Arena {
         let old_bytes = others.iter().map(|it| it.bytes).sum();
         others.retain(|it| it.entry.key != entry.key);
         let group = || others.iter().map(|it| it.entry).chain([entry]);
-        self.make_room(group().map(Entry::max_bytes).sum(), entry.expiry);
+        self.make_room(group().map(Entry::max_bytes).sum(), entry);
         self.discount(number, old_bytes);
         group().for_each(|it| self.append(it, fingerprint, !others.is_empty()));
     }
@@ -203,19 +216,30 @@ impl Arena {
         let mut all = Vec::from_iter(entries(block).filter(|it| is_wanted(it.entry.key)));
         let mut keys = BTreeSet::new();
         all.reverse();
-        all.retain(|it| keys.insert(it.entry.key) && it.entry.expiry >= self.watermark);
+        let cutoff = self.clocks.cutoff;
+        all.retain(|it| keys.insert(it.entry.key) && cutoff.holds(it.entry.expiry, it.entry.born));
         all.reverse();
         all
     }
 
+    /// The entries of block `number`, which has these bytes, that are neither gone nor written again.
+    fn held_in<'a>(&self, number: u64, block: &'a [u8]) -> Vec<Entry<'a>> {
+        let current = self.current(block, |_| true).into_iter().map(|it| it.entry);
+        current.filter(|it| self.leads_to(it.key, number)).collect()
+    }
+
     /// Sees to it that a block is open, and has room for `bytes` unless it is empty.
     #[inline]
-    fn make_room(&mut self, bytes: usize, expiry: Time) {
+    fn make_room(&mut self, bytes: usize, entry: Entry<'_>) {
         let block_bytes = self.ring.memory.sizes().block_bytes;
         if self.open_bytes().is_some_and(|open| open.len() + bytes <= block_bytes) {
             return;
         }
-        let header = entry::header(self.seed, expiry.max(self.watermark));
+        let expiry = if entry.is_removal() { self.clocks.watermark } else { entry.expiry };
+        let born = if entry.born == Time::MIN { self.birth(self.clocks.age) } else { entry.born };
+        let header = Header::encode(self.seed, expiry, born);
+        // A replay may start with this block.
+        self.clocks.logs_samples = true;
         let number = self.ring.live().end;
         self.open_block(number, &header, UNLOGGED);
         self.unlogged.add(number, 0, &header);
@@ -237,7 +261,8 @@ impl Arena {
         self.ring.extend_to(number + 1);
         self.ring.set_body(number, Body::InMemory(bytes));
         let summary = &mut self.ring.get_mut(number).expect("just added").summary;
-        (summary.place, summary.last_expiry, self.open) = (place, Time::MIN, Some(Time::MAX));
+        (summary.place, summary.last_expiry, summary.last_born) = (place, Time::MIN, Time::MIN);
+        self.open = Some(Time::MAX);
         let likely_bytes = self.seals.unsealed.back().map_or(0, |(_, last)| last.len() + 16);
         self.seals.unsealed.push_back((number, Vec::with_capacity(likely_bytes)));
     }
@@ -248,21 +273,23 @@ impl Arena {
         let Some(Block { body: Body::InMemory(block), .. }) = self.ring.get_mut(number) else {
             unreachable!("room was made")
         };
-        let (start, (_, base)) = (block.len(), entry::parse_header(block).expect("it is open"));
+        let (start, base) = (block.len(), Header::of(block).expect("it is open"));
         entry.put(block, base, collides);
         self.unlogged.add(number, start, &block[start..]);
         let bytes = block.len() - start;
-        self.index_appended(fingerprint, entry.expiry, bytes);
+        self.index_appended(fingerprint, entry, bytes);
     }
 
     /// Takes note of an entry at the end of the open block. Gives the block that had its fingerprint.
     #[inline]
-    fn index_appended(&mut self, fingerprint: u32, expiry: Time, bytes: usize) -> Option<u64> {
+    fn index_appended(&mut self, fingerprint: u32, entry: Entry<'_>, bytes: usize) -> Option<u64> {
+        let Entry { expiry, born, .. } = entry;
         let number = self.ring.live().end - 1;
         let block = self.ring.get_mut(number).expect("it is open");
         block.summary.entries += 1;
         if expiry != Time::MIN {
             block.summary.last_expiry = block.summary.last_expiry.max(expiry);
+            block.summary.last_born = block.summary.last_born.max(born);
             block.summary.weight += bytes as u32;
             block.live_bytes += bytes as u32;
             self.live_bytes += bytes as u64;
@@ -309,12 +336,7 @@ impl Arena {
         (summary.bytes, summary.checksum) = (bytes.len() as u32, checksum(&bytes));
         summary.review = review_time(&bytes, earliest, summary);
         if !self.is_replaying {
-            self.reviews.push(Reverse((summary.review, number)));
-            // Blocks that were renewed long before their review must not leave it behind for ever.
-            let live = self.ring.live();
-            if self.reviews.len() as u64 > 2 * (live.end - live.start) {
-                self.reviews.retain(|Reverse((_, number))| live.contains(number));
-            }
+            self.reviews.add(summary.review, number, self.ring.live());
         }
         self.ring.set_body(number, Body::InMemory(bytes.to_vec()));
         bytes.clear();
@@ -323,13 +345,12 @@ impl Arena {
         self.ring.spill(4);
     }
 
-    /// Visits the entries that have neither expired nor been written again.
+    /// Visits the entries that are neither gone nor written again.
     pub fn for_each(&mut self, mut visit: impl FnMut(Entry<'_>)) {
         for number in self.ring.live() {
             if self.ring.get(number).is_some_and(|it| !matches!(it.body, Body::Dropped)) {
                 let block = self.ring.read(number).to_vec();
-                let current = self.current(&block, |key| self.leads_to(key, number));
-                current.into_iter().for_each(|stored| visit(stored.entry));
+                self.held_in(number, &block).into_iter().for_each(&mut visit);
             }
         }
     }

@@ -36,7 +36,10 @@ pub(super) struct Summary {
     /// The bytes of its entries that are not removals.
     pub weight: u32,
     pub last_expiry: Time,
-    /// Once the watermark is above this, it is dropped, and what is left in it is written again.
+    /// An index has these in a list of their own, which format 18 lacks.
+    #[serde(skip)]
+    pub last_born: Time,
+    /// Once the cutoff is above this and its last birth, it is dropped, and what is left in it is written again.
     pub review: Time,
     /// Where in the changelog it starts.
     pub place: u64,

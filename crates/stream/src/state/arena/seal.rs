@@ -14,7 +14,8 @@ use tagline_log::Stamp;
 
 use super::ring::{Body, Summary};
 use super::{Arena, Span};
-use crate::encoding::{Misfit, put};
+use crate::Time;
+use crate::encoding::{Misfit, put, take};
 
 /// An index has at least one in this many of the live blocks, which bounds the list of indexes.
 const LIST_LENGTH: u64 = 128;
@@ -34,6 +35,32 @@ pub(super) struct Seal<'a> {
     /// Each block's summary, and its fingerprints in four bytes each.
     #[serde(borrow)]
     blocks: Vec<(Summary, Fingerprints<'a>)>,
+    /// The blocks before this one are held only for their age.
+    #[serde(skip)]
+    cold_end: u64,
+}
+
+impl<'a> Seal<'a> {
+    /// Writes what format 18 has, and then the rest. Births are given as steps from the one before.
+    fn put(&self, out: &mut Vec<u8>) {
+        put(out, &(self, self.cold_end));
+        let mut last: Time = 0;
+        for (Summary { last_born, .. }, _) in &self.blocks {
+            put(out, &last_born.wrapping_sub(std::mem::replace(&mut last, *last_born)));
+        }
+    }
+
+    pub fn take(input: &mut &'a [u8], has_ages: bool) -> Result<Self, Misfit> {
+        let (mut seal, mut last): (Self, Time) = (take(input)?, 0);
+        if has_ages {
+            seal.cold_end = take(input)?;
+            for (summary, _) in &mut seal.blocks {
+                last = last.wrapping_add(take(input)?);
+                summary.last_born = last;
+            }
+        }
+        Ok(seal)
+    }
 }
 
 #[derive(Deserialize)]
@@ -61,6 +88,10 @@ pub(super) struct Seals {
 }
 
 impl Seals {
+    pub fn is_planned(&self) -> bool {
+        self.planned.is_some()
+    }
+
     pub fn forget_before(&mut self, first: u64) {
         while self.unsealed.pop_front_if(|(number, _)| *number < first).is_some() {}
         while self.saved.pop_front_if(|(end, _)| *end <= first).is_some() {}
@@ -109,7 +140,7 @@ impl Arena {
 
     pub(super) fn write_seal(&mut self, place: u64, out: &mut Vec<u8>) {
         let Seals { unsealed, saved, unsaved, last_place, planned, .. } = &mut self.seals;
-        let Some(count) = planned.take() else { return put(out, &None::<Seal<'_>>) };
+        let Some(count) = planned.take() else { return };
         let sealed = Vec::from_iter(unsealed.drain(..count));
         let end = unsealed.front().map_or(self.ring.live().end, |(number, _)| *number);
         let summary = |number| self.ring.get(number).expect("it is live").summary;
@@ -120,7 +151,8 @@ impl Arena {
             (end - last_end, from.0 - last_stamp.0, through.0 - from.0)
         };
         let (earlier, blocks) = (saved.iter().map(steps).collect(), blocks.collect());
-        put(out, &Some(Seal { seed: self.seed, live_keys: self.live_keys, earlier, end, blocks }));
+        let (seed, live_keys, cold_end) = (self.seed, self.live_keys, self.ring.live().start);
+        Seal { seed, live_keys, earlier, end, blocks, cold_end }.put(out);
         (*unsaved, *last_place) = ((count > 0).then_some((place, end)), Some(place));
     }
 
