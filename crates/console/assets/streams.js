@@ -3,8 +3,6 @@
 import { card, empty, field, html, route, table } from "./dom.js";
 import { moment, offsets, plural } from "./format.js";
 
-const PAGE = 50;
-
 /** The server's answer, or what is wrong as `problem`. */
 export async function ask(path, options = {}) {
   try {
@@ -43,8 +41,8 @@ export async function streamsPage(options) {
         page.problem ? empty(page.problem) : records(stream, place, page))));
 }
 
-function controls(place, offset, { start = 0, end = 0, records = [] }) {
-  const first = records[0]?.offset ?? end;
+function controls(place, offset, { start = 0, end = 0, older = 0, records = [] }) {
+  const newer = records.length ? records.at(-1).offset + 1 : end;
   const go = (label, offset) =>
     html("a", { class: "button", href: route("streams", { ...place, offset }) }, label);
   // Its id makes it a new form whenever the place changes, so that it shows that place.
@@ -54,8 +52,8 @@ function controls(place, offset, { start = 0, end = 0, records = [] }) {
     field("Partition", "partition", place.partition, "number"),
     field("From offset", "offset", offset, "number"),
     html("button", {}, "Read"),
-    html("span", { class: "pager" }, go("Oldest", start), go("Older", Math.max(start, first - PAGE)),
-      go("Newer", first + records.length), go("Latest", null)));
+    html("span", { class: "pager" }, go("Oldest", start), go("Older", older),
+      go("Newer", newer), go("Latest", null)));
 }
 
 function records(stream, place, page) {

@@ -47,6 +47,8 @@ pub struct Page {
     start: u64,
     /// The offset that the next record will get.
     end: u64,
+    /// Where the page before this one starts.
+    older: u64,
     records: Vec<Row>,
 }
 
@@ -103,8 +105,11 @@ async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Pag
     let shard = tag.anchor();
     let info = client.survey(&[tag]).await?.pop().ok_or(Failure::Unknown)?;
     let (oldest, end) = (client.first(&info).await?, info.end_offset());
-    let mut page = Page { start: oldest.map_or(end, |it| it.offset), end, records: Vec::new() };
-    let from = offset.unwrap_or(end.saturating_sub(PAGE_RECORDS)).max(page.start);
+    let start = oldest.map_or(end, |it| it.offset);
+    let page_before =
+        |offset| info.gaps.nth(info.gaps.count(0..offset).saturating_sub(PAGE_RECORDS));
+    let from = offset.unwrap_or(page_before(end)).max(start);
+    let mut page = Page { start, end, older: page_before(from).max(start), records: Vec::new() };
     let first = client.seek(shard, tag, Seek::Offset(from)).await?;
     let (Some(first), Some(last)) = (first, info.last) else { return Ok(page) };
 
@@ -117,7 +122,9 @@ async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Pag
         window_bytes: 64 << 10,
         ..ReadSpec::new([tag])
     });
-    let (wanted, mut unpacker) = (from..from.saturating_add(PAGE_RECORDS), Unpacker::new());
+    let to =
+        info.gaps.nth(info.gaps.count(0..from).saturating_add(PAGE_RECORDS - 1)).saturating_add(1);
+    let (wanted, mut unpacker) = (from..to, Unpacker::new());
     let trimmed = |_| Problem(StatusCode::GONE, "these records have just been trimmed".into());
     let garbled = |it: BatchError| Problem(StatusCode::INTERNAL_SERVER_ERROR, it.to_string());
     while let Some(batch) = reader.next().await.map_err(trimmed)? {

@@ -77,6 +77,6 @@ async fn count_records(client: &Client, catalog: &Catalog) -> BTreeMap<String, O
     }
     let answers = join_all(shards.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
     let infos = answers.await.into_iter().flatten().flatten();
-    let ends: BTreeMap<_, _> = infos.map(|info| (info.tag, info.end_offset())).collect();
+    let ends: BTreeMap<_, _> = infos.map(|info| (info.tag, info.total_count())).collect();
     used().map(|it| (it.name.clone(), it.tags().map(|tag| ends.get(&tag)).sum())).collect()
 }

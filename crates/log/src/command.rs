@@ -8,9 +8,10 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::format::VariantSince;
 use crate::{
-    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, Policy, Position, Seek, ShardClocks,
-    ShardId, Slice, Spaces, Stamp, Tag, Violation,
+    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, OffsetGaps, Policy, Position, Seek,
+    ShardClocks, ShardId, Slice, Spaces, Stamp, Tag, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -115,6 +116,9 @@ pub enum Command<B = Bytes> {
         /// The [owner](Serial::owner) and id of the producer that the piece begins with.
         first_producer: (u64, u64),
     },
+    /// Has every local tag of the shard, even one that is written later, go on at this offset or
+    /// above. See [`offset_floor`](crate::offset_floor). Gives [`Answer::Done`].
+    SkipOffsets(#[serde(with = "VariantSince::<19>")] u64),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -450,12 +454,19 @@ pub struct TagInfo {
     /// All offsets below this have been trimmed, and later ones may have been too. It tells them
     /// from those of a loss that follows the trim, for which no search finds a slice either.
     pub expired_below: u64,
+    /// The offsets that were skipped, including any between the last slice and the next.
+    pub gaps: OffsetGaps,
 }
 
 impl TagInfo {
     /// The offset that the next slice will get.
     pub fn end_offset(&self) -> u64 {
-        self.last.map_or(0, |mark| mark.end_offset())
+        self.gaps.skip(self.last.map_or(0, |mark| mark.end_offset()))
+    }
+
+    /// The sum of the counts of all its slices, trimmed ones too.
+    pub fn total_count(&self) -> u64 {
+        self.gaps.count(0..self.end_offset())
     }
 
     /// The `first_lost` of this home and all earlier ones, given that of the earlier ones.

@@ -86,6 +86,8 @@ pub struct Delivery {
     pub starts: Vec<(Tag, Stamp)>,
     /// Local tags that have left this shard. Told as early as guests are.
     pub moves: Vec<Moved>,
+    /// The offsets that tags have skipped. Told before any slice that follows them.
+    pub gaps: Vec<(Tag, crate::OffsetGaps)>,
     /// When the shard last adopted writers or tags, whose earlier records are on other shards.
     /// Even a read that runs ahead must keep position order up to here.
     pub barrier: Stamp,

@@ -40,7 +40,8 @@ impl Slice {
 pub struct Mark {
     /// The record's stamp.
     pub stamp: Stamp,
-    /// The sum of the counts of all earlier slices, trimmed ones too. Offsets have no gaps.
+    /// The sum of the counts of all earlier slices, trimmed ones too, and of the
+    /// [gaps](crate::OffsetGaps) between them.
     pub offset: u64,
     /// How many items the writer says that the slice holds. At least one.
     pub count: u32,

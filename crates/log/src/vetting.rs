@@ -110,6 +110,10 @@ impl<B: AsRef<[u8]>> Command<B> {
                 require(is_sound, Violation::Malformed)?;
                 (policy.ranges(), Stamp::ZERO)
             }
+            Self::SkipOffsets(floor) => {
+                require(*floor <= crate::MAX_OFFSET_FLOOR, Violation::Malformed)?;
+                (0, Stamp::ZERO)
+            }
             Self::Advance(stamp) => (0, *stamp),
             Self::Expect(it) | Self::Seal(it) | Self::SealRest { what: it, .. } => {
                 exists(it.from.max(it.to))?;

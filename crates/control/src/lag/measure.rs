@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join, join_all, try_join, try_join_all};
-use tagline_log::{Answer, Client, Failure, Mark, Query, Seek, ShardId, Tag, TagInfo};
+use tagline_log::{Answer, Client, Failure, Mark, OffsetGaps, Query, Seek, ShardId, Tag, TagInfo};
 
 use super::{Input, Lag, Progress};
 use crate::{Access, Catalog, TaskId};
@@ -112,7 +112,10 @@ impl Ends {
                 true => client.seek(shard, tag, Seek::Stamp(marked.plus(1))).await?,
                 false => None,
             };
-            Ok::<_, Failure>(Input { end: last.end_offset(), first_new })
+            let mut gaps = OffsetGaps::default();
+            self.local.get(&tag).into_iter().flatten().for_each(|(_, it)| gaps.merge(&it.gaps));
+            let first_new = first_new.map(|it| Mark { offset: gaps.count(0..it.offset), ..it });
+            Ok::<_, Failure>(Input { end: gaps.count(0..last.end_offset()), first_new })
         };
         Ok(Lag::judge(marker, &try_join_all(lasts.into_iter().map(search)).await?, now_ms))
     }
@@ -127,7 +130,9 @@ fn last_to_read(trail: &Trail, task: TaskId) -> Option<Mark> {
 }
 
 async fn last_marker(client: &Client, trail: &Trail) -> Result<Option<(Mark, Progress)>, Failure> {
-    let written = trail.iter().rfind(|(_, info)| info.end_offset() > info.arrival_offset);
+    let written = trail
+        .iter()
+        .rfind(|(_, info)| info.last.is_some_and(|it| it.end_offset() > info.arrival_offset));
     let Some((home, info)) = written else { return Ok(None) };
     let Answer::Last(Some(slice)) = client.call(*home, Query::Last(info.tag)).await? else {
         return Err(Failure::Unknown);

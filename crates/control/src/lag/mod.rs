@@ -13,14 +13,15 @@ pub use measure::{measure, quiet_tasks};
 /// How far a task had come at a commit. Every slice of a changelog starts with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The sum of its cursors' offsets, over all its partitions and shuffles.
+    /// How many records lie before its cursors, over all its partitions and shuffles.
     pub consumed: u64,
     /// How many records after those it leaves in the log on purpose, until their partner stream
     /// catches up.
     pub paced: u64,
 }
 
-/// What the log has of one of a task's inputs, on one shard if it is a shuffle.
+/// What the log has of one of a task's inputs, on one shard if it is a shuffle. Its offsets
+/// leave out the input's [gaps](tagline_log::OffsetGaps).
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Input {
     /// The offset at which it ends.

@@ -22,7 +22,7 @@ pub async fn read_from(
     max_bytes: usize,
 ) -> Result<Vec<u8>, ResponseError> {
     let first = seek(client, tag, Seek::Offset(offset)).await?;
-    // Unless the offset was trimmed, an operator has given its record up.
+    // Unless the offset was trimmed or skipped, an operator has given its record up.
     if first.is_none_or(|mark| mark.offset > offset) {
         let infos = client.survey(&[tag]).await.map_err(|_| NotLeaderOrFollower)?;
         let oldest = first_offset(client, &infos[0]).await?;
@@ -30,7 +30,7 @@ pub async fn read_from(
         // loss follows the trim, it is told so only if its offset is known to have expired.
         let follows_loss =
             infos[0].first_lost.is_some_and(|lost| first.is_none_or(|mark| lost < mark.stamp));
-        if offset < if follows_loss { infos[0].expired_below } else { oldest } {
+        if infos[0].gaps.skip(offset) < if follows_loss { infos[0].expired_below } else { oldest } {
             return Err(OffsetOutOfRange);
         }
     }
@@ -58,20 +58,21 @@ pub async fn read_from(
     Ok(batches)
 }
 
-/// What takes a consumer to the end of a partition whose last records were given up.
+/// What takes a consumer to the end of a partition whose last offsets were given up or skipped.
 fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
     if offset >= end {
         return Vec::new();
     }
-    let mut batch = empty_batch((end - offset).min(i32::MAX as u64) as u32);
-    set_base_offset(&mut batch, offset as i64);
+    let count = i32::try_from(end - offset).unwrap_or(1);
+    let mut batch = empty_batch(count as u32);
+    set_base_offset(&mut batch, end as i64 - i64::from(count));
     batch
 }
 
 /// The oldest offset that is retained, or the end if none is.
 pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, ResponseError> {
     if info.trimmed == Stamp::ZERO {
-        return Ok(0);
+        return Ok(info.gaps.skip(0));
     }
     let first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
     Ok(first.map_or(info.end_offset(), |mark| mark.offset))

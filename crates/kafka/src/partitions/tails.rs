@@ -38,6 +38,8 @@ struct Tail {
     confirmed_end: u64,
     /// The size of all that lies before the further of those two ends, trimmed batches too.
     total_bytes: u64,
+    /// How many offsets before the confirmed end were skipped.
+    skipped: u64,
     /// The end at the last sweep.
     swept_end: u64,
     /// The least offset that was asked for, in the last sweep's time in which any was.
@@ -56,6 +58,8 @@ pub struct Standing {
     pub end: u64,
     /// The size of all that lies before `end`, trimmed batches too.
     pub total_bytes: u64,
+    /// How many offsets before `end` were skipped.
+    pub skipped: u64,
     /// How much is in memory from the offset on, or none if the offset is older than all that is.
     pub ready_bytes: Option<usize>,
 }
@@ -63,7 +67,11 @@ pub struct Standing {
 impl Standing {
     /// How much there is from `offset` on, if those records are of the usual size.
     pub fn likely_bytes_from(self, offset: u64) -> u64 {
-        self.end.saturating_sub(offset).saturating_mul(self.total_bytes.div_ceil(self.end.max(1)))
+        let records = self.end.saturating_sub(self.skipped).max(1);
+        self.end
+            .saturating_sub(offset)
+            .min(records)
+            .saturating_mul(self.total_bytes.div_ceil(records))
     }
 }
 
@@ -105,6 +113,7 @@ impl View<'_> {
         Some(Standing {
             end: tail.confirmed_end.max(buffer.end_offset()),
             total_bytes: tail.total_bytes,
+            skipped: tail.skipped,
             ready_bytes: (offset >= buffer.start_offset()).then(|| buffer.bytes_from(offset)),
         })
     }
@@ -145,6 +154,7 @@ impl Tails {
                 stamp = stamp.max(info.trimmed).max(info.last.unwrap_or_default().stamp);
                 Tail::starting_at(end)
             });
+            tail.skipped = tail.skipped.max(end - info.total_count());
             tail.confirmed_end = tail.confirmed_end.max(end);
             tail.total_bytes = tail.total_bytes.max(info.total_bytes);
         }
@@ -204,6 +214,7 @@ impl Tail {
             buffer: Buffer::starting_at(end),
             confirmed_end: end,
             total_bytes: 0,
+            skipped: 0,
             swept_end: end,
             asked: end,
             stuck_sweeps: 0,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::trails::Trails;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
-use crate::{Cursor, NodeId, ShardId, Slice, Stamp, Tag};
+use crate::{Cursor, NodeId, OffsetGaps, ShardId, Slice, Stamp, Tag};
 
 /// A subscription must fit in one request, and takes at most 20 bytes for each tag.
 const MAX_READ_TAGS: usize = 800_000;
@@ -87,6 +87,8 @@ pub struct Batch {
     pub frontier: Stamp,
     /// Whether the read has reached its `through`. It is closed then.
     pub ended: bool,
+    /// News of skipped offsets. A read tells of each gap no later than the slice that follows it.
+    pub gaps: Vec<(Tag, OffsetGaps)>,
 }
 
 /// Why a read cannot go on.
@@ -115,6 +117,8 @@ pub(super) struct Merge {
     barrier: Stamp,
     /// The frontier of the last batch.
     given: Stamp,
+    /// For the next batch.
+    gaps: BTreeMap<Tag, OffsetGaps>,
 }
 
 /// What has come from one shard.
@@ -147,6 +151,7 @@ impl Merge {
             announced: false,
             barrier: Stamp::ZERO,
             given: Stamp::ZERO,
+            gaps: BTreeMap::new(),
         };
         anchors.into_iter().for_each(|shard| merge.add_inlet(shard));
         merge
@@ -212,6 +217,9 @@ impl Merge {
             return Vec::new();
         }
         self.barrier = self.barrier.max(delivery.barrier);
+        for (tag, gaps) in &delivery.gaps {
+            self.gaps.entry(*tag).or_default().merge(gaps);
+        }
         for moved in delivery.moves {
             self.trails.follow(shard, moved);
             self.barrier = self.barrier.max(moved.stamp);
@@ -282,7 +290,8 @@ impl Merge {
             return self.failure.map_or(Ok(None), Err);
         }
         self.given = self.frontier();
-        Ok(Some(Batch { slices, frontier: self.given, ended }))
+        let gaps = Vec::from_iter(std::mem::take(&mut self.gaps));
+        Ok(Some(Batch { slices, frontier: self.given, ended, gaps }))
     }
 
     /// Credit to give back, once there is enough to be worth a message.

@@ -97,6 +97,8 @@ impl Feed {
             });
             news.guests.extend(state.tags.guests(tag));
             news.moves.extend(state.tags.moved(tag));
+            let gaps = state.tags.gaps(tag, self.shard);
+            news.gaps.extend((!gaps.is_empty()).then_some((tag, gaps)));
             self.listeners.entry(tag).or_default().add(asker, after);
             tags.push((tag, after));
         }
@@ -203,6 +205,16 @@ impl Feed {
     /// Tells a tag's subscribers where it has gone, however far behind they are.
     pub fn forward(&mut self, moved: Moved) {
         self.tell(moved.tag, |news| news.moves.push(moved));
+    }
+
+    /// Tells every subscriber of its tags' gaps, however far behind it is.
+    pub fn tell_gaps(&mut self, state: &ShardState) {
+        for tag in BTreeSet::from_iter(self.listeners.keys().copied()) {
+            let gaps = state.tags.gaps(tag, self.shard);
+            if !gaps.is_empty() {
+                self.tell(tag, |news| news.gaps.push((tag, gaps.clone())));
+            }
+        }
     }
 
     fn tell(&mut self, tag: Tag, add: impl Fn(&mut Delivery)) {

@@ -373,7 +373,10 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
             }
             Command::Adopt(handover) => 200 * handover.len(),
             Command::Retire(spaces) | Command::RetireWriters(spaces) => 10 * spaces.ranges().len(),
-            Command::Fence { .. } | Command::Advance(_) | Command::Withdraw(_) => 0,
+            Command::Fence { .. }
+            | Command::Advance(_)
+            | Command::SkipOffsets(_)
+            | Command::Withdraw(_) => 0,
             Command::AcceptClocks(_) => 0,
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),

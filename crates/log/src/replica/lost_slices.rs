@@ -13,7 +13,7 @@ use super::message::Message;
 use super::{Errand, Replica};
 use crate::node::Context;
 use crate::store::Page;
-use crate::{Command, NodeId, Operation, SliceRange, Stamp, Tag};
+use crate::{Command, NodeId, OffsetGaps, Operation, SliceRange, Stamp, Tag};
 
 /// How many lost ranges a status names.
 const MOST_REPORTED: usize = 1000;
@@ -45,12 +45,12 @@ impl Want {
 }
 
 /// The parts of `range` that may be lost, given the first page of what is intact in it.
-fn remains_in_doubt(range: SliceRange, page: &Page) -> Vec<(Stamp, Stamp)> {
+fn remains_in_doubt(range: SliceRange, page: &Page, gaps: &OffsetGaps) -> Vec<(Stamp, Stamp)> {
     let marks = Vec::from_iter(page.slices.iter().map(|slice| slice.mark));
     let (first, last) = (marks[0], marks[marks.len() - 1]);
-    let holes = marks.windows(2).filter(|pair| pair[0].end_offset() != pair[1].offset);
+    let holes = marks.windows(2).filter(|pair| gaps.skip(pair[0].end_offset()) != pair[1].offset);
     let mut parts = Vec::from_iter(holes.map(|pair| (pair[0].stamp, pair[1].stamp.previous())));
-    if first.offset > 0 {
+    if first.offset > gaps.skip(0) {
         parts.insert(0, (range.after, first.stamp.previous()));
     }
     // The next page must overlap this one, to show that nothing is missing between them.
@@ -144,7 +144,8 @@ impl Replica {
             None => want.search = Search::Due,
             Some((page, _)) if page.slices.is_empty() => want.search = Search::FoundNone,
             Some((page, damaged_after)) => {
-                for (after, through) in remains_in_doubt(range, &page) {
+                let gaps = self.state.tags.gaps(range.tag, self.shard);
+                for (after, through) in remains_in_doubt(range, &page, &gaps) {
                     cx.store.condemn(self.shard, range.tag, after, through);
                 }
                 cx.store.mended(self.shard, range.tag, damaged_after, range.through);

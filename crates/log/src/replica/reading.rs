@@ -81,7 +81,7 @@ impl Replica {
             return cx.answer(asker, Err(Refusal::Moved(moved.to).into()));
         }
         let answer = match query {
-            Query::Describe(wanted) => match tags.describe_all(&wanted) {
+            Query::Describe(wanted) => match tags.describe_all(&wanted, self.shard) {
                 Ok(infos) => Answer::Tags(self.state.losses.annotate(infos)),
                 Err(refusal) => return cx.answer(asker, Err(refusal.into())),
             },
@@ -93,7 +93,7 @@ impl Replica {
                 last_stamp: self.state.last_stamp,
             }),
             Query::OlderThan(age_ms) => Answer::Aged(self.state.older_than(age_ms)),
-            Query::List => Answer::Tags(self.state.losses.annotate(tags.list())),
+            Query::List => Answer::Tags(self.state.losses.annotate(tags.list(self.shard))),
             Query::Seek(tag, _) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Found(None),
             Query::Last(tag) if tags.trimmed(tag) == tags.last_stamp(tag) => Answer::Last(None),
             Query::Seek(..) | Query::Last(_) | Query::LastThrough(..)
@@ -156,6 +156,7 @@ impl Replica {
         for &Slice { tag, mark, .. } in page.slices.iter().filter(|_| self.is_caught_up()) {
             if let Some(last) = lasts.insert(tag, mark).filter(|it| it.end_offset() != mark.offset)
                 && !losses.overlaps(tag, last.stamp, mark.stamp)
+                && self.state.tags.gaps(tag, self.shard).skip(last.end_offset()) != mark.offset
             {
                 tracing::error!(shard = %self.shard, %tag, offset = last.end_offset(), "slices are missing");
                 // With both neighbours, so that a peer with the same hole finds it too.

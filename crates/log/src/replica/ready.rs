@@ -182,6 +182,7 @@ impl Replica {
                     cx.store.retire(*shard, &spaces);
                 }
                 Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
+                Effect::OffsetsSkipped => feed.tell_gaps(state),
                 Effect::Moved(moved) => feed.forward(moved),
             }
         }

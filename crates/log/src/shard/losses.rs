@@ -1,7 +1,7 @@
 //! The slices that every replica had lost, and that an operator has given up.
 //!
-//! They are the only exception to the rule that a tag's offsets are dense. What came before and after
-//! them is kept, with its offsets.
+//! Unlike a [gap](crate::OffsetGaps), their offsets had records. What came before and after them is
+//! kept, with its offsets.
 
 use serde::{Deserialize, Serialize};
 

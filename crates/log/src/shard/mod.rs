@@ -76,6 +76,8 @@ pub(crate) enum Effect {
     Admitted(Tag, ShardId),
     Moved(Moved),
     Retired(Spaces),
+    /// Some tags have new [gaps](crate::OffsetGaps).
+    OffsetsSkipped,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -267,7 +269,11 @@ impl ShardState {
             Command::SealRest { what, first_producer } => {
                 return Ok(Answer::Sealed(self.seal(what, first_producer, effects)?.into()));
             }
-            Command::Adopt(handover) => self.adopt(*handover),
+            Command::Adopt(handover) => self.adopt(*handover, effects),
+            Command::SkipOffsets(floor) => {
+                self.tags.skip_offsets(floor);
+                effects.others.push(Effect::OffsetsSkipped);
+            }
             Command::Retire(spaces) => self.retire(spaces, effects)?,
             Command::AcceptClocks(wall_ms) => {
                 self.clock.accept(wall_ms);

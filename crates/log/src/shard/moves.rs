@@ -255,6 +255,7 @@ impl ShardState {
         what.tags.sort_unstable();
         what.tags.dedup();
         let (&Move { to, ref writers, ref tags, .. }, from) = (&what, self.shard);
+        tags.iter().for_each(|&tag| self.tags.close_gap(tag, from));
         let stamp = self.next_stamp();
         for &tag in tags.iter().filter(|&&tag| self.tags.stays.leave(tag, to, stamp)) {
             effects.others.push(Effect::Moved(Moved { tag, to, stamp }));
@@ -276,7 +277,7 @@ impl ShardState {
         })
     }
 
-    pub(super) fn adopt(&mut self, handover: Handover) {
+    pub(super) fn adopt(&mut self, handover: Handover, effects: &mut Effects) {
         let Handover { from, stamp, logged_ms, mut writers, mut tags, producers, rest } = handover;
         if let Some((Move { mut tags, .. }, _)) = rest {
             // A tag that has arrived may have been written since, so a late piece must not touch it.
@@ -299,6 +300,11 @@ impl ShardState {
         let has_arrived = |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok();
         self.producers.unpack(producers, has_arrived, self.clock.uptime_ms(), self.tags.retired());
         writers.into_iter().for_each(|(id, writer)| self.writers.unpack(id, writer));
-        tags.into_iter().for_each(|(tag, moved)| self.tags.unpack(tag, moved, self.barrier));
+        let mut has_gaps = false;
+        for (tag, moved) in tags {
+            self.tags.unpack(tag, moved, self.barrier);
+            has_gaps |= !self.tags.gaps(tag, self.shard).is_empty();
+        }
+        effects.others.extend(has_gaps.then_some(Effect::OffsetsSkipped));
     }
 }

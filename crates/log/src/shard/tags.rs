@@ -5,8 +5,12 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::moves::Register;
+use crate::format::FieldSince;
 use crate::vetting::MAX_COUNT;
-use crate::{Capacity, HolderId, Mark, Moved, Refusal, Seek, ShardId, Spaces, Stamp, Tag, TagInfo};
+use crate::{
+    Capacity, HolderId, Mark, Moved, OffsetGaps, Refusal, Seek, ShardId, Spaces, Stamp, Tag,
+    TagInfo,
+};
 
 /// Keeps a shard's state small enough to be sent in one message.
 const MAX_TAGS: usize = 250_000;
@@ -24,6 +28,9 @@ pub(crate) struct Tags {
     retired: Spaces,
     /// Above every slice of a retired tag. It stands for their last stamps and their trim points.
     retired_through: Stamp,
+    /// No local tag's next slice gets a lower offset.
+    #[serde(with = "FieldSince::<19>")]
+    offset_floor: u64,
 }
 
 /// What every slice needs comes first, in the cache line of the map's key or the next.
@@ -44,6 +51,9 @@ struct TagState {
     arrival: (Stamp, u64),
     /// No slice below this offset has a stamp above `trimmed`.
     expired_below: u64,
+    /// Without one that reaches the shard's floor, until the tag is written or leaves.
+    #[serde(with = "FieldSince::<19>")]
+    gaps: OffsetGaps,
 }
 
 impl TagState {
@@ -63,11 +73,15 @@ pub(super) struct MovedTag {
     last: Mark,
     total_bytes: u64,
     pub holds: Vec<(HolderId, Stamp)>,
+    #[serde(with = "FieldSince::<19>")]
+    gaps: OffsetGaps,
 }
 
 impl MovedTag {
     pub fn is_sound(&self, sealed: Stamp) -> bool {
-        self.last.stamp < sealed && self.last.offset.max(self.total_bytes) < MAX_COUNT
+        self.last.stamp < sealed
+            && self.last.offset.max(self.total_bytes) < MAX_COUNT
+            && self.gaps.is_sound()
     }
 }
 
@@ -77,6 +91,7 @@ impl Tags {
         let is_sound = |it: &TagState| {
             [it.trimmed, it.last.stamp, last_stamp].is_sorted()
                 && it.last.offset.max(it.total_bytes) < MAX_COUNT
+                && it.gaps.is_sound()
         };
         self.states.values().all(is_sound)
             && self.ties == self.states.values().map(TagState::ties).sum::<usize>()
@@ -93,7 +108,38 @@ impl Tags {
 
     /// The offset that the tag's next slice will get.
     pub(super) fn end_offset(&self, tag: Tag) -> u64 {
-        self.states.get(&tag).map_or(0, |state| state.last.end_offset())
+        let end = self.states.get(&tag).map_or(0, |it| it.gaps.skip(it.last.end_offset()));
+        end.max(self.floor_of(tag))
+    }
+
+    #[inline(always)]
+    fn floor_of(&self, tag: Tag) -> u64 {
+        if tag.is_shared() { 0 } else { self.offset_floor }
+    }
+
+    pub(super) fn skip_offsets(&mut self, floor: u64) {
+        self.offset_floor = self.offset_floor.max(floor);
+    }
+
+    /// The tag's gaps. The floor adds one only if this, which is `shard`, is the tag's home.
+    pub fn gaps(&self, tag: Tag, shard: ShardId) -> OffsetGaps {
+        let state = self.states.get(&tag);
+        let mut gaps = state.map(|it| it.gaps.clone()).unwrap_or_default();
+        let to_floor = state.map_or(0, |it| it.last.end_offset())..self.floor_of(tag);
+        if !to_floor.is_empty()
+            && self.stays.get(tag).map_or(tag.anchor() == shard, |stay| stay.check().is_ok())
+        {
+            gaps.add(to_floor);
+        }
+        gaps
+    }
+
+    /// Records the gap after the tag's last slice, so that it goes along to the next home.
+    pub(super) fn close_gap(&mut self, tag: Tag, shard: ShardId) {
+        let gaps = self.gaps(tag, shard);
+        if !gaps.is_empty() {
+            self.states.entry(tag).or_default().gaps = gaps;
+        }
     }
 
     /// Whether one of those who hold the tag has got to its end, or it has never had a slice.
@@ -144,11 +190,12 @@ impl Tags {
         written.map(|(&tag, state)| (tag, state.trimmed, state.last.stamp))
     }
 
-    pub fn describe(&self, tag: Tag) -> TagInfo {
+    pub fn describe(&self, tag: Tag, shard: ShardId) -> TagInfo {
         let unwritten = TagState::default();
         let state = self.states.get(&tag).unwrap_or(&unwritten);
         TagInfo {
             first_lost: None,
+            gaps: self.gaps(tag, shard),
             tag,
             last: (state.last.count > 0).then_some(state.last),
             total_bytes: state.total_bytes,
@@ -163,16 +210,16 @@ impl Tags {
     }
 
     /// Refuses if a tag is named so often that the answer would have more ties than a shard can.
-    pub fn describe_all(&self, tags: &[Tag]) -> Result<Vec<TagInfo>, Refusal> {
+    pub fn describe_all(&self, tags: &[Tag], shard: ShardId) -> Result<Vec<TagInfo>, Refusal> {
         let ties: usize =
             tags.iter().filter_map(|it| self.states.get(it)).map(TagState::ties).sum();
         (ties <= MAX_TIES).then_some(()).ok_or(Refusal::NoRoom(Capacity::Answer))?;
-        Ok(tags.iter().map(|&tag| self.describe(tag)).collect())
+        Ok(tags.iter().map(|&tag| self.describe(tag, shard)).collect())
     }
 
-    pub fn list(&self) -> Vec<TagInfo> {
+    pub fn list(&self, shard: ShardId) -> Vec<TagInfo> {
         let retained = self.extents().filter(|&(_, trimmed, last)| trimmed < last);
-        let mut tags: Vec<_> = retained.map(|(tag, ..)| self.describe(tag)).collect();
+        let mut tags: Vec<_> = retained.map(|(tag, ..)| self.describe(tag, shard)).collect();
         tags.sort_unstable_by_key(|info| info.tag);
         tags
     }
@@ -238,15 +285,20 @@ impl Tags {
     /// figures.
     #[inline(always)]
     pub(super) fn extender(&mut self, tag: Tag) -> impl FnMut(Mark, usize) -> Mark {
+        let floor = self.floor_of(tag);
         let state = self.states.entry(tag).or_default();
+        if state.last.end_offset() < floor {
+            state.gaps.add(state.last.end_offset()..floor);
+        }
+        let mut offset = state.gaps.skip(state.last.end_offset());
         move |mark, len| {
             let mark = Mark {
-                offset: state.last.end_offset(),
+                offset,
                 peak_ms: state.last.peak_ms.max(mark.peak_ms),
                 bytes_before: state.total_bytes,
                 ..mark
             };
-            state.last = mark;
+            (state.last, offset) = (mark, mark.end_offset());
             state.total_bytes += len as u64;
             mark
         }
@@ -296,13 +348,20 @@ impl Tags {
     }
 
     pub(super) fn pack(&self, tag: Tag) -> MovedTag {
-        let TagInfo { last, total_bytes, holds, .. } = self.describe(tag);
-        MovedTag { last: last.unwrap_or_default(), total_bytes, holds }
+        let unwritten = TagState::default();
+        let TagState { last, total_bytes, holds, gaps, .. } =
+            self.states.get(&tag).unwrap_or(&unwritten);
+        MovedTag {
+            last: *last,
+            total_bytes: *total_bytes,
+            holds: holds.clone(),
+            gaps: gaps.clone(),
+        }
     }
 
     pub(super) fn unpack(&mut self, tag: Tag, moved: MovedTag, stamp: Stamp) {
         let state = self.states.entry(tag).or_default();
-        (state.last, state.total_bytes) = (moved.last, moved.total_bytes);
+        (state.last, state.total_bytes, state.gaps) = (moved.last, moved.total_bytes, moved.gaps);
         state.arrival = (stamp, moved.last.end_offset());
         moved.holds.into_iter().for_each(|(holder, above)| self.hold(tag, holder, above));
     }
@@ -336,7 +395,8 @@ mod tests {
         let (shard, mut tags) = (ShardId(1), Tags::default());
         let tag = Tag::local(shard, 100, 0);
         let last = Mark { stamp: Stamp(1), offset: MAX_COUNT - 1, count: 1, ..Mark::default() };
-        let moved = MovedTag { last, total_bytes: 0, holds: Vec::new() };
+        let moved =
+            MovedTag { last, total_bytes: 0, holds: Vec::new(), gaps: OffsetGaps::default() };
         if moved.is_sound(Stamp(2)) {
             tags.unpack(tag, moved, Stamp(2));
         }
@@ -357,7 +417,7 @@ mod tests {
         let mut expire = |through, offset| {
             tags.trim(tag, Stamp(through));
             tags.note_expired(tag, Stamp(through), offset);
-            tags.describe(tag).expired_below
+            tags.describe(tag, ShardId(1)).expired_below
         };
         assert_eq!(expire(3, 30), 30);
         assert_eq!(expire(7, 70), 30, "a hold keeps some of those");

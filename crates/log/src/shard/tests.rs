@@ -1,5 +1,7 @@
 //! The rules of a shard, one by one.
 
+mod gaps;
+
 use super::*;
 use crate::Item;
 use crate::{Capacity, Fence, HolderId, Move, Record, Serial, WriterId};

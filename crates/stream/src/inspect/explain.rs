@@ -67,7 +67,7 @@ pub async fn explain(
          `tagline stream describe {stream}` shows what is kept"
     )))?;
     let mut homes = client.trace(&[tag]).await?.into_iter().flatten();
-    let home = homes.find(|(_, info)| info.end_offset() > offset);
+    let home = homes.find(|(_, info)| info.last.is_some_and(|it| it.end_offset() > offset));
     let position = Position { stamp: mark.stamp, shard: home.ok_or(Failure::Unknown)?.0 };
 
     let wiring = Wiring::new(job.clone())?;
@@ -98,7 +98,7 @@ async fn doubt_beginnings(
     for input in inputs.iter_mut().filter(|it| it.from == Some(0)) {
         let Some(tag) = input.partition.and_then(|it| job.tag(&input.input, it)) else { continue };
         let first = client.seek(tag.anchor(), tag, Seek::Offset(0)).await?;
-        input.from = first.map(|mark| mark.offset).filter(|&offset| offset == 0);
+        input.from = first.filter(|mark| mark.bytes_before == 0).map(|mark| mark.offset);
     }
     Ok(())
 }

@@ -161,5 +161,5 @@ async fn read_task(
 
 async fn has_trimmed(client: &Client, changelog: Tag) -> Result<bool, Failure> {
     let info = client.survey(&[changelog]).await?.pop().ok_or(Failure::Unknown)?;
-    Ok(client.first(&info).await?.map_or(info.end_offset(), |mark| mark.offset) > 0)
+    Ok(client.first(&info).await?.map_or(info.end_offset(), |mark| mark.offset) > info.gaps.skip(0))
 }

@@ -12,7 +12,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use tagline_log::{Mark, ShardId, Slice, Stamp, Tag};
+use tagline_log::{Mark, OffsetGaps, ShardId, Slice, Stamp, Tag};
 
 use super::inputs::Reached;
 use super::{Fault, Task};
@@ -64,6 +64,11 @@ impl Task {
             }
         });
         Overlap(records)
+    }
+
+    /// Learns of offsets that never had records, so that it does not take those for lost.
+    pub fn note_gaps(&mut self, news: &[(Tag, OffsetGaps)]) {
+        news.iter().for_each(|(tag, gaps)| self.inputs.gaps.entry(*tag).or_default().merge(gaps));
     }
 
     /// The partitions that these slices would have it start after offset 0, with their first stamps.

@@ -9,7 +9,7 @@ use std::ops::Bound;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tagline_log::{Cursor, Position, ShardId, Slice, Stamp, Tag};
+use tagline_log::{Cursor, OffsetGaps, Position, ShardId, Slice, Stamp, Tag};
 
 use crate::flow::Feed;
 use crate::state::SharedStore;
@@ -57,12 +57,27 @@ pub(super) struct Inputs {
     pub consumed: u64,
     /// Whether the feeds have changed, and the driver has not heard.
     pub is_regrouped: bool,
+    /// The skipped offsets of the partitions that have any. Every read tells of them afresh.
+    pub gaps: BTreeMap<Tag, OffsetGaps>,
 }
 
 impl Inputs {
     pub fn new() -> Self {
-        let (roles, queues) = Default::default();
-        Self { roles, queues, reached: Table::new(), consumed: 0, is_regrouped: false }
+        let (roles, queues, gaps) = Default::default();
+        Self { roles, queues, reached: Table::new(), consumed: 0, is_regrouped: false, gaps }
+    }
+
+    /// The first of a tag's offsets from `offset` on that was not skipped.
+    #[inline]
+    pub fn skip_gap(&self, tag: Tag, offset: u64) -> u64 {
+        self.gaps.get(&tag).map_or(offset, |gaps| gaps.skip(offset))
+    }
+
+    /// How many records a tag has at these offsets.
+    #[inline]
+    pub fn count(&self, tag: Tag, offsets: std::ops::Range<u64>) -> u64 {
+        let dense = offsets.end.saturating_sub(offsets.start);
+        self.gaps.get(&tag).map_or(dense, |gaps| gaps.count(offsets))
     }
 
     pub fn add(&mut self, tag: Tag, feed: Feed, input: Input) {

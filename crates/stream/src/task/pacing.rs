@@ -197,9 +197,10 @@ impl Task {
         peek(
             inlet,
             (slice, self.probation.is_disproved(slice)),
-            backlog.offsets.end,
+            self.inputs.skip_gap(slice.tag, backlog.offsets.end),
             unpacker,
             |message, timing| {
+                backlog.offsets.end = message.offset;
                 backlog.push(timing, horizon);
                 inlet.notify.iter().for_each(|notify| notify(step, message, backlog.offsets.start));
                 true
@@ -218,6 +219,7 @@ impl Task {
         unpacker: &mut Unpacker,
     ) -> Result<Option<u64>, Fault> {
         let start = self.inputs.furthest(slice.tag).map_or(slice.mark.offset, |it| it.0.offset);
+        let start = self.inputs.skip_gap(slice.tag, start);
         if start >= slice.mark.end_offset() {
             return Ok(Some(u64::MAX));
         }
@@ -316,7 +318,7 @@ impl Task {
         let mut records = 0;
         self.pacing.backlogs.for_each(|tag, backlog| {
             if !self.is_due(tag) {
-                records += backlog.offsets.end.saturating_sub(backlog.offsets.start);
+                records += self.inputs.count(tag, backlog.offsets.clone());
             }
         });
         records

@@ -219,12 +219,18 @@ impl Task {
         self.step.origin = None;
         let (mark, mut leaps) = (slice.mark, false);
         let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
-        peek(inlet, (slice, false), start, unpacker, |message, timing| {
-            let capped = (inlet.peek)(message, Cap::new(&mark, 0).disproved(true));
-            let least = capped.map_or(Time::MAX, |it| it.watermark).max(inlet.clock.get());
-            leaps = timing.is_some_and(|it| it.watermark > least);
-            !leaps
-        })?;
+        peek(
+            inlet,
+            (slice, false),
+            self.inputs.skip_gap(slice.tag, start),
+            unpacker,
+            |message, timing| {
+                let capped = (inlet.peek)(message, Cap::new(&mark, 0).disproved(true));
+                let least = capped.map_or(Time::MAX, |it| it.watermark).max(inlet.clock.get());
+                leaps = timing.is_some_and(|it| it.watermark > least);
+                !leaps
+            },
+        )?;
         Ok(leaps)
     }
 }

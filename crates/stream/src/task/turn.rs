@@ -121,11 +121,11 @@ impl Task {
         let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
         let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
         let start = match reached {
-            Some(reached) if reached.fits(&mark) => reached.offset,
+            Some(reached) if reached.fits(&mark) => self.inputs.skip_gap(tag, reached.offset),
             Some(_) => return Err(self.diverged(tag, shard)),
-            // A stream may have been trimmed before the job started. Nothing else may have a gap.
+            // A stream may have been trimmed before the job started. Nothing else may lack records.
             None if is_source => mark.offset,
-            None => 0,
+            None => self.inputs.skip_gap(tag, 0),
         };
         if start >= mark.end_offset() {
             return Ok((0, true));
@@ -205,7 +205,8 @@ impl Task {
         self.meter.note_slice();
         if !matches!(input, Input::Watermarks { .. }) {
             self.meter.note_records(offset - start);
-            self.inputs.consumed += offset - reached.map_or(0, |reached| reached.offset);
+            self.inputs.consumed +=
+                self.inputs.count(tag, reached.map_or(0, |it| it.offset)..offset);
         }
         if !had_output && !step.outbox.is_empty() {
             self.meter.note_first_output(mark.stamp);

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use tagline_control::TaskId;
 use tagline_log::{
-    Answer, CallId, Command, Failure, HolderId, Operation, Query, Session, ShardId, Stamp, Tag,
-    TagInfo,
+    Answer, CallId, Command, Failure, HolderId, OffsetGaps, Operation, Query, Session, ShardId,
+    Stamp, Tag, TagInfo,
 };
 
 use crate::task::Pins;
@@ -59,6 +59,7 @@ pub(super) struct End {
     pub task: TaskId,
     pub input: (Tag, ShardId),
     pub offset: u64,
+    pub gaps: OffsetGaps,
     /// Set if it ends before a slice that the task had read when it asked, to when that was.
     pub lacks_slice_seen_at: Option<Duration>,
 }
@@ -151,6 +152,7 @@ impl Janitor {
                         task,
                         input: (tag, round.shard),
                         offset,
+                        gaps: info.gaps.clone(),
                         lacks_slice_seen_at: (last < seen.stamp).then_some(seen.at),
                     }
                 };

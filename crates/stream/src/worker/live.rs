@@ -127,6 +127,7 @@ impl Live {
             match link.session.take(reading.read) {
                 Ok(None) => reading.is_readable = false,
                 Ok(Some(batch)) => {
+                    task.note_gaps(&batch.gaps);
                     reading.overlap.confirm(&batch.slices, task)?;
                     let firsts = task.late_starts(&batch.slices);
                     if firsts.is_empty() {

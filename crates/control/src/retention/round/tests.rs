@@ -88,6 +88,7 @@ fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
         guests: Vec::new(),
         is_joined: false,
         arrival_offset: 0,
+        gaps: Default::default(),
         moved_to: None,
     };
     let (tags, mut catalog) = (Vec::from_iter(stream.tags().map(info)), Catalog::default());

@@ -102,7 +102,7 @@ pub(super) struct Runner {
     /// The last fence that showed its claim to be good.
     good_fence: Option<Position>,
     /// How far each input is known to go.
-    ends: BTreeMap<(Tag, ShardId), u64>,
+    ends: BTreeMap<(Tag, ShardId), (u64, tagline_log::OffsetGaps)>,
     report: TaskReport,
     /// When it is next due for a turn, if the worker has set an alarm for that.
     pub alarm: Option<Duration>,

@@ -75,8 +75,9 @@ impl Runner {
             self.handle_divergence(now, link, &task.diverged(tag, shard));
             return true;
         }
-        self.ends.extend(ends.iter().map(|end| (end.input, end.offset)));
-        let behind = |(input, offset)| Some(self.ends.get(&input)?.saturating_sub(offset));
+        self.ends.extend(ends.iter().map(|end| (end.input, (end.offset, end.gaps.clone()))));
+        let behind =
+            |(input, offset)| self.ends.get(&input).map(|(end, gaps)| gaps.count(offset..*end));
         self.report.lag = task.record_offsets().filter_map(behind).sum();
         false
     }

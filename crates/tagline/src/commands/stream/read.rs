@@ -131,7 +131,7 @@ async fn after_all(client: &Client, tags: &[Tag]) -> anyhow::Result<Cursor> {
 }
 
 async fn before_offset(client: &Client, info: &TagInfo, offset: u64) -> anyhow::Result<Cursor> {
-    let (shard, end) = (info.tag.anchor(), info.end_offset());
+    let (shard, end, offset) = (info.tag.anchor(), info.end_offset(), info.gaps.skip(offset));
     let stamp = match client.seek(shard, info.tag, Seek::Offset(offset)).await? {
         Some(mark) if mark.offset <= offset => mark.stamp.previous(),
         None if offset == end => last_stamp(info),
