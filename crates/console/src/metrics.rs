@@ -1,6 +1,7 @@
 //! A node's `/metrics`: its own disk and replicas and, from the controller alone, the cluster.
 
 use axum::extract::State;
+use tagline_control::KeyPlacement;
 use tagline_control::status::{JobStatus, Role as Kind, ShardStatus, Status};
 use tagline_log::{NodeStatus, ReplicaStatus, Role, ShardId};
 use tagline_monitor::{Labels, Metrics};
@@ -109,6 +110,10 @@ fn cluster(page: &mut Metrics, status: &Status) {
     page.gauge("job_watermark_lead_seconds", "How far a watermark is ahead of the log", lead);
     let delay = jobs(|it| Some(it.watermark_delay_ms as f64 / 1e3));
     page.gauge("job_watermark_delay_seconds", "How far one partition holds windows back", delay);
+    let forwarded = jobs(|it| {
+        Some(it.inputs.iter().map(|it| it.placement).sum::<KeyPlacement>().forwarded_share())
+    });
+    page.gauge("job_forwarded_ratio", "The share of checked events that were misplaced", forwarded);
     let warnings = jobs(|it| Some(it.warnings.len() as f64));
     page.gauge("job_input_warnings", "Warnings in `status` about the job's input", warnings);
 }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::KeyPlacement;
+
 /// One input stream, as one task or a whole job has seen it. Counts start from zero with each
 /// instance of a task.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +16,8 @@ pub struct InputReport {
     pub earliest_event_ms: Option<i64>,
     /// The records that could not be decoded.
     pub rejects: Incidents,
+    /// Where producers have lately placed its events, if the job checks that.
+    pub placement: KeyPlacement,
     /// Whether any window or timer waits for its watermarks.
     pub is_awaited: bool,
     /// The partition with the lowest watermark, of those that have not been ended.
@@ -66,10 +70,26 @@ impl InputReport {
         sums
     }
 
+    /// What to tell an operator, if any of the stream's events have lately been forwarded.
+    pub fn forwarding_note(&self) -> Option<String> {
+        let Self { stream, placement, .. } = self;
+        let advice = match placement.better_partitioner() {
+            Some(better) => format!("The partitioner {better} would suit them"),
+            None => {
+                "Give them the key that the job uses, and every producer its partitioner".into()
+            }
+        };
+        let percent = (100.0 * placement.forwarded_share()).ceil();
+        (placement.forwarded > 0).then(|| {
+            format!("forwards {percent}% of the events of {stream} to other partitions. {advice}")
+        })
+    }
+
     fn merge(&mut self, other: Self) {
         self.events = self.events.saturating_add(other.events);
         self.earliest_event_ms = least(self.earliest_event_ms, other.earliest_event_ms);
         self.rejects.merge(other.rejects);
+        self.placement = [self.placement, other.placement].into_iter().sum();
         self.is_awaited |= other.is_awaited;
         self.slowest = least(self.slowest, other.slowest);
         self.fastest = self.fastest.max(other.fastest);

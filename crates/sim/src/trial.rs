@@ -33,6 +33,8 @@ pub enum Subject {
     Bulk,
     /// A job whose workers have next to no memory, and caches that fail. Some seeds grow too.
     State,
+    /// A job that finds most of its events in the wrong partitions. Some seeds grow, or lack memory.
+    Forwarding,
     /// Idempotent producers, on shards that soon forget them.
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
@@ -85,7 +87,11 @@ impl Trial {
         let shards = shards
             + u16::from(matches!(
                 self.subject,
-                Subject::Growth | Subject::Bulk | Subject::State | Subject::Retention
+                Subject::Growth
+                    | Subject::Bulk
+                    | Subject::State
+                    | Subject::Forwarding
+                    | Subject::Retention
             ));
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
         let mut world = match self.subject {
@@ -103,9 +109,11 @@ impl Trial {
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Room => room::play(&mut world, &history).map(|()| Vec::new()),
-            Subject::Job | Subject::Growth | Subject::Bulk | Subject::State => {
-                tasks::play(&mut world, self.subject)
-            }
+            Subject::Job
+            | Subject::Growth
+            | Subject::Bulk
+            | Subject::State
+            | Subject::Forwarding => tasks::play(&mut world, self.subject),
         }));
         let ending = ending.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -28,16 +28,16 @@ mod worker;
 
 pub use encoding::{Data, Key};
 pub use flow::{
-    Chores, Decoded, Definition, Either, Job, Keyed, Message, Out, Params, Process, Reject,
-    Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
+    Chores, Decoded, Definition, Either, Job, Keyed, Message, Movable, Out, Params, Process,
+    Reject, Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
 };
 pub use id::Id;
 pub use packed::Packed;
 pub use plan::{JobSpec, PlanError};
 pub use program::main;
 pub use rehearsal::{Rehearsal, Scheduler, Written};
-pub use state::{Budget, CacheFile, Expiring, Lookup, Memory, Queues, Sizes, Table};
-pub use tagline_control::Priority;
+pub use state::{Budget, CacheFile, Expiring, Keys, Lookup, Memory, Queues, Sizes, Table};
+pub use tagline_control::{Partitioner, Priority};
 pub use time::{Time, millis};
 pub use worker::{Pulse, Supervisor, ThreadId, Worker};
 

@@ -204,6 +204,12 @@ impl Job {
         shuffles.iter().map(|&(space, index)| Tag::shared(*home, self.first_space + space, index))
     }
 
+    /// The tag in which the task with this index gets the events that others have found in the wrong
+    /// partition. It stays empty unless the task reads streams, and the job checks their keys.
+    pub fn forwarded(&self, index: u32) -> Tag {
+        Tag::shared(self.plan.tasks[index as usize].home, self.first_space, index)
+    }
+
     /// Its tasks, in order.
     pub fn tasks(&self) -> impl Iterator<Item = (TaskId, &TaskPlan)> {
         (0..).map(|index| TaskId { job: self.id, index }).zip(&self.plan.tasks)

@@ -48,6 +48,11 @@ pub struct Release {
 }
 
 impl Release {
+    /// The subject that names a job's partitioner. All other subjects about forwarding start with it.
+    pub const FORWARDING: &str = "forwarding";
+    /// The subject that a job has if it forwards events to state that could not have followed them.
+    pub const IMMOVABLE_STATE: &str = "forwarding to state that cannot move";
+
     /// Whether `next` can go on from what this release has committed, or else what stops it.
     ///
     /// But for new outputs, the rule is the same in both directions.

@@ -66,6 +66,8 @@ impl Ends {
             let job = &catalog.jobs[&task.job];
             local.extend(job.partitions(task, Access::Read).chain([job.changelog(task.index)]));
             shared.extend(job.shuffles(task));
+            let reads_streams = job.partitions(task, Access::Read).next().is_some();
+            shared.extend(reads_streams.then(|| job.forwarded(task.index)));
         }
         let anchors = group(local.into_iter().map(|tag| (tag.anchor(), tag)));
         let trails = join_all(anchors.values().map(|tags| client.trace(tags)));
@@ -104,6 +106,12 @@ impl Ends {
                 let info = self.shuffles.get(&(tag, shard)).ok_or(Failure::Unknown)?;
                 lasts.extend(info.last.map(|last| (shard, tag, last)));
             }
+        }
+        // Most shards forward nothing to a task, so it is measured without those that are silent.
+        let forwarded = job.forwarded(task.index);
+        for shard in catalog.data_shards() {
+            let last = self.shuffles.get(&(forwarded, shard)).and_then(|info| info.last);
+            lasts.extend(last.map(|last| (shard, forwarded, last)));
         }
         let marker = last_marker(client, trail(changelog)?).await?;
         let marked = marker.map(|(mark, _)| mark.stamp).unwrap_or_default();

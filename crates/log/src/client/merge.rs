@@ -32,6 +32,9 @@ pub struct ReadSpec {
     /// A node that has slices for the read more often than this gathers them into fewer packets.
     /// It adds at most this delay, up to 100 ms, and a tick. With zero, all are sent at once.
     pub push_interval: Duration,
+    /// A tag whose slices come after all that precedes them in the log, even in a read that runs
+    /// ahead. From each of them until every shard has reached it, the read is ordered.
+    pub barrier_tag: Option<Tag>,
 }
 
 impl ReadSpec {
@@ -45,6 +48,7 @@ impl ReadSpec {
             source: Source::Leader,
             window_bytes: 1 << 20,
             push_interval: Duration::ZERO,
+            barrier_tag: None,
         }
     }
 }
@@ -113,7 +117,7 @@ pub(super) struct Merge {
     /// The reader was told that there is something to take, and has not come for it yet.
     pub announced: bool,
     trails: Trails,
-    /// The highest [`Delivery::barrier`], or seal of one of the tags.
+    /// The highest [`Delivery::barrier`], seal of one of the tags, or slice of the barrier tag.
     barrier: Stamp,
     /// The frontier of the last batch.
     given: Stamp,
@@ -219,6 +223,11 @@ impl Merge {
         self.barrier = self.barrier.max(delivery.barrier);
         for (tag, gaps) in &delivery.gaps {
             self.gaps.entry(*tag).or_default().merge(gaps);
+        }
+        if let Some(tag) = self.spec.barrier_tag
+            && let Some(last) = slices.iter().rfind(|slice| slice.tag == tag)
+        {
+            self.barrier = self.barrier.max(last.mark.stamp);
         }
         for moved in delivery.moves {
             self.trails.follow(shard, moved);

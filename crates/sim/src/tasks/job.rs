@@ -7,13 +7,16 @@
 //!
 //! It has each kind of state: a table on either side of the shuffle, entries that expire, and
 //! windows that a watermark closes. With the parameter `bulk`, every other payment is counted from a
-//! second stream that has copies of them all, and that feeds nothing but the windows.
+//! second stream that has copies of them all, and that feeds nothing but the windows. With `forwarding`,
+//! both branches go through their accounts' own partitions, and timers there take the place of the windows.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Definition, Expiring, Job, Out, Process, Sink, Source, Table, Time};
+use tagline_stream::{
+    Definition, Expiring, Job, Out, Partitioner, Process, Sink, Source, Table, Time, Timers, Window,
+};
 
 pub(super) const TALLY: Definition = Definition::new("tally", tally);
 pub(super) const PAYMENTS: &str = "payments";
@@ -97,11 +100,37 @@ impl Process for Clerk {
     }
 }
 
+/// Counts each account's payments in each window. A timer that fires before all have come gives a second row.
+struct Counter {
+    /// By account, and by the end of the window.
+    counts: Table<(u32, Time), u64>,
+    ends: Timers<u32>,
+}
+
+impl Process for Counter {
+    type Key = u32;
+    type In = u32;
+    type Out = Window<u32, u64>;
+
+    fn on_event(&mut self, _: &u32, account: u32, out: &mut Out<'_, Self::Out>) {
+        let end = (out.time() / WINDOW_MS + 1) * WINDOW_MS;
+        *self.counts.entry(&(account, end)) += 1;
+        self.ends.set(&account, end);
+    }
+
+    fn on_timer(&mut self, &key: &u32, out: &mut Out<'_, Self::Out>) {
+        let end = out.time() + 1;
+        let value = self.counts.remove(&(key, end)).unwrap_or_default();
+        out.emit(Window { key, start: end - WINDOW_MS, end, value });
+    }
+}
+
 fn tally(job: &mut Job) {
     let (is_ahead, ballast_bytes) = (job.param("ahead", false), job.param("ballast", 0));
     job.adjustable("ballast");
     job.grace(Duration::ZERO);
     let has_bulk_input = job.param("bulk", false);
+    let forwards = job.param("forwarding", false);
     let mut read = |stream| {
         let source = Source::json(stream).timed_by(|payment: &Payment| payment.time);
         job.read(source).filter(|payment| payment.account.is_some())
@@ -113,14 +142,18 @@ fn tally(job: &mut Job) {
     }
     let accounts = counted.map(|payment| payment.account.unwrap_or_default());
 
-    let by_account = payments
+    let payer = |noted: &Noted| noted.payment.account.unwrap_or_default();
+    let mut by_account = payments
         .key_by(|payment| payment.partition)
         .already_partitioned()
         .process(|state| Clerk {
             seen: state.table("seen"),
             amounts: state.expiring("amounts").on_demand(),
         })
-        .key_by(|noted| noted.payment.account.unwrap_or_default());
+        .key_by(payer);
+    if forwards {
+        by_account = by_account.partitioned_by(Partitioner::Crc32).shuffled().key_by(payer);
+    }
     let post = move |account: &mut Account, noted: Noted, out: &mut Out<'_, Entry>| {
         let (count, total) = (account.count + 1, account.total + noted.payment.amount);
         *account = Account { count, total, ballast: "#".repeat(ballast_bytes) };
@@ -130,6 +163,12 @@ fn tally(job: &mut Job) {
     let account_of = |entry: &Entry| entry.noted.payment.account.unwrap_or_default();
     by_account.scan("accounts", post).write(Sink::json(ENTRIES).keyed_by(account_of));
 
-    let windows = accounts.key_by(|&it| it).tumbling(Duration::from_millis(WINDOW_MS as u64));
-    windows.count("counts").write(Sink::json(WINDOWS));
+    let accounts = accounts.key_by(|&it| it);
+    let windows = match forwards {
+        true => accounts
+            .partitioned_by(Partitioner::Crc32)
+            .process(|state| Counter { counts: state.table("counts"), ends: state.timers("ends") }),
+        false => accounts.tumbling(Duration::from_millis(WINDOW_MS as u64)).count("counts"),
+    };
+    windows.write(Sink::json(WINDOWS));
 }

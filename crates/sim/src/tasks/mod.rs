@@ -70,17 +70,22 @@ pub struct Deployment {
 impl Deployment {
     /// Plans the job. It has no workers yet.
     pub fn new(world: &mut World, setup: Setup) -> Self {
-        Self::planned(world, setup, false, |_| {})
+        Self::planned(world, setup, None, |_| {})
     }
 
     /// The same, but half of what the windows count comes from a second input, which is bulk.
     pub fn with_bulk_input(world: &mut World, setup: Setup) -> Self {
-        Self::planned(world, setup, true, |_| {})
+        Self::planned(world, setup, Some("bulk"), |_| {})
+    }
+
+    /// The same, but payments are forwarded to their accounts' own partitions, where timers count them.
+    pub fn with_forwarding(world: &mut World, setup: Setup) -> Self {
+        Self::planned(world, setup, Some("forwarding"), |_| {})
     }
 
     /// The same, but each partition of the input is on the shard of the next partition's task.
     pub fn with_remote_input(world: &mut World, setup: Setup) -> Self {
-        Self::planned(world, setup, false, |plan| {
+        Self::planned(world, setup, None, |plan| {
             let inputs = plan.streams.iter_mut().filter(|stream| stream.name == job::PAYMENTS);
             inputs.for_each(|stream| stream.homes.rotate_left(1));
         })
@@ -98,17 +103,17 @@ impl Deployment {
     fn planned(
         world: &mut World,
         setup: Setup,
-        has_bulk_input: bool,
+        variant: Option<&str>,
         adjust: fn(&mut Plan),
     ) -> Self {
         let mut catalog = Catalog::founded("simulated", world.topology(), Settings::default());
         let params = [
             ("ahead".into(), setup.is_ahead.to_string()),
-            ("bulk".into(), has_bulk_input.to_string()),
             ("ballast".into(), setup.ballast_bytes.to_string()),
         ];
+        let params = params.into_iter().chain(variant.map(|it| (it.into(), true.to_string())));
         let (partitions, tasks) = (Some(setup.partitions), Some(setup.tasks));
-        let spec = JobSpec { partitions, tasks, params: params.into(), ..JobSpec::default() };
+        let spec = JobSpec { partitions, tasks, params: params.collect(), ..JobSpec::default() };
         let mut plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
         adjust(&mut plan);
         let changes = catalog.judge(&Edit::StartJob {

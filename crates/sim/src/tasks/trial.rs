@@ -19,7 +19,7 @@ const WORKERS: usize = 3;
 
 pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
     let is_growing = match subject {
-        Subject::State => world.rng.random_ratio(1, 3),
+        Subject::State | Subject::Forwarding => world.rng.random_ratio(1, 3),
         _ => subject != Subject::Job,
     };
     let mut nemesis = Nemesis::new(world);
@@ -29,9 +29,10 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     let setup = draw_setup(world);
     let mut deployment = match subject {
         Subject::Bulk => Deployment::with_bulk_input(world, setup),
+        Subject::Forwarding => Deployment::with_forwarding(world, setup),
         _ => Deployment::new(world, setup),
     };
-    if subject == Subject::State {
+    if subject == Subject::State || (subject == Subject::Forwarding && world.rng.random()) {
         deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
     }
     let mut manager = Manager::new(world, deployment);
@@ -158,6 +159,9 @@ fn count_trims(world: &mut World, deployment: &Deployment) -> Result<(), Breach>
             let is_own = deployment.job.spaces().contains(&info.tag.space());
             match (is_own, info.tag.is_shared()) {
                 (false, _) => world.mark(user, "job: inputs trimmed", info.tag),
+                (true, true) if info.tag.space() == deployment.job.first_space => {
+                    world.mark(user, "job: forwarded input trimmed", info.tag);
+                }
                 (true, true) => world.mark(user, "job: shuffles trimmed", info.tag),
                 (true, false) if info.total_bytes > 400 << 10 => {
                     world.mark(user, "job: changelogs long enough to be renewed", info.tag);

@@ -119,6 +119,12 @@ fn a_job_keeps_every_promise_when_one_of_its_inputs_is_bulk() {
 }
 
 #[test]
+fn a_job_keeps_every_promise_when_its_events_are_in_the_wrong_partitions() {
+    let branches = ["replaced by a later instance", "move made", "forwarded input trimmed"];
+    passes_and_reaches(Subject::Forwarding, 20, &branches);
+}
+
+#[test]
 fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
     let branches = ["only the recent markers", "fetched a block", "cache lost or changed"];
     passes_and_reaches(Subject::State, 25, &branches);

@@ -13,8 +13,10 @@ use tagline_log::Tag;
 
 use super::anatomy::Anatomy;
 use super::deferred::Deferred;
+use super::forward::Forward;
 use super::hidden_parts::Findings;
 use super::input_meter::InputMeter;
+use super::movable::Mover;
 use super::shuffle::Shuffle;
 use super::sink::Detour;
 use super::source::Cap;
@@ -168,6 +170,8 @@ pub(crate) enum Feed {
     Ordered,
     /// Each shard's records as they come.
     Ahead,
+    /// Like `Ahead`, for what other tasks of the first stage [forward](crate::Keyed::partitioned_by).
+    Forwarded,
     /// Like `Ahead`, for partial aggregates, which must not delay anything else.
     Bulk,
     /// A second read of one partition, for the records that pacing has left in the log.
@@ -266,6 +270,10 @@ pub(crate) struct Graph {
     /// [deferred](Step::deferred).
     pub source_clocks: Vec<Clock>,
     pub shuffles: Vec<Shuffle>,
+    pub forwards: Vec<Forward>,
+    pub movers: Vec<Mover>,
+    /// How many operators rely on forwarding to bring each key's events together, movable or not.
+    pub(super) keyed_by_forwarding: usize,
     /// The stages that have only one task, since events pass through them between two shuffles, or since they
     /// send a serial one.
     pub narrow_stages: BTreeSet<usize>,
@@ -329,7 +337,7 @@ impl Graph {
     pub fn stored_types(&self) -> impl Iterator<Item = (String, StoredType)> {
         let shuffles = self.shuffles.iter().enumerate();
         let events = shuffles.map(|(number, it)| (format!("shuffle {number} event"), it.event));
-        self.types.iter().cloned().chain(events)
+        self.types.iter().cloned().chain(events).chain(self.forwarded_types())
     }
 
     /// How each of those is stored, and the path of a part of it for which that is not known.
@@ -369,6 +377,7 @@ impl Graph {
             }
             facts.push((format!("shuffle {number}"), fact));
         }
+        facts.extend(self.forwarding_facts());
         for stage in &self.narrow_stages {
             facts.push((format!("stage {stage}"), "run by one task".into()));
         }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use tagline_control::{Incident, Incidents, InputReport, PartitionWatermark};
+use tagline_control::{Incident, Incidents, InputReport, KeyPlacement, PartitionWatermark};
 
 use super::Inlet;
 use crate::{Message, Time};
@@ -68,7 +68,7 @@ impl<T> Counter<T> {
 
 impl Inlet {
     /// What it has seen in the lane of this `partition`.
-    pub fn report(&self, now: Duration, partition: u32) -> InputReport {
+    pub fn report(&self, now: Duration, partition: u32, placement: KeyPlacement) -> InputReport {
         let (meter, watermark) = (&self.meter, self.clock.get());
         let watermark_ms = (watermark > Time::MIN).then_some(watermark);
         let own = (watermark < ENDED).then_some(PartitionWatermark { watermark_ms, partition });
@@ -77,6 +77,7 @@ impl Inlet {
             events: meter.events.get(),
             earliest_event_ms: (meter.events.get() > 0).then(|| meter.earliest_event.get()),
             rejects: meter.rejects.borrow().report(now, partition, String::clone),
+            placement,
             is_awaited: self.clock.is_awaited(),
             slowest: own,
             fastest: own,

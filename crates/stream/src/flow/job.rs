@@ -57,6 +57,7 @@ impl Job {
         }
         self.known.retain(|(name, _)| !self.adjustable.contains(name));
         let mut graph = self.graph.take();
+        graph.check_partitioners()?;
         graph.choose_serial_shuffles();
         graph.complete_groups();
         if graph.mark_partly_followed_groups() {

@@ -22,7 +22,8 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         Self { stream, key_of, shuffle: Some(Feed::Ordered), sides: None }
     }
 
-    /// Promises that each key's events are in one partition already, which saves the shuffle.
+    /// Promises that each key's events are in one partition already, which saves the shuffle. Nothing
+    /// checks that, so where producers have placed the events, use [`Keyed::partitioned_by`] instead.
     ///
     /// Two such streams that are joined must have been written with the same partitioner, and the
     /// job is refused unless they have the same number of partitions.
@@ -68,7 +69,12 @@ impl<K: Key, T: Data> Keyed<K, T> {
         if self.shuffle.is_some() {
             return self.moved_to(next);
         }
-        self.stream.graph.borrow_mut().aligned.push(self.stream.inlets.clone());
+        let mut graph = self.stream.graph.borrow_mut();
+        graph.aligned.push(self.stream.inlets.clone());
+        if self.stream.stage == 0 && graph.forward_before(&self.stream.clock).is_some() {
+            graph.keyed_by_forwarding += 1;
+        }
+        drop(graph);
         self
     }
 

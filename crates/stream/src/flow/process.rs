@@ -205,6 +205,13 @@ impl<K: Key> State<K> {
         Chores(agenda)
     }
 
+    /// Makes a process, and asks for its events in the order of the clocks that its state follows.
+    pub(super) fn in_order<P>(&mut self, make: impl FnOnce(&mut Self) -> P) -> P {
+        let process = make(self);
+        self.followed.iter().for_each(Clock::demand_order);
+        process
+    }
+
     fn timers_by(&mut self, name: &str, clock: Clock) -> Timers<K> {
         let agenda = Rc::new(RefCell::new(Agenda::new()));
         self.followed.push(clock.clone());
@@ -232,7 +239,7 @@ impl<K: Key> State<K> {
     }
 }
 
-struct Running<P: Process> {
+pub(super) struct Running<P: Process> {
     process: P,
     timers: Vec<Timers<P::Key>>,
     chores: Vec<Chores<P::Key>>,
@@ -269,6 +276,18 @@ impl<P: Process> Running<P> {
     #[inline]
     fn show_stores(&self, step: &Step) {
         self.moment.set(Moment { time: step.time, logged: step.age.logged });
+    }
+
+    /// Calls the process for something other than an event. All of its state must be here.
+    pub fn call<R>(
+        &mut self,
+        step: &mut Step,
+        call: impl FnOnce(&mut P, &mut Out<'_, P::Out>) -> R,
+    ) -> R {
+        step.time = Time::MIN;
+        self.show_stores(step);
+        let Self { process, outlet, input, .. } = self;
+        call(process, &mut Out { step, outlet, input, firing: None })
     }
 
     /// Whether the event's state is here. What is not is asked for.
@@ -360,11 +379,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
     where
         P: Process<Key = K, In = T>,
     {
-        self.process_in_any_order(|state| {
-            let process = make(state);
-            state.followed.iter().for_each(Clock::demand_order);
-            process
-        })
+        self.process_in_any_order(|state| state.in_order(make))
     }
 
     /// The same for a process that makes the same events in whatever order its own and its timers
@@ -373,6 +388,16 @@ impl<K: Key, T: Data> Keyed<K, T> {
         self,
         make: impl FnOnce(&mut State<K>) -> P,
     ) -> Stream<P::Out>
+    where
+        P: Process<Key = K, In = T>,
+    {
+        self.start_process(make).0
+    }
+
+    pub(super) fn start_process<P>(
+        self,
+        make: impl FnOnce(&mut State<K>) -> P,
+    ) -> (Stream<P::Out>, Rc<RefCell<Running<P>>>)
     where
         P: Process<Key = K, In = T>,
     {
@@ -421,9 +446,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
         };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
-        let push =
-            move |step: &mut Step, event| Running::push(&running, step, key_of(&event), event);
-        stream.outlet.attach(push);
-        next
+        let this = running.clone();
+        stream.outlet.attach(move |step, event| Running::push(&this, step, key_of(&event), event));
+        (next, running)
     }
 }

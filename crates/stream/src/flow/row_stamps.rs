@@ -71,10 +71,9 @@ impl Graph {
         self.stamp_readers.push(clock.clone());
     }
 
-    /// Whether the watermark of `other` may lower the stamps of `shuffle`, which has the same carrier. It may
+    /// Whether the watermark of `other` may lower the stamps of `own`, whose events travel with its. It may
     /// if it holds back every reader of those stamps too. Otherwise a reader's watermark could be beyond a stamp.
-    pub fn shares_stamps(&self, shuffle: usize, other: usize) -> bool {
-        let [own, other] = [shuffle, other].map(|it| &self.shuffles[it].received);
+    pub fn shares_stamps(&self, own: &Clock, other: &Clock) -> bool {
         let mut readers = self.stamp_readers.iter().filter(|it| it.follows(own));
         other.needs_stamps() && readers.all(|it| it.follows(other))
     }

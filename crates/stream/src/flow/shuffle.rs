@@ -26,7 +26,7 @@ use crate::{Data, Key, Stream, Time};
 
 /// Takes a time and an event from the front of a shuffled slice, and pushes the event on if it is
 /// given a step.
-type Receiver = Box<dyn Fn(Option<&mut Step>, &mut &[u8]) -> Result<(), Misfit>>;
+pub(super) type Receiver = Box<dyn Fn(Option<&mut Step>, &mut &[u8]) -> Result<(), Misfit>>;
 
 /// A way from every task of one stage to every task of a later one.
 pub(crate) struct Shuffle {

@@ -155,6 +155,13 @@ fn name_input(wiring: &Wiring, tag: Tag) -> (String, Option<u32>) {
     if let Some(at) = stream_spaces.iter().position(|&space| space == tag.space()) {
         return (plan.streams[at].name.clone(), Some(tag.index()));
     }
+    if tag.space() == wiring.job.first_space && tag.is_shared() {
+        let is_events = tag.index() < wiring.layout.stages[0].tasks;
+        return (
+            if is_events { "forwarded events" } else { "progress of forwarding" }.into(),
+            None,
+        );
+    }
     let names = outline.shuffles.iter().enumerate().find_map(|(shuffle, &(from, to))| {
         let name = format!("shuffle {shuffle} from {}", outline.stages[from].name);
         let is_events = tag.space() == wiring.events(shuffle, to, 0).space();

@@ -2,16 +2,18 @@
 //!
 //! ```text
 //! the job's first space      changelogs, one for each task
+//!                            forwarded events and progress, in shared tags
 //! then, for each shuffle     its events, a tag for each receiving task
 //!                            its watermarks, one tag that all receiving tasks read
 //! ```
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tagline_control::Job;
+use tagline_control::{Job, MAX_TASKS};
 use tagline_log::Tag;
 
 use crate::Definition;
@@ -99,6 +101,27 @@ impl Wiring {
 
     pub fn changelog(&self, index: u32) -> Tag {
         self.job.changelog(index)
+    }
+
+    /// On how many shards the plan puts the tasks with these indices.
+    pub fn shards_of(&self, tasks: Range<u32>) -> usize {
+        BTreeSet::from_iter(tasks.map(|index| self.changelog(index).anchor())).len()
+    }
+
+    /// How many partitions one of the job's streams has.
+    pub fn partitions_of(&self, stream: &str) -> u32 {
+        let used = self.job.plan.streams.iter().find(|it| it.name == stream);
+        used.expect("the plan has all of the job's streams").homes.len() as u32
+    }
+
+    /// Where task 0 tells a task of the first stage how far all of them have forwarded.
+    pub fn progress_summaries(&self, task: u32) -> Tag {
+        Tag::shared(self.changelog(0).anchor(), self.job.first_space, MAX_TASKS + task)
+    }
+
+    /// Where each of them tells task 0.
+    pub fn progress_reports(&self) -> Tag {
+        Tag::shared(self.changelog(0).anchor(), self.job.first_space, 2 * MAX_TASKS)
     }
 
     /// Where `task` of stage `to` gets the events of a shuffle.

@@ -342,6 +342,9 @@ impl Rehearsal {
 
     fn offer(&self, Reader { task, feeds }: &mut Reader) {
         for (feed, tags, offered) in feeds {
+            if !task.reads(*feed) {
+                continue;
+            }
             let tails = tags.iter().filter_map(|tag| self.log.get(tag));
             let new = tails
                 .flat_map(|it| it.slices.iter().rev().take_while(|it| it.mark.stamp > *offered));

@@ -16,7 +16,7 @@ impl Rehearsal {
             Err(panic) => panic,
         };
         match panic.downcast_ref::<Unavailable>() {
-            Some(Unavailable::TooMuchDeferred) => {}
+            Some(Unavailable::TooMuchDeferred | Unavailable::Moving) => {}
             Some(why) => panic!("{why}"),
             None => resume_unwind(panic),
         }

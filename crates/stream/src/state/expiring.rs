@@ -6,10 +6,11 @@ use std::marker::PhantomData;
 use std::rc::Rc;
 
 use super::arena::{Arena, Entry};
+use super::keys::keys_of;
 use super::{Floor, Moment, View};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
-use crate::{Data, Lookup, Time};
+use crate::{Data, Keys, Lookup, Time};
 
 /// A map whose entries each have an expiry in event time. Made by
 /// [`State::expiring`](crate::State::expiring) or [`State::expiring_once`](crate::State::expiring_once).
@@ -105,6 +106,16 @@ impl<K: Data, V: Data> Expiring<K, V> {
     /// expiry is at or below the floor, may have been here before.
     pub fn floor(&self) -> Time {
         self.arena.borrow().cutoff().expiry - 1
+    }
+
+    /// Raises the floor to that of another partition, which has held some of this one's keys.
+    pub fn raise_floor(&mut self, floor: Time) {
+        self.arena.borrow_mut().raise_floor(floor);
+    }
+
+    /// The keys that are held, for [`Movable::keys`](crate::Movable::keys).
+    pub fn keys(&self) -> Keys<K> {
+        Box::new(keys_of(self.arena.clone()))
     }
 
     /// Sets the key's value until `expiry`. Its age starts again.

@@ -127,6 +127,8 @@ pub(crate) enum Unavailable {
     NotFetched,
     #[error("timers that repeat made too much output while events waited for their state")]
     TooMuchDeferred,
+    #[error("all state is needed, to move entries to their keys' own partitions")]
+    Moving,
     #[error("the worker's cache lost or changed some state; check the disk that has its --dir")]
     CacheDamaged,
 }

@@ -6,7 +6,7 @@
 use std::ops::{Deref, DerefMut, Range};
 
 use super::View;
-use crate::{Data, Pulse, Table};
+use crate::{Data, Keys, Pulse, Table};
 
 /// A first-in, first-out queue for each key, of any length. Made by
 /// [`State::queues`](crate::State::queues).
@@ -74,6 +74,11 @@ impl<K: Data + Clone, V: Data> Queues<K, V> {
         number: u64,
     ) -> Option<impl DerefMut<Target = V> + use<'_, K, V>> {
         self.items.get_mut::<(K, u64)>(&(key.clone(), number))
+    }
+
+    /// The keys that have items, for [`Movable::keys`](crate::Movable::keys).
+    pub fn keys(&self) -> Keys<K> {
+        self.spans.keys()
     }
 
     /// Visits the key's items in order.

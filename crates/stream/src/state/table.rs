@@ -6,12 +6,13 @@ use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
 use super::arena::{Arena, Entry};
+use super::keys::keys_of;
 use super::overflow::{Evictor, evictor};
 use super::slots::Slots;
 use super::{SharedStore, View};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
-use crate::{Data, Lookup};
+use crate::{Data, Keys, Lookup};
 
 /// A map that is saved with each of its task's commits. Made by
 /// [`State::table`](crate::State::table).
@@ -165,6 +166,13 @@ impl<K: Data, V: Data> Table<K, V> {
             Some(slot) => Some(self.slots.borrow_mut().remove(slot)),
             None => self.take_overflow(),
         }
+    }
+
+    /// Its keys, for [`Movable::keys`](crate::Movable::keys).
+    pub fn keys(&self) -> Keys<K> {
+        let slots = RefCell::borrow(&self.slots);
+        let newest = Vec::from_iter(slots.occupied().map(|slot| recall(slots.key(slot))));
+        Box::new(newest.into_iter().chain(self.overflow.clone().into_iter().flat_map(keys_of)))
     }
 
     /// Visits every entry, in no particular order.

@@ -9,6 +9,7 @@ use tagline_control::lag::Progress;
 use tagline_log::Position;
 
 use super::Task;
+use super::forwarding::Forwarding;
 use super::marker::Marker;
 
 /// How long progress without output waits for a marker.
@@ -90,7 +91,8 @@ impl Task {
         let is_prompt = interval.is_some() || !self.step.outbox.is_empty();
         let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
         let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
-        changes.into_iter().chain(watermark).min().map(|due| due.max(next_commit))
+        let progress = self.forwarding.as_ref().and_then(Forwarding::commit_due);
+        changes.into_iter().chain(watermark).chain(progress).min().map(|due| due.max(next_commit))
     }
 
     fn commit(&mut self, now: Duration) {
@@ -100,6 +102,9 @@ impl Task {
                 outputs.push(announcer.announce());
                 cadence.next_watermark = now + WATERMARK_PERIOD;
             }
+        }
+        if let Some(forwarding) = &mut self.forwarding {
+            forwarding.announce(now, &self.wiring, &self.lanes, &mut outputs);
         }
         if let Some(interval) = cadence.interval {
             // On the beat, so that a driver's coarse timer does not stretch every interval.

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tagline_log::{Cursor, OffsetGaps, Position, ShardId, Slice, Stamp, Tag};
 
+use super::forwarding::Channel;
 use crate::flow::Feed;
 use crate::state::SharedStore;
 use crate::{Table, Time};
@@ -24,14 +25,24 @@ pub(super) enum Input {
     Events { lane: usize, shuffle: usize },
     /// Its senders' watermarks.
     Watermarks { lane: usize, shuffle: usize },
+    /// What the tasks of the first stage send each other.
+    Forwarded(Channel),
 }
 
 impl Input {
-    /// The lane that takes it.
+    /// The lane that takes it, or the first of several.
     pub fn lane(self) -> usize {
-        let (Self::Source { lane, .. } | Self::Events { lane, .. } | Self::Watermarks { lane, .. }) =
-            self;
-        lane
+        match self {
+            Self::Source { lane, .. }
+            | Self::Events { lane, .. }
+            | Self::Watermarks { lane, .. } => lane,
+            Self::Forwarded(_) => 0,
+        }
+    }
+
+    /// Whether it has records or events, as opposed to word of progress.
+    pub fn has_records(self) -> bool {
+        matches!(self, Self::Source { .. } | Self::Events { .. } | Self::Forwarded(Channel::Items))
     }
 }
 

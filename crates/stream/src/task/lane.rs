@@ -63,7 +63,9 @@ impl Lane {
             let is_timed = needs_order || is_alone;
             let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
             let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
-            let stamped = clocks.clone().filter(|it| graph.shares_stamps(at, it.0));
+            let stamped = clocks.clone().filter(|it| {
+                graph.shares_stamps(&shuffle.received, &graph.shuffles[it.0].received)
+            });
             shuffle.link.get_or_init(|| Link {
                 carrier,
                 is_shared: carried.len() > 1,

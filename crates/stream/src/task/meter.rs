@@ -64,7 +64,9 @@ impl Task {
         report.memory_bytes = self.memory_bytes();
         let readers = self.lanes.iter().filter(|lane| lane.stage == 0);
         report.inputs = InputReport::sum(readers.flat_map(|lane| {
-            lane.graph.inlets.iter().map(|inlet| inlet.report(now, lane.writable[0]))
+            lane.graph.inlets.iter().enumerate().map(|(number, inlet)| {
+                inlet.report(now, lane.writable[0], lane.graph.key_placement(number, now))
+            })
         }));
         report.counted_at_ms = now.as_millis() as u64;
     }

@@ -9,6 +9,7 @@ mod backlog;
 mod catch_up;
 mod commit;
 mod divergence;
+mod forwarding;
 mod history;
 mod inputs;
 mod lane;
@@ -25,7 +26,7 @@ mod trail;
 mod turn;
 mod watermarks;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -36,6 +37,7 @@ use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 use catch_up::CatchUp;
 use commit::Cadence;
 pub(crate) use divergence::Overlap;
+use forwarding::Forwarding;
 use inputs::{Input, Inputs};
 use lane::Lane;
 use marker::Markers;
@@ -136,6 +138,7 @@ pub(crate) struct Task {
     gatherers: BTreeMap<usize, Gatherer>,
     /// The watermark of each shuffle whose events bring watermarks of their own.
     received: Table<usize, Time>,
+    forwarding: Option<Forwarding>,
     changelog: Changelog,
     markers: Markers,
     cadence: Cadence,
@@ -201,6 +204,8 @@ impl Task {
             }
         }
 
+        let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
+
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
         let jobs =
             lanes.iter().flat_map(|lane| &lane.graph.stores).flat_map(NamedStore::parts).cloned();
@@ -209,7 +214,9 @@ impl Task {
         let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
         let stores = own.chain(jobs).chain([pacing.store(), received.store()]).chain(sorted);
         let pinning = Pinning::default();
-        let changelog = Changelog::new(stores.chain([pinning.saved_trims.store()]).collect());
+        let stores = stores.chain([pinning.saved_trims.store()]);
+        let changelog =
+            Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect());
         let streams = &wiring.job.plan.streams;
         let place =
             |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);
@@ -249,6 +256,7 @@ impl Task {
             announcers,
             gatherers,
             received,
+            forwarding,
             changelog,
             pinning,
         })
@@ -291,6 +299,7 @@ impl Task {
             }
         });
         self.inputs.regroup(self.pacing.apart());
+        self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
         self.inherit_trims();
         self.suspect = suspect;
         self.cadence.is_opening = instance == 1;
@@ -308,7 +317,7 @@ impl Task {
 
     /// Whether it has finished all that it was offered of this feed.
     pub fn wants(&self, feed: Feed) -> bool {
-        self.inputs.queues[&feed].is_empty()
+        self.inputs.queues[&feed].is_empty() && self.reads(feed)
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -342,8 +351,7 @@ impl Task {
     /// On how many shards the plan puts the tasks of earlier stages.
     pub fn upstream_shards(&self) -> usize {
         let (_, number) = self.wiring.locate(self.id.index);
-        let earlier = &self.wiring.job.plan.tasks[..(self.id.index - number) as usize];
-        BTreeSet::from_iter(earlier.iter().map(|task| task.home)).len()
+        self.wiring.shards_of(0..self.id.index - number)
     }
 
     /// Whether it is the first task of its stage that the plan puts on its shard.
@@ -369,8 +377,7 @@ impl Task {
 
     /// The same without the tags of watermarks, which are not records to be behind with.
     pub fn record_offsets(&self) -> impl Iterator<Item = ((Tag, ShardId), u64)> {
-        let is_watermarks = |tag| matches!(self.inputs.roles[&tag].1, Input::Watermarks { .. });
-        self.offsets().into_iter().filter(move |&((tag, _), _)| !is_watermarks(tag))
+        self.offsets().into_iter().filter(|((tag, _), _)| self.inputs.roles[tag].1.has_records())
     }
 
     /// The least watermark that matters among its inputs, and the partition that has it, if one
@@ -381,7 +388,7 @@ impl Task {
             Input::Watermarks { lane, shuffle } => {
                 Some(&self.lanes[lane].graph.shuffles[shuffle].received)
             }
-            Input::Events { .. } => None,
+            Input::Events { .. } | Input::Forwarded(_) => None,
         };
         let clocks =
             self.inputs.roles.iter().filter_map(|(&tag, role)| Some((clock(role.1)?, tag)));
@@ -424,6 +431,7 @@ impl Task {
             Input::Events { shuffle, .. } | Input::Watermarks { shuffle, .. } => {
                 format!("shuffle {shuffle} (tag {tag})")
             }
+            Input::Forwarded(_) => format!("forwarded input (tag {tag})"),
         }
     }
 }

@@ -9,7 +9,8 @@ use tagline_log::Tag;
 
 use super::marker::Part;
 use crate::Time;
-use crate::encoding::partition_hash;
+use crate::encoding::{partition_hash, put};
+use crate::flow::Address;
 use crate::plan::Wiring;
 
 /// A task takes no more input once its next marker is about this large.
@@ -121,6 +122,15 @@ impl Outbox {
     ) {
         let task = self.wiring.layout.stages[to].task_for(hash);
         self.add_item(self.wiring.events(shuffle, to, task), encode);
+    }
+
+    /// Adds the item that `encode` writes, for a partition of the first stage. `encode` gives its size.
+    pub fn forward(&mut self, address: Address, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
+        let task = self.wiring.layout.stages[0].owners[address.partition as usize];
+        self.add_item(self.wiring.job.forwarded(task), |out| {
+            put(out, &address);
+            encode(out)
+        });
     }
 
     /// Adds a small item to a shuffle, for every task of stage `to`.

@@ -25,6 +25,7 @@ impl Task {
     /// Processes some of what it was offered, then some of what event time has made due.
     pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), Fault> {
         self.step.now = now;
+        self.require_state_to_move();
         let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
         let (mut events, mut served) = (0, None);
         // A turn that finds events deferred takes no others, so that a commit can follow it.
@@ -62,6 +63,8 @@ impl Task {
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         // Event time gets more fuel than the events took, so it catches up with what they set.
         self.step.fuel = TURN_FUEL + 4 * events;
+        // A chore could change an entry that is yet to be moved.
+        let does_chores = !self.is_moving_state();
         let step = &mut self.step;
         for (index, lane) in self.lanes.iter_mut().enumerate() {
             if lane.wake.is_none_or(|wake| wake > now) {
@@ -76,7 +79,7 @@ impl Task {
                 step.wake_at(now);
             }
             if takes_input || !step.is_deferring() {
-                while settle(&lane.graph, step) && lane.do_chore(step) {}
+                while settle(&lane.graph, step) && does_chores && lane.do_chore(step) {}
             }
             // Otherwise every lane is woken when the state comes.
             if !step.is_deferring() {
@@ -84,6 +87,7 @@ impl Task {
             }
             lane.wake = step.wake.take();
         }
+        self.advance_forwarding();
         self.keep_received_clocks();
         self.announcers.iter_mut().for_each(Announcer::read_clock);
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
@@ -196,14 +200,20 @@ impl Task {
                     .receive(step, &slice.data)?;
                 offset += 1;
             }
+            Input::Forwarded(channel) => {
+                let forwarding = self.forwarding.as_mut().expect("made together");
+                offset +=
+                    forwarding.receive(&mut self.lanes, step, (channel, slice), (start, end))?;
+                self.lanes[input.lane()].enter(input.lane(), step);
+            }
         }
-        settle(&lane.graph, step);
+        settle(&self.lanes[input.lane()].graph, step);
         step.fuel = fuel.saturating_sub(allowance - step.fuel);
         if offset == start && start < end {
             return Ok((0, false));
         }
         self.meter.note_slice();
-        if !matches!(input, Input::Watermarks { .. }) {
+        if input.has_records() {
             self.meter.note_records(offset - start);
             self.inputs.consumed +=
                 self.inputs.count(tag, reached.map_or(0, |it| it.offset)..offset);

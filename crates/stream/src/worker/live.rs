@@ -43,13 +43,14 @@ impl Reading {
 pub(super) struct Live {
     readings: Vec<Reading>,
     has_joined: bool,
+    has_forwarded: bool,
     clock_check: Option<ClockCheck>,
 }
 
 impl Live {
     pub fn open(link: &mut Link<'_>, task: &Task) -> Self {
         let readings = task.feeds().map(|feed| subscribe(link, task, feed, true)).collect();
-        Self { readings, has_joined: false, clock_check: None }
+        Self { readings, has_joined: false, has_forwarded: false, clock_check: None }
     }
 
     /// Sees to it that the task's home may write all that the task shuffles to.
@@ -103,6 +104,12 @@ impl Live {
         while let Some(marker) = task.poll_marker(now) {
             if !self.has_joined && marker.iter().any(|part| part.tag.is_shared()) {
                 self.join(link, task, writer);
+            }
+            if !self.has_forwarded
+                && let Some(tags) = task.forwarding_destinations(&marker)
+            {
+                link.session.prepare(writer, tags);
+                self.has_forwarded = true;
             }
             let mut record = Record::new();
             marker.into_iter().for_each(|part| {
@@ -162,8 +169,14 @@ fn subscribe(link: &mut Link<'_>, task: &Task, feed: Feed, is_resumed: bool) -> 
     let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
     let order = if feed == Feed::Ordered { Order::Ordered } else { Order::Ahead };
     let push_interval = push_interval(link, task);
-    let spec =
-        ReadSpec { from, order, window_bytes: WINDOW_BYTES, push_interval, ..ReadSpec::new(tags) };
+    let spec = ReadSpec {
+        from,
+        order,
+        window_bytes: WINDOW_BYTES,
+        push_interval,
+        barrier_tag: task.barrier_tag(feed),
+        ..ReadSpec::new(tags)
+    };
     let overlap = if is_resumed { task.overlap(feed) } else { Overlap::default() };
     Reading {
         feed,

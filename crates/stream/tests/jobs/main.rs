@@ -2,6 +2,7 @@
 
 mod clock_leaps;
 mod deferred_timers;
+mod forwarding;
 mod hidden_types;
 mod history;
 mod large_commits;

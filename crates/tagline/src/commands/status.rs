@@ -60,6 +60,10 @@ fn print(status: &Status) -> std::io::Result<()> {
         line("")?;
         print_jobs(&status.jobs)?;
     }
+    for job in &status.jobs {
+        let mut notes = job.inputs.iter().filter_map(|input| input.forwarding_note());
+        notes.try_for_each(|note| line(format_args!("\nnote: job {} {note}", job.name)))?;
+    }
     let failures = status.tasks.iter().filter_map(|task| {
         Some(format!("task {} of {} failed: {}", task.name, task.job, task.report.error.as_ref()?))
     });

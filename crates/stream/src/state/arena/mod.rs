@@ -347,12 +347,20 @@ impl Arena {
 
     /// Visits the entries that are neither gone nor written again.
     pub fn for_each(&mut self, mut visit: impl FnMut(Entry<'_>)) {
-        for number in self.ring.live() {
-            if self.ring.get(number).is_some_and(|it| !matches!(it.body, Body::Dropped)) {
-                let block = self.ring.read(number).to_vec();
-                self.held_in(number, &block).into_iter().for_each(&mut visit);
-            }
+        let mut next = 0;
+        while let Some(number) = self.visit_block_from(next, &mut visit) {
+            next = number + 1;
         }
+    }
+
+    /// The same for the first block that has this number or a higher one. Gives its number.
+    pub fn visit_block_from(&mut self, first: u64, visit: impl FnMut(Entry<'_>)) -> Option<u64> {
+        let is_kept = |block: &Block| !matches!(block.body, Body::Dropped);
+        let mut numbers = first.max(self.ring.live().start)..self.ring.live().end;
+        let number = numbers.find(|&number| self.ring.get(number).is_some_and(is_kept))?;
+        let block = self.ring.read(number).to_vec();
+        self.held_in(number, &block).into_iter().for_each(visit);
+        Some(number)
     }
 
     /// Moves some blocks to the cache if the worker is over its budget.
