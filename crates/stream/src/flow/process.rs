@@ -16,6 +16,8 @@ use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time, mill
 
 /// The fuel that dropping one block of expiring state takes.
 const BLOCK_FUEL: usize = 16;
+/// The fuel that one step of moving cold state out of memory takes.
+const COOLING_FUEL: usize = 64;
 /// The fuel that one chore takes.
 const CHORE_FUEL: usize = 128;
 
@@ -366,6 +368,7 @@ impl<P: Process> Operator for Running<P> {
     fn advance(&mut self, step: &mut Step) {
         for arena in &self.arenas {
             while arena.borrow_mut().drop_expired_block() && step.spend(BLOCK_FUEL) {}
+            while arena.borrow_mut().cool() && step.spend(COOLING_FUEL) {}
         }
         for evict in &mut self.evictors {
             while evict() && step.spend(1) {}

@@ -19,7 +19,8 @@ use crate::{Data, Keys, Lookup, Time};
 /// [grace](crate::Job::grace). Meanwhile it is seen by events whose own time is within its expiry.
 ///
 /// It takes about eight bytes of memory for each entry. The encoded entries themselves go to a local
-/// cache when the worker's memory is short. Values are decoded on every read, so keep them small. For
+/// cache when the worker's memory is short. Those that are held only for the grace go there anyway, and
+/// take about three bytes of memory. Values are decoded on every read, so keep them small. For
 /// ids, see [`Packed`](crate::Packed).
 pub struct Expiring<K, V> {
     arena: Rc<RefCell<Arena>>,

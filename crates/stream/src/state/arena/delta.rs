@@ -151,6 +151,7 @@ impl Arena {
             let earlier = self.index_appended(fingerprint, stored.entry, stored.bytes);
             earlier.into_iter().for_each(|number| self.discount_one(number));
             offset += stored.bytes;
+            self.clocks.age = self.clocks.age.max(stored.entry.born);
         }
         *self.open_bytes().expect("it is still open") = block;
         Ok(true)
@@ -196,6 +197,7 @@ impl Store for Arena {
     }
 
     fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), Misfit> {
+        let steps = 2 + 2 * delta.len() / self.sizes().block_bytes;
         let (clocks, mut delta) = Delta::parse(delta)?;
         self.clocks.apply(clocks);
         self.forget_before(delta.first);
@@ -213,6 +215,8 @@ impl Store for Arena {
         }
         let end = self.ring.live().end;
         self.unlogged.unsaved.extend(first_applied.map(|first| (place, first..end)));
+        // A standby has no turns in which to do this.
+        (0..steps).take_while(|_| self.cool()).for_each(drop);
         Ok(())
     }
 
@@ -232,7 +236,7 @@ impl Store for Arena {
         let lists = self.reviews.memory_bytes() + self.seals.memory_bytes();
         let open = self.open.map_or(0, |_| self.ring.memory.sizes().block_bytes);
         let blocks = self.ring.memory_bytes() + open + self.unlogged.bytes.capacity();
-        blocks + self.index.memory_bytes() + lists
+        blocks + self.index.memory_bytes() + self.cold.memory_bytes() + lists
     }
 
     fn oldest(&mut self) -> Option<u64> {

@@ -89,13 +89,14 @@ impl Arena {
         {
             self.live_bytes -= u64::from(block.live_bytes);
             self.live_keys -= block.indexed as usize;
-            self.index.shrink(self.live_keys, self.ring.live().start);
+            self.index.shrink(self.live_keys, self.indexed().start);
         }
         self.seals.forget_before(first);
+        self.cold.forget_before(first);
         // An arena that was empty when its task changed hands starts again from block 0.
         if self.ring.live().is_empty() {
             self.ring = Ring::new(self.ring.memory.clone(), first);
-            (self.index, self.seals, self.reviews) = Default::default();
+            (self.index, self.cold, self.seals, self.reviews) = Default::default();
         }
     }
 

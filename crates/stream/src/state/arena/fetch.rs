@@ -103,6 +103,9 @@ impl Arena {
                 if bytes.len() == summary.bytes as usize && checksum(bytes) == summary.checksum {
                     self.ring.set_body(number, Body::InMemory(std::mem::take(bytes)));
                     tracing::debug!(number, "fetched a block of state");
+                    if number < self.cold.end {
+                        self.ring.spill_block(number);
+                    }
                     self.ring.spill(2);
                     // Its review may have been put off for want of it.
                     if summary.review < self.clocks.cutoff.expiry {

@@ -212,6 +212,15 @@ impl Fingerprints {
         Some(part.block(part.buckets[at].words[place])).filter(|&block| block >= first)
     }
 
+    /// With their bits reversed, a part's fingerprints are one stretch of numbers. Gives the live items of
+    /// the part that starts at `order`, and where the next starts. Parts are never joined, so such a
+    /// start stays one.
+    pub fn part_at(&self, order: u64, first: u64) -> (Vec<(u32, u64)>, u64) {
+        let number = self.part((order as u32).reverse_bits());
+        let part = &self.parts[number];
+        (part.live(number, first), order + (1 << (32 - part.depth)))
+    }
+
     /// Reads each fingerprint's bucket in a loop of its own, so that the cache misses overlap.
     pub fn warm(&self, fingerprints: impl Iterator<Item = u32>) {
         let len_at_home = |fingerprint| {

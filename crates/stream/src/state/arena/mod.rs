@@ -2,7 +2,8 @@
 //!
 //! Entries are appended to numbered *blocks* of about 4 KiB, and a block's bytes go to the changelog
 //! as they are. Memory holds an [index](fingerprints) from each key's fingerprint to its block. The
-//! blocks themselves may be [in memory, in the local cache or only in the log](ring).
+//! blocks themselves may be [in memory, in the local cache or only in the log](ring). For those
+//! that are held [only for their age](cold), the index is in the cache too.
 //!
 //! Two rules let the index be rebuilt from fingerprints alone, in any order:
 //!
@@ -14,6 +15,7 @@
 //! Expiry logs nothing but the [cutoff] and the number of the first live block. Only entries that outlive their
 //! neighbours are written again.
 
+mod cold;
 mod cutoff;
 mod delta;
 mod entry;
@@ -21,12 +23,16 @@ mod expiry;
 mod fetch;
 mod fingerprints;
 mod ring;
+mod run;
 mod seal;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 
 use siphasher::sip::SipHasher13;
 
+use cold::Cold;
 use cutoff::Clocks;
 pub(crate) use cutoff::ExpireBy;
 use delta::Unlogged;
@@ -45,6 +51,7 @@ use crate::Time;
 pub(crate) struct Arena {
     ring: Ring,
     index: Fingerprints,
+    cold: Cold,
     /// The key of the hash that makes fingerprints. Producers must not be able to tell which keys
     /// collide, so it is random. It is logged, and passes from each instance to the next.
     seed: u64,
@@ -58,6 +65,7 @@ pub(crate) struct Arena {
     is_replaying: bool,
     clocks: Clocks,
     live_bytes: u64,
+    /// How many live fingerprints the index in memory has.
     live_keys: usize,
     /// The last key that was looked up, and where it is, until anything changes.
     last_lookup: (Vec<u8>, Option<Lookup>),
@@ -85,6 +93,7 @@ impl Arena {
             fingerprint_mask: u32::MAX,
             ring: Ring::new(memory, 0),
             index: Fingerprints::default(),
+            cold: Cold::default(),
             open: None,
             spare: Vec::new(),
             reviews: Reviews::default(),
@@ -128,7 +137,9 @@ impl Arena {
     /// The block that the fingerprint leads to, unless all of it has expired.
     #[inline]
     fn block_of(&self, fingerprint: u32) -> Option<u64> {
-        let number = self.index.get(fingerprint, self.ring.live().start)?;
+        self.cold.warm(fingerprint);
+        let number = self.index.get(fingerprint, self.indexed().start);
+        let number = number.or_else(|| self.cold.get(fingerprint))?;
         self.may_hold_any(self.ring.get(number)?).then_some(number)
     }
 
@@ -304,7 +315,7 @@ impl Arena {
     /// of the earlier one.
     #[inline]
     fn point(&mut self, fingerprint: u32, number: u64) -> Option<u64> {
-        let before = self.index.raise(fingerprint, number, self.ring.live());
+        let before = self.index.raise(fingerprint, number, self.indexed());
         if before.is_some_and(|before| before >= number) {
             return Some(number);
         }

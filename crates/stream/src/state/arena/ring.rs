@@ -53,7 +53,7 @@ pub(super) struct Summary {
 pub(super) struct Block {
     pub body: Body,
     pub summary: Summary,
-    /// How many fingerprints point at it.
+    /// How many fingerprints of the index in memory point at it.
     pub indexed: u32,
     /// The part of its weight that has not been written again. After a replay it is an estimate.
     pub live_bytes: u32,
@@ -74,6 +74,21 @@ pub(super) struct Ring {
 
 pub(super) fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// Reads what was written with this length and checksum. If it is not there, the task's turn is abandoned.
+pub(super) fn read_cached(
+    memory: &Memory,
+    extent: Extent,
+    (length, sum): (u32, u32),
+    bytes: &mut Vec<u8>,
+) {
+    bytes.resize(length as usize, 0);
+    let is_read = memory.cache().read(extent, bytes);
+    if !is_read || checksum(bytes) != sum {
+        memory.cache().note_damage(extent);
+        resume_unwind(Box::new(Unavailable::CacheDamaged));
+    }
 }
 
 impl Ring {
@@ -154,12 +169,24 @@ impl Ring {
         for _ in 0..most {
             let is_over = self.memory.budget().is_exceeded_by(self.resident_bytes);
             let Some(&number) = self.evictable.front().filter(|_| is_over) else { return };
-            if let Some(Block { body: Body::InMemory(bytes), .. }) = self.get(number) {
-                let Some(extent) = self.memory.cache().write(bytes) else { return };
-                self.set_body(number, Body::InCache(extent));
+            if !self.spill_block(number) {
+                return;
             }
+        }
+    }
+
+    /// Moves a closed block to the cache, if it is in memory. Gives `false` if the cache refused it.
+    pub fn spill_block(&mut self, number: u64) -> bool {
+        if let Some(Block { body: Body::InMemory(bytes), .. }) = self.get(number) {
+            let Some(extent) = self.memory.cache().write(bytes) else { return false };
+            self.set_body(number, Body::InCache(extent));
+        }
+        while let Some(&first) = self.evictable.front()
+            && !matches!(self.get(first), Some(Block { body: Body::InMemory(_), .. }))
+        {
             self.evictable.pop_front();
         }
+        true
     }
 
     /// A block's bytes. If they are not on this machine, the task's turn is abandoned.
@@ -171,12 +198,8 @@ impl Ring {
             &Body::InCache(extent) => {
                 let (known, bytes) = &mut self.last_read;
                 if known.take() != Some(number) {
-                    bytes.resize(block.summary.bytes as usize, 0);
-                    let is_read = self.memory.cache().read(extent, bytes);
-                    if !is_read || checksum(bytes) != block.summary.checksum {
-                        self.memory.cache().note_damage(extent);
-                        resume_unwind(Box::new(Unavailable::CacheDamaged));
-                    }
+                    let written = (block.summary.bytes, block.summary.checksum);
+                    read_cached(&self.memory, extent, written, bytes);
                 }
                 *known = Some(number);
                 bytes

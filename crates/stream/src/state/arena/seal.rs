@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tagline_log::Stamp;
 
-use super::ring::{Body, Summary};
+use super::ring::{Block, Body, Summary};
 use super::{Arena, Span};
 use crate::Time;
 use crate::encoding::{Misfit, put, take};
@@ -25,7 +25,7 @@ const MAX_GAP: u64 = 8;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Seal<'a> {
     seed: u64,
-    /// How many keys the arena has, so that a successor can make room for all at once.
+    /// How many keys are in blocks that are not cold, so that a successor can make room for all at once.
     live_keys: usize,
     /// For each earlier index: the end of its blocks, its first stamp and its last. Each is given as
     /// the step from the number or stamp before it.
@@ -151,9 +151,11 @@ impl Arena {
             (end - last_end, from.0 - last_stamp.0, through.0 - from.0)
         };
         let (earlier, blocks) = (saved.iter().map(steps).collect(), blocks.collect());
-        let (seed, live_keys, cold_end) = (self.seed, self.live_keys, self.ring.live().start);
-        Seal { seed, live_keys, earlier, end, blocks, cold_end }.put(out);
         (*unsaved, *last_place) = ((count > 0).then_some((place, end)), Some(place));
+        let unmoved = (self.indexed().start..self.cold.end).filter_map(|it| self.ring.get(it));
+        let cold_keys: usize = unmoved.map(|block| block.indexed as usize).sum();
+        let (seed, live_keys, cold_end) = (self.seed, self.live_keys - cold_keys, self.cold.end);
+        Seal { seed, live_keys, earlier, end, blocks, cold_end }.put(out);
     }
 
     /// Takes in an index that a replay has come to.
@@ -173,10 +175,12 @@ impl Arena {
         self.seals.unsaved = (!seal.blocks.is_empty()).then_some((place, seal.end));
         self.seals.last_place = Some(place);
         while self.seals.unsealed.pop_front_if(|(number, _)| *number < seal.end).is_some() {}
-        let first = self.ring.get(self.ring.live().start);
-        let lacks_most = first.is_some_and(|it| matches!(it.body, Body::Unknown));
-        if !std::mem::replace(&mut self.seals.has_reserved, true) && lacks_most {
-            self.index.reserve(seal.live_keys, self.ring.live());
+        let is_unknown = |(_, block): &(u64, &Block)| matches!(block.body, Body::Unknown);
+        if !std::mem::replace(&mut self.seals.has_reserved, true)
+            && let Some((last_unknown, _)) = self.ring.iter().take_while(is_unknown).last()
+        {
+            self.cold.expect(seal.cold_end.min(last_unknown + 1));
+            self.index.reserve(seal.live_keys, self.indexed());
         }
         self.load_seal(seal)
     }
@@ -190,16 +194,10 @@ impl Arena {
             (block.summary, block.live_bytes) = (summary, summary.weight);
             self.live_bytes += u64::from(summary.weight);
             self.ring.set_body(number, Body::InLog);
-            let fingerprints = || bytes.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it));
-            self.index.warm(fingerprints());
-            for fingerprint in fingerprints() {
-                if let Some(earlier) = self.point(fingerprint, number) {
-                    self.discount_one(earlier);
-                }
-            }
-            if self.ring.get(number).is_some_and(|block| block.indexed == 0) {
-                self.drop_body(number);
-            }
+            self.load_fingerprints(number, bytes);
+        }
+        if !self.is_fetching() {
+            self.finish_loading();
         }
         Ok(())
     }
