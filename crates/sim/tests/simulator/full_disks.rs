@@ -94,7 +94,9 @@ fn followers_that_other_shards_have_filled_still_commit_a_trim() {
     let user = stage.user();
     pour(&mut stage, user, &[bulk(2)], 200);
     pour(&mut stage, user, &[bulk(0), bulk(1)], 400);
-    assert!(!is_taken(&mut stage, user, bulk(2)), "both of its followers are full");
+    // The leader learns how full they are from their answers.
+    let is_refused = (0..2).any(|_| !is_taken(&mut stage, user, bulk(2)));
+    assert!(is_refused, "both of its followers are full");
 
     let spec = WriterSpec { id: WriterId(7), home: ShardId(2), claim: 1, reserved: true };
     let task = stage.open(spec);

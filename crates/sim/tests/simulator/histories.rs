@@ -261,8 +261,12 @@ fn a_full_disk_does_not_keep_an_undone_trim_that_it_took_from_its_leader() {
     let disk = restore_after(&mut stage, OLD, |stage| {
         let used_bytes = stage.disk(OLD).used_bytes();
         trim_orders(stage);
+        // With the first room that it gains it could catch up, and its log would be undone too.
+        stage.step_until(|it| it.disk(OLD).used_bytes() < used_bytes);
+        stage.isolate(OLD);
         stage.step_until(|it| it.disk(OLD).used_bytes() < used_bytes * 3 / 4);
         stage.stop(OLD, Stop::PowerCut);
+        stage.heal();
         stage.disk(OLD).set_capacity(u64::MAX / 2);
     });
     finish_with(stage, &disk);
