@@ -200,6 +200,7 @@ mod tests {
             max_batch_bytes: None,
             owner: None,
             former_owner: None,
+            is_size_asked_for: false,
         };
         let (clicks, mut catalog) = (stream.tag(0).unwrap(), Catalog::default());
         catalog.apply(&Change::from(stream));

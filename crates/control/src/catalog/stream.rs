@@ -1,7 +1,7 @@
 //! Streams: named sets of partitions, which Kafka clients see as topics.
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{ShardId, Tag};
+use tagline_log::{FieldSince, ShardId, Tag};
 
 use crate::JobId;
 
@@ -25,17 +25,37 @@ pub struct Stream {
     pub owner: Option<JobId>,
     /// The name of the removed job whose results it may hold. A new job would write them again.
     pub former_owner: Option<String>,
+    /// Whether a user has set [`Retention::stream_bytes`], which is otherwise a default.
+    #[serde(with = "FieldSince::<19>")]
+    pub is_size_asked_for: bool,
 }
 
 impl Stream {
     pub(crate) fn new(name: &str, space: u32, homes: Vec<ShardId>, retention: Retention) -> Self {
         let (max_batch_bytes, owner, former_owner) = (None, None, None);
-        Self { name: name.into(), space, homes, retention, max_batch_bytes, owner, former_owner }
+        Self {
+            name: name.into(),
+            space,
+            homes,
+            retention,
+            max_batch_bytes,
+            owner,
+            former_owner,
+            is_size_asked_for: false,
+        }
     }
 
-    /// The same stream with these limits, and its others as they are.
+    /// The same stream with these limits, and its others as they are. The default limit on the size
+    /// of a job's input goes once a user says how much to keep, since it could cut that short.
     pub(crate) fn limited(mut self, limits: &[Limit]) -> Self {
         for &limit in limits {
+            if matches!(limit, Limit::Ms(_) | Limit::PartitionBytes(_))
+                && !self.is_size_asked_for
+                && self.retention.stream_bytes == Retention::JOB_INPUT.stream_bytes
+            {
+                self.retention.stream_bytes = None;
+            }
+            self.is_size_asked_for |= matches!(limit, Limit::StreamBytes(_));
             match limit {
                 Limit::Ms(it) => self.retention.ms = it,
                 Limit::PartitionBytes(it) => self.retention.partition_bytes = it,
@@ -90,7 +110,7 @@ impl Retention {
     /// Seven days, whatever the size, as in Kafka.
     pub const DEFAULT: Self =
         Self { ms: Some(7 * 24 * 3_600_000), partition_bytes: None, stream_bytes: None };
-    /// For an input that a job creates: what the job has read is only kept for the curious.
+    /// For an input that a job creates, until a user says how much to keep: what the job has read is only kept for the curious.
     pub const JOB_INPUT: Self = Self { stream_bytes: Some(1 << 30), ..Self::DEFAULT };
 
     /// Whether any of its limits is higher than that of `other`.

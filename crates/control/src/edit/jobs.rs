@@ -38,7 +38,8 @@ impl Catalog {
         for used in &plan.streams {
             let mut stream = self.fit_stream(id, used, next_space)?;
             if let (Access::Read, Some(time)) = (used.access, input_retention) {
-                stream.retention.ms = Some(time.as_millis().min(i64::MAX as u128) as u64);
+                let ms = time.as_millis().min(i64::MAX as u128) as u64;
+                stream = stream.limited(&[crate::Limit::Ms(Some(ms))]);
             }
             next_space = next_space.max(stream.space + 1);
             stream_spaces.push(stream.space);

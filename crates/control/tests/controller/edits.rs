@@ -1,7 +1,7 @@
 //! Edits of the catalog: each is made once, or refused for a reason, whoever is the controller.
 
 use tagline_control::protocol::decode;
-use tagline_control::{Catalog, Edit, MAX_TASKS, Plan, Rejection};
+use tagline_control::{Catalog, Edit, Limit, MAX_TASKS, Plan, Rejection};
 
 use crate::world::{World, plan};
 
@@ -144,5 +144,28 @@ fn a_reader_that_starts_anywhere_before_the_last_snapshot_gets_the_same_catalog(
             catalog.follow(decode(&draft.data).unwrap());
         }
         assert!(catalog == *world.controller.catalog());
+    }
+}
+
+#[test]
+fn the_default_size_of_an_input_gives_way_to_any_retention_that_is_asked_for() {
+    let size = |world: &World| world.catalog.stream("in").unwrap().retention.stream_bytes;
+    let limit = |limit| Edit::LimitStream("in".into(), vec![limit]);
+    let start = Edit::StartJob {
+        plan: plan(2, 0),
+        input_retention: Some(std::time::Duration::from_secs(7 * 86_400)),
+        keeps_standbys: false,
+        reprocess: false,
+    };
+    for ask in [start, limit(Limit::Ms(None)), limit(Limit::PartitionBytes(Some(1 << 40)))] {
+        let mut world = World::with_job(1, 2, 0);
+        world.edit(limit(Limit::BatchBytes(Some(100_000)))).unwrap();
+        assert_eq!(size(&world), Some(1 << 30));
+        world.edit(ask.clone()).unwrap();
+        assert_eq!(size(&world), None);
+
+        world.edit(limit(Limit::StreamBytes(Some(1 << 30)))).unwrap();
+        world.edit(ask).unwrap();
+        assert_eq!(size(&world), Some(1 << 30), "this time the size was asked for too");
     }
 }

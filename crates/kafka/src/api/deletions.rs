@@ -132,6 +132,7 @@ mod tests {
                 max_batch_bytes: None,
                 owner: None,
                 former_owner: None,
+                is_size_asked_for: false,
             };
             catalog.apply(&Change::Stream(stream.into()));
         }

@@ -76,6 +76,7 @@ fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
         max_batch_bytes: None,
         owner: None,
         former_owner: None,
+        is_size_asked_for: false,
     };
     let info = |tag| TagInfo {
         first_lost: None,
