@@ -246,7 +246,7 @@ pub struct Part {
     /// cannot begin with one of the last five of the epoch before: see [`Refusal::MayBeStored`].
     /// A part with the numbers of one of those and another checksum is out of order.
     pub checksum: Option<NonZeroU32>,
-    /// Another checksum, which is compared only across epochs. It is that of its middle record, if its
+    /// Another checksum, which is compared across epochs and at the start of one. It is that of its middle record, if its
     /// source sends [`Opening`]s and may cut it in two. Or it is that of all its contents, if
     /// `checksum` is absent or covers less.
     pub second_checksum: Option<NonZeroU32>,
@@ -261,6 +261,10 @@ pub struct Part {
     /// An epoch, such that whatever its source may send again from before that has the same
     /// `second_checksum` as it had. Unless something later is stored, `checksum` is then not compared.
     pub exact_before: Option<u16>,
+    /// Set unless its source has declared that it never gives a number to other items again. It is
+    /// then taken for a retry only on the evidence of checksums, as long as the shard has any.
+    #[serde(with = "crate::FieldSince::<19>")]
+    pub may_reuse_numbers: bool,
 }
 
 impl Part {
@@ -275,6 +279,7 @@ impl Part {
             via: None,
             settled: None,
             exact_before: None,
+            may_reuse_numbers: false,
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct ProducedBatch {
     pub second_checksum: Option<NonZeroU32>,
     /// See [`Part::may_restart`].
     pub may_restart: bool,
+    /// See [`Part::may_reuse_numbers`].
+    pub may_reuse_numbers: bool,
     /// See [`Part::via`].
     pub via: Option<Pipeline>,
     /// See [`Part::settled`].
@@ -77,6 +79,7 @@ impl ProducedBatch {
             via,
             settled,
             exact_before: self.exact_before,
+            may_reuse_numbers: self.may_reuse_numbers,
         })
     }
 

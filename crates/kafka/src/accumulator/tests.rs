@@ -28,6 +28,7 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         checksum: None,
         second_checksum: None,
         may_restart: false,
+        may_reuse_numbers: false,
         via: None,
         settled: None,
         exact_before: None,

@@ -111,6 +111,12 @@ impl Library {
         self == Self::Java
     }
 
+    /// Whether it is known never to give a sequence number to other records within an epoch. A client
+    /// that is not recognised gets no such trust, so failing to recognise one loses nothing.
+    pub fn never_reuses_numbers(self) -> bool {
+        matches!(self, Self::Librdkafka { .. } | Self::Java | Self::KafkaPython)
+    }
+
     /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.
     pub fn may_restart_numbering(self) -> bool {
         matches!(self, Self::FranzGo | Self::Unknown { .. })

@@ -13,6 +13,8 @@
 //! keeps their sequence numbers. So only a batch at sequence 0 can be stored again, and the key and
 //! value of its first record stand for it. Headers do not, since tracing changes them at each try.
 //! A client that gives no name may also be one that sends the same batches, so it gets both checksums.
+//! Its later batches get a checksum of their sequence number, keys and values. That tells other records
+//! under the same number from a retry with new timestamps, and matches nothing that begins an epoch.
 
 use std::num::NonZeroU32;
 
@@ -40,6 +42,8 @@ pub struct Fingerprint {
     /// The index of the record that stands for the batch, if one does.
     last_index: Option<u32>,
     is_by_first_record: bool,
+    /// Of the sequence number, and the keys and values so far, if those stand for the batch.
+    payloads: Option<u32>,
 }
 
 impl Fingerprint {
@@ -61,6 +65,7 @@ impl Fingerprint {
             begins_epoch,
             last_index: batch.count().checked_sub(1).filter(|_| is_by_record),
             is_by_first_record: is_unnamed && producer.is_some_and(|it| it.sequence == 0),
+            payloads: producer.map(|it| it.sequence as u32).filter(|&it| is_unnamed && it > 0),
         }
     }
 
@@ -75,6 +80,11 @@ impl Fingerprint {
         }
         if self.is_by_first_record && record.index == 0 {
             self.checksum = Some(non_zero(record.payload_checksum()));
+        }
+        if let Some(payloads) = &mut self.payloads {
+            *payloads =
+                payloads.wrapping_mul(0x9e37_79b1).rotate_left(15) ^ record.payload_checksum();
+            self.checksum = Some(non_zero(*payloads));
         }
         if let Some(opening) = self.opening.as_mut().filter(|_| record.index < MAX_LISTED) {
             if record.index == 0 {

@@ -305,6 +305,7 @@ fn validate(
         checksum: fingerprint.checksum,
         second_checksum: fingerprint.second_checksum,
         may_restart: library.may_restart_numbering(),
+        may_reuse_numbers: !library.never_reuses_numbers(),
         via: None,
         settled: None,
         exact_before: None,

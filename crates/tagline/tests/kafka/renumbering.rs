@@ -118,6 +118,38 @@ fn franz_go_under_another_name_loses_no_records_when_it_counts_again() {
     assert_eq!([send("2"), send("1")], [Ok(0), Err(OutOfOrderSequenceNumber)]);
 }
 
+/// Before 1.21, franz-go gives no name on the connection through which it produces.
+#[test]
+fn a_producer_without_a_name_is_never_told_that_other_records_are_stored_under_its_old_numbers() {
+    let (cluster, producer) = start();
+    let send = |sequence, time_ms, value: &str| {
+        let (mut builder, mut batch) = (BatchBuilder::new(Compression::None), Vec::new());
+        builder.push(time_ms, None, Some(value.as_bytes()));
+        builder.finish(Some(Producer { sequence, ..producer }), &mut batch);
+        send_as(&cluster, "", batch).0
+    };
+    assert_eq!([send(0, 9, "tick"), send(1, 9, "a"), send(0, 9, "tick")], [Ok(0), Ok(1), Ok(0)]);
+    assert_eq!(send(1, 8, "a"), Ok(1), "Sarama gives a retry a new timestamp");
+    assert_eq!([send(0, 8, "tick"), send(1, 9, "b")], [Err(OutOfOrderSequenceNumber); 2]);
+
+    (2..8).for_each(|nth| assert_eq!(send(nth, 9, "tick"), Ok(nth.into())));
+    let again = [send(0, 9, "tick"), send(0, 1, "other"), send(1, 1, "other")];
+    assert_eq!(again, [Err(OutOfOrderSequenceNumber); 3]);
+}
+
+#[test]
+fn a_retry_is_recognised_although_only_one_of_its_two_connections_gave_a_name() {
+    let (cluster, producer) = start();
+    let send = |software, epoch, sequence, value| {
+        send_as(&cluster, software, batch(&[value], Some(Producer { epoch, sequence, ..producer })))
+            .0
+    };
+    assert_eq!([send("kgo", 0, 0, "1"), send("", 0, 0, "1")], [Ok(0); 2]);
+    assert_eq!([send("", 0, 1, "2"), send("kgo", 0, 1, "2")], [Ok(1); 2]);
+    assert_eq!([send("", 1, 0, "1"), send("kgo", 2, 0, "2")], [Err(UnknownServerError); 2]);
+    assert_eq!(cluster.read_all(), rows(0, &["1", "2"]));
+}
+
 #[test]
 fn librdkafka_under_another_name_may_retry_its_first_batch_after_a_second_is_stored() {
     let (cluster, producer) = start();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::unanswered::Unanswered;
-use crate::{Opening, Part, Published, Refusal, Tag};
+use crate::{FieldSince, Opening, Part, Published, Refusal, Tag, format};
 
 /// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
 pub(super) const BATCHES: usize = 5;
@@ -38,6 +38,10 @@ pub(super) struct Window {
     batches: [Batch; BATCHES],
     /// Set if the batches name their pipelines.
     unanswered: Option<Unanswered>,
+    /// The checksum of the epoch's contents while it has one batch, if its producer
+    /// [may reuse numbers](Part::may_reuse_numbers). Unlike `batches`, a [`Summary`] keeps it.
+    #[serde(with = "FieldSince::<19>")]
+    only_batch: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +50,20 @@ struct Batch {
     checksum: Option<NonZeroU32>,
     second_checksum: Option<NonZeroU32>,
     at: Published,
+}
+
+impl Batch {
+    /// Whether a part has just its contents, although the checksum of those is the first of one and
+    /// the second of the other. That is so if a client names itself on only some of its connections.
+    fn has_contents_of(&self, part: Part) -> bool {
+        let pairs = [(self.checksum, part.second_checksum), (self.second_checksum, part.checksum)];
+        part.may_reuse_numbers && pairs.iter().any(|(old, new)| old.is_some() && old == new)
+    }
+}
+
+/// The checksum of all of a part's contents, if its producer may reuse numbers.
+fn contents(part: Part) -> Option<NonZeroU32> {
+    part.second_checksum.or(part.checksum).filter(|_| part.may_reuse_numbers)
 }
 
 const UNUSED: Batch = Batch {
@@ -63,10 +81,11 @@ impl Window {
         peak_ms: 0,
         batches: [UNUSED; BATCHES],
         unanswered: None,
+        only_batch: None,
     };
 
     pub fn check(&self, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
-        let Part { serial, count, checksum, may_restart, .. } = part;
+        let Part { serial, count, checksum, may_restart, may_reuse_numbers, .. } = part;
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
         } else if serial.epoch > self.epoch {
@@ -86,7 +105,13 @@ impl Window {
         for batch in &self.batches {
             recent += u64::from(batch.count);
             if behind == recent && count == batch.count {
-                let differs = batch.checksum.zip(checksum).is_some_and(|(old, new)| old != new);
+                let differ =
+                    |old: Option<_>, new| old.zip(new).is_some_and(|(old, new)| old != new);
+                let differs = differ(batch.checksum, checksum)
+                    || may_reuse_numbers
+                        && serial.first == 0
+                        && differ(batch.second_checksum, part.second_checksum);
+                let differs = differs && !batch.has_contents_of(part);
                 // A batch that comes after others starts at zero only because the numbers wrapped.
                 let is_first = serial.first == 0 && recent >= u64::from(self.stored);
                 let was_answered = may_restart && is_first && recent > u64::from(count);
@@ -97,9 +122,12 @@ impl Window {
         // The bounds of older batches are not known. The time keeps the new records of a producer
         // that has begun to count again from passing for those.
         let is_older = (recent + u64::from(count)..=self.stored.into()).contains(&behind);
-        if !is_older || time_ms > self.peak_ms {
+        if !is_older || time_ms > self.peak_ms || may_reuse_numbers && !self.has_lost_batches() {
             Err(Refusal::OutOfOrder)
-        } else if !may_restart || serial.first > 0 {
+        } else if !(may_restart || may_reuse_numbers)
+            || serial.first > 0
+            || self.only_batch.is_some_and(|it| Some(it) == contents(part))
+        {
             Ok(Verdict::Repeat(None))
         } else if self.has_lost_batches() {
             // Only the checksum could tell a retry from the start of a new count.
@@ -124,6 +152,7 @@ impl Window {
         let is_equal = part.second_checksum.is_some_and(|own| {
             self.batches.iter().any(|batch| batch.second_checksum == Some(own)) || is_unsure
         });
+        let is_equal = is_equal || self.batches.iter().any(|batch| batch.has_contents_of(part));
         part.serial.epoch > self.epoch && !is_settled && (is_alike || is_equal)
     }
 
@@ -152,6 +181,7 @@ impl Window {
         }
         self.batches.copy_within(..BATCHES - 1, 1);
         self.batches[0] = Batch { count, checksum, second_checksum, at };
+        self.only_batch = contents(part).filter(|_| self.stored == 0);
         if let Some((via, checksum)) = part.via.zip(checksum) {
             // A window that was part of a summary has lost its checksums.
             let earlier = || match self.stored {
@@ -167,7 +197,7 @@ impl Window {
 }
 
 /// Windows of one producer, reduced to the sequence numbers that they cover. It is kept encoded,
-/// at about five bytes a tag, so that a checkpoint only has to copy it.
+/// at five to ten bytes a tag, so that a checkpoint only has to copy it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Summary {
     /// The highest of its windows'.
@@ -184,6 +214,8 @@ struct SequenceRange {
     epoch: u16,
     next: u32,
     stored: u32,
+    #[serde(with = "FieldSince::<19>")]
+    only_batch: Option<NonZeroU32>,
 }
 
 impl Summary {
@@ -200,7 +232,7 @@ impl Summary {
 
     /// How many windows it has. Each list is encoded with its length in front.
     pub fn len(&self) -> usize {
-        let len = |chunk: &Bytes| postcard::from_bytes::<u32>(chunk).unwrap_or(0) as usize;
+        let len = |chunk: &Bytes| format::decode::<u32>(chunk).unwrap_or(0) as usize;
         self.chunks.iter().map(len).sum()
     }
 
@@ -229,7 +261,7 @@ impl Summary {
 
     fn chunk_of(&self, tag: Tag) -> usize {
         let starts_by = |chunk: &Bytes| {
-            let len_and_first = postcard::from_bytes::<(u32, u64)>(chunk);
+            let len_and_first = format::decode::<(u32, u64)>(chunk);
             len_and_first.is_ok_and(|(_, first)| first <= tag.to_bits())
         };
         self.chunks.partition_point(starts_by).saturating_sub(1)
@@ -238,20 +270,19 @@ impl Summary {
 
 fn encode(windows: &[(Tag, Window)]) -> Bytes {
     let mut previous = 0;
-    let ranges = windows.iter().map(|&(tag, Window { epoch, next, stored, .. })| {
+    let ranges = windows.iter().map(|&(tag, Window { epoch, next, stored, only_batch, .. })| {
         let tag_step = tag.to_bits().wrapping_sub(std::mem::replace(&mut previous, tag.to_bits()));
-        SequenceRange { tag_step, epoch, next, stored }
+        SequenceRange { tag_step, epoch, next, stored, only_batch }
     });
-    let bytes = postcard::to_stdvec(&Vec::from_iter(ranges)).expect("it can be serialized");
-    bytes.into_boxed_slice().into()
+    format::encode(&Vec::from_iter(ranges)).into_boxed_slice().into()
 }
 
 /// A chunk that no shard made yields nothing.
 fn decode(chunk: &[u8], peak_ms: u64) -> impl Iterator<Item = (Tag, Window)> + use<> {
-    let ranges: Vec<SequenceRange> = postcard::from_bytes(chunk).unwrap_or_default();
+    let ranges: Vec<SequenceRange> = format::decode(chunk).unwrap_or_default();
     let mut bits = 0u64;
-    ranges.into_iter().map(move |SequenceRange { tag_step, epoch, next, stored }| {
+    ranges.into_iter().map(move |SequenceRange { tag_step, epoch, next, stored, only_batch }| {
         bits = bits.wrapping_add(tag_step);
-        (Tag::from_bits(bits), Window { epoch, next, stored, peak_ms, ..Window::EMPTY })
+        (Tag::from_bits(bits), Window { epoch, next, stored, peak_ms, only_batch, ..Window::EMPTY })
     })
 }
