@@ -87,7 +87,7 @@ Billing's join comes before its first shuffle, so its plan, its stores and its s
 
 **What is not promised.** These results follow from the log's order, as they always did within one partition. They may differ if the producers' records are logged in another order, or if a source reads `ahead`.
 
-## A source that reads ahead (open)
+## A source that reads ahead
 
 **How it showed.** [The audit](../audit.md) found by reading that the fix above excepts a source that reads `ahead`, and that the promise did not. The test below confirms it: the same log gives other rows than in a live run.
 
@@ -97,6 +97,11 @@ Billing's join comes before its first shuffle, so its plan, its stores and its s
 
 **Test.** `known_issue_timers_of_one_side_behind_a_source_that_reads_ahead`, in `outages/one_side.rs`, is expected to fail. One of its two sources reads `ahead`, and without that the job passes as `the_order_of_two_sides_timers`.
 By reading, the same can happen if both do and their partitions are on several shards. No test shows that, since a rehearsal has one shard.
+
+**The later fix.** The planner ignores `ahead` on sources if the job has a serial shuffle, or if it has several sources and a timer, a window or a join depends on their watermarks at each event
+(`Graph::order_sources`). The second half was not in the report: timers that follow both sides had the same fault, since the watermark that a sender gives each event depends on how it interleaved its sources.
+Refusing such jobs was the other option, but it would have stopped programs that run today. The job's shape still names the feed that was asked for, and cursors are kept for each partition,
+so stored jobs resume. The cost is that a slow shard delays such a task's other partitions too. The tests are the two in `outages/one_side.rs` whose names end in `behind_a_source_that_reads_ahead`.
 
 ## Timers and windows on each of two streams that meet later
 

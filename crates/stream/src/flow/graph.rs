@@ -186,6 +186,8 @@ pub(crate) struct Inlet {
     pub stream: String,
     pub meter: Rc<InputMeter>,
     pub feed: Feed,
+    /// The feed that the job asked for: see [`Graph::order_sources`].
+    pub asked_feed: Feed,
     pub clock: Clock,
     /// What `clock` would show, if a leap of the clocks did not hold it back.
     pub uncapped: Clock,
@@ -353,7 +355,7 @@ impl Graph {
     /// What must stay the same for a job's cursors and state to keep their meaning.
     pub fn shape(&self) -> BTreeMap<String, String> {
         let mut facts = self.constants.clone();
-        for Inlet { stream, feed, .. } in &self.inlets {
+        for Inlet { stream, asked_feed: feed, .. } in &self.inlets {
             facts.push((format!("input {stream}"), format!("read {feed:?}")));
         }
         for (number, it) in self.shuffles.iter().enumerate() {

@@ -34,6 +34,32 @@ impl Graph {
         has_marked
     }
 
+    /// Whether a shuffle's events pass those of its group that wait to be sorted. They may if they need no
+    /// order, and come from other inputs than those. If they waited, their watermark would stay behind
+    /// until the others' rose, and so would every window that follows both.
+    pub fn bypasses_sorter(&self, shuffle: usize) -> bool {
+        let it = &self.shuffles[shuffle];
+        let members = |needs_order| {
+            let group = self.shuffles.iter().filter(|other| other.group == it.group);
+            group.filter(move |other| other.received.needs_order() == needs_order)
+        };
+        let feeds = |source, needs_order| members(needs_order).any(|it| it.sent.follows(source));
+        !(it.is_serial || it.received.needs_order())
+            && members(true).next().is_some()
+            && !self.source_clocks.iter().any(|source| feeds(source, true) && feeds(source, false))
+    }
+
+    /// Has sources that asked to read ahead keep the log's order, if timing could otherwise decide what a
+    /// timer, a window or a join finds.
+    pub(super) fn order_sources(&mut self) {
+        let is_timed = |it: &Clock| it.wants_order() || it.needs_stamps();
+        if self.shuffles.iter().any(|it| it.is_serial)
+            || self.inlets.len() > 1 && self.source_clocks.iter().any(is_timed)
+        {
+            self.inlets.iter_mut().for_each(|inlet| inlet.feed = Feed::Ordered);
+        }
+    }
+
     /// Marks the serial shuffles, and gives each group of them one carrier and one task that sends.
     pub(super) fn choose_serial_shuffles(&mut self) {
         let all = 0..self.shuffles.len();

@@ -214,6 +214,8 @@ impl<T: 'static> Source<T> {
 
     /// Takes records as they come, instead of in the log's total order with the other sources.
     /// Each partition keeps its own order, and a slow shard then delays only its own partitions.
+    ///
+    /// The job keeps the total order all the same if its timers, windows or joins could tell the difference.
     pub fn ahead(self) -> Self {
         Self { feed: Feed::Ahead, ..self }
     }
@@ -296,6 +298,7 @@ impl<T: 'static> Source<T> {
             stream,
             meter,
             feed,
+            asked_feed: feed,
             clock,
             uncapped,
             lateness,

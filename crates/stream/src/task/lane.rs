@@ -65,6 +65,7 @@ impl Lane {
             let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
             let stamped = clocks.clone().filter(|it| {
                 graph.shares_stamps(&shuffle.received, &graph.shuffles[it.0].received)
+                    && (graph.bypasses_sorter(at) || !graph.bypasses_sorter(it.0))
             });
             shuffle.link.get_or_init(|| Link {
                 carrier,

@@ -5,6 +5,8 @@
 //! those, and then of their senders. That keeps each sender's own order, which sorting by event time
 //! would not. An event is due once no sender can have another that comes before it. Until then it waits
 //! here, as part of the task's state.
+//!
+//! The events of a shuffle that [needs no place in that order](Graph::bypasses_sorter) are due at once.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +24,7 @@ use crate::{Table, Time};
 /// Where an event belongs among the others.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    is_sorted: bool,
     /// The least of `watermarks`.
     least: Time,
     /// Those of `watermarks` that depend only on the input.
@@ -48,6 +51,7 @@ struct Waiting {
 struct Member {
     shuffle: usize,
     needs_order: bool,
+    is_sorted: bool,
     is_followed_alone: bool,
     /// Whether its sender's watermark at each event depends only on the input. After an earlier sorter
     /// that holds only for the least of the members'.
@@ -77,6 +81,7 @@ impl Sorter {
         let member = |shuffle: usize| Member {
             shuffle,
             needs_order: graph.shuffles[shuffle].received.needs_order(),
+            is_sorted: !graph.bypasses_sorter(shuffle),
             is_followed_alone: graph.shuffles[shuffle].received.is_followed_alone(),
             is_exact: graph.shuffles[shuffle].previous.is_none(),
             announced: Clock::behind(Vec::new()),
@@ -163,6 +168,9 @@ impl Sorter {
     /// before it can.
     pub fn has_due(&self) -> bool {
         let Some(first) = self.ranks.first() else { return false };
+        if !first.is_sorted {
+            return true;
+        }
         let members = || self.members.iter().filter(|it| it.needs_order).zip(&first.watermarks);
         let is_reached = |(it, &own): (&Member, &Time)| it.announced.get() >= own;
         let least = members().map(|(it, _)| it.announced.get()).min().unwrap_or(Time::MAX);
@@ -180,7 +188,9 @@ impl Sorter {
         let first = self.ranks.pop_first().expect("an event is due");
         let waiting = self.waiting.remove(&first.arrival).expect("only waiting events have ranks");
         for (member, watermark) in self.members.iter_mut().zip(waiting.watermarks) {
-            if let Some(count @ 2..) = member.census.remove(&watermark) {
+            if (member.is_sorted || !first.is_sorted)
+                && let Some(count @ 2..) = member.census.remove(&watermark)
+            {
                 member.census.insert(watermark, count - 1);
             }
         }
@@ -198,13 +208,16 @@ impl Sorter {
 /// Counts an event in each member's census, and gives its rank.
 fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
     let (mut watermarks, mut exact) = (Vec::new(), Vec::new());
+    let is_sorted = members.iter().any(|it| it.shuffle == waiting.shuffle && it.is_sorted);
     for (member, &watermark) in members.iter_mut().zip(&waiting.watermarks) {
-        *member.census.entry(watermark).or_default() += 1;
+        if member.is_sorted || !is_sorted {
+            *member.census.entry(watermark).or_default() += 1;
+        }
         watermarks.extend(member.needs_order.then_some(watermark));
         exact.extend((member.needs_order && member.is_exact).then_some(watermark));
     }
     let least = watermarks.iter().copied().min().unwrap_or(Time::MAX);
-    Rank { least, exact, sender: waiting.sender, arrival, watermarks }
+    Rank { is_sorted, least, exact, sender: waiting.sender, arrival, watermarks }
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 mod end_of_time;
 mod late_events;
 mod one_side;
+mod partly_sorted;
 mod side_by_side;
 mod windows_and_joins;
 

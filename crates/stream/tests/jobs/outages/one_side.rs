@@ -108,10 +108,17 @@ fn they_fire_while_the_other_side_is_quiet_and_only_once_every_partition_has_com
 
 /// The job of `the_order_of_two_sides_timers`, except that one source reads ahead.
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_timers_of_one_side_behind_a_source_that_reads_ahead() {
+fn timers_of_one_side_behind_a_source_that_reads_ahead() {
     assert_timeless(|job| {
         let left = by_key(job.read(source("left").ahead()));
         left.connect(by_key(read(job, "right"))).process(Sides::new).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn timers_of_both_sides_behind_a_source_that_reads_ahead() {
+    assert_timeless(|job| {
+        let events = job.read(source("left").ahead()).merge(read(job, "right"));
+        by_key(events).process(Witness::new).write(Sink::json("out"));
     });
 }

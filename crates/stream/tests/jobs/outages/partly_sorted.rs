@@ -1,0 +1,49 @@
+//! One stream is sorted for its timers. Another joins it later, and a window follows both.
+
+use super::*;
+
+/// Partitions and tasks. The job has four stages.
+const LAYOUTS: [(u32, u32); 3] = [(3, 1), (2, 6), (3, 9)];
+
+/// The sink before the window keeps the second stream from being sorted too.
+fn enriched(job: &mut Job) -> Keyed<u32, Event> {
+    let left = by_key(read(job, "left")).process(Witness::new);
+    let both = by_key(left).connect(by_key(read(job, "right"))).shuffled();
+    let (both, copy) = both.map(|(Either::Left(it) | Either::Right(it))| it).branch(Clone::clone);
+    copy.write(Sink::json("copy"));
+    by_key(both)
+}
+
+fn sessions(job: &mut Job) {
+    enriched(job).sessions(Duration::from_millis(40)).count("n").write(Sink::json("out"));
+}
+
+#[test]
+fn sessions_close_once_both_watermarks_have_passed_although_later_events_wait_to_be_sorted() {
+    for (partitions, tasks) in LAYOUTS {
+        let mut job = rehearse(sessions, partitions, tasks);
+        let events = [("right", "[1,100]"), ("left", "[1,110]"), ("left", "[2,5000]")];
+        let later = [("left", "[2,5000]"), ("right", "[1,120]"), ("right", "[2,5100]")];
+        for (stream, event) in events.into_iter().chain(later) {
+            for partition in 0..partitions {
+                job.send_batch(stream, partition, [(None, Some(event.as_bytes()))]);
+            }
+            job.run();
+        }
+        let rows = job.take::<tagline_stream::Window<u32, u32>>("out");
+        let rows = Vec::from_iter(rows.iter().map(|it| (it.key, it.value)));
+        assert_eq!(rows, [(1, 3 * partitions), (1, 1)], "the second is that of the timer");
+    }
+}
+
+#[test]
+fn their_sessions() {
+    assert_timeless_in(&LAYOUTS, 150, sessions);
+}
+
+#[test]
+fn their_windows() {
+    assert_timeless_in(&LAYOUTS, 150, |job| {
+        enriched(job).tumbling(Duration::from_millis(50)).count("n").write(Sink::json("out"));
+    });
+}
