@@ -27,7 +27,7 @@ pub use admin::{Admin, AdminError, NotRunning};
 pub use agent::Agent;
 pub use attendant::Attendant;
 pub use catalog::*;
-pub use edit::{Edit, Rejection};
+pub use edit::{Edit, Evolution, Rejection};
 pub use entry::Entry;
 pub use founding::{Founder, FoundingError, default_shards, genesis};
 pub use growth::Movable;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{HolderId, ShardId, Tag, WriterId};
+use tagline_log::{FieldSince, HolderId, ShardId, Tag, WriterId};
 
 use crate::{Release, WorkerId};
 
@@ -148,7 +148,11 @@ pub struct Job {
     /// Counts its releases, from 1. A task that was assigned under an earlier one is outdated.
     pub revision: u32,
     /// The release that it had before its last upgrade. After a rollback, that is the present one.
+    /// There is none after an upgrade that is final.
     pub previous: Option<Release>,
+    /// How upgrades have changed what it stores, for its workers to read. Empty until one has.
+    #[serde(with = "FieldSince::<19>")]
+    pub schema_history: Vec<u8>,
 }
 
 impl Job {
@@ -160,15 +164,26 @@ impl Job {
 
     /// Whether its tasks are made from just what those of `other` are.
     pub fn has_tasks_of(&self, other: &Self) -> bool {
-        let Self { id, plan, stream_spaces, first_space, running: _, revision, previous: _ } = self;
+        let Self {
+            id,
+            plan,
+            stream_spaces,
+            first_space,
+            running: _,
+            revision,
+            previous: _,
+            schema_history,
+        } = self;
         (*id, stream_spaces, *first_space, *revision)
             == (other.id, &other.stream_spaces, other.first_space, other.revision)
+            && *schema_history == other.schema_history
             && Plan { standbys: other.plan.standbys, ..plan.clone() } == other.plan
     }
 
-    /// Whether it can go on with `next`, or else what stops that. It can always go back one release.
+    /// Whether it can go on with `next`, or else what stops that. It can go back one release,
+    /// unless that stored other things.
     pub fn check_upgrade(&self, next: &Release) -> Result<(), String> {
-        match self.previous.as_ref() == Some(next) {
+        match self.previous.as_ref() == Some(next) && self.plan.release.shape == next.shape {
             true => Ok(()),
             false => self.plan.release.check_successor(next),
         }

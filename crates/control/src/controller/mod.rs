@@ -240,6 +240,7 @@ impl Controller {
                 | Edit::Drain(..)
                 | Edit::UpgradeJob { .. }
                 | Edit::RollBackJob { .. }
+                | Edit::EvolveJob { .. }
         ) {
             self.place_at = Some(now);
         }

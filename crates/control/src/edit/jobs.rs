@@ -56,7 +56,17 @@ impl Catalog {
             earlier.map_or((1, None), |it| (it.revision, it.previous.clone()));
         let kept = earlier.filter(|_| keeps_standbys).map(|job| job.plan.standbys);
         let plan = Plan { standbys: kept.unwrap_or(plan.standbys), ..plan.clone() };
-        let job = Job { id, plan, stream_spaces, first_space, running: true, revision, previous };
+        let schema_history = earlier.map(|job| job.schema_history.clone()).unwrap_or_default();
+        let job = Job {
+            id,
+            plan,
+            stream_spaces,
+            first_space,
+            running: true,
+            revision,
+            previous,
+            schema_history,
+        };
         changes.push(job.into());
         Ok(changes)
     }
@@ -72,13 +82,23 @@ impl Catalog {
             return Err(Rejection::Outdated(name.into()));
         }
         job.check_upgrade(release).map_err(Rejection::Misfit)?;
-        if job.running && !self.workers.values().any(|it| it.codes.contains(&release.code)) {
-            return Err(Rejection::NoWorker(release.code.to_string()));
-        } else if job.plan.release != *release {
+        self.check_some_worker_has(&job, release)?;
+        if job.plan.release != *release {
             job.previous = Some(std::mem::replace(&mut job.plan.release, release.clone()));
             job.revision += 1;
         }
         Ok(job)
+    }
+
+    pub(super) fn check_some_worker_has(
+        &self,
+        job: &Job,
+        release: &Release,
+    ) -> Result<(), Rejection> {
+        if job.running && !self.workers.values().any(|it| it.codes.contains(&release.code)) {
+            return Err(Rejection::NoWorker(release.code.to_string()));
+        }
+        Ok(())
     }
 
     /// The release that is undone is forgotten, so that no rollback can bring it back.

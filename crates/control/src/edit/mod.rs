@@ -6,6 +6,7 @@
 //! here, from the latest catalog. A release, which only the job's program can make, names the one
 //! that it was made from.
 
+mod evolution;
 mod jobs;
 mod new_outputs;
 mod nodes;
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId};
 
 use crate::catalog::Subject;
+pub use evolution::Evolution;
+
 use crate::{
     Catalog, Change, Job, JobId, Limit, MAX_PARTITIONS, Movable, Node, Plan, Release, Setting,
     Stream, UserEdit,
@@ -96,6 +99,19 @@ pub enum Edit {
         /// Its id and revision when this was asked for. It is refused if an upgrade has come since.
         from: (JobId, u32),
     },
+    /// Changes what a job stores, with or without its release. Asking again changes nothing.
+    EvolveJob {
+        /// The job's name.
+        name: String,
+        /// Its id and revision when the history was made. If they have changed, it is refused.
+        from: (JobId, u32),
+        /// What it goes on with.
+        release: Release,
+        /// Its [`Job::schema_history`] from then on.
+        schema_history: Vec<u8>,
+        /// Whether there is a way back.
+        step: Evolution,
+    },
 }
 
 impl Edit {
@@ -115,7 +131,7 @@ impl Edit {
                 let streams = plan.streams.iter().map(|used| Subject::Stream(used.name.clone()));
                 streams.chain([Subject::Job(plan.name.clone())]).collect()
             }
-            Self::UpgradeJob { release, .. } => {
+            Self::UpgradeJob { release, .. } | Self::EvolveJob { release, .. } => {
                 release.first_outputs.iter().cloned().map(Subject::Stream).collect()
             }
             Self::RemoveJob(name) => vec![Subject::Job(name.clone())],
@@ -177,6 +193,9 @@ pub enum Rejection {
     /// The job no longer has the release from which the new one was made.
     #[error("job {0} was changed at the same time; see `tagline job show {0}`, and ask again")]
     Outdated(String),
+    /// An upgrade cannot be finalized while some tasks have not had it.
+    #[error("some tasks of job {0} still run its earlier version; see `tagline job show {0}`")]
+    RollingOut(String),
     /// No worker has the code to which a running job is to be upgraded.
     #[error("no worker has {0}; start some first")]
     NoWorker(String),
@@ -246,6 +265,15 @@ impl Catalog {
                 return self.add_outputs(self.upgrade_job(name, *from, release)?);
             }
             Edit::RollBackJob { name, from } => self.roll_back_job(name, *from)?.into(),
+            Edit::EvolveJob { name, from, release, schema_history, step } => {
+                return self.add_outputs(self.evolve_job(
+                    name,
+                    *from,
+                    release,
+                    schema_history,
+                    *step,
+                )?);
+            }
             Edit::Forget(id) => self.forget(*id)?,
             Edit::AddShard(nodes) => self.add_shard(nodes)?,
             Edit::Move(what, to) => self.start_move(what, *to)?,

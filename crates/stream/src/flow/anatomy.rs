@@ -20,7 +20,7 @@ use serde::de::{
 };
 
 use super::conditional_parts::{INTEGERS, add_conditional_parts, is_hand_written};
-use super::guesses::{self, BYTE_LENGTHS, NUMBERS, Notes, Pass, TEXTS};
+use super::guesses::{self, BYTE_LENGTHS, NUMBERS, Notes, Pass, TEXTS, quietly};
 use super::hidden_parts::{Findings, elements};
 use crate::Data;
 
@@ -45,6 +45,14 @@ pub(super) fn samples<T: Data>() -> Vec<T> {
     for is_blank in [false, true] {
         explore(Notes { is_blank, ..Notes::default() }, |sample| samples.push(sample));
     }
+    samples
+}
+
+/// Encoded values that were deserialized without the field at `path`, and so have its default there.
+pub(super) fn samples_without<T: Data>(path: &str) -> Vec<Vec<u8>> {
+    let (mut samples, notes) =
+        (Vec::new(), Notes { left_out: Some(path.into()), ..Notes::default() });
+    explore::<T>(notes, |it| samples.extend(quietly(|| postcard::to_stdvec(&it).ok()).flatten()));
     samples
 }
 
@@ -419,9 +427,21 @@ impl<'de> VariantAccess<'de> for Probe<'_> {
         self.note(format!("{{{}}}", fields.join(", ")));
         let first = if self.within.is_repeat { 0 } else { self.choose(fields.len()) };
         let (before, after) = fields.split_at(first);
-        let parts =
-            Parts::new::<V>(self, after.iter().chain(before).map(|it| format!(".{it}")), &[]);
-        if before.is_empty() { visitor.visit_seq(parts) } else { visitor.visit_map(parts) }
+        let mut steps = Vec::from_iter(after.iter().chain(before).map(|it| format!(".{it}")));
+        if let Some(left_out) = &self.notes.left_out {
+            steps.retain(|step| left_out.strip_prefix(&self.path) != Some(step));
+        }
+        let is_in_order = before.is_empty() && steps.len() == fields.len();
+        let mut parts = Parts::new::<V>(self, steps.into_iter(), &[]);
+        if !is_in_order {
+            return visitor.visit_map(parts);
+        }
+        let value = visitor.visit_seq(&mut parts)?;
+        let Parts(probe, unread) = parts;
+        if !unread.is_empty() {
+            probe.notes.findings.aliased.insert(probe.path);
+        }
+        Ok(value)
     }
 }
 

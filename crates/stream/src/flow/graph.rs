@@ -21,6 +21,7 @@ use super::shuffle::Shuffle;
 use super::sink::Detour;
 use super::source::Cap;
 use super::stored_type::StoredType;
+use crate::schema::DeclaredConversion;
 use crate::state::{Age, Grace, SharedStore, View};
 use crate::task::{Origin, Outbox, SerialAnnouncer};
 use crate::time::Clock;
@@ -306,6 +307,10 @@ pub(crate) struct Graph {
     pub fixed: Params,
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
     pub constants: Vec<(String, String)>,
+    /// What the job has said about the state that it inherits.
+    pub conversions: Vec<DeclaredConversion>,
+    pub dropped_states: Vec<String>,
+    pub dropped_fields: Vec<String>,
     /// The types of the stores' keys and values, each under its subject.
     types: Vec<(String, StoredType)>,
 }

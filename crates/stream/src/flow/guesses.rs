@@ -72,6 +72,8 @@ pub(super) struct Notes {
     pub switches: Vec<(String, usize)>,
     /// The switch that is being tried, and the number of its value.
     pub forced: Option<(String, usize)>,
+    /// The path of a field that is never supplied.
+    pub left_out: Option<String>,
     pub pass: Pass,
 }
 

@@ -4,7 +4,7 @@
 //! Such a part is described from the name of its type, if that is a standard one or the job stores
 //! it elsewhere too. Otherwise nothing would notice a change in it, so the job is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use super::anatomy::{Anatomy, findings};
@@ -17,6 +17,8 @@ pub(crate) struct Findings {
     pub types: BTreeMap<&'static str, String>,
     /// The paths that were not reached, each with the name of its type if that is known.
     pub hidden: BTreeMap<String, Option<&'static str>>,
+    /// The paths of the structs that take fewer fields than they list, since they list aliases too.
+    pub aliased: BTreeSet<String>,
 }
 
 static PLAIN: LazyLock<Findings> = LazyLock::new(

@@ -18,7 +18,7 @@ use crate::{Params, PlanError, Reject, Source, Stream, millis};
 /// It also has `history`: how long its markers are kept beyond need, for
 /// [`inspect`](crate::inspect). Both are [adjustable](Job::adjustable).
 pub struct Job {
-    graph: Rc<RefCell<Graph>>,
+    pub(super) graph: Rc<RefCell<Graph>>,
     rejects: Outlet<Reject>,
     params: Params,
     /// The parameters that were asked for, with their values.

@@ -9,12 +9,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::graph::Feed;
-use crate::encoding::{partition_hash, recall, spell};
+use crate::encoding::{partition_hash, put, spell, take};
 use crate::read_back::put_readable;
+use crate::schema::{Codec, Form};
 use crate::{Data, Key, Stream, Table};
 
 /// A pane over this size is cut into pieces of this size.
 const PIECE_BYTES: usize = 1 << 20;
+/// No hash has this bit. With it, the pieces are those of a form and a [`Parcel::Whole`] in that form.
+/// Without it, they are those of a bare pane in the first form.
+const HAS_FORM: u32 = 1 << 31;
+/// What makes the second like the first.
+const FIRST_FORM_HEAD: [u8; 2] = [0, 0];
 
 #[derive(Serialize, Deserialize)]
 enum Parcel<P> {
@@ -36,24 +42,34 @@ fn hash_of(text: &mut Vec<u8>, key: &impl Key) -> u32 {
 impl<K: Key, A: Data> Stream<(K, A)> {
     /// The same panes in the next stage, each in the task that has its key.
     pub(super) fn shuffle_panes(self, name: &str) -> Self {
-        let mut text = Vec::new();
-        let parcels =
-            self.into_parcels().shuffle(Feed::Bulk, true, move |_, parcel| match parcel {
+        let (mut text, codec) = (Vec::new(), Codec::default());
+        let parcels = self.into_parcels(codec.clone()).shuffle_with(
+            codec.clone(),
+            Feed::Bulk,
+            true,
+            move |_, parcel| match parcel {
                 Parcel::Whole((key, _)) => hash_of(&mut text, key),
-                Parcel::Piece { key_hash, .. } => *key_hash,
-            });
-        Self::from_parcels(parcels, name)
+                Parcel::Piece { key_hash, .. } => key_hash & !HAS_FORM,
+            },
+        );
+        Self::from_parcels(parcels, name, codec)
     }
 
-    fn into_parcels(self) -> Stream<Parcel<(K, A)>> {
+    fn into_parcels(self, codec: Codec) -> Stream<Parcel<(K, A)>> {
         self.then(move |step, pane, outlet| {
             let size = postcard::experimental::serialized_size(&pane);
             if !size.is_ok_and(|bytes| bytes > PIECE_BYTES) {
                 return outlet.push(step, Parcel::Whole(pane));
             }
-            let (key_hash, sender) = (hash_of(&mut Vec::new(), &pane.0), step.outbox.sender);
+            let (mut key_hash, sender) = (hash_of(&mut Vec::new(), &pane.0), step.outbox.sender);
             let mut rest = Vec::new();
-            put_readable(&mut rest, &pane);
+            if codec.form() == Form::FIRST {
+                put_readable(&mut rest, &pane);
+            } else {
+                key_hash |= HAS_FORM;
+                put(&mut rest, &codec.form());
+                codec.put(&mut rest, &Parcel::Whole(pane));
+            }
             let mut rest = Bytes::from(rest);
             while !rest.is_empty() {
                 let bytes = rest.split_to(rest.len().min(PIECE_BYTES));
@@ -63,7 +79,7 @@ impl<K: Key, A: Data> Stream<(K, A)> {
         })
     }
 
-    fn from_parcels(parcels: Stream<Parcel<(K, A)>>, name: &str) -> Self {
+    fn from_parcels(parcels: Stream<Parcel<(K, A)>>, name: &str, codec: Codec) -> Self {
         let mut pieces = Table::<(u32, u32), Bytes>::new();
         let (name, graph) = (format!("pieces of {name}"), &parcels.graph);
         let place = (parcels.stage, "a table", name.as_str());
@@ -75,11 +91,17 @@ impl<K: Key, A: Data> Stream<(K, A)> {
             Parcel::Piece { sender, left, bytes, .. } if left > 0 => {
                 pieces.insert(&(sender, left), bytes);
             }
-            Parcel::Piece { sender, bytes, .. } => {
+            Parcel::Piece { key_hash, sender, bytes, .. } => {
                 let earlier = (1..).map_while(|left| pieces.remove(&(sender, left)));
                 let mut all = Vec::from_iter([bytes].into_iter().chain(earlier));
+                all.extend((key_hash & HAS_FORM == 0).then_some(Bytes::from(&FIRST_FORM_HEAD[..])));
                 all.reverse();
-                outlet.push(step, recall(&all.concat()));
+                let mut whole = &all.concat()[..];
+                let form = take(&mut whole).expect("the pieces start with their form");
+                let Parcel::Whole(pane) = codec.recall(form, whole) else {
+                    unreachable!("no piece is cut up again")
+                };
+                outlet.push(step, pane);
             }
         });
         panes

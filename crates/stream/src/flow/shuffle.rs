@@ -9,8 +9,8 @@
 //! again has only one task.
 //!
 //! ```text
-//! slice = (header, time, input record, [stamp], event)*
-//! serial slice = (rises | no rises, header, time, input record, [stamp], event)*
+//! slice = (header, time, [2, form], input record, [stamp], event)*
+//! serial slice = (rises | no rises, header, time, [2, form], input record, [stamp], event)*
 //! header = [shuffle], [sender], watermark*          see `Link`
 //! ```
 
@@ -20,9 +20,12 @@ use std::rc::Rc;
 use super::graph::{Feed, Graph, Step};
 use super::stored_type::StoredType;
 use crate::encoding::{Misfit, partition_hash, put, spell, take};
-use crate::read_back::put_readable;
+use crate::schema::{Codec, Form};
 use crate::time::Clock;
 use crate::{Data, Key, Stream, Time};
+
+/// Comes before an event's form, unless that is the first. An input record starts with 0 or 1.
+const FORM_FOLLOWS: u8 = 2;
 
 /// Takes a time and an event from the front of a shuffled slice, and pushes the event on if it is
 /// given a step.
@@ -49,6 +52,7 @@ pub(crate) struct Shuffle {
     pub received: Clock,
     pub receive: Receiver,
     pub event: StoredType,
+    pub codec: Codec,
     /// Set by the task, since it depends on how many senders there are.
     pub link: Rc<OnceCell<Link>>,
 }
@@ -216,6 +220,17 @@ impl<T: Data> Stream<T> {
         self,
         feed: Feed,
         is_keyed: bool,
+        hash_of: impl FnMut(&Step, &T) -> u32 + 'static,
+    ) -> Self {
+        self.shuffle_with(Codec::default(), feed, is_keyed, hash_of)
+    }
+
+    /// The same with a codec that the caller uses too.
+    pub(super) fn shuffle_with(
+        self,
+        codec: Codec,
+        feed: Feed,
+        is_keyed: bool,
         mut hash_of: impl FnMut(&Step, &T) -> u32 + 'static,
     ) -> Self {
         let received = Clock::behind(vec![self.clock.clone()]);
@@ -233,11 +248,16 @@ impl<T: Data> Stream<T> {
             shuffle: Some(number),
             ..self.sibling()
         };
-        let (outlet, clock) = (next.outlet.clone(), received.clone());
+        let (outlet, clock, decoder) = (next.outlet.clone(), received.clone(), codec.clone());
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
-            let (time, record) = take(input)?;
+            let time = take(input)?;
+            let form = match input.first() {
+                Some(&FORM_FOLLOWS) => take::<(u8, _)>(input)?.1,
+                _ => Form::FIRST,
+            };
+            let record = take(input)?;
             let stamp = if clock.needs_stamps() { Some(take(input)?) } else { None };
-            let event = take(input)?;
+            let event = decoder.take(form, input)?;
             if let Some(step) = step {
                 step.origin.iter_mut().for_each(|it| (it.record, it.stamp) = (record, stamp));
                 outlet.push_at(step, time, event);
@@ -258,6 +278,7 @@ impl<T: Data> Stream<T> {
             received: received.clone(),
             receive,
             event: StoredType::of::<T>(),
+            codec: codec.clone(),
             link: link.clone(),
         });
         self.outlet.attach_in_order(move |step, event| {
@@ -267,10 +288,13 @@ impl<T: Data> Stream<T> {
             let stamp = received.needs_stamps().then(|| step.stamp(&link.stamps));
             step.outbox.send(link.carrier, to, hash % link.modulus, |out| {
                 link.put_header(number, out);
-                put(out, &(time, record));
+                match codec.form() {
+                    Form::FIRST => put(out, &(time, record)),
+                    form => put(out, &(time, FORM_FOLLOWS, form, record)),
+                }
                 stamp.iter().for_each(|stamp| put(out, stamp));
                 let start = out.len();
-                put_readable(out, &event);
+                codec.put(out, &event);
                 out.len() - start
             });
         });

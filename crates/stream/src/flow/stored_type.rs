@@ -7,7 +7,7 @@ use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use super::anatomy::{SELF_DESCRIBING, findings, samples};
+use super::anatomy::{SELF_DESCRIBING, findings, samples, samples_without};
 use super::guesses::quietly;
 use super::hidden_parts::Findings;
 use crate::Data;
@@ -19,11 +19,16 @@ pub(crate) struct StoredType {
     pub findings: fn() -> Findings,
     /// Says why the type cannot be stored, if it cannot.
     pub check: fn() -> Result<(), String>,
+    pub samples_without: fn(&str) -> Vec<Vec<u8>>,
 }
 
 impl StoredType {
     pub fn of<T: Data>() -> Self {
-        Self { findings: probed_once::<T>, check: check::<T> }
+        Self {
+            findings: probed_once::<T>,
+            check: check::<T>,
+            samples_without: samples_without::<T>,
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use tagline_control::Job;
 use crate::encoding::take;
 use crate::flow::Graph;
 use crate::plan::Layout;
+use crate::schema::state_names;
 
 /// A job as a picture would show it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,11 @@ impl Outline {
         if let Some(StageOutline { writes, .. }) = outline.stages.first_mut() {
             let added = job.plan.release.first_outputs.iter().filter(|it| !writes.contains(it));
             writes.extend(Vec::from_iter(added.cloned()));
+        }
+        if !job.schema_history.is_empty() {
+            for (number, stage) in outline.stages.iter_mut().enumerate() {
+                stage.stores = state_names(&job.plan.release.shape, number);
+            }
         }
         outline
     }

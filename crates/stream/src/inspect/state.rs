@@ -94,7 +94,7 @@ impl StateEntry {
 }
 
 fn choose_stage(wiring: &Wiring, name: Option<&str>) -> Result<usize, InspectError> {
-    let stages = &wiring.layout.outline.stages;
+    let stages = super::Outline::of(&wiring.job).stages;
     let Some(name) = name else {
         return Ok(stages.iter().rposition(|it| !it.stores.is_empty()).unwrap_or(0));
     };

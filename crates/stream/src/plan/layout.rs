@@ -19,6 +19,7 @@ use tagline_log::Tag;
 use crate::Definition;
 use crate::encoding::{Misfit, take};
 use crate::inspect::Outline;
+use crate::schema::Binding;
 use crate::task::Fault;
 
 /// What the planner tells the workers, in [`Plan::layout`](tagline_control::Plan::layout).
@@ -73,21 +74,24 @@ pub(super) fn events_space(shuffle: usize) -> u32 {
 pub(crate) struct Wiring {
     pub job: Arc<Job>,
     pub layout: Layout,
-    verdict: OnceCell<Result<(), Fault>>,
+    binding: OnceCell<Result<Binding, Fault>>,
 }
 
 impl Wiring {
     pub fn new(job: Arc<Job>) -> Result<Self, Misfit> {
-        Ok(Self { layout: take(&mut &job.plan.layout[..])?, job, verdict: OnceCell::new() })
+        Ok(Self { layout: take(&mut &job.plan.layout[..])?, job, binding: OnceCell::new() })
     }
 
-    /// Whether the code from which its tasks are made fits the job's state.
-    pub fn check(&self, definition: &Definition) -> Result<(), Fault> {
+    /// How the code from which its tasks are made fits the job's state.
+    pub fn bind(&self, definition: &Definition) -> Result<&Binding, Fault> {
         let release = &self.job.plan.release;
-        let check = || {
-            release.check_successor(&definition.release(&release.params)?).map_err(Fault::Reshaped)
+        let bind = || {
+            release
+                .check_successor(&definition.release(&release.params)?)
+                .map_err(Fault::Reshaped)?;
+            Binding::of(&self.job, definition)
         };
-        self.verdict.get_or_init(check).clone()
+        self.binding.get_or_init(bind).as_ref().map_err(Fault::clone)
     }
 
     /// The stages that the job's task with this index runs, and its number within them. That is one

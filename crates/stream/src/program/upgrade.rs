@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use tagline_control::status::JobStatus;
-use tagline_control::{Admin, AdminError, Code, Edit, Job, Rejection, Release};
+use tagline_control::{Admin, AdminError, Code, Evolution, Job, Rejection, Release};
 use tokio::time::{Instant, sleep};
 
 use super::start::parameter;
-use crate::Definition;
+use crate::{Definition, Rollout};
 
 const POLL: Duration = Duration::from_millis(100);
 /// How often an upgrade is made afresh because another came first.
@@ -52,26 +52,28 @@ impl UpgradeArgs {
         let name = &self.job.name;
         for _ in 0..MAX_ATTEMPTS {
             let job = find(admin, name).await?;
-            let release = self.release(&job, definitions)?;
-            let code = release.code.clone();
+            let definition = self.definition(&job, definitions)?;
+            let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
+            let (rollout, code) =
+                (Rollout::upgrade(&job, &definition, &params)?, definition.code());
             if self.check {
-                job.check_upgrade(&release).map_err(Rejection::Misfit)?;
-                return Ok(format!("{code} fits the state of {name}"));
+                return Ok(format!("{code} fits the state of {name}") + &describe(&rollout, name));
             }
-            let mut asked = release.params.clone();
-            asked.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
-            match admin.edit(replacement(&job, release)).await {
+            params.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
+            match admin.edit(rollout.edit.clone()).await {
                 Err(AdminError::Rejected(Rejection::Outdated(_))) => sleep(POLL).await,
-                version => return self.job.follow(admin, version?, &code, &asked).await,
+                version => {
+                    let done = self.job.follow(admin, version?, &code, &params).await?;
+                    return Ok(done + &describe(&rollout, name));
+                }
             }
         }
         Err(Rejection::Outdated(name.clone()).into())
     }
 
-    /// The job's release, with what was asked for.
-    fn release(&self, job: &Job, definitions: &[Definition]) -> anyhow::Result<Release> {
-        let name = &self.job.name;
-        let Release { code, params, .. } = &job.plan.release;
+    /// The version of the job's code that was asked for.
+    fn definition(&self, job: &Job, definitions: &[Definition]) -> anyhow::Result<Definition> {
+        let (name, code) = (&self.job.name, &job.plan.release.code);
         let definition = Definition::find(definitions, &code.kind, self.to).with_context(|| {
             let version = self.to.map(|it| format!("version {it} of ")).unwrap_or_default();
             format!("this program does not have {version}{}", code.kind)
@@ -81,7 +83,7 @@ impl UpgradeArgs {
             self.to.is_some() || new >= old,
             "{name} is at version {old}, and this program has only {new}; to go back, say --to {new}"
         );
-        Ok(definition.release(&definition.inherit(params, self.params.clone()))?)
+        Ok(definition)
     }
 }
 
@@ -93,8 +95,16 @@ async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
     }
 }
 
-fn replacement(job: &Job, release: Release) -> Edit {
-    Edit::UpgradeJob { name: job.plan.name.clone(), from: (job.id, job.revision), release }
+/// A line for each change to what is stored, and one that says whether there is a way back.
+fn describe(rollout: &Rollout, name: &str) -> String {
+    let changes = String::from_iter(rollout.changes.iter().map(|change| format!("\n  {change}")));
+    match rollout.evolution() {
+        Some(Evolution::OnTrial) => format!(
+            "{changes}\n`tagline job rollback {name}` undoes this, until `tagline job finalize {name}`"
+        ),
+        Some(Evolution::Final) => changes + "\nthis upgrade cannot be rolled back",
+        Some(Evolution::Rollback) | None => changes,
+    }
 }
 
 impl RolloutArgs {
@@ -102,12 +112,22 @@ impl RolloutArgs {
     ///
     /// It fails if an upgrade comes in between, since that is not the one that was to be undone.
     pub async fn roll_back(self, admin: &Admin) -> anyhow::Result<String> {
+        let job = find(admin, &self.name).await?;
+        let rollout = Rollout::rollback(&job)?;
+        let Release { code, params, .. } = job.previous.as_ref().expect("it can be rolled back");
+        let version = admin.edit(rollout.edit.clone()).await?;
+        Ok(self.follow(admin, version, code, params).await? + &describe(&rollout, &self.name))
+    }
+
+    /// Has the job stop writing its state in the earlier form too, and gives a line that says so.
+    pub async fn finalize(self, admin: &Admin) -> anyhow::Result<String> {
         let (job, name) = (find(admin, &self.name).await?, &self.name);
-        let previous =
-            job.previous.clone().with_context(|| format!("{name} was never upgraded"))?;
-        let undo = Edit::RollBackJob { name: name.clone(), from: (job.id, job.revision) };
-        let version = admin.edit(undo).await?;
-        self.follow(admin, version, &previous.code, &previous.params).await
+        let Some(rollout) = Rollout::finalize(&job)? else {
+            return Ok(format!("{name} has no change of its state to finalize"));
+        };
+        let Release { code, params, .. } = &job.plan.release;
+        self.follow(admin, admin.edit(rollout.edit).await?, code, params).await?;
+        Ok(format!("the upgrade of {name} to {code} is final"))
     }
 
     /// Waits until all tasks run the release that the catalog got at `version`, or a later one that
@@ -125,6 +145,10 @@ impl RolloutArgs {
             return Ok(format!("{name} will resume as {code}"));
         }
         let (tasks, began) = (job.plan.tasks.len(), Instant::now());
+        let remedy = match job.previous {
+            Some(_) => format!("`tagline job rollback {name}` undoes the upgrade"),
+            None => "Upgrade to a mended version, since this upgrade is final".into(),
+        };
         let bar = ProgressBar::new(tasks as u64);
         loop {
             let status = admin.brief_status().await;
@@ -142,10 +166,10 @@ impl RolloutArgs {
             let tasks_now = status.tasks.iter().filter(|it| it.job == *name);
             let mut replaced = tasks_now.filter(|it| it.report.revision == revision);
             if let Some(failure) = now.and_then(|it| it.rollout_failure.as_ref()) {
-                bail!("{failure}. The rollout waits; `tagline job rollback {name}` undoes it");
+                bail!("{failure}. The rollout waits. {remedy}");
             } else if let Some(error) = replaced.find_map(|it| it.report.error.as_ref()) {
                 // It showed only once every task had been replaced, so nothing was left to halt.
-                bail!("{code} fails: {error}. `tagline job rollback {name}` undoes the upgrade");
+                bail!("{code} fails: {error}. {remedy}");
             } else if done == tasks {
                 bar.finish_and_clear();
                 return Ok(format!("all {tasks} tasks of {name} run {code}"));

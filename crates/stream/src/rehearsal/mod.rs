@@ -3,6 +3,7 @@
 mod scheduler;
 mod services;
 mod turn;
+mod upgrade;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -56,6 +57,9 @@ pub struct Written {
 /// ```
 pub struct Rehearsal {
     definition: Definition,
+    /// The one before the last upgrade.
+    previous: Option<Definition>,
+    catalog: Catalog,
     wiring: Rc<Wiring>,
     tasks: Vec<Reader>,
     log: BTreeMap<Tag, Tail>,
@@ -123,9 +127,12 @@ impl Rehearsal {
             reprocess: false,
         };
         let changes = catalog.judge(&start).map_err(|it| PlanError::Unfit(it.to_string()))?;
+        changes.iter().for_each(|change| catalog.apply(change));
         let Some(Change::Job(job)) = changes.last() else { unreachable!("the job comes last") };
         let mut rehearsal = Self {
             definition,
+            previous: None,
+            catalog,
             wiring: Rc::new(Wiring::new(job.clone()).expect("the layout was just written")),
             tasks: Vec::new(),
             log: BTreeMap::new(),

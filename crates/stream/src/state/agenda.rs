@@ -12,6 +12,7 @@ use super::slots::Slots;
 use super::{Store, View};
 use crate::encoding::{Misfit, put, recall, take};
 use crate::read_back::assert_readable;
+use crate::schema::Codec;
 use crate::{Data, Time};
 
 /// A value for each pair of a due time and a key, taken out in order of time and then of
@@ -171,6 +172,10 @@ impl<K, V: Data> Store for Agenda<K, V> {
 
     fn renew_oldest(&mut self) -> usize {
         self.slots.renew_oldest()
+    }
+
+    fn codec(&self) -> Option<&Codec> {
+        self.slots.codec()
     }
 
     fn patience(&self) -> u64 {

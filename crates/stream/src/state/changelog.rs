@@ -8,6 +8,9 @@
 //! commit = (store + 1, delta)*, 0, reach, recent
 //! ```
 //!
+//! The stores that upgrades have added are numbered from [`FIRST_ADDED_STORE`], so that both the engine and
+//! the job can gain stores without renumbering any.
+//!
 //! `reach` is how far back the state depends, in bytes. `recent` is the stamp of a later marker from
 //! which a replay gives all but what can be [fetched on demand](super::arena), or else zero.
 
@@ -19,6 +22,7 @@ use super::arena::{Arena, Span};
 use super::{Memory, SharedStore, Sizes};
 use crate::encoding::{Misfit, put, put_bytes, take};
 
+const FIRST_ADDED_STORE: usize = 1 << 24;
 /// What any marker may spend on renewals, however little else it carries.
 const BASE_RENEWAL_BYTES: usize = 4 << 10;
 /// Small stores are renewed early, so that they do not hold the changelog for a large one that
@@ -37,6 +41,8 @@ pub(crate) struct Fetch {
 
 pub(crate) struct Changelog {
     stores: Vec<SharedStore>,
+    /// How many of those come before any that upgrades have added.
+    first_stores: usize,
     /// The numbers of those that are arenas.
     arenas: Vec<usize>,
     sizes: Sizes,
@@ -59,21 +65,40 @@ fn parse<'a>(
 }
 
 impl Changelog {
-    pub fn new(stores: Vec<SharedStore>) -> Self {
+    pub fn new(first: Vec<SharedStore>, added: Vec<SharedStore>) -> Self {
+        let (first_stores, stores) = (first.len(), [first, added].concat());
         let is_arena = |&number: &usize| stores[number].borrow_mut().as_arena().is_some();
         let (arenas, sizes) = ((0..stores.len()).filter(is_arena).collect(), Sizes::USUAL);
-        Self { stores, arenas, sizes, needed_from: 0, scratch: Vec::new(), is_partial: false }
+        Self {
+            stores,
+            first_stores,
+            arenas,
+            sizes,
+            needed_from: 0,
+            scratch: Vec::new(),
+            is_partial: false,
+        }
     }
 
     /// For replaying only a task's first store.
     pub fn of_first(store: SharedStore) -> Self {
-        Self { is_partial: true, ..Self::new(vec![store]) }
+        Self { is_partial: true, ..Self::new(vec![store], Vec::new()) }
     }
 
     /// Has stores that are still empty use a worker's budget and cache.
     pub fn attach(&mut self, memory: &Memory) {
         self.sizes = memory.sizes();
         self.arenas().for_each(|mut arena| arena.attach(memory));
+    }
+
+    /// What commits call the store with this index.
+    fn logged_number(&self, index: usize) -> usize {
+        index.checked_sub(self.first_stores).map_or(index, |added| FIRST_ADDED_STORE + added)
+    }
+
+    fn logged_as(&self, number: usize) -> Option<&SharedStore> {
+        let (first, added) = self.stores.split_at(self.first_stores);
+        number.checked_sub(FIRST_ADDED_STORE).map_or(first.get(number), |at| added.get(at))
     }
 
     fn arena(&self, number: usize) -> RefMut<'_, Arena> {
@@ -115,12 +140,12 @@ impl Changelog {
         self.renew(place);
         self.arenas().for_each(|mut arena| arena.prepare_commit(place));
         let (mut oldest, mut recent) = (place, place);
-        for (number, store) in (1_usize..).zip(&self.stores) {
+        for (index, store) in self.stores.iter().enumerate() {
             let mut store = store.borrow_mut();
             if store.pending_bytes() > 0 {
                 self.scratch.clear();
                 store.write_delta(place, &mut self.scratch);
-                put(out, &number);
+                put(out, &(self.logged_number(index) + 1));
                 put_bytes(out, &self.scratch);
             }
             let its_oldest = store.oldest();
@@ -162,7 +187,7 @@ impl Changelog {
 
     /// Applies what [`Changelog::write_commit`] wrote for `place`.
     pub fn apply(&mut self, place: u64, input: &mut &[u8]) -> Result<(), Misfit> {
-        let (reach, _) = parse(input, |store, delta| match self.stores.get(store) {
+        let (reach, _) = parse(input, |store, delta| match self.logged_as(store) {
             Some(store) => store.borrow_mut().apply(place, delta),
             None => self.is_partial.then_some(()).ok_or(Misfit),
         })?;
@@ -192,7 +217,7 @@ impl Changelog {
         let mut deltas = Vec::new();
         for commit in commits {
             parse(&mut commit.as_ref(), |store, delta| {
-                deltas.extend((store == fetch.store).then_some(delta));
+                deltas.extend((store == self.logged_number(fetch.store)).then_some(delta));
                 Ok(())
             })?;
         }

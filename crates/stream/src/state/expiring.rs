@@ -10,6 +10,7 @@ use super::keys::keys_of;
 use super::{Floor, Moment, View};
 use crate::encoding::{put, recall};
 use crate::read_back::assert_readable;
+use crate::schema::Codec;
 use crate::{Data, Keys, Lookup, Time};
 
 /// A map whose entries each have an expiry in event time. Made by
@@ -26,6 +27,7 @@ pub struct Expiring<K, V> {
     arena: Rc<RefCell<Arena>>,
     floor: Option<Rc<RefCell<Floor>>>,
     moment: Rc<Cell<Moment>>,
+    codec: Codec,
     key: Vec<u8>,
     value: Vec<u8>,
     reads_back: bool,
@@ -39,7 +41,8 @@ impl<K: Data, V: Data> Expiring<K, V> {
         moment: Rc<Cell<Moment>>,
     ) -> Self {
         let (key, value) = Default::default();
-        Self { arena, floor, moment, key, value, reads_back: true, entries: PhantomData }
+        let codec = arena.borrow().codec.clone();
+        Self { arena, floor, moment, codec, key, value, reads_back: true, entries: PhantomData }
     }
 
     /// Has only debug builds read each entry back as it is inserted. This is for a map that takes most
@@ -56,9 +59,10 @@ impl<K: Data, V: Data> Expiring<K, V> {
     }
 
     pub(crate) fn view(arena: Rc<RefCell<Arena>>) -> View {
+        let codec = arena.borrow().codec.clone();
         Box::new(move |viewer| {
-            arena.borrow_mut().for_each(|Entry { key, value, expiry, .. }| {
-                viewer.show(&recall::<K>(key), Some(expiry), &recall::<V>(value));
+            arena.borrow_mut().for_each(|Entry { key, form, value, expiry, .. }| {
+                viewer.show(&recall::<K>(key), Some(expiry), &codec.recall::<V>(form, value));
             });
         })
     }
@@ -100,7 +104,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.encode_key(key);
         let mut arena = self.arena.borrow_mut();
         let entry = arena.get(&self.key).filter(|entry| entry.expiry >= least_expiry)?;
-        Some((recall(entry.value), entry.expiry))
+        Some((self.codec.recall(entry.form, entry.value), entry.expiry))
     }
 
     /// No entry that has been let go had an expiry above this. So a key that is not held, and whose
@@ -137,7 +141,9 @@ impl<K: Data, V: Data> Expiring<K, V> {
             assert_readable(value, &self.value);
         }
         let born = self.arena.borrow().birth(self.moment.get().logged);
-        self.arena.borrow_mut().write(Entry { key: &self.key, value: &self.value, expiry, born });
+        self.codec.finish(&mut self.value, 0);
+        let (key, form, value) = (&self.key, self.codec.form(), &self.value);
+        self.arena.borrow_mut().write(Entry { key, form, value, expiry, born });
         self.floor.iter().for_each(|floor| floor.borrow_mut().offer(born, expiry, cap));
     }
 

@@ -10,6 +10,7 @@ mod agenda;
 mod arena;
 mod cache;
 mod changelog;
+mod dropped;
 mod expiring;
 mod floor;
 mod index;
@@ -32,6 +33,7 @@ pub(crate) use arena::{Arena, ExpireBy};
 pub use cache::CacheFile;
 pub(crate) use cache::UnnamedFile;
 pub(crate) use changelog::{Changelog, Fetch};
+pub(crate) use dropped::dropped_store;
 pub use expiring::Expiring;
 pub(crate) use floor::{Floor, Offer, OfferKey};
 pub(crate) use key_batch::KeyBatch;
@@ -45,6 +47,7 @@ pub use table::Table;
 pub(crate) use view::{Shown, View, Viewer};
 
 use crate::encoding::Misfit;
+use crate::schema::Codec;
 
 /// A store, as both its operator and the task's changelog hold it.
 pub(crate) type SharedStore = Rc<RefCell<dyn Store>>;
@@ -77,6 +80,11 @@ pub(crate) trait Store {
 
     /// How many times the task's live state may be logged after an entry before it is renewed.
     fn patience(&self) -> u64;
+
+    /// What its values are encoded with, if they can be of a job's own type.
+    fn codec(&self) -> Option<&Codec> {
+        None
+    }
 
     /// Itself, if it is of the kind whose entries need not be in memory.
     fn as_arena(&mut self) -> Option<&mut Arena> {

@@ -12,7 +12,6 @@ use super::Store;
 use super::arena::{Arena, Entry};
 use super::slots::Slots;
 use crate::Data;
-use crate::read_back::put_readable;
 
 /// Moves one entry of a table to its overflow, if the table is too large. Says whether it did.
 pub(crate) type Evictor = Box<dyn FnMut() -> bool>;
@@ -31,8 +30,9 @@ pub(super) fn evictor<V: Data>(slots: Rc<RefCell<Slots<V>>>, arena: Rc<RefCell<A
             return false;
         }
         value.clear();
-        put_readable(&mut value, slots.value(slot));
-        arena.write(Entry::lasting(slots.key(slot), &value));
+        arena.codec.put(&mut value, slots.value(slot));
+        let form = arena.codec.form();
+        arena.write(Entry::lasting(slots.key(slot), form, &value));
         slots.remove(slot);
         true
     })

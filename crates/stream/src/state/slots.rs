@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! delta = (step * 4 + CHANGE, value | step * 4 + WHOLE, key, value | step * 4 + REMOVE)*
+//!       | form * 4 + FORM, the same                 unless its values are in their first form
 //! ```
 //!
 //! Slots are in order, and each is given as the step from the one before, which is often one byte.
@@ -17,11 +18,12 @@ use super::Store;
 use super::index::{Index, hash};
 use crate::Data;
 use crate::encoding::{Misfit, put, put_bytes, take};
-use crate::read_back::put_readable;
+use crate::schema::{Codec, Form};
 
 const CHANGE: u64 = 0;
 const WHOLE: u64 = 1;
 const REMOVE: u64 = 2;
+const FORM: u64 = 3;
 const PAGE_SLOTS: usize = 256;
 /// A key up to this long lies in its slot.
 const INLINE_KEY_BYTES: usize = 22;
@@ -78,6 +80,7 @@ pub(super) struct Slots<V> {
     live_bytes: u64,
     /// How many changes a replay has passed over, for want of their entries.
     pub ignored: u64,
+    codec: Codec,
 }
 
 impl<V> Slot<V> {
@@ -107,6 +110,7 @@ impl<V> Slots<V> {
             pending_bytes: 0,
             live_bytes: 0,
             ignored: 0,
+            codec: Codec::default(),
         }
     }
 
@@ -238,10 +242,13 @@ impl<V: Data> Store for Slots<V> {
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
         let (mut dirty, mut previous) = (std::mem::take(&mut self.dirty), 0);
         dirty.sort_unstable();
+        if self.codec.form() != Form::FIRST {
+            put(out, &(u64::from(self.codec.form().0) << 2 | FORM));
+        }
         for slot in dirty.drain(..) {
             let step = slot - std::mem::replace(&mut previous, slot);
-            let (it, head) = (self.slot_mut(slot), u64::from(step) << 2);
-            it.dirty = false;
+            self.slot_mut(slot).dirty = false;
+            let (it, head) = (self.slot(slot), u64::from(step) << 2);
             let Some((key, value)) = &it.entry else {
                 put(out, &(head | REMOVE));
                 continue;
@@ -252,16 +259,20 @@ impl<V: Data> Store for Slots<V> {
                 put_bytes(out, key.bytes());
             }
             let start = out.len();
-            put_readable(out, value);
+            self.codec.put(out, value);
             self.logged(slot, out.len() - start, whole.then_some(place));
         }
         (self.dirty, self.pending_bytes) = (dirty, 0);
     }
 
     fn apply(&mut self, place: u64, mut delta: &[u8]) -> Result<(), Misfit> {
-        let mut slot = 0;
+        let (mut slot, mut form) = (0, Form::FIRST);
         while !delta.is_empty() {
             let head: u64 = take(&mut delta)?;
+            if head & 3 == FORM {
+                form = Form((head >> 2).try_into().map_err(|_| Misfit)?);
+                continue;
+            }
             slot = u32::try_from(u64::from(slot) + (head >> 2)).map_err(|_| Misfit)?;
             while self.end() <= slot {
                 self.grow();
@@ -275,7 +286,7 @@ impl<V: Data> Store for Slots<V> {
                 }
             };
             let before = delta.len();
-            let value = take(&mut delta)?;
+            let value = self.codec.take(form, &mut delta)?;
             let known = self.slot(slot).entry.is_some();
             match key {
                 Some(key) if !known || self.key(slot) != key => {
@@ -326,6 +337,10 @@ impl<V: Data> Store for Slots<V> {
         self.slot_mut(slot).is_logged = false;
         self.touch(slot);
         self.slot(slot).bytes as usize
+    }
+
+    fn codec(&self) -> Option<&Codec> {
+        Some(&self.codec)
     }
 
     fn patience(&self) -> u64 {

@@ -85,7 +85,8 @@ impl<K: Data, V: Data> Table<K, V> {
         if arena.is_empty() {
             return None;
         }
-        arena.get(&self.key).map(|entry| recall(entry.value))
+        let codec = arena.codec.clone();
+        arena.get(&self.key).map(|entry| codec.recall(entry.form, entry.value))
     }
 
     /// Takes that value out of the overflow.
@@ -180,7 +181,10 @@ impl<K: Data, V: Data> Table<K, V> {
         let slots = RefCell::borrow(&self.slots);
         slots.occupied().for_each(|slot| visit(recall(slots.key(slot)), slots.value(slot)));
         if let Some(arena) = &self.overflow {
-            arena.borrow_mut().for_each(|entry| visit(recall(entry.key), &recall(entry.value)));
+            let codec = RefCell::borrow(arena).codec.clone();
+            arena
+                .borrow_mut()
+                .for_each(|it| visit(recall(it.key), &codec.recall(it.form, it.value)));
         }
     }
 }

@@ -49,6 +49,7 @@ impl Lane {
         let mut graph = definition.build(&wiring.job.plan.release.params)?;
         graph.operators.retain(|&(its_stage, _)| its_stage == stage);
         graph.stores.retain(|it| it.stage == stage);
+        wiring.bind(definition)?.apply(&graph);
         let (sender, mut sorters) = (if stage == 0 { writable[0] } else { number }, Vec::new());
         for (at, shuffle) in graph.shuffles.iter().enumerate() {
             let (members, carrier) = (graph.members(shuffle.group), graph.carrier(at));

@@ -155,7 +155,7 @@ pub(crate) struct Task {
 impl Task {
     /// A task with no state yet.
     pub fn new(definition: &Definition, wiring: Rc<Wiring>, index: u32) -> Result<Self, Fault> {
-        wiring.check(definition)?;
+        let binding = wiring.bind(definition)?;
         let (stages, number) = wiring.locate(index);
         let partitions = wiring.layout.stages[stages.start].partitions_of(number);
         let stage = &wiring.layout.stages[stages.start];
@@ -207,8 +207,8 @@ impl Task {
         let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
 
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
-        let jobs =
-            lanes.iter().flat_map(|lane| &lane.graph.stores).flat_map(NamedStore::parts).cloned();
+        let states = Vec::from_iter(lanes.iter().map(|lane| (lane.stage, &lane.graph.stores[..])));
+        let [jobs, added] = binding.stores(&states);
         let pacing = Pacing::new();
         let received = Table::new();
         let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
@@ -216,7 +216,7 @@ impl Task {
         let pinning = Pinning::default();
         let stores = stores.chain([pinning.saved_trims.store()]);
         let changelog =
-            Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect());
+            Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect(), added);
         let streams = &wiring.job.plan.streams;
         let place =
             |output: &Output| streams.iter().position(|it| it.name == output.stream).ok_or(Misfit);

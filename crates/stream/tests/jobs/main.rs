@@ -2,6 +2,8 @@
 
 mod clock_leaps;
 mod deferred_timers;
+mod evolving_state;
+mod evolving_types;
 mod forwarding;
 mod hidden_types;
 mod history;

@@ -17,6 +17,8 @@ pub enum Action {
     Upgrade(UpgradeArgs),
     /// Have a job go on with the code and parameters that it had before its last upgrade
     Rollback(RolloutArgs),
+    /// Give up the way back from an upgrade that changed what a job stores
+    Finalize(RolloutArgs),
     /// List the jobs
     List {
         /// Print a JSON array
@@ -45,6 +47,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Start(job) => line(job.start(&admin, JOBS).await?)?,
         Action::Upgrade(job) => line(job.upgrade(&admin, JOBS).await?)?,
         Action::Rollback(job) => line(job.roll_back(&admin).await?)?,
+        Action::Finalize(job) => line(job.finalize(&admin).await?)?,
         Action::List { json } => match admin.status().await {
             status if !status.has_catalog => return Err(AdminError::Unavailable.into()),
             status if json => output::json(&status.jobs)?,

@@ -20,6 +20,7 @@ use super::seal::Seal;
 use super::{Arena, Span};
 use crate::Time;
 use crate::encoding::{Misfit, put, put_bytes, take, take_bytes};
+use crate::schema::Codec;
 use crate::state::Store;
 
 /// A block is closed early once it is spread over this many times its size of changelog, which
@@ -253,6 +254,10 @@ impl Store for Arena {
     }
 
     /// Left alone, entries expire, so renewing them early is mostly wasted. A table's never do.
+    fn codec(&self) -> Option<&Codec> {
+        Some(&self.codec)
+    }
+
     fn patience(&self) -> u64 {
         let last = self.ring.get(self.ring.live().end.wrapping_sub(1));
         if last.is_some_and(|block| block.summary.last_expiry == Time::MAX) { 2 } else { 4 }

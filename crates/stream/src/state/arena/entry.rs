@@ -2,26 +2,29 @@
 //!
 //! ```text
 //! block = seed: u64, base expiry: i64, 0: u8, base birth: i56, entry*
-//! entry = length of the rest, key length * 4 + flags, key, [expiry - base, [birth - base], value]
+//! entry = length of the rest, key length * 4 + flags, key, [[form], expiry - base, [birth - base], value]
 //! ```
 //!
 //! An entry that removes its key has no expiry and no value, and one that never expires has no birth.
+//! On an entry that goes on after its key, a removal's flag says that there is a form. The first is left out.
 //!
 //! In format 18 the first entry, whose length is never 0, follows the base expiry. No entry has a birth
 //! there, and all count as born at age 0, which is when the job was upgraded.
 
 use crate::Time;
 use crate::encoding::{Misfit, put, take, take_bytes};
+use crate::schema::Form;
 
 const HEADER_BYTES: usize = 24;
 const FORMAT_18_HEADER_BYTES: usize = 16;
-const REMOVED: usize = 1;
+const REMOVED_OR_HAS_FORM: usize = 1;
 const COLLIDES: usize = 2;
 
 /// An encoded key and value, and when they expire.
 #[derive(Clone, Copy)]
 pub(crate) struct Entry<'a> {
     pub key: &'a [u8],
+    pub form: Form,
     pub value: &'a [u8],
     /// `Time::MIN` if the entry removes its key.
     pub expiry: Time,
@@ -83,12 +86,12 @@ fn varint_bytes(number: u64) -> usize {
 
 impl<'a> Entry<'a> {
     pub fn removal(key: &'a [u8]) -> Self {
-        Self { key, value: &[], expiry: Time::MIN, born: Time::MIN }
+        Self { key, form: Form::FIRST, value: &[], expiry: Time::MIN, born: Time::MIN }
     }
 
     /// One that stays until it is removed.
-    pub fn lasting(key: &'a [u8], value: &'a [u8]) -> Self {
-        Self { key, value, expiry: Time::MAX, born: Time::MIN }
+    pub fn lasting(key: &'a [u8], form: Form, value: &'a [u8]) -> Self {
+        Self { key, form, value, expiry: Time::MAX, born: Time::MIN }
     }
 
     pub fn is_removal(self) -> bool {
@@ -97,7 +100,7 @@ impl<'a> Entry<'a> {
 
     /// The most that it can take in a block.
     pub(super) fn max_bytes(self) -> usize {
-        self.key.len() + self.value.len() + 30
+        self.key.len() + self.value.len() + 30 + 5 * usize::from(self.form != Form::FIRST)
     }
 
     #[inline]
@@ -105,15 +108,22 @@ impl<'a> Entry<'a> {
         let head = self.key.len() << 2 | if collides { COLLIDES } else { 0 };
         let keyed_bytes = varint_bytes(head as u64) + self.key.len();
         if self.is_removal() {
-            put(out, &(keyed_bytes, head | REMOVED));
+            put(out, &(keyed_bytes, head | REMOVED_OR_HAS_FORM));
             return out.extend_from_slice(self.key);
         }
         let expiry = zigzag(self.expiry.wrapping_sub(base.expiry));
         let born = base.born.filter(|_| self.expiry != Time::MAX);
         let born = born.map(|base| zigzag(self.born.wrapping_sub(base)));
         let times_bytes = varint_bytes(expiry) + born.map_or(0, varint_bytes);
-        put(out, &(keyed_bytes + times_bytes + self.value.len(), head));
-        out.extend_from_slice(self.key);
+        let bytes = keyed_bytes + times_bytes + self.value.len();
+        if self.form == Form::FIRST {
+            put(out, &(bytes, head));
+            out.extend_from_slice(self.key);
+        } else {
+            put(out, &(bytes + varint_bytes(self.form.0.into()), head | REMOVED_OR_HAS_FORM));
+            out.extend_from_slice(self.key);
+            put(out, &self.form);
+        }
         put(out, &expiry);
         born.iter().for_each(|born| put(out, born));
         out.extend_from_slice(self.value);
@@ -140,7 +150,8 @@ pub(super) fn entry_at(block: &[u8], offset: usize) -> Result<Stored<'_>, Misfit
     let mut body = take_bytes(&mut rest)?;
     let (head, key) = take_key(&mut body)?;
     let mut entry = Entry::removal(key);
-    if head & REMOVED == 0 {
+    if head & REMOVED_OR_HAS_FORM == 0 || !body.is_empty() {
+        let form = if head & REMOVED_OR_HAS_FORM == 0 { Form::FIRST } else { take(&mut body)? };
         let base = Header::of(block)?;
         let expiry = base.expiry.wrapping_add(take(&mut body)?);
         let born = match (expiry, base.born) {
@@ -148,7 +159,7 @@ pub(super) fn entry_at(block: &[u8], offset: usize) -> Result<Stored<'_>, Misfit
             (_, Some(base)) => base.wrapping_add(take(&mut body)?),
             (_, None) => 0,
         };
-        entry = Entry { key, value: body, expiry, born };
+        entry = Entry { key, form, value: body, expiry, born };
     }
     let (collides, bytes) = (head & COLLIDES != 0, block.len() - offset - rest.len());
     Ok(Stored { entry, collides, bytes })

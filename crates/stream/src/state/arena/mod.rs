@@ -47,6 +47,7 @@ use seal::Seals;
 
 use super::{Grace, Memory, Sizes};
 use crate::Time;
+use crate::schema::Codec;
 
 pub(crate) struct Arena {
     ring: Ring,
@@ -74,6 +75,8 @@ pub(crate) struct Arena {
     fetches: Fetches,
     /// Whether its user announces each key before it is needed, so a task may start without them.
     pub is_on_demand: bool,
+    /// For those who read and write its values.
+    pub codec: Codec,
 }
 
 #[derive(Clone, Copy)]
@@ -106,6 +109,7 @@ impl Arena {
             seals: Seals::default(),
             fetches: Fetches::default(),
             is_on_demand: false,
+            codec: Codec::default(),
         }
     }
 
@@ -194,7 +198,7 @@ impl Arena {
             }
             entry = Entry::removal(entry.key);
         } else if entry.expiry == Time::MAX {
-            entry = Entry::lasting(entry.key, entry.value);
+            entry = Entry::lasting(entry.key, entry.form, entry.value);
         }
         self.last_lookup.1 = None;
         match (lookup.block, old) {

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use tagline_log::{Position, Stamp};
 
 use super::{Arena, Entry, ExpireBy, Span};
+use crate::schema::Form;
 use crate::state::{Grace, Store, UnnamedFile};
 use crate::{Budget, CacheFile, Memory, Sizes, Time};
 
@@ -115,7 +116,7 @@ impl Harness {
             }
             assert!(self.get(&key).is_none());
             let (expiry, born) = (now + lifetime, now - now % 1000);
-            self.arena.write(Entry { expiry, born, ..Entry::lasting(&key, &[7; 11]) });
+            self.arena.write(Entry { expiry, born, ..Entry::lasting(&key, Form::FIRST, &[7; 11]) });
         }
         self.commit();
     }
@@ -149,7 +150,11 @@ fn exactly_the_entries_above_the_cutoff_are_found_through_takeovers_and_collisio
                 let life = [-20_000, 0, 300, 300, 300, 300, 300, 9_000][rng.random_range(0..8)];
                 let (value, expiry) =
                     (now.to_le_bytes()[..rng.random_range(0..8)].to_vec(), now + life);
-                store.arena.write(Entry { expiry, born: now, ..Entry::lasting(&key, &value) });
+                store.arena.write(Entry {
+                    expiry,
+                    born: now,
+                    ..Entry::lasting(&key, Form::FIRST, &value)
+                });
                 model.insert(key, (value, expiry, now));
             }
             if rng.random_ratio(1, 20) {
