@@ -37,6 +37,9 @@ fn billing(job: &mut Job) {
     let attribution = job.duration("attribution", 10 * MINUTE);
     let lateness = job.duration("lateness", Duration::from_secs(5));
     let pace_above = job.param("pace-above", ByteSize::mib(64));
+    job.duration("grace", 60 * MINUTE);
+    job.duration("skew", Duration::from_secs(5));
+    job.adjustable("grace");
     job.adjustable("lateness");
     job.adjustable("pace-above");
     job.grace(Duration::ZERO);

@@ -22,6 +22,7 @@ mod restart;
 pub mod retention;
 pub mod startup;
 pub mod status;
+pub mod ticker;
 
 pub use admin::{Admin, AdminError, NotRunning};
 pub use agent::Agent;

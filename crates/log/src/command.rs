@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::format::VariantSince;
 use crate::{
     Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, OffsetGaps, Policy, Position, Seek,
-    ShardClocks, ShardId, Slice, Spaces, Stamp, Tag, Violation,
+    ShardClocks, ShardId, Slice, Spaces, Stamp, Tag, Tick, Ticked, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -119,6 +119,10 @@ pub enum Command<B = Bytes> {
     /// Has every local tag of the shard, even one that is written later, go on at this offset or
     /// above. See [`offset_floor`](crate::offset_floor). Gives [`Answer::Done`].
     SkipOffsets(#[serde(with = "VariantSince::<19>")] u64),
+    /// Stores a reading of a clock, and asks how the shard has treated producers. Gives
+    /// [`Answer::Ticked`].
+    #[serde(with = "VariantSince::<19>")]
+    Tick(Tick<B>),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -387,6 +391,8 @@ pub enum Answer {
     Uptime(u64),
     /// What the nodes' clocks showed when the question was committed.
     Clocks(ShardClocks),
+    /// How things stood when the tick was committed.
+    Ticked(Ticked),
 }
 
 /// A shard's leader, and the Raft term in which it leads.

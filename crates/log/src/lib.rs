@@ -27,6 +27,7 @@ mod spaces;
 mod status;
 pub mod store;
 mod tag;
+mod ticks;
 mod topology;
 mod varint;
 mod vetting;
@@ -52,6 +53,7 @@ pub use slice::*;
 pub use spaces::Spaces;
 pub use status::*;
 pub use tag::*;
+pub use ticks::{Intake, Tick, Ticked};
 pub use topology::*;
 pub use vetting::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 

@@ -40,6 +40,16 @@ impl Tag {
         Self(Self::local(anchor, space, index).0 | SHARED)
     }
 
+    /// The tag of a space's [ticks](crate::Tick). Any shard may have some, and none is its anchor.
+    pub const fn ticks(space: u32) -> Self {
+        Self::shared(ShardId::MAX, space, Self::MAX_INDEX)
+    }
+
+    /// Whether it is the tag of some space's [ticks](Tag::ticks).
+    pub const fn is_ticks(self) -> bool {
+        self.0 == Self::ticks(self.space()).0
+    }
+
     /// The shard that knows which shards write this tag.
     pub const fn anchor(self) -> ShardId {
         ShardId((self.0 & (SHARED - 1)) as u16)

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::PackedRun;
-use crate::{Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp};
+use crate::{Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp, Tag};
 
 /// The most tags that one operation may name.
 pub const MAX_OPERATION_TAGS: usize = 100_000;
@@ -115,6 +115,8 @@ impl<B: AsRef<[u8]>> Command<B> {
                 (0, Stamp::ZERO)
             }
             Self::Advance(stamp) => (0, *stamp),
+            Self::Tick(tick) if tick.space > Tag::MAX_SPACE => return Err(Violation::Malformed),
+            Self::Tick(tick) => (0, tick.after),
             Self::Expect(it) | Self::Seal(it) | Self::SealRest { what: it, .. } => {
                 exists(it.from.max(it.to))?;
                 (it.writers.len() + it.tags.len(), Stamp::ZERO)

@@ -29,8 +29,8 @@ mod worker;
 
 pub use encoding::{Data, Key};
 pub use flow::{
-    Chores, Decoded, Definition, Either, Job, Keyed, Message, Movable, Out, Params, Process,
-    Reject, Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
+    AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, Message, Movable, Out,
+    Params, Process, Reject, Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
 };
 pub use id::Id;
 pub use packed::Packed;

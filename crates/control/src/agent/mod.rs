@@ -15,6 +15,7 @@ mod policies;
 mod recall;
 mod retention;
 mod saved_catalog;
+mod ticks;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -103,6 +104,7 @@ impl Agent {
             routing.clone(),
             leading.clone(),
         ));
+        tasks.spawn(ticks::keep_time(client.clone(), catalog.clone(), leading.clone()));
         tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
         Self { catalog, routing, progress, tasks }

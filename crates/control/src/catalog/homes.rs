@@ -43,7 +43,7 @@ impl Catalog {
     }
 
     /// The shards that these tags have been on or are being moved to, with repeats.
-    pub(super) fn shards_of(
+    pub(crate) fn shards_of(
         &self,
         tags: impl Iterator<Item = Tag>,
     ) -> impl Iterator<Item = ShardId> {

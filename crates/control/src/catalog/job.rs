@@ -207,6 +207,11 @@ impl Job {
         Tag::local(self.plan.tasks[index as usize].home, self.first_space, index)
     }
 
+    /// The tag that has the readings of its [age clock](crate::ticker).
+    pub fn ticks(&self) -> Tag {
+        Tag::ticks(self.first_space)
+    }
+
     /// The partitions that one of its tasks reads, or those that it writes.
     pub fn partitions(&self, task: TaskId, access: Access) -> impl Iterator<Item = Tag> {
         let used = self.plan.partitions(&self.plan.tasks[task.index as usize], access);

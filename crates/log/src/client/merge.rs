@@ -51,6 +51,11 @@ impl ReadSpec {
             barrier_tag: None,
         }
     }
+
+    /// The tags that decide which shards are read.
+    pub(super) fn anchored_tags(&self) -> impl Iterator<Item = Tag> {
+        self.tags.iter().copied().filter(|tag| !tag.is_ticks())
+    }
 }
 
 /// How the slices of different shards are merged. One shard's always come in stamp order.
@@ -146,7 +151,7 @@ impl Merge {
         spec.tags.dedup();
         spec.through = spec.through.filter(|&stamp| stamp < Stamp::MAX);
         spec.window_bytes = spec.window_bytes.clamp(1, MAX_WINDOW_BYTES);
-        let anchors: Vec<_> = spec.tags.iter().map(|tag| tag.anchor()).collect();
+        let anchors: Vec<_> = spec.anchored_tags().map(Tag::anchor).collect();
         let mut merge = Self {
             trails: Trails::new(&spec),
             failure: (spec.tags.len() > MAX_READ_TAGS).then_some(ReadError::TooManyTags),

@@ -1,6 +1,7 @@
 //! What one read knows of where its local tags have moved.
 //!
-//! It serves two ends. A shard that all the tags have left must not hold the reader back. And a
+//! It serves three ends. A shard that all the tags have left must not hold the reader back. Ticks
+//! count only from shards that have one of the tags, since only those are read in order. And a
 //! tag's homes are trimmed one by one, so an earlier one may still have slices that are followed by
 //! a gap: a read from the oldest slice starts after the gap, or fails if it is too late for that.
 
@@ -30,21 +31,34 @@ struct Home {
     /// but then the shard that has yet to tell of that move holds the reader back.
     tags: isize,
     last_seal: Option<Stamp>,
+    /// The stamp of each move to or from it, and what that added to `tags`.
+    moves: Vec<(Stamp, isize)>,
+}
+
+impl Home {
+    fn had_tags_at(&self, stamp: Stamp) -> bool {
+        let later = self.moves.iter().filter(|it| it.0 > stamp);
+        self.tags > later.map(|it| it.1).sum()
+    }
 }
 
 impl Trails {
     pub fn new(spec: &ReadSpec) -> Self {
-        let has_shared_tags = spec.tags.iter().any(|tag| tag.is_shared());
+        let has_shared_tags = spec.anchored_tags().any(Tag::is_shared);
         let begun = (spec.from == Start::Earliest).then(FxHashSet::default);
         let mut trails = Self { has_shared_tags, begun, ..Self::default() };
-        spec.tags.iter().for_each(|tag| trails.homes.entry(tag.anchor()).or_default().tags += 1);
+        spec.anchored_tags()
+            .for_each(|tag| trails.homes.entry(tag.anchor()).or_default().tags += 1);
         trails
     }
 
     pub fn follow(&mut self, from: ShardId, moved: Moved) {
         if self.known.insert((moved.tag, from)) {
-            self.homes.entry(moved.to).or_default().tags += 1;
+            let entered = self.homes.entry(moved.to).or_default();
+            entered.tags += 1;
+            entered.moves.push((moved.stamp, 1));
             let left = self.homes.entry(from).or_default();
+            left.moves.push((moved.stamp, -1));
             (left.tags, left.last_seal) = (left.tags - 1, left.last_seal.max(Some(moved.stamp)));
         }
     }
@@ -70,8 +84,15 @@ impl Trails {
         !self.begun.as_ref().is_some_and(|begun| begun.contains(&tag))
     }
 
-    /// Sees the slices that are about to be handed on, and takes out those before a gap.
+    /// Sees the slices that are about to be handed on, and takes out those before a gap, and the ticks
+    /// of other shards.
     pub fn pass(&mut self, slices: &mut Vec<Slice>) {
+        if !self.known.is_empty() {
+            let is_home = |it: &Slice| {
+                self.homes.get(&it.shard).is_some_and(|home| home.had_tags_at(it.mark.stamp))
+            };
+            slices.retain(|it| !it.tag.is_ticks() || is_home(it));
+        }
         let Some(begun) = &mut self.begun else { return };
         if !self.floors.is_empty() {
             slices.retain(|it| self.floors.get(&it.tag).is_none_or(|&floor| floor < it.mark.stamp));

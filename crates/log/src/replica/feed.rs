@@ -348,7 +348,10 @@ impl Subscriber {
 
     /// The tags that have slices beyond the cursor, each with the stamp to read after.
     fn unread(&self, state: &ShardState) -> impl Iterator<Item = (Tag, Stamp)> {
-        let cursors = self.tags.iter().map(|&(tag, after)| (tag, after.max(self.cursor)));
+        let cursors = self.tags.iter().map(|&(tag, after)| {
+            let passed_over = if tag.is_ticks() { state.tags.trimmed(tag) } else { Stamp::ZERO };
+            (tag, after.max(self.cursor).max(passed_over))
+        });
         cursors.filter(|&(tag, after)| after < state.tags.last_stamp(tag).min(self.through))
     }
 

@@ -21,7 +21,8 @@ use crate::node::{Asker, Context};
 use crate::shard::{Proposal, ShardState};
 use crate::store::Space;
 use crate::{
-    Answer, Command, FORMAT, Failure, Item, Operation, Query, Refusal, ShardId, Stamp, Tuning,
+    Answer, Command, FORMAT, Failure, Intake, Item, Operation, Query, Refusal, ShardId, Stamp,
+    Tuning,
 };
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
@@ -45,6 +46,7 @@ pub(super) struct Leadership {
     wanted_ceiling: Stamp,
     proposed_ceiling: Stamp,
     awaited_input: AwaitedInput,
+    intake: Intake,
     pub steering: Steering,
     pub follower_lag: FollowerLag,
     pub unanswered_ticks: UnansweredTicks,
@@ -78,6 +80,7 @@ impl Leadership {
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
             awaited_input: AwaitedInput::default(),
+            intake: Intake::default(),
             steering: Steering::default(),
             follower_lag: FollowerLag::default(),
             unanswered_ticks: UnansweredTicks::default(),
@@ -119,6 +122,7 @@ impl Leadership {
         space: Space,
         cx: &Context,
     ) -> Option<LeftOut> {
+        self.intake.note_call(operation, space, &state.clock);
         if space == Space::Plenty {
             self.awaited_input = AwaitedInput::default();
         }
@@ -275,6 +279,7 @@ impl Replica {
         cx.copy_pacer.note_latency(cx.time() - done.proposed_at);
         leadership.clock_reader.handle_applied(self.shard, &self.state.clock);
         for ((asker, left_out), outcome) in done.askers.into_iter().zip(outcomes) {
+            let outcome = outcome.map(|it| leadership.intake.complete(it, &self.state.clock));
             cx.answer(asker, outcome.map(|it| left_out.complete(it)).map_err(Failure::from));
         }
         for (asker, query) in done.queries {
@@ -377,6 +382,7 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
             | Command::Advance(_)
             | Command::SkipOffsets(_)
             | Command::Withdraw(_) => 0,
+            Command::Tick(tick) => tick.data.len(),
             Command::AcceptClocks(_) => 0,
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),

@@ -21,6 +21,7 @@ mod feed;
 mod follower_lag;
 mod halt;
 mod history;
+mod intake;
 mod leader;
 mod lost_slices;
 mod mail;

@@ -11,7 +11,7 @@ use super::{Replica, tail};
 use crate::node::Context;
 use crate::shard::{Effect, Proposal, Stored};
 use crate::store::{Ballot, LogEnd, WriteMark};
-use crate::{FORMAT, Halt, NodeId};
+use crate::{Command, FORMAT, Halt, NodeId};
 
 /// A replica whose entries wait this long for the disk takes it for hung.
 const HUNG_WRITE: Duration = Duration::from_secs(2);
@@ -160,7 +160,8 @@ impl Replica {
         entry: &'a Entry,
         cx: &mut Context,
     ) {
-        if !proposal.commands.is_empty() {
+        // Ticks never stop, and must not keep an idle shard busy with what follows a change.
+        if proposal.commands.iter().any(|command| !matches!(command, Command::Tick(_))) {
             (self.comparison.is_due, self.changed_index) = (true, entry.index);
         }
         let Self { shard, state, feed, .. } = self;

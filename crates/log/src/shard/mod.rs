@@ -15,6 +15,7 @@ mod policy;
 mod producers;
 mod publish;
 mod tags;
+mod ticks;
 mod writers;
 
 #[cfg(test)]
@@ -230,6 +231,7 @@ impl ShardState {
                 return self.append(append, &mut effects.appended).map(Answer::Saved);
             }
             Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
+            Command::Tick(tick) => return self.tick(tick, effects).map(Answer::Ticked),
             Command::Fence { writer, claim, token } => {
                 let position = Position { stamp: self.next_stamp(), shard: self.shard };
                 let fence = self.writers.fence(writer, claim, token, position, &mut self.counters);

@@ -303,6 +303,8 @@ pub(crate) struct Graph {
     /// How long changelogs are kept after a takeover has stopped needing them.
     pub history: Duration,
     pub grace: Grace,
+    /// Age is sent through shuffles as far as this stage.
+    pub last_aged_stage: usize,
     /// The values of the parameters that are not adjustable.
     pub fixed: Params,
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
@@ -329,6 +331,11 @@ impl Graph {
         self.types.push((format!("{subject} value"), StoredType::of::<V>()));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
         self.stores.push(NamedStore { stage, name: name.into(), store, overflow: None, view });
+    }
+
+    /// Notes that something in this stage waits for age.
+    pub fn read_age(&mut self, stage: usize) {
+        self.last_aged_stage = self.last_aged_stage.max(stage);
     }
 
     /// The streams that a stage writes.

@@ -1,5 +1,6 @@
 //! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
 
+mod aged_timers;
 mod anatomy;
 mod chores;
 mod conditional_parts;
@@ -32,6 +33,7 @@ mod stream;
 mod timers;
 mod window;
 
+pub use aged_timers::{AgedTimers, Birth};
 pub use chores::Chores;
 pub(crate) use deferred::{Action, Deferred};
 pub use definition::{Definition, Params};

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use super::aged_timers::{AgedTimers, Birth, YoungTimers};
 use super::chores::Chores;
 use super::deferred::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use super::graph::{Due, Graph, Operator, Outlet, Step};
@@ -71,6 +72,11 @@ impl<T> Out<'_, T> {
         self.step.time
     }
 
+    /// When what is being handled was logged, by the clock that [aged timers](AgedTimers) follow.
+    pub fn birth(&self) -> Birth {
+        Birth(self.step.age.logged)
+    }
+
     /// The watermark of all the process's input, as of this very record or timer.
     ///
     /// Without timers or expiring state, events from several partitions do not wait for each other, so
@@ -112,6 +118,7 @@ pub struct State<K> {
     followed: Vec<Clock>,
     firing: Rc<Cell<Option<Time>>>,
     timers: Vec<Timers<K>>,
+    young_timers: Vec<Rc<RefCell<YoungTimers<K>>>>,
     chores: Vec<Chores<K>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
     evictors: Vec<Evictor>,
@@ -176,6 +183,7 @@ impl<K: Key> State<K> {
     ) -> Rc<RefCell<Arena>> {
         let arena = Rc::new(RefCell::new(Arena::new()));
         arena.borrow_mut().hold_for(self.graph.borrow().grace.clone(), lifetime, expire_by);
+        self.graph.borrow_mut().read_age(self.stage);
         self.followed.push(self.clock.clone());
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.arenas.push(arena.clone());
@@ -197,6 +205,16 @@ impl<K: Key> State<K> {
             clock.follow_alone();
         }
         self.timers_by(name, clock.clone())
+    }
+
+    /// Timers that wait for what `timers` wait for, and for the job's [grace](crate::Job::grace) as well.
+    pub fn aged_timers(&mut self, name: &str, timers: Timers<K>) -> AgedTimers<K> {
+        self.graph.borrow_mut().read_age(self.stage);
+        let grace = self.graph.borrow().grace.clone();
+        let young = YoungTimers::new(self.queues(name), timers, grace, self.moment.clone());
+        let young = Rc::new(RefCell::new(young));
+        self.young_timers.push(young.clone());
+        AgedTimers(young)
     }
 
     /// The keys for which the process has put work off, so that no one call does too much.
@@ -244,6 +262,7 @@ impl<K: Key> State<K> {
 pub(super) struct Running<P: Process> {
     process: P,
     timers: Vec<Timers<P::Key>>,
+    young_timers: Vec<Rc<RefCell<YoungTimers<P::Key>>>>,
     chores: Vec<Chores<P::Key>>,
     arenas: Vec<Rc<RefCell<Arena>>>,
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
@@ -322,11 +341,16 @@ impl<P: Process> Operator for Running<P> {
             self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark, age));
             self.floors.iter().for_each(|floor| floor.borrow_mut().advance());
         }
-        due
+        let mut has_aged = false;
+        self.young_timers.iter().for_each(|young| has_aged |= young.borrow_mut().poll(age));
+        due.or(has_aged.then_some(Due { time: watermark, is_overdue: false }))
     }
 
     fn fire(&mut self, step: &mut Step) {
-        let (time, at) = self.next_timer().expect("a timer is due");
+        let Some((time, at)) = self.next_timer() else {
+            let has_aged = self.young_timers.iter().any(|young| young.borrow_mut().promote());
+            return assert!(has_aged, "a timer is due, or has come of age");
+        };
         let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
         // How far the watermark has run beyond the timer depends on when the task heard of it.
         let firing = Some(time.max(self.output.get()));
@@ -419,6 +443,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             chores,
             arenas,
             evictors,
+            young_timers: Vec::new(),
             floors: Vec::new(),
             moment: Rc::default(),
         };
@@ -439,6 +464,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             is_all_here: false,
             is_after_shuffle: stage > 0,
             evictors,
+            young_timers: state.young_timers,
             floors: state.floors,
             moment: state.moment,
             expired_to: None,

@@ -5,6 +5,7 @@
 //!                            forwarded events and progress, in shared tags
 //! then, for each shuffle     its events, a tag for each receiving task
 //!                            its watermarks, one tag that all receiving tasks read
+//!                            its senders' ages, another such tag
 //! ```
 
 use std::cell::OnceCell;
@@ -138,5 +139,11 @@ impl Wiring {
     pub fn watermarks(&self, shuffle: usize, to: usize) -> Tag {
         let events = self.events(shuffle, to, 0);
         Tag::shared(events.anchor(), events.space() + 1, 0)
+    }
+
+    /// Where a shuffle's senders say their ages. It sorts after their events too.
+    pub fn ages(&self, shuffle: usize, to: usize) -> Tag {
+        let watermarks = self.watermarks(shuffle, to);
+        Tag::shared(watermarks.anchor(), watermarks.space(), 1)
     }
 }

@@ -1,5 +1,6 @@
 //! Running a job in memory, for its unit tests.
 
+mod age;
 mod scheduler;
 mod services;
 mod turn;

@@ -114,6 +114,7 @@ impl Task {
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
         let progress = Progress { consumed: self.inputs.consumed, paced: self.paced_records() };
+        outputs.extend(self.aging.commit(&self.lanes));
         self.save_trim_point();
         self.markers.commit(&mut self.changelog, outputs, progress);
         self.meter.note_commit(self.markers.end());

@@ -122,6 +122,12 @@ impl Inputs {
         self.roles.keys().copied().filter(|&tag| self.is_in(tag, feed)).collect()
     }
 
+    /// The partitions of streams, each with its feed.
+    pub fn partitions(&self) -> impl Iterator<Item = (Tag, Feed)> {
+        let sources = self.roles.iter().filter(|(_, role)| matches!(role.1, Input::Source { .. }));
+        sources.map(|(&tag, role)| (tag, role.0))
+    }
+
     /// A point in the feed behind which everything has been processed.
     pub fn cursor(&self, feed: Feed) -> Cursor {
         let mut cursor = Cursor::default();

@@ -16,7 +16,7 @@ use super::{Fault, Origin, Task};
 use crate::encoding::Misfit;
 use crate::flow::{Action, Deferred, Due, Graph, Link, Step};
 use crate::plan::Wiring;
-use crate::state::Unavailable;
+use crate::state::{Age, Unavailable};
 use crate::time::Clock;
 use crate::{Definition, Pulse, Time};
 
@@ -34,6 +34,7 @@ pub(super) struct Lane {
     sender: u32,
     /// When its operators should next be advanced.
     pub wake: Option<Duration>,
+    pub age: Age,
     /// One for each group of shuffles whose events it takes in the order of their watermarks.
     pub sorters: Vec<Sorter>,
 }
@@ -90,15 +91,23 @@ impl Lane {
             writable: writable.into(),
             sender,
             wake: Some(Duration::ZERO),
+            age: Age::default(),
             sorters,
         })
     }
 
     /// Makes it the lane that is being run. It is the task's lane with this `index`.
     pub fn enter(&self, index: usize, step: &mut Step) {
-        step.lane = index;
+        (step.lane, step.age) = (index, self.age);
         step.outbox.writable.clone_from(&self.writable);
         step.outbox.sender = self.sender;
+    }
+
+    /// Has its operators see this age from their next step on.
+    pub fn raise_age(&mut self, to: Age) {
+        let Age { logged, settled } = self.age;
+        self.age = Age { logged: logged.max(to.logged), settled: settled.max(to.settled) };
+        self.wake = Some(Duration::ZERO);
     }
 
     /// Lets operators see the watermarks of all its partitions.

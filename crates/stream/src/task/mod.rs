@@ -5,6 +5,7 @@
 //! [markers](Task::poll_marker). Each marker holds all that has happened since the one before, and
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
+mod aging;
 mod backlog;
 mod catch_up;
 mod commit;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use tagline_control::TaskId;
 use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
 
+use aging::Aging;
 use catch_up::CatchUp;
 use commit::Cadence;
 pub(crate) use divergence::Overlap;
@@ -133,6 +135,7 @@ pub(crate) struct Task {
     reading_lane: Option<usize>,
     step: Step,
     inputs: Inputs,
+    aging: Aging,
     pacing: Pacing,
     announcers: Vec<Announcer>,
     gatherers: BTreeMap<usize, Gatherer>,
@@ -205,6 +208,7 @@ impl Task {
         }
 
         let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
+        let aging = Aging::new(&wiring, &lanes, number, &mut inputs);
 
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
         let states = Vec::from_iter(lanes.iter().map(|lane| (lane.stage, &lane.graph.stores[..])));
@@ -214,7 +218,7 @@ impl Task {
         let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
         let stores = own.chain(jobs).chain([pacing.store(), received.store()]).chain(sorted);
         let pinning = Pinning::default();
-        let stores = stores.chain([pinning.saved_trims.store()]);
+        let stores = stores.chain([pinning.saved_trims.store()]).chain(aging.stores());
         let changelog =
             Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect(), added);
         let streams = &wiring.job.plan.streams;
@@ -252,6 +256,7 @@ impl Task {
             wiring,
             lanes,
             inputs,
+            aging,
             pacing,
             announcers,
             gatherers,
@@ -299,6 +304,7 @@ impl Task {
             }
         });
         self.inputs.regroup(self.pacing.apart());
+        self.resume_aging();
         self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
         self.inherit_trims();
         self.suspect = suspect;
@@ -312,7 +318,11 @@ impl Task {
 
     /// The tags of a feed, and where to go on reading them. Slices may be offered again.
     pub fn subscription(&self, feed: Feed) -> (Vec<Tag>, Cursor) {
-        (self.inputs.tags(feed), self.inputs.cursor(feed))
+        let mut tags = self.inputs.tags(feed);
+        if self.inputs.partitions().any(|(_, its_feed)| its_feed == feed) {
+            tags.push(self.wiring.job.ticks());
+        }
+        (tags, self.inputs.cursor(feed))
     }
 
     /// Whether it has finished all that it was offered of this feed.
@@ -345,7 +355,8 @@ impl Task {
                 let tasks = 0..self.wiring.layout.stages[it.to].tasks;
                 tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
             });
-        events.chain(self.announcers.iter().map(|announcer| announcer.tag)).collect()
+        let watermarks = self.announcers.iter().map(|announcer| announcer.tag);
+        events.chain(watermarks).chain(self.aging.destinations()).collect()
     }
 
     /// On how many shards the plan puts the tasks of earlier stages.

@@ -272,7 +272,7 @@ impl Task {
     }
 
     fn paced(&self, tag: Tag) -> Option<Paced> {
-        let Input::Source { lane, inlet } = self.inputs.roles[&tag].1 else { return None };
+        let Input::Source { lane, inlet } = self.inputs.roles.get(&tag)?.1 else { return None };
         let pairing =
             self.lanes[lane].graph.pairings.iter().find(|it| it.inlets.contains(&inlet))?;
         let first = Paced {

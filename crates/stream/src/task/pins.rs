@@ -192,6 +192,8 @@ impl Task {
                 }
             }
         });
+        let (holder, ticks) = (self.id.holder(), self.wiring.job.ticks());
+        pins.holds.extend(self.tick_holds().map(|(shard, stamp)| (shard, holder, ticks, stamp)));
         let (tag, trim) =
             (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
         let trim = self.pinning.delay(self.lanes[0].graph.history, trim);

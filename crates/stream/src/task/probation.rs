@@ -209,7 +209,7 @@ impl Task {
 
     /// Whether a new record of the slice takes a watermark that results wait for beyond the steady time.
     fn would_leap(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<bool, Fault> {
-        let Input::Source { lane, inlet } = self.inputs.roles[&slice.tag].1 else {
+        let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&slice.tag) else {
             return Ok(false);
         };
         let inlet = &self.lanes[lane].graph.inlets[inlet];

@@ -72,6 +72,8 @@ pub(super) struct Sorter {
     /// Not logged: it is rebuilt from the events.
     ranks: BTreeSet<Rank>,
     next_arrival: u64,
+    /// How many events still wait of those that arrived before this number.
+    marked: (usize, u64),
     /// Whether every event has its sender's own watermark for every member.
     has_one_carrier: bool,
 }
@@ -98,6 +100,7 @@ impl Sorter {
             evictor,
             ranks: BTreeSet::new(),
             next_arrival: 0,
+            marked: (0, 0),
             has_one_carrier,
         }
     }
@@ -183,9 +186,19 @@ impl Sorter {
             && members().any(|(it, &own)| it.announced.get() > own)
     }
 
+    /// Marks the events that wait now, and no others.
+    pub fn mark_waiting(&mut self) {
+        self.marked = (self.ranks.len(), self.next_arrival);
+    }
+
+    pub fn has_marked(&self) -> bool {
+        self.marked.0 > 0
+    }
+
     /// Takes out the first event, and gives it with its shuffle and its record. There must be one.
     pub fn pop(&mut self) -> (usize, Bytes, Origin) {
         let first = self.ranks.pop_first().expect("an event is due");
+        self.marked.0 -= usize::from(first.arrival < self.marked.1);
         let waiting = self.waiting.remove(&first.arrival).expect("only waiting events have ranks");
         for (member, watermark) in self.members.iter_mut().zip(waiting.watermarks) {
             if (member.is_sorted || !first.is_sorted)

@@ -11,7 +11,7 @@ use super::lane::settle;
 use super::pacing::Admission;
 use super::watermarks::Announcer;
 use super::{Fault, Origin, StreamRecord, Task};
-use crate::flow::Cap;
+use crate::flow::{Cap, Feed};
 use crate::{Message, Time};
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
@@ -43,7 +43,7 @@ impl Task {
                     continue;
                 }
                 let (done, is_finished) = match self.admit(feed, &slice, unpacker)? {
-                    Admission::Before(limit) => self.consume(&slice, limit, unpacker)?,
+                    Admission::Before(limit) => self.consume(feed, &slice, limit, unpacker)?,
                     Admission::Passed { decoded } => (decoded, true),
                     Admission::Blocked => {
                         self.inputs.queues.entry(feed).or_default().push_front(slice);
@@ -88,6 +88,7 @@ impl Task {
             lane.wake = step.wake.take();
         }
         self.advance_forwarding();
+        self.follow_senders();
         self.keep_received_clocks();
         self.announcers.iter_mut().for_each(Announcer::read_clock);
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
@@ -115,11 +116,15 @@ impl Task {
     /// `limit` on. Gives how many events that was, and whether it came to the end.
     fn consume(
         &mut self,
+        feed: Feed,
         slice: &Slice,
         limit: u64,
         unpacker: &mut Unpacker,
     ) -> Result<(usize, bool), Fault> {
         let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
+        if tag.is_ticks() {
+            return Ok((0, self.take_tick(feed, slice)?));
+        }
         let (_, input) = self.inputs.roles[&tag];
         let is_source = matches!(input, Input::Source { .. });
         let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
@@ -192,6 +197,10 @@ impl Task {
                 let admit = |taken| (start + taken < end).then(|| origin(taken));
                 let (items, skip) = ((shuffle, &slice.data[..]), start - mark.offset);
                 offset += lane.receive(step, &mut self.gatherers, items, skip, admit)?;
+            }
+            Input::Watermarks { .. } if self.aging.hears(tag) => {
+                self.cadence.is_forced |= self.aging.receive(slice, input.lane(), lane)?;
+                offset += 1;
             }
             Input::Watermarks { shuffle, .. } => {
                 self.gatherers

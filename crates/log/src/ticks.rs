@@ -1,0 +1,47 @@
+//! Ticks: the readings of a clock that is kept outside the log, stored among the records of several
+//! shards.
+//!
+//! Every shard that is sent a [`Tick`] stores it in the same [tag](crate::Tag::ticks). A read that has
+//! this tag gets the ticks of the shards on which its other tags live at the time, and so waits for no
+//! further shard. Unlike any other tag's, trimmed ticks are passed over without an error.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Stamp;
+
+/// The argument of [`Command::Tick`](crate::Command::Tick).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tick<B> {
+    /// Whose clock it is.
+    pub space: u32,
+    /// It is stamped above this.
+    pub after: Stamp,
+    /// The time that it declares: see [`Ticked::peak_ms`].
+    pub time_ms: u64,
+    /// Its slice. If this is empty, nothing is stored.
+    pub data: B,
+}
+
+/// A shard's answer to a [`Tick`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticked {
+    /// The tick's stamp, which is above that of every earlier record.
+    pub stamp: Stamp,
+    /// The greatest time of the ticks that this shard has stored for the space, trimmed ones too.
+    pub peak_ms: u64,
+    /// See [`Answer::Uptime`](crate::Answer::Uptime).
+    pub uptime_ms: u64,
+    /// How the shard has treated producers.
+    pub intake: Intake,
+}
+
+/// The uptime at which each of these last happened under the shard's present leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intake {
+    /// It was refusing producers, because its disks were full or its clocks in doubt.
+    pub closed_ms: Option<u64>,
+    /// It refused one as [ahead of the log](crate::Refusal::AheadOfLog).
+    pub refused_ahead_ms: Option<u64>,
+    /// It took a job's [input](crate::Item::is_input).
+    pub took_input_ms: Option<u64>,
+}

@@ -1,0 +1,90 @@
+//! Timers that wait for age as well as for the watermark.
+//!
+//! Births only rise, so such timers first wait in a queue, which can overflow to disk. Each becomes a
+//! plain timer once it is old enough.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::{Grace, Moment};
+use crate::{Key, Queues, Time, Timers};
+
+/// The key of the only queue.
+const ONLY: u8 = 0;
+
+/// When a record was logged, by the clock that measures its age. Later records have no lesser birth.
+///
+/// The default is the start of the job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Birth(pub(super) Time);
+
+/// Timers that no producer can fire early. Made by [`State::aged_timers`](crate::State::aged_timers).
+///
+/// Each waits for the watermark, and until what set it is older than the job's
+/// [grace](crate::Job::grace). Use them to give up on an event that has not come. They hold no watermark
+/// back meanwhile, so what they emit is usually late for any window that follows.
+pub struct AgedTimers<K>(pub(super) Rc<RefCell<YoungTimers<K>>>);
+
+impl<K: Key> AgedTimers<K> {
+    /// Has [`Process::on_timer`](crate::Process::on_timer) called for `key` once the watermark is at or
+    /// above `time`, and the [birth](crate::Out::birth) of what is being handled is before
+    /// [`AgedTimers::grace_start`]. A timer that is set twice may fire twice.
+    pub fn set(&mut self, key: &K, time: Time) {
+        let young = &mut *self.0.borrow_mut();
+        let birth = Birth(young.moment.get().logged);
+        young.queue.push(&ONLY, (birth, key.clone(), time));
+        young.next_birth = young.next_birth.min(birth);
+    }
+
+    /// The watermark that these timers follow.
+    pub fn watermark(&self) -> Time {
+        self.0.borrow().timers.watermark()
+    }
+
+    /// Whatever was born before this is older than the job's grace.
+    pub fn grace_start(&self) -> Birth {
+        self.0.borrow().grace_start
+    }
+}
+
+/// The aged timers that are not old enough yet.
+pub(super) struct YoungTimers<K> {
+    queue: Queues<u8, (Birth, K, Time)>,
+    timers: Timers<K>,
+    grace: Grace,
+    moment: Rc<Cell<Moment>>,
+    grace_start: Birth,
+    /// None in the queue was born before this.
+    next_birth: Birth,
+}
+
+impl<K: Key> YoungTimers<K> {
+    pub fn new(
+        queue: Queues<u8, (Birth, K, Time)>,
+        timers: Timers<K>,
+        grace: Grace,
+        moment: Rc<Cell<Moment>>,
+    ) -> Self {
+        let [grace_start, next_birth] = [Birth(Time::MIN); 2];
+        Self { queue, timers, grace, moment, grace_start, next_birth }
+    }
+
+    /// Takes the lane's settled age, and says whether the first timer is old enough at that.
+    #[inline]
+    pub fn poll(&mut self, age: Time) -> bool {
+        self.grace_start = Birth(age.saturating_sub(self.grace.get()));
+        if self.next_birth < self.grace_start {
+            let front = self.queue.numbers(&ONLY).start;
+            self.next_birth = self.queue.get(&ONLY, front).map_or(Birth(Time::MAX), |it| it.0);
+        }
+        self.next_birth < self.grace_start
+    }
+
+    /// Leaves the first timer to the watermark, if it is old enough. Says whether it was.
+    pub fn promote(&mut self) -> bool {
+        let old = self.queue.pop_if(&ONLY, |(birth, ..)| *birth < self.grace_start);
+        old.map(|(_, key, time)| self.timers.set(&key, time)).is_some()
+    }
+}
