@@ -84,7 +84,8 @@ def arguments():
     add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
     add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
     add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")
-    add("--restored", action="store_true", help="first back up all nodes, go on under load, and restore them while the workers run")
+    add("--restored", action="store_true", help="first take a backup or a cold copy, go on under load, and run `tagline restore` on it")
+    add("--rolled-back", action="store_true", help="first copy all nodes' folders, go on under load, and copy them back while the workers run")
     add("--read-through", action="store_true", help="with --restored, two consumers run through the restore, and one of them is paused")
     add("--no-rebootstrap", action="store_true", help="the consumers of the job's streams and of remade topics keep the nodes that they know")
     add("--lulls", action="store_true", help="let one side of the join fall silent now and then")
@@ -97,8 +98,8 @@ def arguments():
     add("--judge", type=Path, metavar="HISTORY", help="judge what a run of yours kept; with --cluster, after reading all again")
     add("--keep", type=Path, metavar="HISTORY", help="save the history here, whatever the verdict")
     options = parser.parse_args()
-    if (options.rough_start or options.past or options.restored) and options.cluster:
-        parser.error("--rough-start, --past and --restored make faults, so they need a cluster of their own")
+    if (options.rough_start or options.past or options.restored or options.rolled_back) and options.cluster:
+        parser.error("--rough-start, --past, --restored and --rolled-back make faults, so they need a cluster of their own")
     return options
 
 
@@ -181,7 +182,7 @@ def audit_own(options, folder):
         faults, mechanisms = Faults(cluster, history, options.seed), Mechanisms(cluster, history)
         with noting_hangs(history):
             run.record(cluster, history, options, start_job, lambda: faults.run(options.faults, time.time() + options.seconds),
-                       faults.live_twice if options.restored else None)
+                       faults.live_twice if options.restored or options.rolled_back else None)
             mechanisms.stop()
             (folder / "status.json").write_text(cluster.command("status", "--json").stdout)
             cluster.stop(signal.SIGKILL)  # so that the second reading comes from the disks

@@ -15,15 +15,17 @@ HEADER = struct.Struct(">qi11xi16xqhi")  # first offset, length, last offset's d
 MOST_BYTES = 4 << 20
 
 
-def read_batches(address, ends):
+def read_batches(address, history, ends):
     """For each (stream, partition), the batches below the given end."""
     admin = AdminClient(settings(address))
     found = {place: [] for place in ends}
     for place, batches in found.items():
         offset = 0
-        while offset < ends[place]:
+        while history.dense(place, offset) < ends[place]:
             batches += wait_for(f"the batches of {place} from {offset}", lambda: _fetch(admin, *place, offset))
             offset = batches[-1].offset + batches[-1].count
+        for batch in batches:
+            batch.offset = history.dense(place, batch.offset)
     return found
 
 

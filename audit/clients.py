@@ -61,7 +61,7 @@ class Writers:
         def answered(error, message):
             send.answered, send.partition = time.time(), message.partition()
             if error is None:
-                send.outcome, send.offset = "ok", message.offset()
+                send.outcome, send.offset = "ok", self.history.dense((stream, send.partition), message.offset())
             else:
                 unsure = error.code() < 0 or error.code() == KafkaError.REQUEST_TIMED_OUT
                 send.outcome, send.error = "unknown" if unsure else "failed", error.name()
@@ -131,7 +131,8 @@ class Reader(threading.Thread):
                     self.history.troubles.append(("consumers survive", f"{message.topic()}/{message.partition()}: {message.error()}"))
                     continue
                 send = int(message.headers()[0][1]) if message.headers() else None
-                self._note(self.rows[message.topic(), message.partition()], Row(message.offset(), message.key(), message.value(), send, now))
+                place = message.topic(), message.partition()
+                self._note(self.rows[place], Row(self.history.dense(place, message.offset()), message.key(), message.value(), send, now))
 
     def _before_poll(self):
         self._take_new_partitions()
@@ -145,6 +146,7 @@ class Reader(threading.Thread):
         while behind and time.time() < deadline:
             try:
                 _, end = self.asker.get_watermark_offsets(TopicPartition(*behind[-1]), timeout=5)
+                end = self.history.dense(behind[-1], end)
                 if len(self.rows[behind[-1]]) >= end:
                     behind.pop()
                     continue

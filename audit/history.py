@@ -64,6 +64,7 @@ class History:
     live: dict = field(default_factory=lambda: defaultdict(list))  # (stream, partition): rows as first read
     final: dict = field(default_factory=lambda: defaultdict(list))  # the same, read again at the end
     through_restore: list = field(default_factory=list)  # the same, for each consumer that ran through a restore
+    gaps: dict = field(default_factory=dict)  # (stream, partition): the range of offsets that a restore skipped
     batches: dict = field(default_factory=dict)  # (input, partition): its batches, at the end
     ends: list = field(default_factory=list)  # (when it was asked, (stream, partition), first offset, end)
     exchanges: dict = field(default_factory=dict)  # stream: what each node said of its bounds, on the wire
@@ -80,6 +81,11 @@ class History:
     def places(self, *streams):
         """Every (stream, partition) of these."""
         return [(stream, p) for stream in streams for p in range(self.widths[stream])]
+
+    def dense(self, place, offset):
+        """An offset as it would be without the gap that a restore has left. All offsets are recorded so."""
+        gap = self.gaps.get(place, range(0))
+        return offset - len(gap) if offset is not None and offset >= gap.stop else offset
 
     def rows(self, stream):
         """Every (partition, row) that the job wrote to an output, as first read."""

@@ -23,7 +23,8 @@ def judge(history):
     out = {}
     for stream in SHAPES:
         out[stream] = yield from _by_key(history, stream)
-    rejects = Counter((r["stream"], r["partition"], r["offset"]) for rows in out["rejects"].values() for r in rows)
+    rejects = Counter((r["stream"], r["partition"], history.dense((r["stream"], r["partition"]), r["offset"]))
+                      for rows in out["rejects"].values() for r in rows)
     inputs = Inputs(history, rejects)
     for place in inputs.bad | set(rejects):
         if rejects[place] != (place in inputs.bad):

@@ -58,7 +58,7 @@ class Probes:
             asked, place = time.time(), next(places)
             with contextlib.suppress(KafkaException):
                 if span := consumer.get_watermark_offsets(TopicPartition(*place), timeout=1):
-                    self.history.ends.append((asked, place, *span))
+                    self.history.ends.append((asked, place, *(self.history.dense(place, offset) for offset in span)))
             time.sleep(0.02)
         consumer.close()
 

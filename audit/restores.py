@@ -1,11 +1,13 @@
-"""A restore of all nodes under running workers, and disks from the history that it undid."""
+"""A restore under running clients, or a rollback of all folders under running workers too, and disks from the history that it undid."""
 
+import json
 import shutil
 import signal
+import subprocess
 import time
 
 from .clients import Reader, Writers
-from .cluster import wait_for
+from .cluster import Hang, wait_for
 from .history import OUTPUTS, History
 from .probes import in_background
 from .workload import Workload
@@ -14,7 +16,7 @@ UNDONE = ("undone_disk",)
 
 
 class Survivor(Reader):
-    """A consumer that runs through a restore. When it is sent back, it forgets the rows from there on."""
+    """A consumer that runs through a restore. It forgets the rows that were undone as others take their places."""
 
     OFFSET_RESET = "earliest"
 
@@ -56,6 +58,33 @@ class Restores:
         self._replace(node)
         shutil.copytree(self._backup(label, node), self.cluster.folder / node)
 
+    def _run_after_kills(self, words, clear_up=lambda: None):
+        """Kills a command ever later, until it finishes by itself. Returns the object that it prints."""
+        seconds = 0.005
+        while True:
+            try:
+                done = subprocess.run([self.cluster.program, *words, "--json"], capture_output=True, text=True, timeout=seconds)
+            except subprocess.TimeoutExpired:
+                seconds *= self.random.uniform(1.2, 1.8)
+                clear_up()
+                continue
+            if done.returncode:
+                raise Hang(f"{words}: {done.stderr}")
+            return json.loads(done.stdout)
+
+    def _replace_cluster(self, sources):
+        folder, restored = self.cluster.folder, self.cluster.folder.with_name("restored")
+        self.cluster.stop(signal.SIGKILL)
+        words = ["restore", "--from", *sources, "--dir", restored, "--log-nodes", str(len(self.nodes))]
+        report = self._run_after_kills(words, lambda: shutil.rmtree(restored, ignore_errors=True))
+        for end in report["offsets"]:
+            self.history.gaps[end["stream"], end["partition"]] = range(end["offset"], report["next_offset"])
+        for kept in (*folder.glob("*.log"), *folder.glob("tls")):
+            kept.rename(restored / kept.name)
+        shutil.rmtree(folder)
+        restored.rename(folder)
+        self.cluster.start()
+
     def live_twice(self, writers, workload, options):
         """Comes before the run's own reader starts. The run's own producers write, all nodes are backed up, others write, and the backup is restored.
 
@@ -65,7 +94,12 @@ class Restores:
         survivors = [Survivor(self.cluster.address, self.history) for _ in range(2 * options.read_through)]
         _send(writers, workload, options.rate, lambda: time.sleep(5))
         writers.flush(120)
-        self._back_up("kept")
+        if options.restored and self.random.random() < 0.5:
+            sources = [self.cluster.folder.with_name("backups")]
+            self._run_after_kills(["backup", "--to", *sources, "--cluster", self.cluster.address])
+        else:
+            sources = [self._backup("kept", node) for node in self.nodes]
+            self._back_up("kept")
 
         def wander_off():
             for _ in range(4):
@@ -85,14 +119,17 @@ class Restores:
         for survivor in survivors[1:]:
             survivor.paused_until = len(self.history.sends) + len(undone.sends) * 5 // 4
             wait_for("a consumer to pause", lambda: survivor.is_paused)
-        with self.cluster.dead(*self.nodes):
-            for node in self.nodes:
-                self._restore("kept", node)
-        print(f"restored, which undid {sum(send.outcome == 'ok' for send in undone.sends)} acknowledged records", flush=True)
+        if options.restored:
+            self._replace_cluster(sources)
+        else:
+            with self.cluster.dead(*self.nodes):
+                for node in self.nodes:
+                    self._restore("kept", node)
+        print(f"restored {sources[0].name}, which undid {sum(send.outcome == 'ok' for send in undone.sends)} acknowledged records", flush=True)
         return survivors
 
     def undone_disk(self):
-        """Needs `--restored`. One node gets its disk from the undone history, perhaps while a peer sleeps. If it exits or is kept out, it gets an empty one."""
+        """Needs `--restored` or `--rolled-back`. One node gets its disk from the undone history, perhaps while a peer sleeps. If it exits or is kept out, it gets an empty one."""
         node, peer = self.random.sample(self.nodes, 2)
         with self.cluster.dead(node), self.cluster.by_hand() as start:
             self._restore("undone", node)
@@ -100,6 +137,8 @@ class Restores:
                 process = start(node)
                 time.sleep(4)
             time.sleep(8)
+            if self.history.gaps:
+                wait_for("a disk of the old cluster to be refused", lambda: process.poll() is not None)
             is_kept_out = any(it.startswith(f"{node.replace('-', ' ')} takes no part") for it in self.cluster.status()["warnings"])
             if is_kept_out or process.poll() is not None:
                 print(f"  {node} refused its disk", flush=True)

@@ -65,7 +65,7 @@ def reread(cluster, history):
     history.final.clear()
     history.batches = {}
     Reader(cluster.address, history, INPUTS + OUTPUTS, history.final).finish(PATIENCE_S)
-    history.batches = read_batches(cluster.address, {place: len(history.final[place]) for place in history.places(*INPUTS)})
+    history.batches = read_batches(cluster.address, history, {place: len(history.final[place]) for place in history.places(*INPUTS)})
     history.tag_readings += [read_tag(cluster, tag) for tag in ("left", "right")]
 
 

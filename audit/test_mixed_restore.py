@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import subprocess
 import time
 
 from confluent_kafka import Producer
@@ -53,7 +54,12 @@ class MixedRestore(Billing):
         self.expect(charges=200)
         self.back_up("tuesday")
 
-        self.restore(lambda node: "tuesday" if node == f"node-{other['replicas'][0]}" else "monday")
+        mixed = {node: "tuesday" if node == f"node-{other['replicas'][0]}" else "monday" for node in NODES}
+        copies = [self.cluster.folder.with_name(f"{label}-{node}") for node, label in mixed.items()]
+        line = [self.cluster.program, "restore", "--from", *copies, "--dir", self.cluster.folder.with_name("mixed")]
+        self.assertRegex(subprocess.run(line, capture_output=True, text=True).stderr, "Stop every node before copying any")
+
+        self.restore(mixed.get)
         reason = rf".*(task ledger-0 .* shard {home} has lost records|shard {home} has stopped: it lacks records).*"
         print(said := wait_for("status to say why", lambda: re.search(reason, self.cluster.command("status").stdout))[0], flush=True)
         if "ledger-0" in said:

@@ -36,12 +36,16 @@ class Tagline:
         self.executable, self.home, port = executable, tempfile.TemporaryDirectory(), free_ports(8)
         self.addresses = [f"127.0.0.1:{port + node}" for node in range(3)]
         self.log = Path(self.home.name, "output.log")
-        command = f"up --dir {self.home.name}/cluster --port {port} --log-nodes 3 --shards 3 {options}"
-        with self.log.open("w") as log:
-            self.up = subprocess.Popen([executable, *command.split()], stdout=log, stderr=log, start_new_session=True)
+        self.command, self.starts = f"up --dir {self.home.name}/cluster --port {port} --log-nodes 3 --shards 3 {options}", 0
+        self.start()
+
+    def start(self):
+        self.starts += 1
+        with self.log.open("a") as log:
+            self.up = subprocess.Popen([self.executable, *self.command.split()], stdout=log, stderr=log, start_new_session=True)
 
     def wait_until_ready(self):
-        wait_until("the cluster is ready", lambda: "\nready" in "\n" + self.log.read_text())
+        wait_until("the cluster is ready", lambda: ("\n" + self.log.read_text()).count("\nready") == self.starts)
 
     def settled_leader(self, shard):
         """The process that leads a shard, once every node is up and every replica is in sync."""
@@ -78,18 +82,19 @@ class Tagline:
             self.up.send_signal(signal.SIGCONT)
 
     def back_up(self):
-        """Copies every node's folder at one moment. Gives a function that takes the cluster back to then."""
-        folders = {node["id"]: node["dir"] for node in json.loads(self.run("status --json"))["nodes"]}
+        """Gives a function that replaces the cluster with one that is restored from this moment."""
+        backup, folder = tempfile.mkdtemp(dir=self.home.name), Path(self.home.name, "cluster")
+        self.run(f"backup --to {backup}")
 
-        def copy(source, target):
-            with self.without(*folders):
-                time.sleep(0.5)
-                for folder in folders.values():
-                    shutil.rmtree(folder + target, ignore_errors=True)
-                    subprocess.run(["cp", "-a", folder + source, folder + target], check=True)
+        def restore():
+            self.up.terminate()
+            self.up.wait()
+            shutil.rmtree(folder)
+            subprocess.run([self.executable, "restore", "--from", backup, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
+            self.start()
+            self.wait_until_ready()
 
-        copy("", ".backup")
-        return lambda: copy(".backup", "")
+        return restore
 
     def stop(self):
         os.killpg(self.up.pid, signal.SIGKILL)

@@ -166,7 +166,7 @@ class Clients(unittest.TestCase):
         self.assert_nothing_is_lost_or_repeated(grow)
 
     @only_on_tagline
-    def test_clients_follow_leaders_whose_epochs_went_back_with_a_restore(self):
+    def test_clients_follow_leaders_whose_terms_went_back_with_a_restore(self):
         # kcat knows no epochs, and exits when all nodes are down.
         clients, written, read = [PYTHON, JAVA, GO], new_topic(), new_topic()
         # After an outage, clients start again from this address. Node 2 is up at the end.
@@ -197,13 +197,13 @@ class Clients(unittest.TestCase):
         cluster.run("wait")
         write("lost")
         restore()
-        # Each client knows node 1 as a leader, in a later epoch than that of its successor.
+        # Each client knows node 1 as a leader, in a later term than that of its successor.
         with cluster.without(1):
             write("restored")
             pass_on("restored")
         cluster.settled_leader(0)
 
-    def test_consumers_that_sleep_through_a_restore_go_back_to_where_it_cut_the_log(self):
+    def test_consumers_that_sleep_through_a_restore_skip_nothing(self):
         topic = new_topic()
         consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in [PYTHON, PYTHON_AS_ADVISED, JAVA, GO]]
 
@@ -222,7 +222,7 @@ class Clients(unittest.TestCase):
         for consumer in consumers:
             consumer.process.send_signal(signal.SIGSTOP)
         restore()
-        # Every partition grows past where the consumers are, so that no offset is out of range.
+        # Every partition gets more records than the restore undid.
         values = write("restored", 1000)
         for consumer in consumers:
             consumer.process.send_signal(signal.SIGCONT)

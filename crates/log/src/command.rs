@@ -123,6 +123,8 @@ pub enum Command<B = Bytes> {
     /// [`Answer::Ticked`].
     #[serde(with = "VariantSince::<19>")]
     Tick(Tick<B>),
+    /// One step of a [backup](crate::backup).
+    Backup(#[serde(with = "VariantSince::<19>")] (crate::BackupId, crate::BackupStep)),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -393,6 +395,8 @@ pub enum Answer {
     Clocks(ShardClocks),
     /// How things stood when the tick was committed.
     Ticked(Ticked),
+    /// How far the shard's stamps have come.
+    Reached(Stamp),
 }
 
 /// A shard's leader, and the Raft term in which it leads.
@@ -492,7 +496,8 @@ pub enum Refusal {
     /// The node does not lead the shard. It may know who does.
     #[error("the node does not lead the shard")]
     NotLeader(Option<NodeId>),
-    /// The leader has too much waiting to be replicated, or a [`Move`] has yet to arrive.
+    /// The leader has too much waiting to be replicated, a [`Move`] has yet to arrive, or a backup
+    /// is taking its cut.
     #[error("the shard is overloaded; try again")]
     Busy,
     /// The leader's disk has too little room.
@@ -565,6 +570,9 @@ pub enum Refusal {
     /// The item's space is [closed](Policy::closed).
     #[error("the stream is the output of a job, and only that writes it")]
     Closed,
+    /// A [step](crate::backup::BackupStep) of a backup came too late.
+    #[error("the shard has given up the backup")]
+    BackupLapsed,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

@@ -5,6 +5,7 @@
 //! get only their own slices. Start at [`Client`].
 
 mod appender;
+pub mod backup;
 mod capacity;
 mod client;
 mod cluster;
@@ -35,6 +36,7 @@ mod vetting;
 use std::time::Duration;
 
 pub use appender::Appender;
+use backup::{BackupId, BackupPart, BackupRead, BackupStep};
 pub use capacity::Capacity;
 pub use client::*;
 pub use cluster::{ClusterId, ClusterIdError, ClusterIdentity};
@@ -42,7 +44,9 @@ pub use command::*;
 pub use format::{FORMAT, FieldSince, OLDEST_FORMAT, VariantSince, WIRE_VERSION};
 pub use health::ClientContact;
 pub use net::*;
-pub use node::{ConnectionId, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning};
+pub use node::{
+    ConnectionId, CopyPacer, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning,
+};
 pub use offset_gaps::*;
 pub use peer_processes::{AddressCheck, PeerProcesses, ProcessId, Sighting};
 pub use policy::Policy;

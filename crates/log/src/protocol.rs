@@ -117,6 +117,8 @@ pub enum Inquiry {
     /// An operator's word that the node's disk has all that it ever acknowledged, so its returning
     /// replicas may stop waiting for peers that are gone. Gets [`Reply::Status`].
     Vouch,
+    /// Reads what the node's replica of a shard has for a backup. Gets [`Reply::Backup`].
+    Backup(ShardId, crate::BackupId, crate::BackupRead),
     /// Passed to the program that embeds the node. Gets [`Reply::Owner`].
     Owner(Bytes),
     /// Has the node hand over whatever it leads, now or in the next second. Gets [`Reply::Status`].
@@ -158,4 +160,6 @@ pub enum Reply {
     Status(NodeStatus),
     /// The owner's answer, or none if it dropped the question.
     Owner(Option<Bytes>),
+    /// Part of a backup.
+    Backup(crate::BackupPart),
 }

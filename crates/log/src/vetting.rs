@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::PackedRun;
-use crate::{Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp, Tag};
+use crate::{BackupStep, Command, Item, MAX_RECORD_BYTES, Operation, Query, ShardId, Stamp, Tag};
 
 /// The most tags that one operation may name.
 pub const MAX_OPERATION_TAGS: usize = 100_000;
@@ -110,6 +110,9 @@ impl<B: AsRef<[u8]>> Command<B> {
                 require(is_sound, Violation::Malformed)?;
                 (policy.ranges(), Stamp::ZERO)
             }
+            Self::Backup((_, BackupStep::SetCut { cut, .. })) => (0, *cut),
+            Self::Backup((_, BackupStep::Renew { copied, .. })) => (copied.len(), Stamp::ZERO),
+            Self::Backup(_) => (0, Stamp::ZERO),
             Self::SkipOffsets(floor) => {
                 require(*floor <= crate::MAX_OFFSET_FLOOR, Violation::Malformed)?;
                 (0, Stamp::ZERO)

@@ -56,6 +56,11 @@ impl ClusterArg {
         Ok(Contact::new(&self.cluster, self.credentials()?).expecting(self.cluster_id))
     }
 
+    /// Whether it speaks TLS.
+    pub fn is_secured(&self) -> bool {
+        self.tls.is_some()
+    }
+
     fn credentials(&self) -> anyhow::Result<Credentials> {
         let Some(user) = &self.user else {
             return Ok(self

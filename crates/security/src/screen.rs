@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use tagline_batch::{Batch, Compression, Unpacker};
 use tagline_control::protocol::{self, decode, encode};
 use tagline_control::{Account, CATALOG_TAG, Catalog, Rejection, Right, Stream};
+use tagline_log::backup::BackupStep;
 use tagline_log::protocol::{End, Inquiry, Reply, Request, RequestId, Response};
 use tagline_log::{Command, Item, Operation, Query, Refusal, Screened, Stamp, Tag};
 use tokio::sync::watch;
@@ -46,6 +47,7 @@ impl Screen {
                 | Inquiry::StepDown
                 | Inquiry::PrepareToStop
                 | Inquiry::Skip(..)
+                | Inquiry::Backup(..)
                 | Inquiry::Milestones(_),
             ) => (!self.account.is_administrator())
                 .then_some(Response::Reply(*id, Reply::Owner(None))),
@@ -89,6 +91,11 @@ impl Screen {
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
+            }
+            Operation::Command(Command::Backup((_, step))) => {
+                let is_far =
+                    matches!(step, BackupStep::SetCut { cut, .. } if *cut > self.horizon());
+                self.account.is_administrator() && !is_far
             }
             Operation::Command(Command::Advance(stamp)) => *stamp <= self.horizon(),
             // The leader takes it only for what every replica has lost.

@@ -14,6 +14,7 @@
 //! ```
 
 mod audit;
+mod backup_client;
 mod check;
 mod forgetting;
 mod history;
@@ -34,6 +35,7 @@ mod workload;
 mod world;
 
 pub use audit::audit;
+pub use backup_client::BackupClient;
 pub use check::{Breach, Promise, judge};
 pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHistory};
 pub use operator::Operator;

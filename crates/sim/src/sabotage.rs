@@ -58,6 +58,8 @@ pub enum Bug {
     IgnoresRetirement,
     /// The space after each retired range is retired too, before its time.
     RetiresEarly,
+    /// The catalog and consumers' offsets do not wait while a backup takes its cut.
+    CutsThroughCommits,
     /// A trim is carried out whichever catalog it follows from.
     TrimsByAnyCatalog,
     /// A policy is acknowledged, and leaves every space and writer open.
@@ -123,6 +125,7 @@ impl Saboteur {
             (Bug::WeakFence, Command::Fence { writer, .. }) => writer.0 += (client as u64) << 32,
             (Bug::WeakFence, Command::Append(append)) => append.writer.0 += (client as u64) << 32,
             (Bug::IgnoresCause, Command::Append(append)) => append.after = Stamp::ZERO,
+            (Bug::CutsThroughCommits, Command::Append(append)) => append.reserved = false,
             (Bug::IgnoresHolds, Command::Hold(holds)) => holds.clear(),
             (Bug::IgnoresRetirement, Command::Retire(spaces)) => *spaces = Spaces::default(),
             (Bug::TrimsByAnyCatalog, Command::Expire { version, .. }) => *version = u64::MAX,

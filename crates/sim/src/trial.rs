@@ -39,12 +39,14 @@ pub enum Subject {
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
     Retention,
-    /// The log, restored from a backup. A disk of the history that this undid then comes back.
+    /// The log, with all disks rolled back. A disk of the history that this undid then comes back.
     Restore,
     /// The log, which must go on working while a minority of its nodes has faults that do not end.
     Minority,
     /// The log on disks of unequal sizes, which fill and are trimmed.
     Room,
+    /// A job that grows while backups and cold copies are taken, and then a cluster restored from one.
+    Backup,
 }
 
 /// A run that has yet to be made.
@@ -92,6 +94,7 @@ impl Trial {
                     | Subject::State
                     | Subject::Forwarding
                     | Subject::Retention
+                    | Subject::Backup
             ));
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
         let mut world = match self.subject {
@@ -108,6 +111,7 @@ impl Trial {
             Subject::Retention => retention::play(&mut world),
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
+            Subject::Backup => tasks::live_backup::play(&mut world),
             Subject::Room => room::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job
             | Subject::Growth

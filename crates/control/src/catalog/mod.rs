@@ -10,6 +10,7 @@ mod job;
 mod member;
 mod policy;
 mod release;
+mod restored;
 mod settings;
 mod stream;
 
@@ -84,6 +85,8 @@ pub struct Catalog {
     pub milestones: OrdMap<ShardId, Committed>,
     /// The ids of the nodes that have been removed, which no node may have again.
     pub removed_nodes: OrdSet<NodeId>,
+    #[serde(with = "tagline_log::FieldSince::<19>")]
+    origin: restored::Origin,
 }
 
 impl Catalog {

@@ -360,7 +360,11 @@ fn explain(failure: Failure) -> Complaint {
         // No client sends the batch again after this, and none takes it to mean more than that.
         Failure::Refused(Refusal::MayBeStored) => UnknownServerError,
         Failure::Refused(
-            Refusal::NoRoom(_) | Refusal::Forbidden | Refusal::Unmovable | Refusal::GivenUp,
+            Refusal::NoRoom(_)
+            | Refusal::Forbidden
+            | Refusal::Unmovable
+            | Refusal::BackupLapsed
+            | Refusal::GivenUp,
         ) => PolicyViolation,
     };
     Complaint::new(code, failure)

@@ -218,6 +218,7 @@ impl Pipeline {
             | Refusal::StaleClaim(_)
             | Refusal::StalePolicy(_)
             | Refusal::Closed
+            | Refusal::BackupLapsed
             | Refusal::SendSingly
             | Refusal::Forbidden => true,
         }

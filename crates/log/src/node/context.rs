@@ -263,6 +263,11 @@ impl Context {
         failure.map(|why| self.outputs.push_front(Output::Failed(why))).is_none()
     }
 
+    /// How many reads of the store are running for backups.
+    pub fn backup_reads(&self) -> usize {
+        self.errands.values().filter(|(_, errand)| matches!(errand, Errand::Backup(_))).count()
+    }
+
     pub fn await_store(&mut self, ticket: Ticket, shard: ShardId, errand: Errand) {
         if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
             *self.queries.entry(asker.connection).or_default() += 1;

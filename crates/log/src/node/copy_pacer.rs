@@ -24,8 +24,9 @@ const SMOOTHING: u32 = 16;
 /// What the shards have grown by is allowed over about so many ticks.
 const GROWTH_TICKS: u64 = 32;
 
+/// Limits the rate of a copy, and lowers it while the copy slows commits down.
 #[derive(Default)]
-pub(crate) struct CopyPacer {
+pub struct CopyPacer {
     /// The longest latency in this period, and what that usually is.
     worst: Option<Duration>,
     usual: Option<Duration>,
@@ -54,6 +55,7 @@ impl CopyPacer {
         self.is_strained
     }
 
+    /// Whether another page may be asked for.
     pub fn may_ask(&self) -> bool {
         self.allowance_bytes >= 0
     }
@@ -66,6 +68,7 @@ impl CopyPacer {
         self.is_source_strained |= is_strained;
     }
 
+    /// Must be called at every tick, with the number of ticks so far and the greatest rate in bytes.
     pub fn handle_tick(&mut self, ticks: u64, most_per_second: u64) {
         let least = most_per_second / STEPS;
         if ticks >= self.copying_until && self.may_ask() {

@@ -22,6 +22,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 pub(crate) use context::{Asker, Context};
+pub use copy_pacer::CopyPacer;
 pub use envelope::{Envelope, Route};
 pub use tuning::Tuning;
 
@@ -382,6 +383,8 @@ fn delete(shard: ShardId, replica: &mut Replica, cx: &mut Context) {
         if let Errand::Seek(asker, _) | Errand::Last(asker) = errand {
             cx.end_query(asker);
             cx.answer(asker, Err(Refusal::NotLeader(None).into()));
+        } else if let Errand::Backup(asker) = errand {
+            crate::replica::backup_reads::reply(asker, crate::BackupPart::Unavailable, cx);
         }
     }
     cx.store.remove_shard(shard);

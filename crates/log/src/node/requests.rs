@@ -158,6 +158,13 @@ impl Node {
                 }
                 Reply::Status(self.status())
             }
+            Inquiry::Backup(shard, backup, read) => match self.replicas.get_mut(&shard) {
+                Some(replica) => {
+                    let asker = Asker { connection, id };
+                    return replica.serve_backup(asker, backup, read, &mut self.context);
+                }
+                None => Reply::Backup(crate::BackupPart::Unavailable),
+            },
             Inquiry::Owner(question) => {
                 return self.context.outputs.push_back(Output::Question(connection, id, question));
             }

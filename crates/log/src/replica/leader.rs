@@ -21,8 +21,8 @@ use crate::node::{Asker, Context};
 use crate::shard::{Proposal, ShardState};
 use crate::store::Space;
 use crate::{
-    Answer, Command, FORMAT, Failure, Intake, Item, Operation, Query, Refusal, ShardId, Stamp,
-    Tuning,
+    Answer, BackupStep, Command, FORMAT, Failure, Intake, Item, Operation, Query, Refusal, ShardId,
+    Stamp, Tuning,
 };
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
@@ -157,6 +157,9 @@ impl Replica {
         let refusal = match self.leadership.as_mut().filter(|_| !lacks_milestone) {
             None => Refusal::NotLeader(leader),
             Some(_) if is_unproven => Refusal::Busy,
+            Some(_) if space >= Space::Low && self.state.backups.prolongs_deferral(&operation) => {
+                Refusal::DiskFull
+            }
             Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
             Some(leadership) => {
                 if let Some(left_out) =
@@ -367,6 +370,8 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
                 items.iter().map(|it| 32 + 24 * it.parts.len() + it.data.len() + opening(it)).sum()
             }
             Command::Admit { tags, .. } | Command::Join { tags, .. } => 10 * tags.len(),
+            Command::Backup((_, BackupStep::Renew { copied, .. })) => 20 * copied.len(),
+            Command::Backup(_) => 0,
             Command::Hold(holds) => 30 * holds.len(),
             Command::AcceptLoss(ranges) => 30 * ranges.len(),
             Command::Release(holds) => 20 * holds.len(),

@@ -8,6 +8,7 @@
 
 mod audience;
 mod awaited_input;
+pub(crate) mod backup_reads;
 mod clean_stop;
 mod clock_reader;
 mod cold_start;
@@ -27,6 +28,7 @@ mod lost_slices;
 mod mail;
 mod membership;
 mod message;
+pub(crate) mod offline;
 mod patience;
 mod quiescence;
 mod reading;

@@ -18,6 +18,7 @@ pub(crate) enum Errand {
     Seek(Asker, Tag),
     Last(Asker),
     Copy(NodeId, u64),
+    Backup(Asker),
     /// A search for what is intact within a damaged range.
     Salvage(SliceRange),
     /// A query whose asker has been sent elsewhere.
@@ -191,6 +192,10 @@ impl Replica {
                 });
                 self.send(peer, Message::Copied { id, page }, cx);
             }
+            (Errand::Backup(asker), Event::Read { result, .. }) => {
+                let result = result.and_then(|page| self.refuse_holes(page, cx));
+                self.finish_backup_read(asker, result, cx);
+            }
             (Errand::Salvage(range), Event::Read { result, .. }) => {
                 self.handle_salvage(range, result.ok(), cx)
             }
@@ -214,7 +219,7 @@ impl Replica {
                 cx.answer(asker, Err(Refusal::Busy.into()))
             }
             (Errand::Abandoned, _) => {}
-            (Errand::Page(_) | Errand::Copy(..) | Errand::Salvage(_), _) => {
+            (Errand::Page(_) | Errand::Copy(..) | Errand::Salvage(_) | Errand::Backup(_), _) => {
                 unreachable!("a read ends as a read")
             }
         }

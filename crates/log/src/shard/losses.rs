@@ -32,7 +32,7 @@ impl Losses {
         self.0.dedup();
     }
 
-    fn of(&self, tag: Tag) -> impl Iterator<Item = &SliceRange> {
+    pub(super) fn of(&self, tag: Tag) -> impl Iterator<Item = &SliceRange> {
         let from = self.0.partition_point(|it| it.tag < tag);
         self.0[from..].iter().take_while(move |it| it.tag == tag)
     }

@@ -4,6 +4,7 @@
 //! same ones and a leader keeps no guesses about entries that may never commit.
 
 mod ages;
+mod backups;
 mod batch;
 mod clock;
 mod digest;
@@ -14,6 +15,7 @@ mod moves;
 mod policy;
 mod producers;
 mod publish;
+mod snapshot;
 mod tags;
 mod ticks;
 mod writers;
@@ -24,6 +26,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use ages::Ages;
+use backups::Backups;
 use batch::Batch;
 pub(crate) use clock::{Clock, ClockReading};
 pub use clock::{ClockNotice, ClockSkew};
@@ -36,6 +39,7 @@ pub use moves::Handover;
 use policy::Enforced;
 pub use producers::ProducerLimits;
 use producers::Producers;
+pub use snapshot::{RetainedTag, ShardSnapshot};
 pub(crate) use tags::Tags;
 use writers::Writers;
 
@@ -110,6 +114,8 @@ pub(crate) struct ShardState {
     enforced: Enforced,
     pub lineage: Lineage,
     pub losses: Losses,
+    #[serde(with = "FieldSince::<19>")]
+    pub backups: Backups,
 }
 
 impl ShardState {
@@ -134,6 +140,7 @@ impl ShardState {
             enforced: Enforced::default(),
             lineage: Lineage::default(),
             losses: Losses::default(),
+            backups: Backups::default(),
         }
     }
 
@@ -201,11 +208,25 @@ impl ShardState {
         };
         let appended = Batch::new(proposal.commands.iter().map(run_len).sum());
         let mut effects = Effects { appended, stored: Vec::new(), others: Vec::new() };
+        if !self.backups.is_empty() {
+            self.lapse_backups(&mut effects.others);
+        }
         let mut outcomes = Vec::with_capacity(proposal.commands.len());
         for command in proposal.commands {
             // Any other command may read the tags, or change which of them can be written.
             if effects.appended.is_full(&self.tags) || !matches!(command, Command::Append(_)) {
                 effects.appended.drain(&mut self.tags, &self.clock, &mut take);
+            }
+            if !self.backups.is_empty() {
+                let raised_to = command.vet_all_but_run().unwrap_or_default().max(self.last_stamp);
+                if self.backups.is_cut_due(raised_to) && !matches!(command, Command::Backup(_)) {
+                    effects.appended.drain(&mut self.tags, &self.clock, &mut take);
+                    self.pass_cuts(raised_to);
+                }
+                if self.backups.delays(&command) {
+                    outcomes.push(Err(Refusal::Busy));
+                    continue;
+                }
             }
             outcomes.push(self.execute(command, &mut effects));
             effects.stored.drain(..).for_each(|slice| take(slice.mark.stamp, &[slice]));
@@ -260,7 +281,9 @@ impl ShardState {
             Command::Release(holds) => {
                 holds.into_iter().for_each(|(holder, tag)| self.tags.release(tag, holder));
             }
-            Command::Trim(trims) => self.trim(trims, effects),
+            Command::Trim(trims) => {
+                trims.into_iter().for_each(|(tag, to)| self.trim(tag, to, &mut effects.others));
+            }
             Command::Expire { version, trims } => self.expire(version, &trims, effects)?,
             Command::Enforce(policy) => self.enforce(*policy, effects)?,
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
@@ -272,6 +295,7 @@ impl ShardState {
                 return Ok(Answer::Sealed(self.seal(what, first_producer, effects)?.into()));
             }
             Command::Adopt(handover) => self.adopt(*handover, effects),
+            Command::Backup((id, step)) => return self.step_backup(id, step, &mut effects.others),
             Command::SkipOffsets(floor) => {
                 self.tags.skip_offsets(floor);
                 effects.others.push(Effect::OffsetsSkipped);

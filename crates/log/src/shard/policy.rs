@@ -8,7 +8,7 @@ use crate::{Policy, Refusal, Spaces, Stamp, Tag};
 /// What a shard keeps of its latest policy, apart from what that retired.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Enforced {
-    version: u64,
+    pub version: u64,
     pub closed: Spaces,
 }
 
@@ -44,18 +44,12 @@ impl ShardState {
         effects: &mut Effects,
     ) -> Result<(), Refusal> {
         self.enforced.check_version(version)?;
-        self.trim(trims.iter().map(|&(tag, through, _)| (tag, through)).collect(), effects);
         for &(tag, through, offset) in trims {
-            self.tags.note_expired(tag, through, offset);
-        }
-        Ok(())
-    }
-
-    pub(super) fn trim(&mut self, trims: Vec<(Tag, Stamp)>, effects: &mut Effects) {
-        for (tag, through) in trims {
-            if let Some(through) = self.tags.trim(tag, through) {
-                effects.others.push(Effect::Trimmed(tag, through));
+            if self.backups.admit_expiry(tag, through) {
+                self.trim(tag, through, &mut effects.others);
+                self.tags.note_expired(tag, through, offset);
             }
         }
+        Ok(())
     }
 }

@@ -30,7 +30,7 @@ pub(crate) struct Tags {
     retired_through: Stamp,
     /// No local tag's next slice gets a lower offset.
     #[serde(with = "FieldSince::<19>")]
-    offset_floor: u64,
+    pub(super) offset_floor: u64,
 }
 
 /// What every slice needs comes first, in the cache line of the map's key or the next.
@@ -373,15 +373,19 @@ impl Tags {
         }
     }
 
-    /// The new trim point, if it has risen.
-    pub(super) fn trim(&mut self, tag: Tag, wanted: Stamp) -> Option<Stamp> {
-        let state = self.states.get_mut(&tag)?;
+    /// How far holds let a tag be trimmed towards `wanted`, if that is any further than it is.
+    pub(super) fn trim_point(&self, tag: Tag, wanted: Stamp) -> Option<Stamp> {
+        let state = self.states.get(&tag)?;
         let holds = state.holds.iter().map(|&(_, stamp)| stamp);
         let through = holds.fold(wanted.min(state.last.stamp), Stamp::min);
-        (through > state.trimmed.max(state.arrival.0)).then(|| {
-            state.trimmed = through;
-            through
-        })
+        (through > state.trimmed.max(state.arrival.0)).then_some(through)
+    }
+
+    /// The new trim point, if it has risen.
+    pub(super) fn trim(&mut self, tag: Tag, wanted: Stamp) -> Option<Stamp> {
+        let through = self.trim_point(tag, wanted)?;
+        self.states.get_mut(&tag)?.trimmed = through;
+        Some(through)
     }
 }
 

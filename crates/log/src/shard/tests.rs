@@ -1,5 +1,6 @@
 //! The rules of a shard, one by one.
 
+mod backups;
 mod gaps;
 
 use super::*;

@@ -111,6 +111,12 @@ impl Writers {
         Ok(fence)
     }
 
+    /// The writers of space 0 use the shard's Raft term for their claim, and a new log begins in term 1.
+    pub fn restart_terms(&mut self) {
+        let by_term = self.writers.iter_mut().filter(|(id, _)| id.space() == 0);
+        by_term.for_each(|(_, writer)| writer.claim = writer.claim.min(1));
+    }
+
     /// Takes no new [bound](Append::is_bound) run from any instance that there is now.
     pub fn interrupt_all(&mut self) {
         self.last_cold_start = Some(LastColdStart::default());

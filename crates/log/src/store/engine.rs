@@ -366,6 +366,12 @@ impl Store {
         Some(Job { pages: self.pages.clone(), work })
     }
 
+    /// The next job that only reads. Even a store that is read-only gives those out here.
+    pub(crate) fn poll_read_job(&mut self) -> Option<Job> {
+        let work = Work::Query(Box::new(self.reads.poll()?));
+        Some(Job { pages: self.pages.clone(), work })
+    }
+
     /// Takes back a job that has run.
     pub fn handle_done(&mut self, done: Done) {
         match done.0 {

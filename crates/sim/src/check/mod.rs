@@ -67,6 +67,8 @@ pub enum Promise {
     Retention,
     /// Nothing is written to what has been confirmed as deleted, removed, or a job's output.
     Deletion,
+    /// A complete backup stays so, and a cluster that is restored from it goes on from its cut.
+    Backups,
     /// Everything gets done once faults stop.
     Progress,
     /// No assertion in the product fails.

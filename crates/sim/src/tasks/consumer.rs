@@ -21,6 +21,13 @@ pub(super) struct Output {
     pub windows: BTreeMap<(Tag, u64), Window<u32, u64>>,
 }
 
+impl Output {
+    /// The offset after the last entry of each partition.
+    pub fn end_offsets(&self) -> BTreeMap<Tag, u64> {
+        self.entries.keys().map(|&(tag, offset)| (tag, offset + 1)).collect()
+    }
+}
+
 pub(super) struct Consumer {
     pub output: Output,
     /// When each payment's entry was read.

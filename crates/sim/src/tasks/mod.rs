@@ -12,6 +12,7 @@ mod crowd;
 mod fleet;
 mod growth;
 mod job;
+pub(crate) mod live_backup;
 mod producer;
 mod threads;
 mod trial;
@@ -55,6 +56,7 @@ pub struct Setup {
 }
 
 /// The job, its producer and consumer, and who should be running its tasks.
+#[derive(Clone)]
 pub struct Deployment {
     catalog: Catalog,
     job: Arc<Job>,

@@ -81,6 +81,17 @@ impl Producer {
         self.partitions[partition].saved = kept;
     }
 
+    /// How many events of each partition have been acknowledged.
+    pub fn acknowledged(&self) -> impl Iterator<Item = (Tag, u64)> {
+        self.partitions.iter().map(|partition| (partition.tag, partition.saved as u64))
+    }
+
+    /// Takes over these payments, of which a restored cluster has `count` in each partition.
+    pub fn resume(&mut self, sent: Vec<Vec<Payment>>, count: impl Fn(Tag) -> u64) {
+        self.sent = sent;
+        self.partitions.iter_mut().for_each(|it| it.saved = count(it.tag) as usize);
+    }
+
     pub fn has_saved_all(&self) -> bool {
         self.partitions.iter().all(|it| it.saved >= self.sent[it.tag.index() as usize].len())
     }

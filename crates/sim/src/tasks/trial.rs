@@ -55,15 +55,14 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
             manager.deployment.pay(world, partition, account);
         }
     }
-    let Manager { mut deployment, frozen, .. } = manager;
-    frozen.into_keys().for_each(|worker| world.resume(worker));
+    let mut deployment = manager.finish(world);
     nemesis.calm_down(world)?;
     grower.finish(world, &mut deployment)?;
     count_trims(world, &deployment)?;
     Ok(deployment.finish(world))
 }
 
-fn draw_setup(world: &mut World) -> Setup {
+pub(super) fn draw_setup(world: &mut World) -> Setup {
     let (shards, rng) = (u32::from(world.shape().shards - 1).max(1), &mut world.rng);
     let partitions = shards + rng.random_range(0..=2);
     let tasks = [2 * shards, partitions + shards, 2 * partitions][rng.random_range(0..3)];
@@ -72,8 +71,8 @@ fn draw_setup(world: &mut World) -> Setup {
 }
 
 /// A controller with poor judgement.
-struct Manager {
-    deployment: Deployment,
+pub(super) struct Manager {
+    pub deployment: Deployment,
     /// How often it does something, as a share of its chances.
     zeal: f64,
     /// When each frozen worker wakes. It hears nothing until some time after that.
@@ -81,7 +80,7 @@ struct Manager {
 }
 
 impl Manager {
-    fn new(world: &mut World, mut deployment: Deployment) -> Self {
+    pub fn new(world: &mut World, mut deployment: Deployment) -> Self {
         let workers = [(); WORKERS].map(|()| deployment.hire(world));
         for task in deployment.tasks() {
             deployment.assign(task, workers[world.rng.random_range(0..WORKERS)]);
@@ -90,7 +89,13 @@ impl Manager {
         Self { deployment, zeal, frozen: BTreeMap::new() }
     }
 
-    fn meddle(&mut self, world: &mut World) {
+    /// Wakes every worker that is frozen, and meddles no more.
+    pub fn finish(self, world: &mut World) -> Deployment {
+        self.frozen.into_keys().for_each(|worker| world.resume(worker));
+        self.deployment
+    }
+
+    pub fn meddle(&mut self, world: &mut World) {
         let now = world.now();
         self.frozen.extract_if(.., |_, until| *until <= now).for_each(|it| world.resume(it.0));
         let worker = self.anyone(world);

@@ -9,6 +9,7 @@ mod clock_operator;
 mod hosts;
 mod machines;
 mod network;
+mod restore;
 mod twins;
 mod wiretap;
 

@@ -1,8 +1,10 @@
 //! The simulator's tests: a fixed sample of seeds, the planted bugs, and the scripted scenarios.
 
 mod awaited_input;
+mod backups;
 mod clean_stops;
 mod clocks;
+mod cold_copies;
 mod crowd;
 mod deferred_copies;
 mod doubtful_founders;

@@ -159,3 +159,11 @@ fn a_shuffle_that_swaps_slices_reorders_an_account() {
 fn a_weak_fence_makes_a_zombies_output_visible() {
     is_found(Bug::WeakFence, Promise::NoZombies);
 }
+
+#[test]
+fn a_cut_by_position_alone_has_offsets_committed_for_rows_that_it_lacks() {
+    let bug = Some(Bug::CutsThroughCommits);
+    let trial = |seed| Trial { subject: Subject::Backup, bug, ..Trial::new(seed) };
+    let mut breaches = (0..300).flat_map(|seed| trial(seed).run().breaches);
+    assert!(breaches.any(|breach| breach.story.contains("is committed, not made")));
+}

@@ -149,3 +149,10 @@ fn a_vouch_counts_for_a_returning_replica_that_still_remembers_a_dead_leader() {
     let breaches = Trial::new(81014262).run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
 }
+
+#[test]
+fn a_job_goes_on_exactly_once_from_backups_and_cold_copies_that_are_taken_under_faults() {
+    let branches =
+        ["backup: interrupted", "takes a new cut", "cold copy taken", "some of the work done"];
+    passes_and_reaches(Subject::Backup, 12, &branches);
+}

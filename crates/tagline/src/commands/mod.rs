@@ -1,6 +1,7 @@
 //! The subcommands, a file each.
 
 mod arguments;
+mod backup;
 mod certs;
 mod clock;
 mod drain;
@@ -10,6 +11,7 @@ mod mounts;
 mod next_second;
 mod node;
 mod remove;
+mod restore;
 mod settings;
 mod shard;
 mod silent_peers;
@@ -49,6 +51,10 @@ pub enum Command {
     Remove(remove::Args),
     /// Wait until all is up and has caught up, so that the next process can be restarted
     Wait(wait::Args),
+    /// Copy the running cluster as of one position, or check such a copy
+    Backup(backup::Args),
+    /// Make a new cluster's folders from a backup, or from copies of a stopped cluster's folders
+    Restore(restore::Args),
     /// Show or change the cluster's settings
     Settings(settings::Args),
     /// Have the log take its nodes' time, after a jump of their clocks or a long outage
@@ -83,6 +89,8 @@ impl Command {
             Self::Drain(args) => drain::run(args).await,
             Self::Remove(args) => remove::run(args).await,
             Self::Wait(args) => wait::run(args).await,
+            Self::Backup(args) => backup::run(args).await,
+            Self::Restore(args) => restore::run(&args),
             Self::Settings(args) => settings::run(args).await,
             Self::Clock(args) => clock::run(args).await,
             Self::Certs(args) => certs::run(&args),

@@ -165,6 +165,7 @@ async fn give_up_lost_records(admin: &Admin, status: &NodeStatus) -> anyhow::Res
 }
 
 async fn serve(args: Serve) -> anyhow::Result<()> {
+    super::restore::check_complete(&args.dir)?;
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let has_restarted = !is_empty(&args.dir);

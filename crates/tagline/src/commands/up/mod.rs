@@ -1,7 +1,7 @@
 //! `tagline up`: a cluster of real processes on this machine.
 
 mod child;
-mod shape;
+pub(super) mod shape;
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -60,6 +60,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     fs::create_dir_all(&args.dir).with_context(|| format!("creating {}", args.dir.display()))?;
     let dir = args.dir.canonicalize()?;
+    super::restore::check_complete(&dir)?;
     let lock = File::create(dir.join("up.lock"))?;
     let in_use = || format!("{} is in use by another `tagline up`", dir.display());
     patiently(|| lock.try_lock()).await.ok().with_context(in_use)?;
@@ -70,6 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         patiently(|| TcpListener::bind(&address)).await.with_context(taken)?;
     }
     shape.save(&dir)?;
+    super::restore::finish_pending(&dir, &shape)?;
     let nodes = shape.node_commands(&dir, args.disk_quota);
     let workers = shape.worker_commands(&dir, args.worker_threads, args.worker_memory);
     let program = std::env::current_exe()?;

@@ -32,7 +32,7 @@ pub struct Args {
     shards: Option<u16>,
     /// Copies of each shard: 1, 3 or 5 [default: 3, or 1 with fewer log nodes]
     #[arg(long, value_name = "N")]
-    replicas: Option<u16>,
+    pub replicas: Option<u16>,
     /// Workers [default: by the number of cores]
     #[arg(long, value_name = "W")]
     workers: Option<u16>,
@@ -56,29 +56,57 @@ pub struct Shape {
     pub founders: u16,
     pub log_nodes: u16,
     pub shards: u16,
-    replicas: u16,
+    pub replicas: u16,
     pub workers: u16,
     racks: u16,
     pub is_secure: bool,
+    /// Set from a restore until the first `up`, which may still choose the ports.
+    #[serde(default)]
+    awaits_ports: bool,
 }
 
 impl Shape {
     /// The shape that `dir` remembers, as far as `args` may change it, or else a new one.
     pub fn load(dir: &Path, args: &Args) -> anyhow::Result<Self> {
-        let path = dir.join(FILE);
-        let shape = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Self::new(args),
-            read => {
-                let saved = read.and_then(|bytes| Ok(serde_json::from_slice::<Self>(&bytes)?));
-                saved.with_context(|| format!("reading {}", path.display()))?.resume(args)?
-            }
+        let shape = match Self::saved(dir)? {
+            Some(saved) => saved.resume(args)?,
+            None => Self::new(args),
         };
-        let last = shape.port.max(shape.advertise_port).checked_add(shape.log_nodes - 1);
-        ensure!(last.is_some(), "there are not {} ports from {} up", shape.log_nodes, shape.port);
-        let founders =
-            shape.founders().map(|it| it.parse()).collect::<Result<Vec<Founder>, _>>()?;
-        genesis(&founders, shape.shards, shape.replicas.into())?;
-        Ok(shape)
+        shape.checked_founders().map(|_| shape)
+    }
+
+    /// The shape that `dir` remembers, if any.
+    pub fn saved(dir: &Path) -> anyhow::Result<Option<Self>> {
+        let path = dir.join(FILE);
+        let saved = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        saved.map(Some).with_context(|| format!("reading {}", path.display()))
+    }
+
+    /// The shape of a cluster that is restored from a backup with so many data shards.
+    pub fn restored(
+        args: &Args,
+        name: &str,
+        shards: u16,
+        was_secure: bool,
+    ) -> anyhow::Result<Self> {
+        ensure!(
+            args.shards.is_none_or(|given| given == shards),
+            "the backup has {shards} data shards; `tagline shard add` makes more after the restore"
+        );
+        let (name, is_secure) = (name.into(), was_secure || args.secure);
+        Ok(Self { name, shards, is_secure, awaits_ports: true, ..Self::new(args) })
+    }
+
+    /// The first log nodes, unless they cannot make a cluster of this shape.
+    pub fn checked_founders(&self) -> anyhow::Result<Vec<Founder>> {
+        let last = self.port.max(self.advertise_port).checked_add(self.log_nodes - 1);
+        ensure!(last.is_some(), "there are not {} ports from {} up", self.log_nodes, self.port);
+        let founders = self.founders().map(|it| it.parse()).collect::<Result<Vec<Founder>, _>>()?;
+        genesis(&founders, self.shards, self.replicas.into())?;
+        Ok(founders)
     }
 
     fn new(args: &Args) -> Self {
@@ -95,10 +123,16 @@ impl Shape {
             workers: args.workers.unwrap_or(by_cores),
             racks: args.racks.unwrap_or(3),
             is_secure: args.secure,
+            awaits_ports: false,
         }
     }
 
-    fn resume(self, args: &Args) -> anyhow::Result<Self> {
+    fn resume(mut self, args: &Args) -> anyhow::Result<Self> {
+        if std::mem::take(&mut self.awaits_ports) {
+            let proxied = Some(self.advertise_port).filter(|&it| it != self.port);
+            self.port = args.port.unwrap_or(self.port);
+            self.advertise_port = args.advertise_port.or(proxied).unwrap_or(self.port);
+        }
         let fixed = [
             ("--port", args.port, self.port),
             ("--advertise-port", args.advertise_port, self.advertise_port),

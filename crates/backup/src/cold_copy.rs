@@ -1,0 +1,187 @@
+//! Copies of the data directories of a cluster whose nodes had all stopped, or been killed.
+//!
+//! Each shard is taken from its newest log, as an election would choose it. That log has every
+//! acknowledged record only if the copies include a majority of the shard's voters, so fewer are refused.
+//! Slices that are damaged there are read from another replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tagline_log::backup::{CopiedDirectory, RetainedTag, ShardSnapshot};
+use tagline_log::store::{Disk, Page};
+use tagline_log::{ClusterIdentity, Mark, ShardId, Slice, Stamp, Tag};
+
+use crate::{BackupError, RestoreSource};
+
+/// The data directories of one cluster. They are only read.
+pub struct ColdCopy {
+    location: String,
+    cluster: ClusterIdentity,
+    directories: Vec<Mutex<CopiedDirectory>>,
+    snapshots: BTreeMap<ShardId, ShardSnapshot>,
+    /// For each shard, the directories that have a prefix of its newest log. That log's own is first.
+    holders: BTreeMap<ShardId, Vec<usize>>,
+}
+
+impl ColdCopy {
+    /// Opens the directories, and checks that they add up to one cluster at one moment.
+    pub fn open(location: String, disks: Vec<Arc<dyn Disk>>) -> Result<Self, BackupError> {
+        let refuse = |fault: String| BackupError::Incomplete { path: location.clone(), fault };
+        let opened = disks.into_iter().filter_map(|disk| CopiedDirectory::open(disk).transpose());
+        let mut directories = opened.collect::<Result<Vec<_>, _>>()?;
+        directories.sort_by_key(|directory| directory.identity.node);
+        let cluster = only_cluster(&directories).map_err(refuse)?;
+        let found = directories.iter().flat_map(|directory| directory.replicas.keys().copied());
+        let (mut snapshots, mut holders) = (BTreeMap::new(), BTreeMap::new());
+        for shard in BTreeSet::from_iter(found.chain([ShardId::CONTROL])) {
+            let (snapshot, indexes) = choose_log(shard, &directories).map_err(refuse)?;
+            snapshots.insert(shard, snapshot);
+            holders.insert(shard, indexes);
+        }
+        let directories = directories.into_iter().map(Mutex::new).collect();
+        let copy = Self { location, cluster, directories, snapshots, holders };
+        copy.check_against_catalog().map(|()| copy)
+    }
+
+    /// Notices copies that were made at different times, as far as the catalog can tell.
+    fn check_against_catalog(&self) -> Result<(), BackupError> {
+        let catalog = self.catalog()?;
+        if let Some(shard) = catalog.shards.keys().find(|it| !self.snapshots.contains_key(it)) {
+            return Err(self.refuse(lacks_majority(*shard)));
+        }
+        for (shard, snapshot) in &self.snapshots {
+            let directory = self.directories[self.holders[shard][0]].lock();
+            let commit_point = catalog.milestones.get(shard);
+            let is_older = commit_point.is_some_and(|&it| !directory.replicas[shard].includes(it));
+            let is_unlisted = !catalog.shards.contains_key(shard)
+                || snapshot.retained().iter().any(|it| it.tag.space() >= catalog.next_space());
+            let is_newer =
+                catalog.version > 0 && is_unlisted || snapshot.policy_version() > catalog.version;
+            if is_older || is_newer {
+                let age = if is_older { "older" } else { "newer" };
+                return Err(self.refuse(format!(
+                    "shard {shard} is {age} than the catalog. Stop every node before copying any"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The page after `last` and above `after`, from the first replica that has it without a hole.
+    fn next_page(
+        &self,
+        shard: ShardId,
+        retained: &RetainedTag,
+        (after, last): (Stamp, Option<Mark>),
+    ) -> Option<Page> {
+        let is_whole = |page: &Page| {
+            let mut last = last;
+            page.slices.iter().all(|it| retained.may_follow(last.replace(it.mark), it.mark))
+                && page.through > after
+                && (page.through < retained.last.stamp || retained.may_end_with(last))
+        };
+        let read = |&index: &usize| self.directories[index].lock().read(shard, retained.tag, after);
+        self.holders[&shard].iter().filter_map(read).find(is_whole)
+    }
+
+    fn refuse(&self, fault: String) -> BackupError {
+        BackupError::Incomplete { path: self.location.clone(), fault }
+    }
+}
+
+/// The directories must be in order of node.
+fn only_cluster(directories: &[CopiedDirectory]) -> Result<ClusterIdentity, String> {
+    for pair in directories.windows(2) {
+        let (first, second) = (&pair[0].identity, &pair[1].identity);
+        if first.cluster != second.cluster {
+            return Err(format!(
+                "they are of two clusters, {} and {}",
+                first.cluster, second.cluster
+            ));
+        } else if first.node == second.node {
+            return Err(format!("two of them are of node {}", first.node));
+        }
+    }
+    let first = directories.first().ok_or("none of them says which cluster it is of")?;
+    Ok(first.identity.cluster.clone())
+}
+
+/// Gives the shard's state, and its [holders](ColdCopy::holders).
+fn choose_log(
+    shard: ShardId,
+    directories: &[CopiedDirectory],
+) -> Result<(ShardSnapshot, Vec<usize>), String> {
+    let found =
+        directories.iter().enumerate().filter_map(|(at, it)| Some((at, it.replicas.get(&shard)?)));
+    let mut found = Vec::from_iter(found);
+    found.sort_by_key(|(_, replica)| std::cmp::Reverse(replica.end));
+    let replicas = Vec::from_iter(found.iter().map(|&(_, replica)| replica));
+    let newest = replicas.first().filter(|newest| newest.is_confirmed_by(&replicas));
+    let newest = newest.ok_or_else(|| lacks_majority(shard))?;
+    if replicas.iter().any(|replica| replica.conflicts_with(newest)) {
+        return Err(format!("they are of different histories of shard {shard}"));
+    }
+    let snapshot = ShardSnapshot::decode(&newest.snapshot.encode(), shard);
+    let holders = found.iter().filter(|(_, replica)| newest.extends(replica)).map(|&(at, _)| at);
+    Ok((
+        snapshot.ok_or_else(|| format!("the state of shard {shard} is unsound"))?,
+        holders.collect(),
+    ))
+}
+
+fn lacks_majority(shard: ShardId) -> String {
+    format!(
+        "most replicas of shard {shard} are missing or damaged, so acknowledged records could be \
+         lost. Give the folder of every node"
+    )
+}
+
+impl RestoreSource for ColdCopy {
+    fn location(&self) -> String {
+        self.location.clone()
+    }
+
+    fn cluster(&self) -> &ClusterIdentity {
+        &self.cluster
+    }
+
+    fn snapshots(&self) -> &BTreeMap<ShardId, ShardSnapshot> {
+        &self.snapshots
+    }
+
+    fn highest_stamp(&self) -> Stamp {
+        self.snapshots.values().map(ShardSnapshot::highest_stamp).max().unwrap_or_default()
+    }
+
+    fn bytes_of(&self, shard: ShardId) -> u64 {
+        let bytes = |retained: &RetainedTag| {
+            let page = self.next_page(shard, retained, (retained.trimmed, None))?;
+            Some(retained.total_bytes.saturating_sub(page.slices.first()?.mark.bytes_before))
+        };
+        self.snapshots[&shard].retained().iter().filter_map(bytes).sum()
+    }
+
+    fn read_tags(
+        &self,
+        shard: ShardId,
+        is_wanted: &dyn Fn(Tag) -> bool,
+        progress: &dyn Fn(u64),
+        take: &mut dyn FnMut(Vec<Slice>) -> Result<(), BackupError>,
+    ) -> Result<(), BackupError> {
+        for retained in self.snapshots[&shard].retained().iter().filter(|it| is_wanted(it.tag)) {
+            let (tag, mut after, mut last) = (retained.tag, retained.trimmed, None);
+            while after < retained.last.stamp {
+                let damaged = || {
+                    self.refuse(format!("tag {tag} is damaged in every replica of shard {shard}"))
+                };
+                let Page { slices, through } =
+                    self.next_page(shard, retained, (after, last)).ok_or_else(damaged)?;
+                (after, last) = (through, slices.last().map(|slice| slice.mark).or(last));
+                progress(slices.iter().map(|slice| slice.data.len() as u64).sum());
+                take(slices)?;
+            }
+        }
+        Ok(())
+    }
+}
