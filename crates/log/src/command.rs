@@ -118,7 +118,8 @@ pub enum Command<B = Bytes> {
     },
     /// Has every local tag of the shard, even one that is written later, go on at this offset or
     /// above. See [`offset_floor`](crate::offset_floor). Gives [`Answer::Done`].
-    SkipOffsets(#[serde(with = "VariantSince::<19>")] u64),
+    #[serde(with = "VariantSince::<19>")]
+    SkipOffsets(u64),
     /// Stores a reading of a clock, and asks how the shard has treated producers. Gives
     /// [`Answer::Ticked`].
     #[serde(with = "VariantSince::<19>")]

@@ -6,8 +6,10 @@ mod parent;
 mod tally;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tagline_log::{FORMAT, OLDEST_FORMAT, WIRE_VERSION};
 use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
 use tagline_security::ClusterArg;
 use tagline_stream::program::parse_with_config;
@@ -15,9 +17,16 @@ use tagline_stream::program::parse_with_config;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (release, build) = (env!("CARGO_PKG_VERSION"), env!("TAGLINE_BUILD"));
+    format!(
+        "{release} ({build}; disk format {FORMAT}, opens {OLDEST_FORMAT} to {FORMAT}; wire version {WIRE_VERSION})"
+    )
+});
+
 /// Exactly-once stream processing on a replicated, tagged log.
 #[derive(clap::Parser)]
-#[command(name = "tagline", version)]
+#[command(name = "tagline", version = VERSION.as_str())]
 struct Cli {
     #[command(flatten)]
     logs: LogArgs,

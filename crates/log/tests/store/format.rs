@@ -30,9 +30,8 @@ fn the_same_writes_give_the_same_files_until_the_format_rises() {
     let files = contents(&used_disk());
     assert!(files.keys().any(|it| matches!(it, FileName::Table(_))));
     let checksum = crc_fast::crc32_iscsi(&files.into_values().flatten().collect::<Vec<_>>());
-    let advice =
-        "raise FORMAT, unless earlier builds of it can read these files, and this one theirs";
-    assert_eq!((FORMAT, checksum), (19, 0), "{advice}");
+    let advice = "if this format was released, raise FORMAT, and go on reading the old files";
+    assert_eq!((FORMAT, checksum), (19, 4_261_161_816), "{advice}");
 }
 
 #[test]
@@ -47,5 +46,23 @@ fn a_folder_of_another_build_is_refused_and_unchanged_even_if_that_has_our_numbe
         let error = Store::open(Arc::new(disk.clone()), &identity(), StoreConfig::tiny()).err();
         assert!(matches!(error, Some(OpenError::OtherFormat { version, .. }) if version == format));
         assert!(contents(&disk) == before);
+    }
+}
+
+#[test]
+fn an_older_folder_names_this_format_before_anything_new_is_written_to_it() {
+    let disk = used_disk();
+    let manifests = [0, 1].map(FileName::Manifest);
+    for file in manifests {
+        let mut bytes = contents(&disk).remove(&file).unwrap();
+        bytes[12..16].copy_from_slice(&OLDEST_FORMAT.to_le_bytes());
+        let end = 20 + u32::from_le_bytes(bytes[16..20].try_into().unwrap()) as usize;
+        let checksum = crc_fast::crc32_iscsi(&bytes[12..end]);
+        bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
+        disk.write(file, 0, &bytes).unwrap();
+    }
+    Store::open(Arc::new(disk.clone()), &identity(), StoreConfig::tiny()).unwrap();
+    for file in manifests {
+        assert_eq!(contents(&disk)[&file][12..16], FORMAT.to_le_bytes());
     }
 }

@@ -1,122 +1,72 @@
-//! No encoding changes unless [`FORMAT`] rises.
+//! This build still reads what each release stored.
 //!
-//! Most encodings follow from the declarations of types, so those are read from the source. What a
-//! task encodes by hand is sampled. Both are compared with the record for this format, in this
-//! folder. The store's files and the packing of records are pinned by the log's own tests.
+//! Most encodings follow from the declarations of types, so those are read from the source, and
+//! compared with the record of each released format in this folder. What is encoded by hand, and what
+//! the bytes mean, is checked by billing on from a [data directory](folders) of each release.
+//! `docs/formats.md` says what to do when one of these tests fails.
+
+mod folders;
+mod shapes;
+#[expect(dead_code, reason = "these tests need few of its requests")]
+#[path = "../kafka/wire.rs"]
+mod wire;
+
+mod harness {
+    /// Generous, since nothing here tests speed.
+    pub const PATIENCE: std::time::Duration = std::time::Duration::from_secs(60);
+}
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use quote::ToTokens;
-use serde_json::json;
-use syn::{Attribute, Fields, Item};
-use tagline_billing::BILLING;
-use tagline_log::FORMAT;
-use tagline_stream::{JobSpec, Rehearsal};
+use tagline_log::{FORMAT, OLDEST_FORMAT};
 
-/// The crates that store things, or send them to other processes.
-const CRATES: [&str; 4] = ["control", "kafka", "log", "stream"];
-/// Its types are only ever printed.
-const EXEMPT: &str = "control/src/status/mod.rs";
+use shapes::{shape, shapes};
 
-fn spell(code: &impl ToTokens) -> String {
-    code.to_token_stream().to_string().replace(' ', "")
+fn path_of(format: u32, extension: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format/{format}.{extension}"))
 }
 
-fn spell_options(attributes: &[Attribute]) -> String {
-    attributes.iter().filter(|it| it.path().is_ident("serde")).map(spell).collect()
+/// Every format before this build's was released, and its own was if it has been frozen.
+fn released_formats() -> impl Iterator<Item = u32> {
+    (OLDEST_FORMAT..=FORMAT).filter(|&it| it < FORMAT || path_of(it, "txt").exists())
 }
 
-fn spell_fields(fields: &Fields) -> String {
-    let fields = fields.iter().map(|field| {
-        let name = field.ident.as_ref().map_or(String::new(), |name| format!("{name}: "));
-        format!("{}{name}{}", spell_options(&field.attrs), spell(&field.ty))
-    });
-    let fields = Vec::from_iter(fields).join(", ");
-    if fields.is_empty() { fields } else { format!("({fields})") }
-}
-
-/// All that decides how a type is encoded, if it is.
-fn shape(item: &Item) -> Option<String> {
-    let (attributes, name, body) = match item {
-        Item::Struct(it) => (&it.attrs, &it.ident, spell_fields(&it.fields)),
-        Item::Enum(it) => {
-            let variants = it.variants.iter().map(|it| {
-                format!("{}{}{}", spell_options(&it.attrs), it.ident, spell_fields(&it.fields))
-            });
-            (&it.attrs, &it.ident, format!(" = {}", Vec::from_iter(variants).join(" | ")))
-        }
-        _ => return None,
-    };
-    let mut derives = attributes.iter().filter(|it| it.path().is_ident("derive"));
-    let is_encoded = derives.any(|it| spell(it).contains("Serialize"));
-    is_encoded.then(|| format!("{}{name}{body}", spell_options(attributes)))
-}
-
-fn items(path: &Path) -> Vec<Item> {
-    if path.is_dir() {
-        fs::read_dir(path).unwrap().flat_map(|it| items(&it.unwrap().path())).collect()
-    } else if path.extension().is_some_and(|it| it == "rs") && !path.ends_with(EXEMPT) {
-        syn::parse_file(&fs::read_to_string(path).unwrap()).unwrap().items
-    } else {
-        Vec::new()
-    }
-}
-
-/// A crate's encoded types, and the aliases that they mention.
-fn shapes(source: &Path) -> Vec<String> {
-    let items = items(source);
-    let shapes = Vec::from_iter(items.iter().filter_map(shape));
-    let words =
-        BTreeSet::from_iter(shapes.iter().flat_map(|it| it.split(|c: char| !c.is_alphanumeric())));
-    let aliases = items.iter().filter_map(|item| match item {
-        Item::Type(it) if words.contains(&*it.ident.to_string()) => {
-            Some(format!("{} is {}", it.ident, spell(&it.ty)))
-        }
-        _ => None,
-    });
-    aliases.chain(shapes.iter().cloned()).collect()
-}
-
-/// The changelogs and shuffles of a job that has seen one event of each kind.
-fn samples() -> Vec<String> {
-    let spec = JobSpec { partitions: Some(1), tasks: Some(2), ..JobSpec::default() };
-    let mut job = Rehearsal::with(BILLING, &spec).unwrap();
-    let events = [
-        ("budgets", json!({"advertiser": "a", "budget": 5, "ts": 1})),
-        ("bids", json!({"bid_id": "b", "advertiser": "a", "price": 1, "ts": 2})),
-        ("impressions", json!({"impression_id": "i", "advertiser": "a", "cpc": 7, "ts": 3})),
-        ("clicks", json!({"click_id": "c", "impression_id": "i", "ts": 4})),
-        ("clicks", json!({"click_id": "early", "impression_id": "j", "ts": 5})),
-    ];
-    events.iter().for_each(|(stream, event)| job.send(stream, "i", event));
-    job.run();
-    let internal = job.stored().filter(|it| tagline_batch::Batch::parse(&it.data).is_err());
-    internal.map(|it| format!("slice of {}: {:x}", it.tag, it.data)).collect()
+/// Whether this run is to record the newest format as released.
+fn is_freezing() -> bool {
+    std::env::var_os("FREEZE_FORMAT").is_some()
 }
 
 #[test]
-fn what_is_stored_and_sent_is_encoded_as_recorded_for_this_format() {
-    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let of_crate = |name| {
-        let shapes = shapes(&here.join("..").join(name).join("src"));
-        shapes.into_iter().map(move |shape| format!("{name}: {shape}"))
-    };
-    let now: BTreeSet<_> = CRATES.into_iter().flat_map(of_crate).chain(samples()).collect();
+fn every_type_of_a_released_format_has_gained_only_what_is_marked_as_later() {
+    if is_freezing() {
+        let lines = BTreeSet::from_iter(shapes(FORMAT).map(|line| line + "\n"));
+        fs::write(path_of(FORMAT, "txt"), String::from_iter(lines)).unwrap();
+    }
+    for format in released_formats() {
+        let now = BTreeSet::from_iter(shapes(format));
+        let recorded = fs::read_to_string(path_of(format, "txt")).unwrap();
+        let lost = Vec::from_iter(recorded.lines().filter(|&it| !now.contains(it))).join("\n");
+        assert!(
+            lost.is_empty(),
+            "{lost}\nFormat {format} was released with these types, and they have changed. See docs/formats.md"
+        );
+    }
+}
 
-    let path = here.join(format!("tests/format/{FORMAT}.txt"));
-    let Ok(recorded) = fs::read_to_string(&path) else {
-        fs::write(&path, String::from_iter(now.iter().flat_map(|line| [line, "\n"]))).unwrap();
-        panic!("format {FORMAT} is now recorded in {}; commit that", path.display());
+#[test]
+fn a_shape_survives_marked_additions_and_no_others() {
+    let shape_in_18 = |declaration: &str| {
+        shape(&syn::parse_str(&format!("#[derive(Serialize)] {declaration}")).unwrap(), 18)
     };
-    let recorded: BTreeSet<_> = recorded.lines().map(String::from).collect();
-    let signed = |line| format!("{} {line}\n", if now.contains(line) { '+' } else { '-' });
-    let changes: String = recorded.symmetric_difference(&now).map(signed).collect();
-    assert!(
-        changes.is_empty(),
-        "{changes}\nRaise tagline_log::FORMAT, delete {}, and run this again. Keep the number only \
-         if every build that has it can read what this one writes, and the reverse",
-        path.display()
-    );
+    let (field, variant) = ("FieldSince::<19>", "VariantSince::<19>");
+    let (field, variant) =
+        (format!("#[serde(with = {field:?})]"), format!("#[serde(with = {variant:?})]"));
+    let (record, choice) = (shape_in_18("struct S { a: u8 }"), shape_in_18("enum E { A }"));
+    assert_eq!(shape_in_18(&format!("struct S {{ {field} b: u8, a: u8 }}")), record);
+    assert_ne!(shape_in_18("struct S { a: u8, b: u8 }"), record);
+    assert_eq!(shape_in_18(&format!("enum E {{ A, {variant} B(u8) }}")), choice);
+    assert_ne!(shape_in_18(&format!("enum E {{ {variant} B(u8), A }}")), choice);
+    assert_ne!(shape_in_18("enum E { A, B(u8) }"), choice);
 }
