@@ -81,6 +81,7 @@ class Refusals(unittest.TestCase):
         for words in (node, ["worker", "--name", "w", "--cluster", address]):
             process = self.enterContext(subprocess.Popen([PROGRAM, *words], stdout=log, stderr=log, env=os.environ | {"TAGLINE_LOG": "trace"}))
             self.addCleanup(process.kill)
+        cluster.insist("init")
         cluster.insist("job", "start", "billing", "--partitions", 1)
         cluster.insist("stream", "write", "clicks", "nonsense")
         wait_for("a reject", lambda: cluster.insist("stream", "read", "rejects").stdout)

@@ -19,8 +19,8 @@ use tagline_control::{CATALOG_TAG, Catalog, Entry, Founder, genesis};
 use tagline_log::backup::{RestoredDirectory, ShardSnapshot};
 use tagline_log::store::{Disk, Identity, StoreConfig};
 use tagline_log::{
-    ClusterId, ClusterIdentity, MAX_OFFSET_FLOOR, NodeId, OFFSET_FLOOR_PER_MS, ShardId, Stamp,
-    Topology, WriterId, format, offset_floor,
+    ClusterId, ClusterIdentity, DiskId, MAX_OFFSET_FLOOR, NodeId, OFFSET_FLOOR_PER_MS, ShardId,
+    Stamp, Topology, WriterId, format, offset_floor,
 };
 
 use crate::layout::checksum;
@@ -76,12 +76,15 @@ impl<'a> Restore<'a> {
         let NewCluster { identity, founders, replicas, time_ms } = cluster;
         let (catalog, old) = (source.catalog()?, source.snapshots());
         let first = genesis(&founders, (old.len() as u16).saturating_sub(1).max(1), replicas)?;
-        let topology = Topology {
+        let mut topology = Topology {
             // Above that of the topology that a founder works out from its arguments.
             version: catalog.topology_version().max(first.version) + 1,
             shards: old.keys().copied().zip(first.shards.into_values()).collect(),
             ..first
         };
+        topology.declare_disks(
+            &founders.iter().map(|it| (it.id, disk_id(identity.id, it.id))).collect(),
+        );
         let floor = old.values().map(ShardSnapshot::offset_floor).max().unwrap_or(0);
         let then = Origin { time_ms: source.time_ms(), stamp: source.highest_stamp(), floor };
         let Origin { time_ms, stamp, floor } = then.advanced_to(time_ms)?;
@@ -118,6 +121,7 @@ impl<'a> Restore<'a> {
         config: StoreConfig,
         progress: &dyn Fn(u64),
     ) -> Result<(), BackupError> {
+        let config = StoreConfig { disk_id: disk_id(self.bootstrap.identity.id, node), ..config };
         let mut directory = RestoredDirectory::create(disk, self.bootstrap.owner(node), config)?;
         for shard in self.bootstrap.shards_of(node) {
             let mut import = |slices| Ok(directory.import(slices)?);
@@ -126,6 +130,11 @@ impl<'a> Restore<'a> {
         }
         Ok(directory.sync()?)
     }
+}
+
+/// The id of a restored directory. It is as random as the cluster's, and every machine works out the same.
+fn disk_id(cluster: ClusterId, node: NodeId) -> DiskId {
+    DiskId::drawn((cluster.0 as u64).wrapping_add(node.0.into()))
 }
 
 impl Bootstrap {

@@ -13,6 +13,7 @@ mod edit;
 mod entry;
 mod founding;
 mod growth;
+pub mod init;
 mod input_report;
 pub mod lag;
 mod partitioning;

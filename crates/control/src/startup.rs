@@ -1,23 +1,16 @@
 //! Which cluster a starting node is of, decided from its folder and from what other nodes say.
 //!
-//! A cluster is created in three steps, each of which survives a crash:
-//!
-//! 1. Once every other founder has answered that its folder is empty, the founder with the lowest
-//!    node id draws a cluster id and formats its folder with it.
-//! 2. The others see that, and format theirs.
-//! 3. Once all have, the first founder starts, and the others follow.
-//!
-//! So no cluster runs until every founder has its id on disk. An empty folder beside a cluster that
-//! has run is therefore a lost disk, and never a reason to create another cluster. Its node says so
-//! in every shard, so a shard that has lost most of its disks stops, and does not start afresh.
+//! No answer makes it create a cluster: only [`tagline init`](crate::init) does. Nor does it judge
+//! whether an empty folder is new or stands in for a lost one. It gives the folder an id, and each
+//! shard decides whether that disk counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::store::{FolderState, Identity};
-use tagline_log::{ClusterId, ClusterIdentity, Introduction, NodeId, Topology};
+use tagline_log::{ClusterId, ClusterIdentity, Founding, Introduction, NodeId, Topology};
 
 /// A node that needs only a second opinion asks this many others, however large the cluster.
-const SAMPLE: usize = 8;
+pub(crate) const SAMPLE: usize = 8;
 
 /// The answers of other nodes, by the address that was asked.
 pub type Answers = BTreeMap<String, Introduction>;
@@ -37,19 +30,17 @@ pub struct Startup {
     pub genesis: Option<Topology>,
     /// Addresses of other nodes, if it joins.
     pub seeds: Vec<String>,
-    /// Whether an empty node may join on the word of a minority.
-    pub force_join: bool,
 }
 
 /// What a starting node does next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Format the folder for this cluster, and decide again.
-    Format(ClusterIdentity),
+    /// Store an id for the empty folder, and decide again.
+    Prepare,
     /// Open the store. Without a topology, the node goes by the one in its folder.
     Start(ClusterIdentity, Option<Topology>),
-    /// Note in the empty folder that anything may be lost, and open the store.
-    Rejoin(ClusterIdentity, Topology),
+    /// Store this cluster in the empty or prepared folder, and open the store.
+    Join(ClusterIdentity, Topology),
     /// Ask again. The text says what the node is waiting for.
     Wait(String),
     /// Most of the nodes that answered run another cluster. That can still change.
@@ -65,12 +56,11 @@ impl Startup {
             FolderState::Used(_, topology) => Some(topology),
             _ => None,
         };
-        let needs_all = stored.is_none() && self.is_first_founder();
         let mut addresses = BTreeSet::new();
         let nodes = |topology: &Topology| Vec::from_iter(topology.nodes.values().cloned());
         for list in self.genesis.iter().chain(stored).map(nodes).chain([self.seeds.clone()]) {
             let others = list.into_iter().filter(|address| *address != self.address);
-            addresses.extend(others.take(if needs_all { usize::MAX } else { SAMPLE }));
+            addresses.extend(others.take(SAMPLE));
         }
         if folder.owner().is_none() {
             let clusters = clusters_that_have_run(answers);
@@ -91,15 +81,19 @@ impl Startup {
         }
     }
 
-    /// Decides what to do. `random` becomes the id, if this is the moment to create a cluster.
-    pub fn decide(&self, folder: &FolderState, answers: &Answers, random: u128) -> Step {
+    /// Decides what to do.
+    pub fn decide(&self, folder: &FolderState, answers: &Answers) -> Step {
         match folder.owner() {
-            Some(owner) => self.resume(folder, &owner.cluster, answers),
-            None if clusters_that_have_run(answers).is_empty() => {
-                self.create(folder, answers, random)
-            }
+            Some(owner) => self.resume(&owner.cluster, answers),
+            None if clusters_that_have_run(answers).is_empty() => self.wait_for_cluster(folder),
             None => self.join(folder, answers),
         }
+    }
+
+    /// What a founder tells `tagline init`.
+    pub fn founding(&self) -> Option<Box<Founding>> {
+        let (name, topology) = (self.name.clone()?, self.genesis.clone()?);
+        Some(Box::new(Founding { name, cluster_id: self.id, topology }))
     }
 
     /// Whether the command line allows the node to be of `cluster`.
@@ -115,7 +109,7 @@ impl Startup {
     }
 
     /// For a folder that says which cluster it is of.
-    fn resume(&self, folder: &FolderState, cluster: &ClusterIdentity, answers: &Answers) -> Step {
+    fn resume(&self, cluster: &ClusterIdentity, answers: &Answers) -> Step {
         let is_ours = |peer: &Introduction| cluster_of(peer) == Some(cluster);
         let ours = 1 + count(answers.values().filter(|peer| is_ours(peer)));
         // A node that is only starting has no say, so a foreign folder cannot hold others up.
@@ -131,53 +125,35 @@ impl Startup {
             return if against > ours { Step::Outvoted(reason) } else { Step::Wait(reason) };
         }
         let newest = clusters_that_have_run(answers).get(cluster).map(|(topology, _)| *topology);
-        let is_founding = matches!(folder, FolderState::Formatted(_)) && self.genesis.is_some();
-        match newest {
-            Some(topology) if is_founding => self.start(cluster, topology),
-            None if is_founding && !self.is_first_founder() => {
-                Step::Wait("waiting for the first founder to start the cluster".into())
-            }
-            None if is_founding => match self.other_founders_not(answers, is_ours) {
-                missing if missing.is_empty() => Step::Start(cluster.clone(), self.genesis.clone()),
-                missing => Step::Wait(format!("creating a cluster takes every founder: {missing}")),
-            },
-            _ => Step::Start(cluster.clone(), newest.or(self.genesis.as_ref()).cloned()),
-        }
+        Step::Start(cluster.clone(), newest.cloned())
     }
 
-    /// For an empty or damaged folder, when some node has run. Whoever is silent or empty too may
-    /// be of the right cluster, so it takes most of the nodes, or most of one shard's replicas.
+    /// For a folder that names no cluster, when some node's does. That one may be a stray folder, and
+    /// whoever is silent may be of the right cluster. So unless the cluster is named by `--cluster-id`,
+    /// or itself names this disk, it takes most of the nodes, or most of one shard's replicas.
     fn join(&self, folder: &FolderState, answers: &Answers) -> Step {
         let is_backed = |topology: &Topology, voters: &BTreeSet<NodeId>| {
             let mut others = BTreeSet::from_iter(topology.nodes.keys());
             let is_new = !others.remove(&self.node);
-            // Mounting a disk will not mend a damaged folder, so it does not wait for its like.
-            if *folder == FolderState::Damaged {
-                for peer in answers.values().filter(|peer| cluster_of(peer).is_none()) {
-                    others.remove(&peer.node);
-                }
+            for peer in answers.values().filter(|peer| cluster_of(peer).is_none()) {
+                others.remove(&peer.node);
             }
-            let mut shards = topology.shards.values();
+            let is_own = |&disk| *folder == FolderState::Prepared(disk);
             is_new
                 || 2 * voters.len() > others.len()
-                || shards.any(|place| is_most_of(voters, &place.replicas, self.node))
+                || topology.shards.values().any(|place| {
+                    place.disks.get(&self.node).is_some_and(is_own)
+                        || is_most_of(voters, &place.replicas, self.node)
+                })
         };
         let mut clusters = clusters_that_have_run(answers);
-        clusters.retain(|_, (topology, voters)| self.force_join || is_backed(topology, voters));
+        clusters
+            .retain(|it, (topology, voters)| self.id == Some(it.id) || is_backed(topology, voters));
         let found = clusters.keys().next().copied();
         clusters.retain(|cluster, _| self.accepts(cluster));
         match (clusters.pop_first(), found) {
-            (Some((cluster, (topology, voters))), _) if clusters.is_empty() => {
-                // The flag may be left over from another loss. It gives up nothing unless it is needed.
-                let is_forced = !is_backed(topology, &voters);
-                // Even a node that holds no replica: what it is given goes when its disk is mounted.
-                let has_lost = topology.nodes.contains_key(&self.node) && !is_forced;
-                match self.start(cluster, topology) {
-                    Step::Start(..) if has_lost && *folder == FolderState::Empty => {
-                        Step::Rejoin(cluster.clone(), topology.clone())
-                    }
-                    step => step,
-                }
+            (Some((cluster, (topology, _))), _) if clusters.is_empty() => {
+                self.enter(folder, cluster.clone(), topology.clone())
             }
             (Some(_), _) => Step::Wait(format!(
                 "the other nodes are of different clusters: {}. Stop the wrong ones, or give \
@@ -189,83 +165,48 @@ impl Startup {
                  --cluster-id ask for"
             )),
             (None, None) => Step::Wait(format!(
-                "this node's folder names no cluster, and it joins one only when most of the other \
-                 nodes, or of one shard's, are of it: {}. Start them on their own disks. If those are lost for good, \
-                 --force-join goes on without the records that only they held. To create a new \
-                 cluster, empty every founder's folder",
+                "this node's folder names no cluster, and too few other nodes answer to tell which is \
+                 the right one: {}. Start the others, or give --cluster-id",
                 describe(answers)
             )),
         }
     }
 
-    /// For an empty or damaged folder, when no node that has run answers.
-    fn create(&self, folder: &FolderState, answers: &Answers, random: u128) -> Step {
+    /// For a folder that names no cluster, when no node answers whose folder does.
+    fn wait_for_cluster(&self, folder: &FolderState) -> Step {
         if self.genesis.is_none() && self.seeds.is_empty() {
             return Step::Refuse("the folder names no cluster; give --create or --join".into());
         }
-        let (Some(name), Some(_), FolderState::Empty) = (&self.name, &self.genesis, folder) else {
-            return Step::Wait(
-                "the folder is empty or damaged, and no other node says which cluster this is. If \
-                 every node's folder is lost, move them away and create a new cluster"
-                    .into(),
-            );
-        };
-        let is_unused = |peer: &Introduction| {
-            matches!(peer.folder, FolderState::Empty | FolderState::Formatted(_))
-        };
-        let missing = self.other_founders_not(answers, is_unused);
-        let drawn = BTreeSet::from_iter(answers.values().filter_map(cluster_of));
-        match (Vec::from_iter(drawn).as_slice(), self.id) {
-            (_, Some(id)) => Step::Wait(format!(
-                "this node's folder is empty, and no node of cluster {id} answers. Is the disk \
-                 mounted? With --cluster-id a node never creates a cluster"
-            )),
-            _ if !missing.is_empty() => {
-                Step::Wait(format!("creating a cluster takes every founder: {missing}"))
+        Step::Wait(match (folder, self.id) {
+            (FolderState::Damaged, _) => {
+                "the folder is damaged, and no other node says which cluster this is. If every node's \
+                 folder is lost, move them away and create a new cluster"
+                    .into()
             }
-            ([], _) if self.is_first_founder() => Step::Format(ClusterIdentity::new(name, random)),
-            ([], _) => Step::Wait("waiting for the first founder to create the cluster".into()),
-            ([cluster], _) if self.accepts(cluster) => Step::Format((*cluster).clone()),
-            _ => Step::Wait(format!(
-                "the founders disagree: {}. Give them the same --name, and empty their folders",
-                describe(answers)
-            )),
-        }
+            (_, Some(id)) => format!(
+                "this node's folder is empty, and no node of cluster {id} answers. Is the disk mounted?"
+            ),
+            _ => "this node's folder is empty, and no node of a cluster answers. If the cluster has run \
+                  before, mount its disks and restart its nodes. If it is new, run `tagline init`"
+                .into(),
+        })
     }
 
-    /// Starts for the first time in a cluster that has run, unless `--create` describes another.
-    fn start(&self, cluster: &ClusterIdentity, topology: &Topology) -> Step {
-        match self.genesis.as_ref().is_none_or(|first| has_grown_from(first, topology)) {
-            true => Step::Start(cluster.clone(), Some(topology.clone())),
-            false => Step::Refuse(format!(
+    /// Starts for the first time in a cluster that exists, unless `--create` describes another.
+    fn enter(&self, folder: &FolderState, cluster: ClusterIdentity, topology: Topology) -> Step {
+        if self.genesis.as_ref().is_some_and(|first| !has_grown_from(first, &topology)) {
+            Step::Refuse(format!(
                 "cluster {cluster} was created with other founders, --shards or --replicas"
-            )),
+            ))
+        } else if *folder == FolderState::Damaged {
+            Step::Start(cluster, Some(topology))
+        } else {
+            Step::Join(cluster, topology)
         }
-    }
-
-    fn is_first_founder(&self) -> bool {
-        self.genesis.as_ref().is_some_and(|first| first.nodes.keys().next() == Some(&self.node))
-    }
-
-    /// Describes the founders that were asked, and have not given an answer that `is_wanted`.
-    fn other_founders_not(
-        &self,
-        answers: &Answers,
-        is_wanted: impl Fn(&Introduction) -> bool,
-    ) -> String {
-        let founders = self.genesis.iter().flat_map(|first| &first.nodes);
-        let asked = if self.is_first_founder() { usize::MAX } else { SAMPLE };
-        let others = founders.filter(|&(&node, _)| node != self.node).take(asked);
-        let missing = others.filter_map(|(&node, address)| match answers.get(address) {
-            Some(peer) if peer.node == node && is_wanted(peer) => None,
-            Some(peer) => Some(describe([(address, peer)])),
-            None => Some(format!("node {node} at {address} does not answer")),
-        });
-        Vec::from_iter(missing.take(SAMPLE)).join(", ")
     }
 }
 
-fn cluster_of(peer: &Introduction) -> Option<&ClusterIdentity> {
+pub(crate) fn cluster_of(peer: &Introduction) -> Option<&ClusterIdentity> {
     peer.folder.owner().map(|Identity { cluster, .. }| cluster)
 }
 
@@ -305,10 +246,12 @@ fn has_grown_from(first: &Topology, topology: &Topology) -> bool {
     shards.map(|place| &place.founders).eq(first.shards.values().map(|place| &place.founders))
 }
 
-fn describe<'a>(answers: impl IntoIterator<Item = (&'a String, &'a Introduction)>) -> String {
+pub(crate) fn describe<'a>(
+    answers: impl IntoIterator<Item = (&'a String, &'a Introduction)>,
+) -> String {
     let each = answers.into_iter().take(SAMPLE).map(|(address, peer)| {
         let state = match &peer.folder {
-            FolderState::Empty => "has an empty folder".into(),
+            FolderState::Empty | FolderState::Prepared(_) => "has an empty folder".into(),
             FolderState::Damaged => "has a damaged folder".into(),
             FolderState::Formatted(owner) | FolderState::Used(owner, _) => {
                 format!("is of cluster {}", owner.cluster)

@@ -1,18 +1,22 @@
-//! Founders that decide on late and missing answers, and crash at any step.
+//! Founders and `tagline init` take their steps in random orders, with power cuts between any two of
+//! them and in the middle of writes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use rand::prelude::*;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tagline_control::init::{InitStep, next_step};
 use tagline_control::startup::{Answers, Startup, Step};
 use tagline_control::{Founder, genesis};
-use tagline_log::store::{FolderState, Identity};
-use tagline_log::{ClusterIdentity, Introduction, NodeId, Topology};
+use tagline_log::store::{FolderState, Identity, MemoryDisk, Store, StoreConfig};
+use tagline_log::{ClusterId, ClusterIdentity, DiskId, InitRequest, Introduction, NodeId};
 
-/// A founder's folder, and its process if it has one.
+/// A founder's disk, and its process if it has one.
 struct Machine {
     startup: Startup,
-    folder: FolderState,
+    disk: MemoryDisk,
     process: Process,
 }
 
@@ -26,6 +30,10 @@ enum Process {
 
 struct World {
     machines: Vec<Machine>,
+    /// The answers that each running `tagline init` has gathered in this round.
+    inits: Vec<Answers>,
+    /// Their requests, which may arrive at any later time.
+    requests: Vec<(String, InitRequest)>,
     rng: SmallRng,
     /// Every cluster in which a node has started.
     started: BTreeSet<ClusterIdentity>,
@@ -43,170 +51,229 @@ impl World {
                 id: None,
                 genesis: Some(genesis(&founders, 2, 1).unwrap()),
                 seeds: Vec::new(),
-                force_join: false,
             };
-            Machine { startup, folder: FolderState::Empty, process: Process::Down }
+            Machine { startup, disk: MemoryDisk::new(seed), process: Process::Down }
         };
-        let machines = founders.iter().map(machine).collect();
-        Self { machines, rng: SmallRng::seed_from_u64(seed), started: BTreeSet::new() }
+        let (machines, rng) =
+            (founders.iter().map(machine).collect(), SmallRng::seed_from_u64(seed));
+        Self { machines, inits: Vec::new(), requests: Vec::new(), rng, started: BTreeSet::new() }
     }
 
-    fn introduction(&self, address: &str) -> Option<Introduction> {
-        let machine = self.machines.iter().find(|it| it.startup.address == address)?;
-        let (node, is_running) = (machine.startup.node, machine.process == Process::Running);
-        let folder = if is_running { machine.used() } else { machine.folder.clone() };
-        (machine.process != Process::Down).then_some(Introduction { node, folder, is_running })
+    /// A cluster that two commands have raced to create.
+    fn created(founders: u32, seed: u64) -> Self {
+        let mut world = Self::new(founders, seed);
+        assert_eq!(world.run(2), [], "{founders} founders, seed {seed}");
+        world
     }
 
-    /// One machine takes one step. With `is_rough` it may crash, or decide without some answers.
-    fn step(&mut self, is_rough: bool) {
-        let at = self.rng.random_range(0..self.machines.len());
-        let machine = &self.machines[at];
-        let process = match &machine.process {
-            _ if is_rough && self.rng.random_ratio(1, 30) => Process::Down,
-            Process::Down => Process::Starting(Answers::new()),
-            Process::Running => {
-                self.machines[at].folder = machine.used();
-                Process::Running
-            }
-            Process::Starting(answers) => {
-                let mut answers = answers.clone();
-                let addresses = machine.startup.addresses(&machine.folder, &answers).into_iter();
-                let unheard = addresses.filter(|address| !answers.contains_key(address));
-                let next = unheard.filter_map(|it| Some((it.clone(), self.introduction(&it)?)));
-                match Vec::from_iter(next).choose(&mut self.rng) {
-                    Some(answer) if !(is_rough && self.rng.random_ratio(1, 20)) => {
-                        answers.extend([answer.clone()]);
-                        Process::Starting(answers)
-                    }
-                    _ => self.decide(at, &answers),
-                }
-            }
-        };
-        self.machines[at].process = process;
+    /// Adds one answer, or returns false if the round is over. A rough one may end early.
+    fn gather(&mut self, answers: &mut Answers, asked: BTreeSet<String>, is_rough: bool) -> bool {
+        let unheard = Vec::from_iter(self.machines.iter().filter(|it| {
+            let address = &it.startup.address;
+            it.process != Process::Down && asked.contains(address) && !answers.contains_key(address)
+        }));
+        let is_cut_short = is_rough && self.rng.random_ratio(1, 20);
+        let next = unheard.choose(&mut self.rng).filter(|_| !is_cut_short);
+        answers.extend(next.map(|it| it.answer()));
+        next.is_some()
     }
 
-    fn decide(&mut self, at: usize, answers: &Answers) -> Process {
-        let machine = &mut self.machines[at];
-        let formatted = |cluster| Identity { cluster, node: machine.startup.node };
-        match machine.startup.decide(&machine.folder, answers, self.rng.random()) {
-            Step::Format(cluster) => machine.folder = FolderState::Formatted(formatted(cluster)),
-            Step::Start(cluster, _) | Step::Rejoin(cluster, _) => {
-                self.started.insert(cluster.clone());
-                if machine.folder.owner().is_none() {
-                    machine.folder = FolderState::Formatted(formatted(cluster));
-                }
-                return Process::Running;
-            }
-            Step::Wait(_) | Step::Outvoted(_) => {}
-            Step::Refuse(reason) => panic!("{reason}"),
+    fn step_init(&mut self, at: usize, is_rough: bool) {
+        let mut answers = std::mem::take(&mut self.inits[at]);
+        let all = self.machines.iter().map(|it| it.startup.address.clone()).collect();
+        if self.gather(&mut answers, all, is_rough) {
+            self.inits[at] = answers;
+        } else if let InitStep::Send(to, request) =
+            next_step(&answers, ClusterId(self.rng.random()))
+        {
+            let reached = to.into_iter().filter(|_| !is_rough || self.rng.random_ratio(9, 10));
+            self.requests.extend(reached.map(|address| (address, request.clone())));
         }
-        Process::Starting(Answers::new())
     }
 
-    /// Runs with crashes, and then without. Gives the nodes that are not running in the end.
-    fn run(&mut self) -> Vec<NodeId> {
-        let steps = self.machines.len().pow(2) * 40;
-        (0..self.rng.random_range(0..steps)).for_each(|_| self.step(true));
-        (0..steps).for_each(|_| self.step(false));
+    fn step_machine(&mut self, at: usize, is_rough: bool) {
+        let machine = &mut self.machines[at];
+        self.machines[at].process = match std::mem::replace(&mut machine.process, Process::Down) {
+            _ if is_rough && self.rng.random_ratio(1, 30) => {
+                machine.disk.crash();
+                Process::Down
+            }
+            Process::Down => Process::Starting(Answers::new()),
+            Process::Running => Process::Running,
+            Process::Starting(mut answers) => {
+                let asked = machine.startup.addresses(&machine.folder(), &answers);
+                match self.gather(&mut answers, asked, is_rough) {
+                    true => Process::Starting(answers),
+                    false => self.decide(at, &answers, is_rough),
+                }
+            }
+        };
+    }
+
+    fn decide(&mut self, at: usize, answers: &Answers, is_rough: bool) -> Process {
+        let machine @ Machine { startup, disk, .. } = &self.machines[at];
+        let (folder, mut requests) =
+            (machine.folder(), self.requests.extract_if(.., |it| it.0 == startup.address));
+        let ordered = requests.find_map(|(_, it)| startup.handle_init(&it, &folder, answers).ok());
+        let config =
+            StoreConfig { disk_id: DiskId::drawn(self.rng.random()), ..StoreConfig::tiny() };
+        let loses_power = is_rough && self.rng.random_ratio(1, 4);
+        if loses_power {
+            disk.fail_after(self.rng.random_range(0..12));
+        }
+        let (written, cluster) = match ordered.unwrap_or_else(|| startup.decide(&folder, answers)) {
+            Step::Prepare => (Store::prepare(disk, &config), None),
+            Step::Join(cluster, topology) => {
+                let owner = Identity { cluster, node: startup.node };
+                (Store::found(disk, &owner, &topology, &config), Some(owner.cluster))
+            }
+            Step::Start(cluster, _) => (Ok(()), Some(cluster)),
+            Step::Wait(_) | Step::Outvoted(_) => (Ok(()), None),
+            Step::Refuse(reason) => panic!("{reason}"),
+        };
+        if loses_power {
+            disk.crash();
+            return Process::Down;
+        }
+        written.unwrap();
+        self.started.extend(cluster.clone());
+        cluster.map_or(Process::Starting(Answers::new()), |_| Process::Running)
+    }
+
+    /// Runs so many commands, with crashes and then without. Gives the nodes that do not run in the end.
+    fn run(&mut self, inits: usize) -> Vec<NodeId> {
+        (self.inits, self.requests) = (vec![Answers::new(); inits], Vec::new());
+        let actors = self.machines.len() + inits;
+        let steps = actors.pow(2) * 40;
+        let rough_steps = self.rng.random_range(0..steps);
+        for is_rough in (0..rough_steps + steps).map(|step| step < rough_steps) {
+            match self.rng.random_range(0..actors) {
+                actor if actor < inits => self.step_init(actor, is_rough),
+                actor => self.step_machine(actor - inits, is_rough),
+            }
+        }
         let idle = self.machines.iter().filter(|machine| machine.process != Process::Running);
         idle.map(|machine| machine.startup.node).collect()
     }
 
-    fn replace_folder(&mut self, at: usize, folder: FolderState) {
-        (self.machines[at].folder, self.machines[at].process) = (folder, Process::Down);
+    fn replace_disk(&mut self, at: usize, disk: MemoryDisk) {
+        (self.machines[at].disk, self.machines[at].process) = (disk, Process::Down);
+    }
+
+    fn is_untouched(&self) -> bool {
+        self.machines.iter().all(|it| it.folder() == FolderState::Empty)
+    }
+
+    fn refusal_of_init(&self) -> String {
+        match next_step(&self.machines.iter().map(Machine::answer).collect(), ClusterId(1)) {
+            InitStep::Refuse(reason) => reason,
+            other => panic!("{other:?}"),
+        }
     }
 }
 
 impl Machine {
-    fn used(&self) -> FolderState {
-        let owner = self.folder.owner().unwrap().clone();
-        FolderState::Used(owner, self.startup.genesis.clone().unwrap())
+    fn folder(&self) -> FolderState {
+        Store::inspect(&self.disk).unwrap()
+    }
+
+    fn answer(&self) -> (String, Introduction) {
+        let (node, is_running) = (self.startup.node, self.process == Process::Running);
+        let (folder, founding) = (self.folder(), self.startup.founding().filter(|_| !is_running));
+        (self.startup.address.clone(), Introduction { node, folder, is_running, founding })
     }
 }
 
 #[test]
-fn founders_that_crash_at_any_step_all_end_up_in_one_cluster() {
-    for (founders, seeds) in [(1, 10), (2, 300), (3, 1000), (5, 200), (12, 5)] {
+fn founders_that_crash_at_any_step_all_end_up_in_one_cluster_that_names_their_disks() {
+    for (founders, seeds) in [(1, 100), (2, 300), (3, 1000), (5, 200), (12, 5)] {
         for seed in 0..seeds {
-            let mut world = World::new(founders, seed);
-            assert_eq!(world.run(), [], "{founders} founders, seed {seed}");
+            let world = World::created(founders, seed);
             assert_eq!(world.started.len(), 1, "{founders} founders, seed {seed}");
+            for machine in &world.machines {
+                let FolderState::Used(owner, topology) = machine.folder() else { panic!("unused") };
+                let opened =
+                    Store::open(Arc::new(machine.disk.clone()), &owner, StoreConfig::tiny());
+                let own = opened.unwrap().0.disk_id();
+                let mut held =
+                    topology.shards.values().filter(|it| it.founders.contains(&owner.node));
+                assert!(held.all(|it| it.disks[&owner.node] == own), "seed {seed}");
+            }
         }
     }
 }
 
 #[test]
-fn a_wiped_founder_rejoins_and_never_creates_a_second_cluster() {
-    for seed in 0..600 {
+fn founders_on_empty_folders_write_nothing_until_init_is_run() {
+    for seed in 0..50 {
         let mut world = World::new(3, seed);
-        world.run();
-        world.replace_folder(seed as usize % 3, FolderState::Empty);
-        assert_eq!(world.run(), [], "seed {seed}");
+        assert!(world.run(0).len() == 3 && world.is_untouched(), "seed {seed}");
+    }
+}
+
+#[test]
+fn init_creates_no_second_cluster_while_one_founder_has_its_disk() {
+    for seed in 0..600 {
+        let (mut world, unmounted) = (World::created(3, seed), 1 + seed as usize % 2);
+        for nth in 0..unmounted {
+            world.replace_disk((seed as usize + nth) % 3, MemoryDisk::new(seed));
+        }
+        assert_eq!(world.run(1), [], "seed {seed}");
         assert_eq!(world.started.len(), 1, "seed {seed}");
     }
 }
 
 #[test]
+fn init_is_refused_if_any_founder_knows_its_clusters_id() {
+    for at in 0..3 {
+        let mut world = World::new(3, 1);
+        world.machines[at].startup.id = Some(ClusterId(7));
+        assert!(world.run(1).len() == 3 && world.is_untouched());
+        assert!(world.refusal_of_init().contains("Is its disk mounted?"));
+    }
+}
+
+#[test]
+fn init_is_refused_if_the_founders_describe_different_clusters() {
+    let mut world = World::new(3, 1);
+    world.machines[2].startup.name = Some("other".into());
+    assert!(world.run(1).len() == 3 && world.is_untouched());
+    assert!(world.refusal_of_init().contains("node 3 at host-3:9092 disagrees"));
+}
+
+#[test]
 fn a_wiped_founder_never_joins_the_cluster_of_one_foreign_folder() {
     for seed in 0..600 {
-        let (mut world, mut other) = (World::new(3, seed), World::new(3, !seed));
-        world.run();
-        other.run();
+        let (mut world, other) = (World::created(3, seed), World::created(3, !seed));
         let (wiped, foreign) = (seed as usize % 3, (seed as usize + 1) % 3);
-        world.replace_folder(wiped, FolderState::Empty);
-        world.replace_folder(foreign, other.machines[foreign].used());
-        world.run();
-        assert_eq!(world.machines[wiped].folder, FolderState::Empty, "seed {seed}");
+        world.replace_disk(wiped, MemoryDisk::new(seed));
+        world.replace_disk(foreign, other.machines[foreign].disk.clone());
+        world.run(0);
+        assert_eq!(world.machines[wiped].folder(), FolderState::Empty, "seed {seed}");
     }
 }
 
 /// What node 3 of five does on an empty folder, when only `answering` do, and nodes 1 to 3 hold all.
-fn step_on_a_new_disk(answering: &[usize], force_join: bool) -> Step {
-    let mut world = World::new(5, 1);
-    world.run();
-    let mut topology = world.machines[0].startup.genesis.clone().unwrap();
-    topology.shards.values_mut().for_each(|place| place.replicas = [1, 2, 3].map(NodeId).into());
+fn step_on_a_new_disk(answering: &[usize], knows_id: bool) -> Step {
+    let world = World::created(5, 1);
     let answer = |&node: &usize| {
-        let Machine { startup, folder, .. } = &world.machines[node - 1];
-        let folder = FolderState::Used(folder.owner().unwrap().clone(), topology.clone());
-        (startup.address.clone(), Introduction { node: startup.node, folder, is_running: true })
+        let (address, mut answer) = world.machines[node - 1].answer();
+        let FolderState::Used(_, topology) = &mut answer.folder else { panic!("unused") };
+        topology.shards.values_mut().for_each(|it| it.replicas = [1, 2, 3].map(NodeId).into());
+        (address, answer)
     };
-    let startup = Startup { force_join, ..world.machines[2].startup.clone() };
-    startup.decide(&FolderState::Empty, &answering.iter().map(answer).collect(), 0)
+    let id = world.started.first().map(|it| it.id).filter(|_| knows_id);
+    let startup = Startup { id, ..world.machines[2].startup.clone() };
+    startup.decide(&FolderState::Empty, &answering.iter().map(answer).collect())
 }
 
 #[test]
 fn a_new_disk_rejoins_beside_its_shards_other_replicas_although_drained_nodes_are_off() {
-    assert!(matches!(step_on_a_new_disk(&[1, 2], false), Step::Rejoin(..)));
+    assert!(matches!(step_on_a_new_disk(&[1, 2], false), Step::Join(..)));
     assert!(matches!(step_on_a_new_disk(&[1], false), Step::Wait(_)));
 }
 
 #[test]
-fn an_empty_node_that_is_not_new_owns_up_to_its_loss_unless_it_is_forced() {
-    assert!(matches!(step_on_a_new_disk(&[1, 2, 4, 5], false), Step::Rejoin(..)));
-    assert!(matches!(step_on_a_new_disk(&[1], true), Step::Start(..)));
-    assert!(
-        matches!(step_on_a_new_disk(&[1, 2, 4, 5], true), Step::Rejoin(..)),
-        "it needs no force"
-    );
-}
-
-#[test]
-fn an_empty_node_that_holds_no_replica_owns_up_to_its_loss_unless_it_is_new() {
-    let mut world = World::new(5, 1);
-    world.run();
-    let mut topology = world.machines[0].startup.genesis.clone().unwrap();
-    topology.shards.values_mut().for_each(|place| place.replicas = [1, 2, 3].map(NodeId).into());
-    let step = |topology: &Topology| {
-        let answer = |Machine { startup, folder, .. }: &Machine| {
-            let folder = FolderState::Used(folder.owner().unwrap().clone(), topology.clone());
-            (startup.address.clone(), Introduction { node: startup.node, folder, is_running: true })
-        };
-        let answers = world.machines[..4].iter().map(answer).collect();
-        world.machines[4].startup.decide(&FolderState::Empty, &answers, 0)
-    };
-    assert!(matches!(step(&topology), Step::Rejoin(..)));
-    topology.nodes.remove(&NodeId(5));
-    assert!(matches!(step(&topology), Step::Start(..)));
+fn a_new_disk_that_is_told_the_clusters_id_needs_only_one_answer() {
+    assert!(matches!(step_on_a_new_disk(&[1], true), Step::Join(..)));
 }

@@ -3,13 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::store::Committed;
-use crate::{ClockNotice, ClockSkew, NodeId, ShardId};
+use crate::{ClockNotice, ClockSkew, DiskId, NodeId, ShardId};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     /// The node.
     pub id: NodeId,
+    /// The id of its data directory.
+    pub disk: DiskId,
     /// The version of the topology that it works towards.
     pub topology_version: u64,
     /// Its replicas.
@@ -29,6 +31,11 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Its disk, if all of its shards have enrolled it. Until then it may stand in for another.
+    pub fn enrolled_disk(&self) -> Option<DiskId> {
+        self.replicas.iter().all(|it| it.is_enrolled).then_some(self.disk)
+    }
+
     /// A replica for which a vouch would be a false word. It would do without peers that have not
     /// answered, although the node's disk is known not to be current.
     pub fn endangered_by_vouch(&self) -> Option<&ReplicaStatus> {
@@ -110,8 +117,10 @@ pub struct ReplicaStatus {
     pub conflicts_with: Vec<NodeId>,
     /// Whether it is empty, and peers that it waits for may alone have some commits. Vouching is no help.
     pub awaits_only_copy: bool,
-    /// Whether its disk is known to have lost entries, or came back empty, and that is not made up for.
+    /// Whether its disk is known to have lost entries, or is not the one that has its node's vote.
     pub has_lost: bool,
+    /// Whether the shard's log names its disk. Until then it only answers polls.
+    pub is_enrolled: bool,
     /// The last entry that it applied, named so that no other history has it.
     pub last_applied: Committed,
     /// The last [milestone](crate::protocol::Inquiry::Milestones) that it was told of.
@@ -135,9 +144,8 @@ pub enum Role {
     Follower,
     /// It takes appends.
     Leader,
-    /// Damage has taken entries that it may have acknowledged, and too many of its peers are
-    /// damaged too for anyone to tell. It backs no leader, and a move to it does not end, until
-    /// an operator vouches.
+    /// Its disk is damaged, or is not the one that the shard knows, and so are too many of its
+    /// peers'. It backs no leader until the right disks are back, or an operator gives them up.
     Stranded,
     /// It serves no client until it is mended. [`ReplicaStatus::halt`] says why.
     Halted,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ShardId};
+use crate::{DiskId, FieldSince, NodeId, ShardId};
 
 /// The wanted shape of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,13 @@ impl Topology {
         self.shards.keys().next_back().map_or(ShardId(0), |last| ShardId(last.0.saturating_add(1)))
     }
 
+    /// Names the disks on which all shards of a new cluster are created.
+    pub fn declare_disks(&mut self, disks: &BTreeMap<NodeId, DiskId>) {
+        for placement in self.shards.values_mut() {
+            *placement = std::mem::take(placement).on_disks(|node| disks.get(&node).copied());
+        }
+    }
+
     /// Whether it has not changed since its cluster was founded, except by its first branch.
     pub(crate) fn is_as_founded(&self) -> bool {
         self.version <= 1 + u64::from(!self.lineage.is_empty())
@@ -67,12 +74,22 @@ pub struct Placement {
     /// Nodes that must keep their copy although they are no longer wanted, because the leader has
     /// not yet reported that its voters are exactly `replicas`. Any other node deletes its copy.
     pub leaving: Vec<NodeId>,
+    /// The disks of the founders, on which the shard was created. Never changes: the shard's own log
+    /// records any that replace them. Empty for a shard of format 18.
+    #[serde(with = "FieldSince::<19>")]
+    pub disks: BTreeMap<NodeId, DiskId>,
 }
 
 impl Placement {
     /// A new shard on these nodes.
     pub fn new(replicas: Vec<NodeId>) -> Self {
-        Self { founders: replicas.clone(), replicas, leaving: Vec::new() }
+        Self { founders: replicas.clone(), replicas, ..Self::default() }
+    }
+
+    /// The same shard, created on the disks that `disk_of` names for its founders.
+    pub fn on_disks(self, disk_of: impl Fn(NodeId) -> Option<DiskId>) -> Self {
+        let disks = self.founders.iter().filter_map(|&node| Some((node, disk_of(node)?))).collect();
+        Self { disks, ..self }
     }
 
     /// Every node that has or should have a copy.

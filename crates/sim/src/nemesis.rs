@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tagline_log::store::{DiskSnapshot, FileName, OpenError};
-use tagline_log::{NodeId, ShardId, StartError};
+use tagline_log::{DiskId, NodeId, ShardId, StartError};
 
 use crate::audit::expect;
 use crate::operator::Harm;
@@ -28,7 +28,7 @@ const SICKNESS_TIME: Duration = ms(1000);
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
 /// Each fault, with its usual weight. It is given a victim, which is often a leader.
-const FAULTS: [(Fault, u32); 25] = [
+const FAULTS: [(Fault, u32); 26] = [
     (Nemesis::crash, 8),
     (Nemesis::crash_all, 1),
     (Nemesis::pause, 4),
@@ -50,6 +50,7 @@ const FAULTS: [(Fault, u32); 25] = [
     (Nemesis::try_backup, 1),
     (Nemesis::replace_running_node, 2),
     (Nemesis::unmount_most_disks, 1),
+    (Nemesis::mount_late, 2),
     (Nemesis::move_shard, 3),
     (Nemesis::destroy, 1),
     (Nemesis::stop_cleanly, 4),
@@ -81,6 +82,8 @@ pub(crate) struct Nemesis {
     /// When each stopped node is started again.
     restarts: BTreeMap<NodeId, Duration>,
     backups: BTreeMap<NodeId, DiskSnapshot>,
+    /// The disk that each node had before it last started on an empty one.
+    earlier_disks: BTreeMap<NodeId, (DiskId, DiskSnapshot)>,
     /// The disks that stay small when faults have ended.
     capacities: BTreeMap<NodeId, u64>,
 }
@@ -111,6 +114,7 @@ impl Nemesis {
             sequels: Vec::new(),
             restarts: BTreeMap::new(),
             backups: BTreeMap::new(),
+            earlier_disks: BTreeMap::new(),
             capacities: BTreeMap::new(),
         }
     }
@@ -184,6 +188,7 @@ impl Nemesis {
         self.operator = operator;
         self.sequels.clear();
         self.backups.clear();
+        self.earlier_disks.clear();
     }
 
     /// Ends every fault that can end. Bad clocks stay bad.
@@ -425,8 +430,11 @@ impl Nemesis {
 
     pub fn wipe(&mut self, world: &mut World, node: NodeId) {
         if self.operator.can_spare(world, node) {
-            self.operator.harmed.insert(node, Harm::Forgetful);
+            let harm = self.operator.harmed.insert(node, Harm::Forgetful);
             self.crash(world, node);
+            if harm != Some(Harm::Rotten) {
+                self.earlier_disks.insert(node, (world.disk_id(node), world.disk(node).snapshot()));
+            }
             world.mark(node, "fault: disk wiped", "");
             world.disk(node).wipe();
         }

@@ -197,12 +197,13 @@ async fn send_beat(
         None => *controller.insert(admin.client().leader(ShardId::CONTROL).await.ok()?),
     };
     let status = admin.client().status(id).await.ok()?;
+    let node = Node { disk: status.enrolled_disk(), ..node.clone() };
     let milestones = offers.due(&status);
     let led =
         status.replicas.into_iter().filter(|it| it.role == Role::Leader && it.learners.is_empty());
     let voters = led.map(|replica| (replica.shard, replica.voters)).collect();
     let (topology_version, symptom) = (status.topology_version, status.symptom);
-    let beat = NodeBeat { id, node: node.clone(), topology_version, voters, symptom, milestones };
+    let beat = NodeBeat { id, node, topology_version, voters, symptom, milestones };
     if last.as_ref().is_some_and(|(_, last)| *last == beat) {
         return Some(Reply::Noted);
     }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::{DiskId, FieldSince};
 
 use crate::Code;
 
@@ -21,6 +22,9 @@ pub struct Node {
     pub pid: u32,
     /// Its data folder.
     pub dir: String,
+    /// The id of its last folder that all of its shards had enrolled. New shards are created on it.
+    #[serde(with = "FieldSince::<19>")]
+    pub disk: Option<DiskId>,
 }
 
 impl Node {

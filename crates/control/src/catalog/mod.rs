@@ -92,7 +92,10 @@ pub struct Catalog {
 impl Catalog {
     /// The first catalog of a cluster that was created with this shape.
     pub fn founded(cluster: &str, topology: &Topology, settings: Settings) -> Self {
-        let node = |(&id, address): (_, &String)| (id, Arc::new(Node::at(address)));
+        let disk = |id| topology.shards.values().find_map(|place| place.disks.get(&id).copied());
+        let node = |(&id, address): (_, &String)| {
+            (id, Arc::new(Node { disk: disk(id), ..Node::at(address) }))
+        };
         Self {
             version: 1,
             cluster: cluster.into(),

@@ -43,7 +43,8 @@ use weights::Weights;
 use word::Word;
 
 use crate::{
-    Account, Catalog, Change, Edit, JobId, NodeBeat, Rejection, Reply, TaskId, WorkerBeat, WorkerId,
+    Account, Catalog, Change, Edit, JobId, Node, NodeBeat, Rejection, Reply, TaskId, WorkerBeat,
+    WorkerId,
 };
 
 /// How often [`Controller::handle_tick`] should be called.
@@ -297,8 +298,9 @@ impl Controller {
         let known = self.scribe.ahead().nodes.get(&beat.id);
         let known = known.filter(|known| known.address == beat.node.address);
         if let Some(known) = known.filter(|_| !self.scribe.is_backlogged()) {
-            if **known != beat.node {
-                self.scribe.stage([Change::Node(beat.id, Arc::new(beat.node.clone()))]);
+            let node = Node { disk: beat.node.disk.or(known.disk), ..beat.node.clone() };
+            if **known != node {
+                self.scribe.stage([Change::Node(beat.id, Arc::new(node))]);
             }
             self.stalls.handle_node(now, beat);
             let settled = self.healer.handle_beat(self.scribe.ahead(), beat);

@@ -83,7 +83,7 @@ impl Catalog {
             loads.remove(&next);
             chosen.push(next);
         }
-        Ok(Change::NewShard(shard, Placement::new(chosen)))
+        Ok(Change::NewShard(shard, Placement::new(chosen).on_disks(|id| self.nodes[&id].disk)))
     }
 
     /// The shard that a partition or a task is on.

@@ -1,6 +1,7 @@
 //! A cluster's state now, as `tagline status --json` prints it.
 
 pub(crate) mod certificates;
+mod disks;
 mod halts;
 mod inputs;
 mod losses;

@@ -341,7 +341,9 @@ impl Survey {
                      was neither wiped nor restored from a backup, run `tagline node vouch {id}`"
                 )
             }));
-            let stranded = node.replicas.iter().filter(|it| it.role == log::Role::Stranded);
+            warnings.extend(super::disks::warning(node));
+            let stranded =
+                node.replicas.iter().filter(|it| it.role == log::Role::Stranded && it.is_enrolled);
             warnings.extend(stranded.map(|ReplicaStatus { shard, leader, .. }| {
                 let trouble = if leader.is_some() { "cannot finish its move" } else { "has stopped" };
                 format!(

@@ -137,7 +137,12 @@ impl Door {
             None => {
                 let folder =
                     FolderState::Used(self.identity.clone(), self.topology.borrow().clone());
-                Greeting::Introduction(Introduction { node: *node, folder, is_running: true })
+                Greeting::Introduction(Introduction {
+                    node: *node,
+                    folder,
+                    is_running: true,
+                    founding: None,
+                })
             }
             Some((wanted, id)) if (wanted, id) == (cluster, node) => Greeting::Welcome,
             Some((wanted, id)) => Greeting::Refused(format!(

@@ -168,7 +168,10 @@ impl Stream {
         hello.await.unwrap_or(Err(WireError::Stalled))
     }
 
-    async fn be_greeted<M: DeserializeOwned>(&mut self, max_bytes: usize) -> Result<M, WireError> {
+    pub async fn be_greeted<M: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<M, WireError> {
         self.input.preamble().await?;
         self.input.frame(max_bytes).await?.pop().ok_or(WireError::Malformed)
     }

@@ -30,7 +30,7 @@ pub use discovery::discover;
 pub use door::MAX_REQUEST_BYTES;
 pub use frame::WireError;
 pub use guard::ADMISSION_TIME;
-pub use handshake::Introduction;
+pub use handshake::{Founding, InitCall, InitRequest, Introduction};
 pub use link::ConnectError;
 pub use receive_budget::RequestReader;
 pub use server::{Presence, Question, Server, ServerConfig};

@@ -164,6 +164,11 @@ impl Contact {
         given.chain(self.seen_at.addresses()).collect()
     }
 
+    /// The only cluster that it leads to, if it was given one or has met one.
+    pub fn cluster_id(&self) -> Option<ClusterId> {
+        self.cluster_id.get().copied()
+    }
+
     /// The same cluster and addresses, with other credentials.
     pub fn with_credentials(&self, credentials: Credentials) -> Self {
         Self { credentials, ..self.clone() }

@@ -40,9 +40,6 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub topology: Topology,
     pub store: Store,
-    /// Whether no earlier process has run on this folder, and this one's first topology listed the
-    /// node. One that was not listed took itself for new, perhaps on the word of a stale peer.
-    pub began_empty_and_listed: bool,
     pub health: Health,
     pub rng: SmallRng,
     pub ticks: u64,
@@ -99,8 +96,12 @@ impl Connection {
 impl Context {
     /// Where the shard should be. Nowhere, if the topology does not know it.
     pub fn placement(&self, shard: ShardId) -> &Placement {
-        static NOWHERE: Placement =
-            Placement { founders: Vec::new(), replicas: Vec::new(), leaving: Vec::new() };
+        static NOWHERE: Placement = Placement {
+            founders: Vec::new(),
+            replicas: Vec::new(),
+            leaving: Vec::new(),
+            disks: BTreeMap::new(),
+        };
         self.topology.shards.get(&shard).unwrap_or(&NOWHERE)
     }
 

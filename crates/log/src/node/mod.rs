@@ -7,7 +7,6 @@
 mod context;
 mod copy_pacer;
 mod envelope;
-mod loss_note;
 mod probes;
 mod push_limit;
 mod requests;
@@ -108,8 +107,6 @@ pub struct Node {
     pub(crate) certificate_expiry_s: Option<u64>,
     /// No process of this node has had a replica of any shard from this one on.
     first_unmade_shard: Option<ShardId>,
-    /// The shards from this one on were made after this process started, whoever else has run since.
-    first_young_shard: Option<ShardId>,
     other_processes: u64,
 }
 
@@ -133,19 +130,15 @@ impl Node {
         // To go on with an older one would delete the replicas that only the stored one names.
         let stored = recovered.topology.map(|bytes| crate::format::decode(&bytes)).transpose();
         let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
-        let began_empty = stored.is_none();
         let is_related = |it: &Topology| stored.as_ref().is_none_or(|own| !it.conflicts_with(own));
         let known = config.topology.filter(is_related).into_iter().chain(stored);
         let topology =
             known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
-        let began_empty_and_listed =
-            began_empty && topology.nodes.contains_key(&config.identity.node);
         let mut context = Context {
             me: config.identity.node,
             tuning: config.tuning,
             topology,
             store,
-            began_empty_and_listed,
             health: Health::default(),
             rng: SmallRng::seed_from_u64(seed),
             ticks: 0,
@@ -179,7 +172,6 @@ impl Node {
             context,
             certificate_expiry_s: None,
             first_unmade_shard: None,
-            first_young_shard: None,
             other_processes: 0,
         };
         node.follow_topology();
@@ -212,7 +204,7 @@ impl Node {
                 )));
             }
             tracing::warn!("this node's topology is one that a restore has undone");
-            (self.first_unmade_shard, self.first_young_shard) = (None, None);
+            self.first_unmade_shard = None;
             let unknown = self.replicas.extract_if(.., |it, _| !topology.shards.contains_key(it));
             unknown.for_each(|(shard, mut replica)| delete(shard, &mut replica, cx));
         } else if topology.version <= cx.topology.version {
@@ -274,8 +266,14 @@ impl Node {
             delete(shard, &mut replica, cx);
             self.replicas.insert(shard, replica.rebuild(cx));
         }
-        if cx.store.has_lost_track() && !self.replicas.is_empty() {
-            self.make_up_for_loss();
+        // A replica is enrolled only once the node has its peers' topology. So when all are, every
+        // shard that the damaged files held has gone on without them.
+        if cx.store.has_lost_track()
+            && !self.replicas.is_empty()
+            && self.replicas.values().all(Replica::is_enrolled)
+        {
+            tracing::info!("all that the damaged folder may have lost is made up for");
+            cx.store.regain_track();
         }
     }
 
@@ -363,6 +361,7 @@ impl Node {
         let (cx, usage) = (&self.context, self.context.store.usage());
         NodeStatus {
             id: cx.me,
+            disk: cx.store.disk_id(),
             topology_version: cx.topology.version,
             replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
             disk_full: cx.store.is_full(),

@@ -152,7 +152,6 @@ impl Node {
             }
             Inquiry::NoShardsFrom { shard, other_processes } => {
                 let shard = shard.max(self.context.topology.next_shard());
-                self.first_young_shard.get_or_insert(shard);
                 if other_processes == self.other_processes {
                     self.first_unmade_shard = Some(shard);
                 }

@@ -201,6 +201,11 @@ impl Replica {
         let Some(state) = ShardState::decode(&checkpoint.state, self.shard) else {
             return tracing::error!(shard = %self.shard, %sender, "refusing a snapshot that cannot be decoded");
         };
+        if state.disks.of(cx.me).is_some_and(|disk| disk != self.disk)
+            && self.leave_if_superseded(checkpoint.end, cx)
+        {
+            return;
+        }
         self.apply_entries_under(&state.lineage, checkpoint.end, cx);
         if !self.may_adopt(&state, checkpoint.end, cx) {
             return;

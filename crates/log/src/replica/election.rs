@@ -298,25 +298,20 @@ impl Replica {
                 stop,
                 outline: self.outline(),
                 upcoming_voters: self.upcoming_voters(),
+                disk: self.disk,
+                disks: self.logged_disks(),
             };
             self.send(to, Message::Report { round, report: report.into() }, cx);
         }
     }
 
     pub(super) fn conclude_poll(&mut self, cx: &mut Context) {
-        if !self.standing.is_polling() {
+        if !self.standing.is_polling() || !self.judge_disks(cx.me) {
             return;
         }
         let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
         let (own, members) = (self.log_end(), &self.state.members);
-        let knew_of_loss = self.lost().is_some();
-        let concluded =
-            self.standing.conclude(own, members, &upcoming, placement, cx.began_empty_and_listed);
-        // After a restart, the peers whose answers showed the loss may be silent.
-        if !knew_of_loss && self.lost().is_some() {
-            cx.store.mark_shard_as_lost(self.shard);
-        }
-        let Some(term) = concluded else { return };
+        let Some(term) = self.standing.conclude(own, members, &upcoming, placement) else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);
         self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
@@ -350,17 +345,9 @@ impl Replica {
         self.send_polls(cx);
     }
 
-    /// Says that the folder's loss took nothing of this shard. A rebuilt replica has a loss of its own.
-    pub fn trust_folder(&mut self) {
-        self.standing.lost.take_if(|_| self.mends == 0);
-    }
-
-    /// Whether its loss is one that no peer can make up for. A leader usually can, but not for the
-    /// newcomer to a shard with one replica, since sound voters never outnumber it.
+    /// Whether its loss is one that no peer can make up for.
     pub(super) fn needs_vouching(&self) -> bool {
-        let is_single = self.state.members.old_group().len() == 1;
         self.standing.is_stranded() && self.leader().is_none()
-            || is_single && self.lost() == Some(LogEnd::MAX)
     }
 
     /// A vouch is for all of a node's replicas. One that is catching up from a leader goes on doubting
@@ -379,7 +366,7 @@ impl Replica {
             tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but it is empty, and a silent peer may have the only copy");
         } else if self.heeds_vouch() && self.stopping.is_none() {
             tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
-            if self.lost().is_some() {
+            if self.has_lost() {
                 self.forget_past(cx);
             }
             self.standing.vouch();

@@ -13,7 +13,8 @@ use raft::eraftpb::{ConfChangeV2, Entry, EntryType};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::{Change, Proposal, TermStart};
-use crate::{VariantSince, format};
+use crate::store::LogEnd;
+use crate::{DiskId, NodeId, VariantSince, format};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Payload<B> {
@@ -32,6 +33,9 @@ pub(super) enum Payload<B> {
     /// Later entries are applied by the rules of this format: see [`ShardState::format`](crate::shard::ShardState::format).
     #[serde(with = "VariantSince::<19>")]
     Format(u32),
+    /// From here on, this disk counts for this node: see [`enrolment`](super::enrolment).
+    #[serde(with = "VariantSince::<19>")]
+    Enrol((NodeId, DiskId)),
 }
 
 /// The start of a [`Payload`], with the same kinds in the same order.
@@ -107,6 +111,18 @@ pub(super) fn skips(entry: &Entry, index: u64) -> bool {
         && matches!(decode(entry), Some(Decoded::Payload(Payload::Skip(of))) if of == index)
 }
 
+/// The node and the disk that `entry` enrols, if it is an enrolment, and its place in the log.
+pub(super) fn decode_enrolment(entry: &Entry) -> Option<(NodeId, DiskId, LogEnd)> {
+    // Every entry that a follower gets comes here, and nearly all are longer.
+    const LONGEST_ENROLMENT_BYTES: usize = 22;
+    match (entry.data.len() <= LONGEST_ENROLMENT_BYTES).then(|| decode(entry))?? {
+        Decoded::Payload(Payload::Enrol((node, disk))) => {
+            Some((node, disk, LogEnd { term: entry.term, index: entry.index }))
+        }
+        _ => None,
+    }
+}
+
 /// Describes an entry that is the first of its term.
 pub(super) fn start(entry: &Entry) -> TermStart {
     let id = match decode(entry) {
@@ -114,4 +130,17 @@ pub(super) fn start(entry: &Entry) -> TermStart {
         _ => None,
     };
     TermStart { term: entry.term, index: entry.index, id }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_enrolment_is_recognised() {
+        let (node, disk) = (NodeId(u32::MAX), DiskId::drawn(u64::MAX));
+        let data = encode(&Payload::Enrol((node, disk)), 0).into();
+        let found = decode_enrolment(&Entry { data, ..Entry::default() });
+        assert_eq!(found, Some((node, disk, LogEnd::default())));
+    }
 }

@@ -45,6 +45,9 @@ impl Replica {
                 report.stop.take_if(|stop| self.conflicts_with(&stop.outline));
                 self.standing.handle_report(from, round, *report);
                 self.conclude_poll(cx);
+                if !self.is_enrolled() {
+                    self.send(from, Message::Enrol(cx.me, self.disk), cx);
+                }
             }
             Message::Copy { id, past, tags, .. } if !self.confirms_past(from, past, cx) => {
                 let lack = self.copier.tell_of_lack(id, &tags);
@@ -89,10 +92,15 @@ impl Replica {
             Message::Whole(changes) => self.wholeness.handle_whole(from, changes, cx),
             Message::Deferring => self.wholeness.handle_deferring(from, cx),
             Message::HasSnapshot(term) => self.handle_has_snapshot(from, term, cx),
+            Message::Enrol(node, disk) => self.handle_enrol(from, node, disk, cx),
+            Message::Superseded(at) => _ = self.leave_if_superseded(at, cx),
             Message::Wake => self.wake(),
             Message::Needed => self.handle_needed(cx),
             Message::Raft(message) => {
-                if let Some(mut message) = message.unpack(from, cx.me) {
+                let voter = message.voter;
+                if let Some(mut message) = message.unpack(from, cx.me)
+                    && self.check_disks(&message, voter, cx)
+                {
                     self.drop_backlog_if_full(&mut message, cx);
                     if message.msg_type == MessageType::MsgHeartbeatResponse {
                         self.thrift.note_heartbeat_answer(from, cx);
@@ -142,7 +150,10 @@ impl Replica {
             MessageType::MsgSnapshot => {
                 Message::Snapshot { term: message.term, checkpoint: self.checkpoint() }
             }
-            _ => Message::Raft(RaftMessage::pack(message)?),
+            _ => Message::Raft(RaftMessage::pack(
+                message,
+                Some(self.disk).filter(|_| !self.standing.is_vouched),
+            )?),
         };
         Some((to, self.letter(to, message)))
     }

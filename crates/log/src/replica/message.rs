@@ -3,11 +3,12 @@
 use raft::eraftpb::{self, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::enrolment::LoggedDisks;
 use crate::node::Route;
 use crate::shard::{Members, Outline};
 use crate::store::{Checkpoint, Committed, Entry, LogEnd};
 use crate::vetting::MAX_COUNT;
-use crate::{NodeId, Slice, Spaces, Stamp, Tag};
+use crate::{DiskId, NodeId, Slice, Spaces, Stamp, Tag};
 
 /// One life of a replica, from its start to its end. Drawn at random, because a counter kept on a
 /// disk would go back with the disk.
@@ -127,6 +128,10 @@ pub(crate) enum Message {
     Deferring,
     /// From a follower that has the snapshot of the leader of this term, and is copying its slices.
     HasSnapshot(u64),
+    /// Asks the leader to [enrol](super::enrolment) a node's disk. A follower passes it on.
+    Enrol(NodeId, DiskId),
+    /// From a candidate whose log, which ends here, names another disk than the one that has voted.
+    Superseded(LogEnd),
 }
 
 impl Letter {
@@ -143,6 +148,7 @@ impl Letter {
                     | Message::HasSnapshot(_)
                     | Message::Digest { .. }
                     | Message::Conflict
+                    | Message::Enrol(..)
                     | Message::LifeOf(..)
             ),
         }
@@ -188,7 +194,7 @@ pub(crate) struct Report {
     pub is_leader: bool,
     /// False while the sender may itself have forgotten something.
     pub is_sound: bool,
-    /// Whether it knows that damage has taken the end of its log.
+    /// Whether damage has taken the end of its log. The asker also sets it if `disk` does not count.
     pub has_lost: bool,
     pub end: LogEnd,
     pub members: Members,
@@ -198,6 +204,9 @@ pub(crate) struct Report {
     pub outline: Outline,
     /// Those who have a vote by an entry that the sender has stored, and not applied.
     pub upcoming_voters: Vec<NodeId>,
+    /// The sender's own disk.
+    pub disk: DiskId,
+    pub disks: LoggedDisks,
 }
 
 /// Bounds all that a replica had voted for and acknowledged when it stopped.
@@ -236,6 +245,8 @@ pub(crate) struct RaftMessage {
     reject_hint: u64,
     is_transfer: bool,
     entries: Vec<Entry>,
+    /// In the answer to a candidate, the disk that votes.
+    pub voter: Option<DiskId>,
 }
 
 /// The kinds that may cross the network, by their number on the wire.
@@ -252,7 +263,11 @@ const KINDS: [MessageType; 9] = [
 ];
 
 impl RaftMessage {
-    pub fn pack(mut message: eraftpb::Message) -> Option<Self> {
+    pub fn pack(mut message: eraftpb::Message, disk: Option<DiskId>) -> Option<Self> {
+        let is_vote = matches!(
+            message.msg_type,
+            MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
+        );
         Some(Self {
             kind: KINDS.iter().position(|&kind| kind == message.msg_type)? as u8,
             term: message.term,
@@ -264,6 +279,7 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
             entries: message.take_entries().iter().map(to_stored).collect(),
+            voter: disk.filter(|_| is_vote),
         })
     }
 
@@ -316,7 +332,7 @@ mod tests {
         let is_taken = |index| {
             let msg_type = MessageType::MsgAppend;
             let append = eraftpb::Message { msg_type, term: 1, index, ..Default::default() };
-            RaftMessage::pack(append).unwrap().unpack(NodeId(1), NodeId(2)).is_some()
+            RaftMessage::pack(append, None).unwrap().unpack(NodeId(1), NodeId(2)).is_some()
         };
         assert!(is_taken(0) && !is_taken(193));
     }

@@ -16,6 +16,7 @@ mod comparison;
 mod copier;
 mod cut_off;
 mod election;
+mod enrolment;
 mod entry;
 mod expiries;
 mod feed;
@@ -51,6 +52,7 @@ use rand::RngExt;
 use clean_stop::{Stopping, Witness};
 use comparison::Comparison;
 use copier::Copier;
+use enrolment::DiskStanding;
 use feed::Feed;
 use halt::Halted;
 use leader::Leadership;
@@ -68,12 +70,13 @@ use thrift::Thrift;
 use wholeness::Wholeness;
 
 use crate::node::Context;
-use crate::shard::ShardState;
+use crate::shard::{Disks, ShardState};
 use crate::store::{Ballot, Checkpoint, Committed, LogEnd, RecoveredShard, WriteMark};
-use crate::{Halt, NodeId, ReplicaStatus, Role, ShardId};
+use crate::{DiskId, Halt, NodeId, ReplicaStatus, Role, ShardId};
 
 pub(crate) struct Replica {
     shard: ShardId,
+    disk: DiskId,
     life: Life,
     /// The life in which each peer was last heard.
     lives: BTreeMap<NodeId, Life>,
@@ -135,7 +138,11 @@ impl Replica {
     ) -> Self {
         let is_original =
             disk.checkpoint.is_none() && disk.entries.is_empty() && cx.topology.is_as_founded();
-        let founded = || ShardState::new(shard, founders).with_producer_limits(cx.tuning.producers);
+        let founded = || {
+            let mut state = ShardState::new(shard, founders);
+            state.disks = Disks::declared(&cx.placement(shard).disks);
+            state.with_producer_limits(cx.tuning.producers)
+        };
         let (applied, state) = match disk.checkpoint {
             Some(Checkpoint { end, state }) => (end, ShardState::decode(&state, shard)),
             None => (LogEnd::default(), Some(founded())),
@@ -154,10 +161,10 @@ impl Replica {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&config, tail, &silent).expect("the configuration is valid");
 
-        let lost = if cx.store.has_lost_track() { Some(LogEnd::MAX) } else { disk.lost_through };
         let life = Life(cx.rng.random());
         let mut replica = Self {
             shard,
+            disk: cx.store.disk_id(),
             life,
             lives: BTreeMap::new(),
             counts: Counts::default(),
@@ -165,7 +172,7 @@ impl Replica {
             conflicts: BTreeMap::new(),
             past: ballot.committed,
             milestone: None,
-            standing: Standing::new(cx.me, lost),
+            standing: Standing::new(cx.me, disk.lost_through),
             stopping: None,
             stop_deferred_until: None,
             witness: Witness::default(),
@@ -225,6 +232,7 @@ impl Replica {
                 self.tick_raft(cx);
                 self.steer(cx);
             }
+            self.tick_enrolment(cx);
             self.tick_halt(cx);
             self.tick_comparison(cx);
         }
@@ -299,6 +307,18 @@ impl Replica {
         self.standing.lost
     }
 
+    /// Whether its node may have acknowledged entries that this disk lacks, through damage or because
+    /// another disk was in its place.
+    fn has_lost(&self) -> bool {
+        self.lost().is_some()
+            || matches!(self.standing.disk, DiskStanding::Replacing | DiskStanding::Stranded)
+    }
+
+    /// Whether its disk is the one that counts for its node.
+    pub fn is_enrolled(&self) -> bool {
+        matches!(self.standing.disk, DiskStanding::Enrolled(_))
+    }
+
     pub fn logged_ms(&self) -> u64 {
         self.state.clock.logged_ms()
     }
@@ -311,6 +331,7 @@ impl Replica {
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let members = &self.state.members;
         let role = match self.raft.raft.state {
+            _ if self.standing.disk == DiskStanding::Stranded => Role::Stranded,
             _ if !self.standing.is_cleared() => Role::Returning,
             _ if self.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,
@@ -349,7 +370,8 @@ impl Replica {
             is_rolled_back: self.is_rolled_back(),
             is_disk_hung: self.is_disk_hung(cx),
             lost: self.lost_slices(cx),
-            has_lost: self.lost().is_some(),
+            has_lost: self.has_lost(),
+            is_enrolled: self.is_enrolled(),
             conflicts_with: self.peers_in_conflict(cx),
             awaits_only_copy: self
                 .standing

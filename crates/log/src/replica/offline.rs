@@ -60,7 +60,7 @@ fn apply(
             state.apply(proposal, |_, slices| index(slices));
         }
         Payload::Format(format) => state.format = Some(format).filter(|&it| it <= FORMAT)?,
-        Payload::Begin(_) | Payload::Compare | Payload::Skip(_) => {}
+        Payload::Begin(_) | Payload::Compare | Payload::Skip(_) | Payload::Enrol(_) => {}
     }
     Some(())
 }

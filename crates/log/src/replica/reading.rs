@@ -7,7 +7,7 @@ use super::copier::MAX_DOUBLINGS;
 use super::message::{CopiedPage, Message};
 use crate::node::{Asker, Context};
 use crate::protocol::{End, Subscription};
-use crate::store::{Event, LogEnd, Page, ReadFailure, Ticket};
+use crate::store::{Event, Page, ReadFailure, Ticket};
 use crate::{
     Answer, Leader, Mark, NodeId, Query, Refusal, ShardClocks, Slice, SliceRange, Stamp, Tag,
 };
@@ -134,8 +134,9 @@ impl Replica {
         // A new leader serves before it has caught up: its first commit may wait for this copy.
         let is_trusted = self.standing.is_cleared() && !self.has_diverged() && self.has_past();
         let has_all = is_trusted && self.state.last_stamp >= through;
-        // A store that has lost track may have lost its ballot too.
-        if !has_all || self.lost() == Some(LogEnd::MAX) || cx.replay_allowance_bytes <= 0 {
+        // A store that has lost track may have lost its ballot too. It then has a new id.
+        let is_named = self.logged_disks().upcoming.counts(cx.me, self.disk);
+        if !has_all || !is_named || cx.replay_allowance_bytes <= 0 {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
         tags.iter_mut()

@@ -130,6 +130,9 @@ impl Replica {
         match decoded {
             Decoded::Payload(Payload::Begin(_)) => {}
             Decoded::Payload(Payload::Format(format)) => self.state.format = format,
+            Decoded::Payload(Payload::Enrol((node, disk))) => {
+                self.state.disks.enrol(node, disk, self.applied)
+            }
             Decoded::Change(change, version) => self.apply_change(&change, version),
             Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
                 self.apply_proposal(proposal, entry, cx)

@@ -4,18 +4,18 @@
 //! votes and acknowledgements. It stays out of Raft until enough peers have answered a fresh poll
 //! to cover every majority that it may have been in. From then on it treats their highest term as
 //! voted in, and backs no log, not even its own, that is behind the best one reported.
-//! An empty disk is only a very old one. After a [clean stop](super::clean_stop), the answer of its
+//! Any other disk than the one that the shard knows is [enrolled](super::enrolment) first.
+//! After a [clean stop](super::clean_stop), the answer of its
 //! witness is enough, unless the disk knows that it has lost entries.
 //!
 //! Only a founder of a shard that was made while its process ran has nothing to forget.
 //!
 //! A disk that *knows* that it has lost entries is stricter. It lets go of them only if most
 //! replicas are undamaged, so a damaged majority stops its shard rather than forgets.
-//! A voter that is not a founder had entries when it got its vote. So if its log is empty, it has
-//! lost them, and it counts towards such a majority although its disk shows no damage.
 
 use std::collections::BTreeMap;
 
+use super::enrolment::DiskStanding;
 use super::message::Report;
 use crate::shard::Members;
 use crate::store::LogEnd;
@@ -40,6 +40,7 @@ pub(super) struct Standing {
     pub is_taken_for_current: bool,
     /// Whether the shard was made while this process ran, so that no earlier life has done anything.
     pub is_first_life: bool,
+    pub disk: DiskStanding,
     /// The best log reported.
     reported: LogEnd,
     /// The newest entry known to have been lost to damage on this disk. It is
@@ -76,6 +77,7 @@ impl Standing {
             is_vouched: false,
             is_taken_for_current: false,
             is_first_life: false,
+            disk: DiskStanding::Joining,
             reported: LogEnd::default(),
             lost,
             abstain_through: 0,
@@ -129,6 +131,17 @@ impl Standing {
         }
     }
 
+    pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
+        self.poll.reports.iter().map(|(&node, report)| (node, report))
+    }
+
+    /// Takes the answers that `is_void` picks for those of disks that may have lost anything.
+    pub fn discount_reports(&mut self, is_void: impl Fn(NodeId, &Report) -> bool) {
+        for (_, report) in self.poll.reports.iter_mut().filter(|(node, it)| is_void(**node, it)) {
+            (report.has_lost, report.is_sound, report.stop) = (true, false, None);
+        }
+    }
+
     pub fn forget_report(&mut self, from: NodeId) {
         self.poll.reports.remove(&from);
     }
@@ -150,14 +163,12 @@ impl Standing {
 
     /// Ends the poll if it has enough answers. If that clears the replica, gives the highest term.
     /// `upcoming` are the voters by the entries that it has not applied.
-    /// A node that `began_empty_and_listed` has noted its loss, unless an operator accepted it.
     pub fn conclude(
         &mut self,
         own: LogEnd,
         members: &Members,
         upcoming: &[NodeId],
         placement: &Placement,
-        began_empty_and_listed: bool,
     ) -> Option<u64> {
         if !self.poll.is_open {
             return None;
@@ -170,7 +181,6 @@ impl Standing {
         let is_over =
             self.poll.is_waived && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
         // It has forgotten nothing, and waits only in case a peer turns out to be of another history.
-        // But a folder that may stand in for an unmounted disk must hear whether its peers' do too.
         let has_forgotten_nothing = self.is_first_life && self.lost.is_none();
         let is_new =
             has_forgotten_nothing && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
@@ -198,24 +208,9 @@ impl Standing {
         // ahead of a majority: see `Replica::step`.
         let may_have_voted =
             !is_unanimous && !self.is_vouched && !is_new && voters.contains(&self.me);
-        // A leader refills emptied voters. If it has missed a later term, its milestone tells.
-        let is_emptied = |node: &NodeId, end: LogEnd| {
-            end.index == 0 && !placement.founders.contains(node) && !heard_leader
-        };
-        let is_damaged = |node: &&NodeId| {
-            self.poll.reports.get(node).is_some_and(|it| it.has_lost || is_emptied(node, it.end))
-        };
+        let is_damaged = |node: &&NodeId| self.poll.reports.get(node).is_some_and(|it| it.has_lost);
         let damaged = |group: &[NodeId]| 1 + group.iter().filter(is_damaged).count();
         let is_outnumbered = members.groups().iter().all(|it| 2 * damaged(it) < it.len());
-        let has_lost_majority =
-            |group: &Vec<NodeId>| group.contains(&self.me) && 2 * damaged(group) > group.len();
-        let is_accepted = self.is_vouched || began_empty_and_listed;
-        if is_emptied(&self.me, own)
-            && !is_accepted
-            && members.groups().iter().any(has_lost_majority)
-        {
-            self.lost.get_or_insert(LogEnd::MAX);
-        }
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
         self.is_taken_for_current |= is_over && !is_unanimous;
         // What no undamaged peer has was never committed, and nobody could bring it back.
@@ -234,8 +229,7 @@ impl Standing {
     fn conclude_by_witness(&mut self, reported_term: u64) -> Option<u64> {
         let reports = self.poll.reports.values();
         let stop = reports.clone().find_map(|report| report.stop);
-        // A folder that has lost entries must hear whether the silent peer's has too. If both stand
-        // in for disks that are not mounted, what they acknowledge goes when those come back.
+        // A folder that has lost entries must hear whether the silent peer's has too.
         let stop = stop.filter(|_| !self.is_cleared && self.lost.is_none())?;
         tracing::info!("a peer witnessed its clean stop, so the other is not waited for");
         self.reported = reports.map(|report| report.end).fold(stop.end, LogEnd::max);
@@ -325,7 +319,8 @@ impl Standing {
         self.poll = Poll { round, least_term, is_open: true, ..Poll::default() };
     }
 
-    fn newest<'a>(&'a self, own: &'a Members) -> &'a Members {
+    /// The latest members that it knows of.
+    pub fn newest<'a>(&'a self, own: &'a Members) -> &'a Members {
         let reported = self.poll.reports.values().map(|report| &report.members);
         reported.fold(own, |best, other| if other.changes > best.changes { other } else { best })
     }

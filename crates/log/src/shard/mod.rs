@@ -8,6 +8,7 @@ mod backups;
 mod batch;
 mod clock;
 mod digest;
+mod disks;
 mod lineage;
 mod losses;
 mod members;
@@ -30,6 +31,7 @@ use backups::Backups;
 use batch::Batch;
 pub(crate) use clock::{Clock, ClockReading};
 pub use clock::{ClockNotice, ClockSkew};
+pub(crate) use disks::Disks;
 pub(crate) use lineage::{Lineage, Outline, TermStart};
 use losses::Losses;
 pub use losses::SliceRange;
@@ -100,6 +102,8 @@ pub(crate) struct ShardState {
     pub clock: Clock,
     ages: Ages,
     pub members: Members,
+    #[serde(with = "FieldSince::<19>")]
+    pub disks: Disks,
     pub tags: Tags,
     writers: Writers,
     producers: Producers,
@@ -129,6 +133,7 @@ impl ShardState {
             clock: Clock::default(),
             ages: Ages::default(),
             members: Members::new(founders),
+            disks: Disks::default(),
             tags: Tags::default(),
             writers: Writers::default(),
             producers: Producers::default(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Backups, Lineage, Members, ShardState, SliceRange, TermStart};
+use super::{Backups, Disks, Lineage, Members, ShardState, SliceRange, TermStart};
 use crate::store::{Checkpoint, LogEnd};
 use crate::{
     Mark, OffsetGaps, Placement, Position, ShardId, Slice, Stamp, Tag, TagInfo, WriterId, format,
@@ -131,6 +131,7 @@ impl ShardSnapshot {
     ) {
         let state = &mut self.0;
         state.members = Members::new(&placement.founders);
+        state.disks = Disks::declared(&placement.disks);
         (state.lineage, state.backups) = (Lineage::default(), Backups::default());
         let LogEnd { term, index } = RESTORED_END;
         state.lineage.push(TermStart { term, index, id: Some(0) });

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::DiskId;
+
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
@@ -13,6 +15,9 @@ pub struct StoreConfig {
     /// Goes into the checksums of the files that this opening makes. If each gets another, no file
     /// from before a wipe, or that a restore undid, can pass for its namesake. A node draws its own.
     pub salt: u32,
+    /// The id that the folder gets if it is empty. The default is that of a folder of format 18, which
+    /// suits shards that name no [disks](crate::Placement::disks).
+    pub disk_id: DiskId,
     /// Whether a sound folder stays unchanged until [`begin_writing`](super::Store::begin_writing).
     /// No job is given out till then. A node begins once a peer has confirmed its cluster.
     pub is_read_only: bool,
@@ -53,6 +58,7 @@ impl Default for StoreConfig {
         Self {
             page_bytes: 4096,
             salt: 0,
+            disk_id: DiskId::default(),
             is_read_only: false,
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
@@ -79,6 +85,7 @@ impl StoreConfig {
         Self {
             page_bytes: 128,
             salt: 0,
+            disk_id: DiskId::default(),
             is_read_only: false,
             segment_bytes: 4 * KIB,
             max_disk_bytes: None,

@@ -16,6 +16,7 @@ use super::rewrite::Rewrite;
 use super::table::Table;
 use super::value_log::LogId;
 use super::{Event, FileName, Identity, Space, Store, WriteMark};
+use crate::DiskId;
 
 /// The stream waits for a cut once it is this many cuts' worth ahead of the last one saved.
 const MAX_CUTS_BEHIND: u64 = 8;
@@ -54,6 +55,7 @@ enum CutNeed {
 
 pub(super) struct Cuts {
     identity: Identity,
+    pub disk_id: DiskId,
     generation: u64,
     /// The copy of the manifest to write first.
     pub weaker_copy: u32,
@@ -77,6 +79,7 @@ impl Cuts {
     pub fn new(manifest: &Manifest, weaker_copy: u32) -> Self {
         Self {
             identity: manifest.identity.clone(),
+            disk_id: manifest.disk_id,
             generation: manifest.generation,
             weaker_copy,
             saved_cut: manifest.cut.clone(),
@@ -282,6 +285,7 @@ impl Store {
         let manifest = Box::new(Manifest {
             generation: self.cuts.generation,
             identity: self.cuts.identity.clone(),
+            disk_id: self.cuts.disk_id,
             page_bytes: self.pages.page_bytes,
             salts: self.pages.salts.clone(),
             extents: self.folder.extents.iter().filter_map(extent).collect(),

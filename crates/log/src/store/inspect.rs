@@ -1,16 +1,22 @@
-//! Finding out whose a folder is, without writing to it.
+//! Finding out whose a folder is, and giving an empty one its id and its owner.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::job::Setback;
+use super::manifest::Manifest;
 use super::replay::{self, has_data, newest_manifest};
 use super::{Disk, FileName, Identity, OpenError, Store, StoreConfig};
-use crate::Topology;
+use crate::{ClusterIdentity, DiskId, NodeId, Topology, format};
 
 /// What a data folder says about its owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FolderState {
     /// It has none of the store's data.
     Empty,
+    /// It has an id, so that a new cluster can name it, and nothing else.
+    Prepared(DiskId),
     /// It has been used, but neither manifest can be read.
     Damaged,
     /// It has an owner, which has not run on it long enough to record a topology.
@@ -23,7 +29,7 @@ impl FolderState {
     /// Whose it is, if it says.
     pub fn owner(&self) -> Option<&Identity> {
         match self {
-            Self::Empty | Self::Damaged => None,
+            Self::Empty | Self::Prepared(_) | Self::Damaged => None,
             Self::Formatted(owner) | Self::Used(owner, _) => Some(owner),
         }
     }
@@ -35,15 +41,57 @@ impl Store {
         read_state(disk).map_err(|refusal| refusal.in_folder(disk.location()))
     }
 
-    /// Records the owner of an empty folder, durably.
-    pub fn format(
+    /// The id of its folder.
+    pub fn disk_id(&self) -> DiskId {
+        self.cuts.disk_id
+    }
+
+    /// Makes an empty folder [`FolderState::Prepared`], durably, with the id in `config`.
+    pub fn prepare(disk: &dyn Disk, config: &StoreConfig) -> Result<(), OpenError> {
+        write_first_manifest(disk, Manifest::first(nobody(), config))
+            .map_err(|refusal| refusal.in_folder(disk.location()))
+    }
+
+    /// Makes an empty or prepared folder [`FolderState::Used`], durably and in one step. An empty one
+    /// gets the id in `config`.
+    pub fn found(
         disk: &dyn Disk,
         owner: &Identity,
+        topology: &Topology,
         config: &StoreConfig,
     ) -> Result<(), OpenError> {
-        let formatted = replay::load_or_format(disk, owner, config);
-        formatted.map(drop).map_err(|refusal| refusal.in_folder(disk.location()))
+        let mut manifest = Manifest::first(owner.clone(), config);
+        let cut = Arc::get_mut(&mut manifest.cut).expect("the manifest is new");
+        cut.topology = Some(format::encode(topology).into());
+        write_first_manifest(disk, manifest).map_err(|refusal| refusal.in_folder(disk.location()))
     }
+}
+
+/// The owner in the manifest of a prepared folder. No node has the id zero.
+fn nobody() -> Identity {
+    Identity { cluster: ClusterIdentity::new("", 0), node: NodeId(0) }
+}
+
+/// Refuses a folder that has been used. One that is prepared keeps its id.
+fn write_first_manifest(disk: &dyn Disk, mut manifest: Manifest) -> Result<(), replay::Refusal> {
+    let (files, mut weaker) = (disk.list()?, 0);
+    match newest_manifest(disk, &files)? {
+        Some((found, copy)) if found.identity == nobody() => {
+            (manifest.disk_id, manifest.generation) = (found.disk_id, found.generation + 1);
+            weaker = copy;
+        }
+        Some((found, _)) => return Err(replay::Refusal::Foreign(found.identity)),
+        None if has_data(&files) => return Err(replay::Refusal::Damaged),
+        None => {}
+    }
+    // The copy that is written first must outlast a power cut that tears the other.
+    for copy in [0, 1].map(FileName::Manifest) {
+        disk.write(copy, 0, &[])?;
+        disk.sync(copy)?;
+    }
+    disk.sync_names()?;
+    manifest.save(disk, &mut weaker).map_err(Setback::into_error)?;
+    Ok(())
 }
 
 fn read_state(disk: &dyn Disk) -> Result<FolderState, replay::Refusal> {
@@ -52,9 +100,10 @@ fn read_state(disk: &dyn Disk) -> Result<FolderState, replay::Refusal> {
         let was_used = has_data(&files) || files.contains_key(&FileName::LossNote);
         return Ok(if was_used { FolderState::Damaged } else { FolderState::Empty });
     };
-    let topology = manifest.cut.topology.as_ref().and_then(|it| crate::format::decode(it).ok());
+    let topology = manifest.cut.topology.as_ref().and_then(|it| format::decode(it).ok());
     Ok(match topology {
         Some(topology) => FolderState::Used(manifest.identity, topology),
+        None if manifest.identity == nobody() => FolderState::Prepared(manifest.disk_id),
         None => FolderState::Formatted(manifest.identity),
     })
 }

@@ -105,8 +105,8 @@ pub struct RecoveredShard {
     pub checkpoint: Option<Checkpoint>,
     /// The entries after the checkpoint, or from index 1, with no gap.
     pub entries: Vec<Entry>,
-    /// Set if synced entries were damaged: the log once reached this far. It is [`LogEnd::MAX`]
-    /// after [`Store::mark_shard_as_lost`](super::Store::mark_shard_as_lost).
+    /// Set if synced entries were damaged: the log once reached this far. In a folder of format 18
+    /// it may be [`LogEnd::MAX`].
     pub lost_through: Option<LogEnd>,
 }
 

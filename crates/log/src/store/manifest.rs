@@ -26,7 +26,7 @@ use super::stream::Boundary;
 use super::table::Table;
 use super::value_log::{LogId, VALUE_LOGS};
 use super::{Disk, FileName, Identity, StoreConfig};
-use crate::{FORMAT, OLDEST_FORMAT, ShardId, Stamp, Tag, format};
+use crate::{DiskId, FORMAT, FieldSince, OLDEST_FORMAT, ShardId, Stamp, Tag, format};
 
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
 const HEADER_BYTES: usize = MAGIC.len() + 12;
@@ -114,6 +114,8 @@ pub(super) struct Manifest {
     pub gaps: Vec<(Tenancy, Gap)>,
     /// How far the stream went beyond the cut, if an opening had no room to make a new one.
     pub witness: Witness,
+    #[serde(with = "FieldSince::<19>")]
+    pub disk_id: DiskId,
     /// Whether the copy that was read names an earlier format than this build writes.
     #[serde(skip)]
     pub has_older_format: bool,
@@ -128,7 +130,10 @@ pub(super) enum Copy {
 
 impl Manifest {
     /// The manifest of a new folder.
-    pub fn first(identity: Identity, &StoreConfig { page_bytes, salt, .. }: &StoreConfig) -> Self {
+    pub fn first(
+        identity: Identity,
+        &StoreConfig { page_bytes, salt, disk_id, .. }: &StoreConfig,
+    ) -> Self {
         let start = |log: LogId| Boundary::at_start_of(*log.segments().start());
         let cut =
             Arc::new(Cut::of(&Shards::default(), 0, start(LogId::WAL), LogId::VALUES.map(start)));
@@ -145,6 +150,7 @@ impl Manifest {
             trims,
             gaps,
             witness,
+            disk_id,
             has_older_format: false,
         }
     }
@@ -175,7 +181,8 @@ impl Manifest {
         // The checksum rules out damage, so what does not decode was written by another build.
         Some(match format::decode::<Self>(&rest[..len]) {
             Ok(it) if (OLDEST_FORMAT..=FORMAT).contains(&format) => {
-                Copy::Valid(Box::new(Self { has_older_format: format < FORMAT, ..it }))
+                let disk_id = if format < 19 { DiskId::inherited(sum) } else { it.disk_id };
+                Copy::Valid(Box::new(Self { has_older_format: format < FORMAT, disk_id, ..it }))
             }
             _ => Copy::OtherFormat(format),
         })

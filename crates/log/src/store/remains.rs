@@ -1,21 +1,17 @@
 //! A folder so damaged that the store cannot tell what it has lost.
 //!
-//! The store goes on with what it can read, which may be nothing, and leaves a note in the folder.
-//! While the note is there, it says that it may have lost anything, even across restarts. Files
-//! that it could not read are set aside under other names until its owner has found their contents
-//! elsewhere. The name of one empty file tells whose the folder was, so no other owner does that.
+//! The store goes on with what it can read, which may be nothing, under a new [`DiskId`](crate::DiskId).
+//! Files that it could not read are set aside under other names, and a note stays in the folder, until
+//! its owner has found their contents elsewhere. The name of one empty file tells whose the folder
+//! was, so no other owner does that.
 
 use std::collections::BTreeMap;
 use std::io;
 
-use bytes::Bytes;
-
-use super::frame::Head;
 use super::job::{Setback, synced};
 use super::manifest::Manifest;
 use super::page::checksum;
 use super::{Disk, FileName, Identity, OpenError, Store, StoreConfig, WriteMark};
-use crate::ShardId;
 
 /// Whether the store knows how far each of its logs once reached.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,10 +25,6 @@ pub(super) enum Track {
 /// The note is an empty file, so it needs no room and no flipped bit can harm it.
 pub(super) fn leave_note(disk: &dyn Disk) -> io::Result<()> {
     tracing::error!(folder = disk.location(), "the folder is damaged, and may have lost anything");
-    write_note(disk)
-}
-
-fn write_note(disk: &dyn Disk) -> io::Result<()> {
     disk.write(FileName::LossNote, 0, &[])?;
     disk.sync(FileName::LossNote)?;
     disk.sync_names()
@@ -96,31 +88,15 @@ impl Store {
         set_aside(disk, 2 * Manifest::least_bytes(config.page_bytes) as u64).map_err(refused)
     }
 
-    /// Makes an empty folder, which takes the place of one that was used, open as a store that has
-    /// [lost track](Store::has_lost_track).
-    pub fn mark_as_lost(disk: &dyn Disk) -> Result<(), OpenError> {
-        tracing::warn!(folder = disk.location(), "the folder is empty, but this node is not new");
-        write_note(disk).map_err(|error| OpenError::Io { folder: disk.location(), error })
-    }
-
     /// Whether any write to any shard, even one that is absent here, may be lost without a trace.
     pub fn has_lost_track(&self) -> bool {
         self.track == Track::Lost
     }
 
-    /// Notes that one shard may have lost anything, until [`Store::forget_loss`] is called.
-    pub fn mark_shard_as_lost(&mut self, shard: ShardId) {
-        self.write(Head::NoteLoss(shard), Bytes::new());
-    }
-
-    /// Deletes the files that were set aside.
-    pub fn discard_remains(&mut self) {
-        self.folder.doom_all(|file| matches!(file, FileName::Aside(..)));
-    }
-
-    /// Declares that the writes so far have made up for whatever was lost.
+    /// Declares that the writes so far have made up for whatever was lost, and deletes the files that
+    /// were set aside.
     pub fn regain_track(&mut self) {
-        self.discard_remains();
+        self.folder.doom_all(|file| matches!(file, FileName::Aside(..)));
         self.track = Track::Regained(self.written());
     }
 

@@ -23,7 +23,7 @@ use super::value_log::{LogId, VALUE_LOGS};
 use super::{
     Disk, Entry, FileName, Identity, LogEnd, OpenError, Recovered, RecoveredShard, StoreConfig,
 };
-use crate::ShardId;
+use crate::{DiskId, ShardId};
 
 const SCAN_PAGES: u32 = 256;
 
@@ -120,11 +120,17 @@ fn recover(
         next.segment = named.map_or(next.segment, |(&last, _)| next.segment.max(last + 1));
     }
     let next = Boundary { batch: replay.next_batch, segment: last_segment + 1, page: 0 };
-    if replay.has_lost_track() {
+    let has_lost_track = replay.has_lost_track();
+    if has_lost_track {
         remains::leave_note(&*pages.disk)?;
         files.insert(FileName::LossNote, 0);
     }
     let mut shards = replay.finish();
+    // Such a folder is no longer the disk that its shards know. The first cut saves the new id.
+    if has_lost_track || files.contains_key(&FileName::LossNote) && manifest.disk_id.is_inherited()
+    {
+        manifest.disk_id = DiskId::drawn(config.salt.into());
+    }
 
     let mut recovered = Recovered { topology: shards.topology.clone(), shards: BTreeMap::new() };
     for (&id, shard) in &mut shards.present {

@@ -214,8 +214,12 @@ impl Trio {
             topology.version += 1;
             let (founders, leaving) =
                 (NODES.into(), NODES.into_iter().filter(|it| !replicas.contains(it)));
-            let place =
-                Placement { founders, replicas: replicas.into(), leaving: leaving.collect() };
+            let place = Placement {
+                founders,
+                replicas: replicas.into(),
+                leaving: leaving.collect(),
+                ..Placement::default()
+            };
             topology.shards.insert(SHARD, place);
             node.set_topology(topology);
         }

@@ -278,19 +278,19 @@ fn a_folder_that_is_set_aside_keeps_its_files_and_its_doubt_until_told_otherwise
     let disk = without_manifests(0);
     let before = disk.used_bytes();
     Store::set_aside(&disk, &identity(), &StoreConfig::tiny()).unwrap();
-    let (mut rig, slices) = hundred_slices(&disk);
+    let (rig, slices) = hundred_slices(&disk);
     assert!(rig.store.has_lost_track() && rig.recovered.shards.is_empty());
     assert_eq!(bytes_aside(&disk), before);
 
-    rig.store.discard_remains();
-    rig.settle();
-    assert_eq!(bytes_aside(&disk), 0);
+    let disk_id = rig.store.disk_id();
+    assert_ne!(disk_id, StoreConfig::tiny().disk_id, "it passes for the disk that it was");
     disk.crash();
     let mut rig = Rig::on(&disk);
-    assert!(rig.store.has_lost_track());
+    assert!(rig.store.has_lost_track() && rig.store.disk_id() == disk_id);
 
     rig.store.regain_track();
     rig.settle();
+    assert_eq!(bytes_aside(&disk), 0);
     disk.crash();
     let mut rig = Rig::on(&disk);
     assert!(!rig.store.has_lost_track());

@@ -46,7 +46,17 @@ impl Nemesis {
         self.reliefs.push((self.end_time(world) + ms(2000), Relief::SwitchOff(twin)));
     }
 
-    /// Starts most or all of a shard's nodes on empty folders. Each gets its disk back later.
+    /// The disk that seemed to be wiped was only not mounted, and now is.
+    pub(super) fn mount_late(&mut self, world: &mut World, node: NodeId) {
+        if self.earlier_disks.contains_key(&node) && self.may_harm(world, node, Harm::Forgetful) {
+            self.crash(world, node);
+            world.mark(node, "fault: disk mounted late", "");
+            world.disk(node).restore(&self.earlier_disks[&node].1);
+            world.disk(node).crash();
+        }
+    }
+
+    /// Starts most or all of a shard's nodes on empty or superseded disks. Each gets its disk back later.
     pub(super) fn unmount_most_disks(&mut self, world: &mut World, _: NodeId) {
         let is_moving = world.topology().shards.values().any(|place| !place.leaving.is_empty());
         if is_moving || !self.operator.harmed.is_empty() {
@@ -61,6 +71,13 @@ impl Nemesis {
             world.mark(node, "fault: disk not mounted", "");
             let real = world.disk(node).snapshot();
             world.disk(node).wipe();
+            if let Some((id, earlier)) = self.earlier_disks.get(&node)
+                && *id != world.disk_id(node)
+            {
+                world.mark(node, "fault: superseded disk mounted", "");
+                world.disk(node).restore(earlier);
+                world.disk(node).crash();
+            }
             self.reliefs.push((self.end_time(world) + ms(1000), Relief::Mount(node, real)));
         }
     }

@@ -6,12 +6,10 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
-use tagline_log::store::{
-    Committed, Done, FolderState, Identity, Job, Lane, MemoryDisk, Store, StoreConfig,
-};
+use tagline_log::store::{Committed, Done, Identity, Job, Lane, MemoryDisk, StoreConfig};
 use tagline_log::{
-    ClientContact, ConnectionId, Envelope, Node, NodeConfig, NodeId, Now, Output, PeerProcesses,
-    ProcessId, ReplicaStatus, ShardId, StartError, Topology,
+    ClientContact, ConnectionId, DiskId, Envelope, Node, NodeConfig, NodeId, Now, Output,
+    PeerProcesses, ProcessId, ReplicaStatus, ShardId, StartError, Topology,
 };
 
 use super::clock_operator::accept_clocks;
@@ -33,6 +31,10 @@ pub enum Stop {
 
 pub(super) struct Host {
     disk: MemoryDisk,
+    /// The id of the disk that it last started on.
+    disk_id: DiskId,
+    /// The last that all its shards had enrolled, as of the end of its last process.
+    settled_disk_id: DiskId,
     /// Added to each job.
     disk_delay: Duration,
     /// Added to each read as well.
@@ -70,11 +72,13 @@ pub(super) enum Input {
 }
 
 impl Host {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(disk_id: DiskId, seed: u64) -> Self {
         let (disk, disk_delay, read_delay) =
             (MemoryDisk::new(seed), Duration::ZERO, Duration::ZERO);
         Self {
             disk,
+            disk_id,
+            settled_disk_id: disk_id,
             disk_delay,
             read_delay,
             clock_error_ms: 0,
@@ -86,7 +90,13 @@ impl Host {
 
     /// A machine for a node that is not new.
     pub fn twin(seed: u64) -> Self {
-        Self { life: 1, ..Self::new(seed) }
+        Self { life: 1, ..Self::new(DiskId::drawn(seed), seed) }
+    }
+
+    /// The id of its disk, as the catalog would have it.
+    pub fn listed_disk_id(&self) -> DiskId {
+        let status = self.process.as_ref().map(|it| it.node.status());
+        status.and_then(|it| it.enrolled_disk()).unwrap_or(self.settled_disk_id)
     }
 
     fn wall_ns(&self, now: Duration) -> u64 {
@@ -98,36 +108,30 @@ impl World {
     /// Starts a node that is not running, on whatever its disk holds. Its command line may name
     /// any topology that there has ever been.
     pub fn start(&mut self, id: NodeId) -> Result<(), StartError> {
-        // A real node learns from its peers' topology that it is not new.
-        let is_listed = self.topology().nodes.contains_key(&node_on(id));
         let topology = self.topologies.choose(&mut self.rng).cloned();
-        self.start_as(id, topology, is_listed && self.hosts[&id].life > 0)
+        self.start_with(id, topology)
     }
 
-    /// The same, but the caller gives the topology, and says whether an empty folder stands for a lost disk.
-    pub fn start_as(
-        &mut self,
-        id: NodeId,
-        topology: Option<Topology>,
-        has_had_disk: bool,
-    ) -> Result<(), StartError> {
+    /// The same, but the caller gives the topology that the node has heard of.
+    pub fn start_with(&mut self, id: NodeId, topology: Option<Topology>) -> Result<(), StartError> {
+        let seed = self.rng.random();
+        let is_declared = self.hosts[&id].life == 0;
+        let disk_id = if is_declared { self.hosts[&id].disk_id } else { DiskId::drawn(seed) };
+        let store = if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() };
         let config = NodeConfig {
             identity: Identity {
                 cluster: tagline_log::ClusterIdentity::new("simulated", 1),
                 node: node_on(id),
             },
             topology,
-            store: if self.is_cramped { StoreConfig::tiny() } else { StoreConfig::default() },
+            store: StoreConfig { disk_id, ..store },
             tuning: self.tuning.clone(),
         };
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
-        if has_had_disk && Store::inspect(&host.disk)? == FolderState::Empty {
-            Store::mark_as_lost(&host.disk)?;
-        }
-        let seed = self.rng.random();
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
         let node = Node::open(self.saboteur.mount(id, &host.disk), config, seed, now)?;
+        host.disk_id = node.status().disk;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
         let (process, jumped) = (ProcessId(seed), Duration::ZERO);
         let peers = PeerProcesses::new(node_on(id), process);
@@ -162,6 +166,7 @@ impl World {
     /// Ends a node's process, with each of its disk jobs anywhere between begun and done.
     pub fn stop(&mut self, id: NodeId, how: Stop) {
         let host = self.hosts.get_mut(&id).expect("the node exists");
+        host.settled_disk_id = host.listed_disk_id();
         let mut jobs: Vec<_> =
             host.process.take().into_iter().flat_map(|it| it.jobs.into_values()).collect();
         jobs.shuffle(&mut self.rng);
@@ -203,6 +208,11 @@ impl World {
     /// A node's disk, to be harmed.
     pub fn disk(&self, id: NodeId) -> &MemoryDisk {
         &self.hosts[&id].disk
+    }
+
+    /// The id of the disk on which a node last started.
+    pub(crate) fn disk_id(&self, id: NodeId) -> DiskId {
+        self.hosts[&id].disk_id
     }
 
     /// Makes each disk job that a node starts from now on take this much longer.

@@ -20,7 +20,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tagline_log::{
-    Branch, ConnectionId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
+    Branch, ConnectionId, DiskId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
 };
 
 pub(crate) use census::Flows;
@@ -140,11 +140,16 @@ impl World {
 
     fn build(
         shape: Shape,
-        topology: Topology,
+        mut topology: Topology,
         seed: u64,
         bug: Option<Bug>,
         cramped: Option<Tuning>,
     ) -> Self {
+        // A restore has named its disks already.
+        let named = |node| topology.shards.values().find_map(|it| it.disks.get(&node).copied());
+        let disk = |node: NodeId| (node, named(node).unwrap_or(DiskId::drawn(node.0.into())));
+        let disks = BTreeMap::from_iter((1..=shape.nodes).map(NodeId).map(disk));
+        topology.declare_disks(&disks);
         let mut world = Self {
             weather: Weather::FAIR,
             rng: StdRng::seed_from_u64(seed),
@@ -168,8 +173,8 @@ impl World {
             saboteur: Saboteur::new(bug),
             wiretap: Wiretap::default(),
         };
-        for node in (1..=shape.nodes).map(NodeId) {
-            world.hosts.insert(node, Host::new(world.rng.random()));
+        for (node, disk_id) in disks {
+            world.hosts.insert(node, Host::new(disk_id, world.rng.random()));
             world.begin_ticking(Party::Node(node));
             world.start(node).expect("an empty disk can be used");
         }
@@ -201,7 +206,11 @@ impl World {
     }
 
     /// Makes `topology` the newest. Nodes get it through [`World::offer_topology`] or each other.
-    pub fn announce(&mut self, topology: Topology) {
+    /// A shard that it adds is created on the disks that the catalog would list for its founders.
+    pub fn announce(&mut self, mut topology: Topology) {
+        for (_, place) in topology.shards.range_mut(self.topology().next_shard()..) {
+            *place = place.clone().on_disks(|node| self.hosts.get(&node).map(Host::listed_disk_id));
+        }
         self.topologies.push(Topology { version: self.topology().version + 1, ..topology });
     }
 

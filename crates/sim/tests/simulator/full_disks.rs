@@ -314,8 +314,7 @@ fn does_trim_commit(is_wiped: bool, harm: impl FnOnce(&mut Stage, NodeId)) -> bo
 }
 
 #[test]
-#[should_panic(expected = "the trim that would make room cannot commit")]
-fn known_issue_a_trim_waits_for_a_wiped_follower_that_has_no_room_for_its_copy() {
+fn a_trim_does_not_wait_for_a_wiped_follower_that_has_no_room_for_its_copy() {
     let pause = |stage: &mut Stage, node| stage.pause(node);
     assert!(does_trim_commit(false, pause), "a follower that has lost nothing defers its copy");
     assert!(does_trim_commit(true, pause), "the trim that would make room cannot commit");

@@ -275,12 +275,14 @@ fn a_full_disk_does_not_keep_an_undone_trim_that_it_took_from_its_leader() {
 #[test]
 fn a_copy_does_not_keep_the_holes_that_an_undone_trim_of_its_source_left() {
     let (mut stage, [leader, _, source, ..]) = (Stage::group(3), NODES);
+    // An empty disk would be enrolled by an entry of the undone history, and be kept out for that.
+    let nearly_empty = stage.disk(OLD).snapshot();
     let writer = stage.writer(HOME);
     (0..400).for_each(|_| _ = stage.save(writer, ORDERS));
     stage.kill(writer.user);
     stage.run_for(ms(100));
     let disk = restore_after(&mut stage, OLD, |stage| {
-        stage.restart(OLD, MemoryDisk::wipe);
+        stage.restart(OLD, |it| it.restore(&nearly_empty));
         stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 0);
         stage.isolate(OLD);
         trim_orders(stage);

@@ -3,7 +3,7 @@
 use tagline_sim::{Coverage, Subject, Trial};
 
 /// What the sample must get to, or it would pass by proving little.
-const LOG_BRANCHES: [&str; 22] = [
+const LOG_BRANCHES: [&str; 24] = [
     "catching up from a snapshot",
     "copying slows down",
     "slices are damaged",
@@ -17,6 +17,8 @@ const LOG_BRANCHES: [&str; 22] = [
     "all nodes lose power",
     "disk wiped",
     "disk not mounted",
+    "disk mounted late",
+    "enrolling a disk",
     "backup started beside it",
     "another process is its node",
     "witnessed its clean stop",

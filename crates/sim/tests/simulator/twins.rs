@@ -9,9 +9,24 @@ const REPLACED: NodeId = NODES[2];
 
 /// Freezes a node's machine, and starts the node on an empty one. Gives the old machine's name.
 fn replace_frozen_node(stage: &mut Stage) -> NodeId {
+    replace_frozen_node_on(stage, NewDisk::Empty)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum NewDisk {
+    Empty,
+    /// It has the old disk's id, so only the processes differ.
+    Copy,
+}
+
+fn replace_frozen_node_on(stage: &mut Stage, new_disk: NewDisk) -> NodeId {
     stage.run_for(ms(100));
     stage.pause(REPLACED);
     stage.move_address(REPLACED);
+    if new_disk == NewDisk::Copy {
+        let old = stage.twin(REPLACED);
+        stage.disk(REPLACED).restore(&stage.disk(old).snapshot());
+    }
     stage.start(REPLACED).unwrap();
     stage.wait_for("the new node", |it| it.role(REPLACED) == Role::Follower);
     stage.twin(REPLACED)
@@ -31,9 +46,13 @@ fn is_saved_soon(stage: &mut Stage, writer: Writer) -> bool {
 }
 
 /// Whether the leader and the old machine save a record while the other two are paused.
-fn forms_a_majority_on_waking(stage: &mut Stage, wake: impl FnOnce(&mut Stage, NodeId)) -> bool {
+fn forms_a_majority_on_waking(
+    stage: &mut Stage,
+    new_disk: NewDisk,
+    wake: impl FnOnce(&mut Stage, NodeId),
+) -> bool {
     let writer = stage.writer(HOME);
-    let old = replace_frozen_node(stage);
+    let old = replace_frozen_node_on(stage, new_disk);
     [NODES[1], REPLACED].into_iter().for_each(|node| stage.pause(node));
     stage.resume(old);
     wake(stage, old);
@@ -42,23 +61,27 @@ fn forms_a_majority_on_waking(stage: &mut Stage, wake: impl FnOnce(&mut Stage, N
 
 #[test]
 fn a_machine_that_wakes_up_after_it_was_replaced_forms_no_majority() {
-    let mut stage = Stage::group(3);
-    assert!(!forms_a_majority_on_waking(&mut stage, |_, _| {}));
-    [NODES[1], REPLACED].into_iter().for_each(|node| stage.resume(node));
-    stage.finish();
+    for new_disk in [NewDisk::Empty, NewDisk::Copy] {
+        let mut stage = Stage::group(3);
+        assert!(!forms_a_majority_on_waking(&mut stage, new_disk, |_, _| {}));
+        [NODES[1], REPLACED].into_iter().for_each(|node| stage.resume(node));
+        stage.finish();
+    }
 }
 
 #[test]
 fn it_does_if_any_caller_is_believed() {
     let shape = Shape { nodes: 3, shards: 1, replicas: 3 };
     let mut stage = Stage::new(shape, Some(Bug::BelievesAnyCaller));
-    assert!(forms_a_majority_on_waking(&mut stage, |_, _| {}));
+    assert!(forms_a_majority_on_waking(&mut stage, NewDisk::Copy, |_, _| {}));
 }
 
 #[test]
 fn nor_does_it_if_it_takes_the_address_back() {
     let take_address = |stage: &mut Stage, _| stage.move_address(REPLACED);
-    assert!(!forms_a_majority_on_waking(&mut Stage::group(3), take_address));
+    for new_disk in [NewDisk::Empty, NewDisk::Copy] {
+        assert!(!forms_a_majority_on_waking(&mut Stage::group(3), new_disk, take_address));
+    }
 }
 
 #[test]

@@ -5,9 +5,9 @@ mod backup;
 mod certs;
 mod clock;
 mod drain;
+mod init;
 mod job;
 mod log;
-mod mounts;
 mod next_second;
 mod node;
 mod remove;
@@ -33,6 +33,11 @@ pub enum Command {
     Up(up::Args),
     /// Run one log node
     Node(node::Args),
+    /// Create the cluster, once, after starting its founders with `tagline node --create`
+    ///
+    /// Never put this in a boot script: to it, founders whose disks are all unmounted look new,
+    /// unless they have --cluster-id.
+    Init(init::Args),
     /// Run one worker
     Worker(worker::Args),
     /// Show nodes, shards and tasks
@@ -80,6 +85,7 @@ impl Command {
         match self {
             Self::Up(args) => up::run(args).await,
             Self::Node(args) => node::run(args).await,
+            Self::Init(args) => init::run(args).await,
             Self::Worker(args) => worker::run(args).await,
             Self::Status(args) => status::run(args).await,
             Self::Job(args) => job::run(args).await,

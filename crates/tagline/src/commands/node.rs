@@ -24,7 +24,6 @@ use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-use super::mounts::check_mounted;
 use super::next_second::time_to_wait;
 use super::silent_peers::vouch;
 use super::startup::{Found, check_address, find_cluster};
@@ -72,16 +71,12 @@ struct Serve {
     /// [default: that of the cluster joined, or else "tagline"]
     #[arg(long)]
     name: Option<String>,
-    /// The cluster's id, which `tagline status` shows. A node that is given it never creates a
-    /// cluster, even if every founder's disk has failed to mount
+    /// The cluster's id, which `tagline status` shows. A node that is given it refuses the folders and
+    /// peers of any other, and `tagline init`
     #[arg(long, value_name = "ID")]
     cluster_id: Option<ClusterId>,
-    /// On an empty folder, join although most other nodes are empty too, or do not answer. Records
-    /// that only they held are lost
-    #[arg(long)]
-    force_join: bool,
-    /// Create a cluster of these nodes, each written `ID=HOST:PORT[@RACK]`, with commas between.
-    /// Give every founder the same list. It has no effect unless all their folders are empty
+    /// The founders of the cluster, each written `ID=HOST:PORT[@RACK]`, with commas between.
+    /// Give every founder the same list. On empty folders they wait for `tagline init`
     #[arg(long, value_delimiter = ',', value_name = "FOUNDERS")]
     create: Vec<Founder>,
     /// With --create: how many data shards [default: one for each founder, from 4 to 12, and
@@ -171,8 +166,6 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let has_restarted = !is_empty(&args.dir);
     if has_restarted {
         tokio::time::sleep(time_to_wait(SystemTime::now())).await;
-    } else {
-        check_mounted(&args.dir)?;
     }
     let (id, node) = (NodeId(args.id), args.describe()?);
     let (startup, store) = (args.startup(&node)?, args.store());
@@ -304,6 +297,7 @@ impl Serve {
             host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             pid: std::process::id(),
             dir: std::path::absolute(&self.dir)?.display().to_string(),
+            disk: None,
         })
     }
 
@@ -337,7 +331,6 @@ impl Serve {
             id: self.cluster_id,
             genesis: first.transpose()?,
             seeds,
-            force_join: self.force_join,
         })
     }
 }

@@ -1,9 +1,10 @@
 //! `tagline shard`: adding shards, and moving partitions and tasks between them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use futures::future::join_all;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tagline_control::status::Role;
@@ -13,6 +14,8 @@ use tagline_log::{NodeId, ShardId};
 use crate::output::{self, line, list, table};
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
+/// How long a node that has just started on a new disk gets to have it listed.
+const LISTING_TIME: Duration = Duration::from_secs(5);
 
 pub type Args = super::arguments::OnClusterWithJson<Action>;
 
@@ -110,11 +113,28 @@ pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
     }?)
 }
 
+/// The nodes that are up, on the disks that the catalog lists. A new shard is created on those disks.
+async fn nodes_on_listed_disks(admin: &Admin) -> anyhow::Result<Vec<NodeId>> {
+    let up =
+        admin.brief_status().await.nodes.into_iter().filter(|it| it.role == Role::Log && it.up);
+    let answers = join_all(up.map(|node| admin.client().status(NodeId(node.id)))).await;
+    let (up, began) = (Vec::from_iter(answers.into_iter().flatten()), Instant::now());
+    loop {
+        let catalog = admin.catalog().await?;
+        let listed = up
+            .iter()
+            .filter(|it| catalog.nodes.get(&it.id).is_some_and(|node| node.disk == Some(it.disk)));
+        let listed = Vec::from_iter(listed.map(|it| it.id));
+        if listed.len() == up.len() || began.elapsed() > LISTING_TIME {
+            return Ok(listed);
+        }
+        tokio::time::sleep(POLL_PAUSE).await;
+    }
+}
+
 /// Returns once each new shard has a leader.
 async fn add(admin: &Admin, mut catalog: Catalog, count: u16) -> anyhow::Result<Catalog> {
-    let nodes =
-        admin.brief_status().await.nodes.into_iter().filter(|it| it.role == Role::Log && it.up);
-    let nodes: Vec<_> = nodes.map(|node| NodeId(node.id)).collect();
+    let nodes = nodes_on_listed_disks(admin).await?;
     let bar = ProgressBar::new(count.into());
     for _ in 0..count {
         catalog = admin.catalog_with(admin.edit(Edit::AddShard(nodes.clone())).await?).await?;

@@ -11,9 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tagline_control::startup::{Answers, Startup, Step};
 use tagline_log::store::{Disk, FileDisk, FolderState, Identity, OpenError, Store, StoreConfig};
-use tagline_log::{ClusterIdentity, ConnectError, Credentials, Introduction, Membership, Topology};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tagline_log::{
+    ClusterIdentity, ConnectError, Credentials, DiskId, InitCall, Introduction, Membership,
+    Topology,
+};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// How long a round waits for answers at first. A node that knows its cluster starts without those
 /// that are slower, and the check in every greeting then keeps it apart from any other cluster.
@@ -59,13 +62,18 @@ pub async fn find_cluster(
         check_address(startup, topology)?;
     }
     let (calls, callers) = watch::channel(VecDeque::new());
-    let (own, shown) =
-        watch::channel(Introduction { node: startup.node, folder, is_running: false });
+    let (own, shown) = watch::channel(Introduction {
+        node: startup.node,
+        folder,
+        is_running: false,
+        founding: startup.founding(),
+    });
     let credentials = membership.map(Membership::credentials).unwrap_or_default();
-    let serving = Introduction::serve(shown, calls, listener, membership.cloned());
+    let (init_sender, init_calls) = mpsc::channel(1);
+    let serving = Introduction::serve(shown, calls, init_sender, listener, membership.cloned());
     let finding = async {
         check_for_twin(startup, &credentials).await?;
-        take_steps(startup, &disk, store, &own, &callers, &credentials).await
+        take_steps(startup, &disk, store, &own, &callers, init_calls, &credentials).await
     };
     tokio::select! {
         Err(error) = serving => Err(error.into()),
@@ -103,10 +111,18 @@ async fn take_steps(
     store: &StoreConfig,
     own: &watch::Sender<Introduction>,
     callers: &watch::Receiver<VecDeque<String>>,
+    mut init_calls: mpsc::Receiver<InitCall>,
     credentials: &Credentials,
 ) -> anyhow::Result<Found> {
+    let store = StoreConfig {
+        salt: rand::random(),
+        disk_id: DiskId::drawn(rand::random()),
+        ..store.clone()
+    };
     let began = Instant::now();
     let (mut outvoted_since, mut explain_at) = (None, began + EXPLAIN_AFTER);
+    let mut pausing_since = began;
+    let mut init_call: Option<InitCall> = None;
     loop {
         let folder = own.borrow().folder.clone();
         let deadline = Instant::now() + began.elapsed().clamp(FIRST_ROUND, LONGEST_ROUND);
@@ -114,26 +130,28 @@ async fn take_steps(
         let callers =
             callers.borrow().iter().filter(|_| folder.owner().is_none()).cloned().collect();
         let (answers, failure) = ask_around(startup, &folder, callers, credentials, deadline).await;
-        let reason = match startup.decide(&folder, &answers, rand::random()) {
+        let mut step = startup.decide(&folder, &answers);
+        if let Some((request, reply)) = init_call.take().filter(|(_, reply)| !reply.is_closed()) {
+            let outcome = startup.handle_init(&request, &folder, &answers);
+            drop(reply.send(outcome.map(|ordered| step = ordered)));
+        }
+        let reason = match step {
             Step::Start(cluster, topology) => {
                 let is_confirmed = startup.is_confirmed(&folder, &answers);
                 return Ok(Found { cluster, topology, is_confirmed });
             }
-            Step::Rejoin(cluster, topology) => {
+            Step::Join(cluster, topology) => {
                 check_address(startup, &topology)?;
-                Store::mark_as_lost(disk)?;
+                let owner = Identity { cluster: cluster.clone(), node: startup.node };
+                Store::found(disk, &owner, &topology, &store)?;
+                tracing::info!(%cluster, folder = disk.location(), "the empty folder has joined its cluster");
                 return Ok(Found { cluster, topology: Some(topology), is_confirmed: true });
             }
             Step::Refuse(reason) => bail!(reason),
-            Step::Format(cluster) => {
-                tracing::info!(%cluster, "creating a new cluster");
-                let owner = Identity { cluster, node: startup.node };
-                Store::format(
-                    disk,
-                    &owner,
-                    &StoreConfig { salt: rand::random(), ..store.clone() },
-                )?;
-                own.send_modify(|it| it.folder = FolderState::Formatted(owner));
+            Step::Prepare => {
+                Store::prepare(disk, &store)?;
+                own.send_modify(|it| it.folder = FolderState::Prepared(store.disk_id));
+                pausing_since = Instant::now();
                 continue;
             }
             Step::Outvoted(reason) => {
@@ -157,7 +175,9 @@ async fn take_steps(
             explain_at = Instant::now() + EXPLAIN_INTERVAL;
             tracing::warn!(folder = disk.location(), "{NOT_STARTED}{reason}");
         }
-        sleep((began.elapsed() / 10).clamp(LEAST_PAUSE, MOST_PAUSE)).await;
+        // A prepared founder expects its cluster at any moment.
+        let pause = (pausing_since.elapsed() / 10).clamp(LEAST_PAUSE, MOST_PAUSE);
+        init_call = timeout(pause, init_calls.recv()).await.ok().flatten();
     }
 }
 

@@ -64,11 +64,16 @@ impl Machines {
         NODES.iter().for_each(|node| self.kill(&node.to_string()));
     }
 
-    /// Starts all nodes afresh, and gives their cluster's id once it is at rest.
+    /// Starts all nodes afresh, creates their cluster if they have none, and gives its id once it is at rest.
     async fn start_all(&mut self, disks: &str) -> String {
         self.kill_nodes();
         NODES.into_iter().for_each(|node| self.start(node, disks, ""));
+        self.init().unwrap();
         self.await_cluster().await
+    }
+
+    fn init(&self) -> anyhow::Result<String> {
+        self.cli(2).run(&["init", "--timeout", "60s"])
     }
 
     async fn await_cluster(&self) -> String {
@@ -82,6 +87,12 @@ impl Machines {
         let read = async || fs::read_to_string(self.home.path().join(name)).ok();
         let what = format!("{name} says {words:?}");
         eventually(&what, async || read().await.filter(|log| log.contains(words))).await
+    }
+
+    async fn await_stopped_shards(&self) {
+        let status = async || self.cli(3).run(&["status"]).ok();
+        let says_why = async || status().await.filter(|it| it.contains("not on the disk"));
+        eventually("status says why the shards have stopped", says_why).await;
     }
 
     fn create_stream_of_hundred(&self) {
@@ -184,6 +195,8 @@ async fn nodes_that_are_told_the_id_create_no_cluster_on_empty_folders() {
         machines.await_log(&node.to_string(), "Is the disk mounted?").await;
         assert!(machines.contents(node, "unmounted").is_empty());
     }
+    let error = machines.init().unwrap_err();
+    assert!(format!("{error:#}").contains("Is its disk mounted?"), "{error:#}");
     let error = machines.cli(1).run(&["status"]).unwrap_err();
     assert!(format!("{error:#}").contains("has not started yet"), "{error:#}");
     for node in NODES {
@@ -194,28 +207,47 @@ async fn nodes_that_are_told_the_id_create_no_cluster_on_empty_folders() {
 }
 
 #[tokio::test]
-async fn two_empty_founders_neither_create_a_cluster_nor_join_the_third_until_forced() {
+async fn init_beside_one_real_disk_creates_nothing_and_the_shards_wait_for_a_second() {
     let mut machines = Machines::new();
     let real = machines.start_all("real").await;
     machines.create_stream_of_hundred();
     machines.kill_nodes();
     machines.start(1, "empty", "");
     machines.start(2, "empty", "");
-    machines.await_log("1", "creating a cluster takes every founder").await;
-    machines.start(3, "real", "");
-    machines.start(1, "empty", "");
-    machines.await_log("1", "--force-join").await;
+    machines.await_log("1", "run `tagline init`").await;
+    let error = machines.cli(1).run(&["init", "--timeout", "1s"]).unwrap_err();
+    assert!(format!("{error:#}").contains("creating a cluster takes every founder"), "{error:#}");
     assert!(machines.contents(1, "empty").is_empty() && machines.contents(2, "empty").is_empty());
+
+    machines.start(3, "real", "");
+    let said = machines.init().unwrap();
+    assert!(said.contains(&real) && said.contains("exists already"), "{said}");
+    machines.await_stopped_shards().await;
 
     // Node 2's disk was only late, and node 1's is lost.
     machines.start(2, "real", "");
     assert_eq!(machines.await_cluster().await, real);
     assert_eq!(machines.count_records().await, 100);
+}
 
-    machines.kill("2");
-    machines.start(1, "replaced", "--force-join");
-    machines.start(2, "replaced", "");
-    assert_eq!(machines.await_cluster().await, real);
+#[tokio::test]
+async fn superseded_disks_stop_their_shards_until_one_that_replaced_them_is_back() {
+    let mut machines = Machines::new();
+    machines.start_all("real").await;
+    for node in [1, 2] {
+        machines.start(node, "unmounted", "");
+        machines.await_cluster().await;
+    }
+    machines.kill("3");
+    machines.create_stream_of_hundred();
+    machines.kill_nodes();
+    NODES.into_iter().for_each(|node| machines.start(node, "real", ""));
+    machines.await_stopped_shards().await;
+
+    machines.start(2, "unmounted", "");
+    machines.await_cluster().await;
+    machines.start(2, "real", "");
+    machines.await_cluster().await;
     assert_eq!(machines.count_records().await, 100);
 }
 
@@ -322,18 +354,17 @@ async fn known_issue_two_nodes_on_foreign_folders_write_to_them() {
     }
 }
 
-/// Without `--cluster-id`, nothing tells this from a first start.
 #[tokio::test]
-#[should_panic(expected = "acknowledged records are left in the other folders")]
-async fn known_issue_founders_whose_disks_are_all_unmounted_take_writes_that_are_then_stranded() {
+async fn founders_whose_disks_are_all_unmounted_take_no_writes() {
     let mut machines = Machines::new();
-    for disks in ["real", "unmounted"] {
-        machines.start_all(disks).await;
-        machines.create_stream_of_hundred();
-    }
     machines.start_all("real").await;
-    let count = machines.count_records().await;
-    assert!(count == 200, "acknowledged records are left in the other folders");
+    machines.kill_nodes();
+    NODES.into_iter().for_each(|node| machines.start(node, "unmounted", ""));
+    for node in NODES {
+        machines.await_log(&node.to_string(), "mount its disks").await;
+        assert!(machines.cli(node).run(&["stream", "create", "notes"]).is_err());
+        assert!(machines.contents(node, "unmounted").is_empty());
+    }
 }
 
 #[tokio::test]

@@ -52,6 +52,7 @@ fn node(dir: &TempDir, output: &OwnedFd) -> (Running, Cli) {
     let (address, dir) = (format!("127.0.0.1:{}", free_ports(1).unwrap()), dir.path().display());
     let line = format!("node --id 1 --listen {address} --create 1={address} --dir {dir}");
     let (node, cli) = (Running::start(&line, output), Cli::new(TAGLINE, address));
+    cli.run(&["init", "--timeout", "60s"]).unwrap();
     let is_led = |status: &Status| status.shards.iter().all(|shard| shard.leader.is_some());
     cli.wait_until("its shards have leaders", PATIENCE, is_led).unwrap();
     (node, cli)

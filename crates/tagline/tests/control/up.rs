@@ -120,13 +120,10 @@ fn up_says_why_it_waits_when_most_folders_are_gone_and_goes_on_if_told_to() {
     let mut command = Up::command(dir.path(), port);
     up.0 = command.stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap();
     let deadline = Instant::now() + PATIENCE;
-    while !std::fs::read_to_string(&log).unwrap().contains("node-1 has not started: this node's") {
+    while !std::fs::read_to_string(&log).unwrap().contains("node 1 is not on the disk") {
         assert!(Instant::now() < deadline, "`up` waits in silence");
         std::thread::sleep(Duration::from_millis(100));
     }
-    kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
-    up.0.wait().unwrap();
-
-    up.0 = command.env("TAGLINE_FORCE_JOIN", "true").spawn().unwrap();
+    up.1.run(&["node", "vouch", "1"]).unwrap();
     up.1.wait_until("nothing is amiss", PATIENCE, |status| status.ailments().is_empty()).unwrap();
 }

@@ -37,6 +37,7 @@ fn status_warns_of_a_certificate_with_one_day_left() {
             line,
         )
     };
+    ask("init --timeout 60s").unwrap();
     eventually("the node is at rest", || ask("wait --timeout 10s").is_ok());
     let said = ask("status").unwrap() + &fs::read_to_string(log).unwrap();
     assert!(said.contains("expir"), "nothing warns of the expiry");

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use self::child::{Child, CommandLine};
 use self::shape::Shape;
+use super::init::create_cluster;
 use super::settings;
 use crate::output::line;
 
@@ -109,8 +110,15 @@ async fn start_and_tend(
     let (nodes, workers) = children.split_at_mut(shape.log_nodes.into());
     let (founders, joiners) = nodes.split_at_mut(shape.founders.into());
     let mut pids = founders.iter_mut().map(Child::start).collect::<anyhow::Result<Vec<_>>>()?;
-    // A new node gives up if nothing listens at the addresses that it is to join.
     unless_one_dies(founders, async {
+        if shape.needs_init {
+            while let Err(error) = create_cluster(contact, 3 * SETTLE).await {
+                print_to_stderr(format_args!("waiting: {error:#}"));
+                sleep(SETTLE).await;
+            }
+            shape.save_as_created(&args.dir)?;
+        }
+        // A new node gives up if nothing listens at the addresses that it is to join.
         while !joiners.is_empty() && TcpStream::connect(shape.listen_address(0)).await.is_err() {
             sleep(POLL).await;
         }

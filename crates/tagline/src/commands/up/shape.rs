@@ -63,6 +63,9 @@ pub struct Shape {
     /// Set from a restore until the first `up`, which may still choose the ports.
     #[serde(default)]
     awaits_ports: bool,
+    /// True only until the cluster has been created. Empty folders after that are lost disks.
+    #[serde(default)]
+    pub needs_init: bool,
 }
 
 impl Shape {
@@ -97,7 +100,14 @@ impl Shape {
             "the backup has {shards} data shards; `tagline shard add` makes more after the restore"
         );
         let (name, is_secure) = (name.into(), was_secure || args.secure);
-        Ok(Self { name, shards, is_secure, awaits_ports: true, ..Self::new(args) })
+        Ok(Self {
+            name,
+            shards,
+            is_secure,
+            awaits_ports: true,
+            needs_init: false,
+            ..Self::new(args)
+        })
     }
 
     /// The first log nodes, unless they cannot make a cluster of this shape.
@@ -124,6 +134,7 @@ impl Shape {
             racks: args.racks.unwrap_or(3),
             is_secure: args.secure,
             awaits_ports: false,
+            needs_init: true,
         }
     }
 
@@ -160,6 +171,10 @@ impl Shape {
         file.sync_all()?;
         std::fs::rename(draft, dir.join(FILE))?;
         Ok(std::fs::File::open(dir)?.sync_all()?)
+    }
+
+    pub fn save_as_created(&self, dir: &Path) -> anyhow::Result<()> {
+        Self { needs_init: false, ..self.clone() }.save(dir)
     }
 
     /// The folder of certificates that all the processes share, made afresh, if there is to be one.

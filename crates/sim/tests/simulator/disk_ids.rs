@@ -1,8 +1,8 @@
-//! Shards that are added on nodes whose folders were empty when they started.
+//! Shards that are created on, or moved to, disks that are then replaced, or only hidden for a while.
 
-use tagline_log::store::{DiskSnapshot, Store, StoreConfig};
+use tagline_log::store::DiskSnapshot;
 use tagline_log::{NodeId, Placement, Role, ShardId, Tag};
-use tagline_sim::{Shape, Stop, ms};
+use tagline_sim::{Shape, Stop, World, ms};
 
 use crate::stage::{HOME, NODES, ORDERS, Stage};
 
@@ -83,6 +83,11 @@ fn add_shard_on_two_wiped_nodes() -> (Stage, ShardId) {
     stage.wait_for("a leader", |it| it.leader(other).is_some());
     stage.run_for(ms(1000));
     wipe(&mut stage, &[NODES[1], NODES[3]]);
+    // `tagline shard add` passes over a node until its shards have enrolled its disk.
+    stage.step_until(|it| {
+        let is_enrolled = |node, shard| it.replica(node, shard).is_some_and(|it| it.is_enrolled);
+        is_enrolled(NODES[1], HOME) && is_enrolled(NODES[3], other)
+    });
     let shard = add_shard(&mut stage, &NODES[1..4], &NODES);
     (stage, shard)
 }
@@ -97,10 +102,8 @@ fn a_shard_starts_once_two_wiped_founders_have_caught_up() {
     takes_a_record(stage, shard);
 }
 
-/// A founder that has restarted cannot tell that the shard is younger than its folder.
 #[test]
-#[should_panic(expected = "the new shard has no leader")]
-fn known_issue_a_shard_starts_although_two_wiped_founders_restart_before_they_have_caught_up() {
+fn a_shard_starts_although_two_wiped_founders_restart_before_they_have_caught_up() {
     let (mut stage, shard) = add_shard_on_two_wiped_nodes();
     [NODES[1], NODES[3]].into_iter().for_each(|node| stage.restart(node, |_| {}));
     NODES.into_iter().for_each(|node| stage.offer_topology(node));
@@ -130,6 +133,23 @@ fn publish_without(stage: &mut Stage, cut_off: NodeId, shard: ShardId, through: 
     stage.run_for(ms(5000));
 }
 
+/// Mounts `disks`, sees that `shard` stops for that, and gives the folders that they hide.
+#[track_caller]
+fn stops_on(
+    stage: &mut Stage,
+    shard: ShardId,
+    disks: Vec<(NodeId, DiskSnapshot)>,
+) -> Vec<(NodeId, DiskSnapshot)> {
+    disks.iter().for_each(|&(node, _)| stage.stop(node, Stop::PowerCut));
+    let folders =
+        Vec::from_iter(disks.iter().map(|&(node, _)| (node, stage.disk(node).snapshot())));
+    mount(stage, disks);
+    settle(stage);
+    assert_eq!(stage.leader(shard), None, "the shard serves as if nothing were lost");
+    assert!(folders.iter().all(|&(node, _)| !stage.replica(node, shard).unwrap().is_enrolled));
+    folders
+}
+
 #[test]
 fn two_spare_nodes_whose_disks_are_not_mounted_lose_no_record() {
     let mut stage = Stage::new(WITH_SPARES, None);
@@ -137,18 +157,64 @@ fn two_spare_nodes_whose_disks_are_not_mounted_lose_no_record() {
     let shard = add_shard(&mut stage, &NODES[2..], &NODES);
     stage.run_for(ms(2000));
     publish_without(&mut stage, NODES[2], shard, NODES[3]);
+    let folders = stops_on(&mut stage, shard, disks);
+    mount(&mut stage, folders);
+    stage.finish();
+}
+
+#[test]
+fn two_mounts_that_are_missed_in_turn_and_made_together_lose_no_record() {
+    let mut stage = Stage::group(3);
+    let mut disks = unmount(&mut stage, &NODES[..1]);
+    disks.extend(unmount(&mut stage, &NODES[1..2]));
+    publish_without(&mut stage, NODES[2], HOME, NODES[0]);
+    let mut folders = stops_on(&mut stage, HOME, disks);
+    mount(&mut stage, folders.split_off(1));
+    stage.finish();
+}
+
+#[test]
+fn a_superseded_disk_that_only_empty_peers_have_answered_elects_no_laggard() {
+    let (mut stage, [first, laggard, third, ..]) = (Stage::group(3), NODES);
+    let superseded = unmount(&mut stage, &[first]);
+    publish_without(&mut stage, laggard, HOME, first);
+    stage.stop(first, Stop::PowerCut);
+    let mut others = unmount(&mut stage, &[third, laggard]);
+    mount(&mut stage, superseded);
+    settle(&mut stage);
+    mount(&mut stage, others.split_off(1));
+    settle(&mut stage);
+    assert_ne!(stage.role(laggard), Role::Leader);
+    mount(&mut stage, others);
+    stage.finish();
+}
+
+#[test]
+fn two_founders_that_hear_only_of_a_topology_from_before_their_shard_stop_it() {
+    let mut topology = Stage::new(WITH_SPARES, None).topology().clone();
+    topology.shards.insert(HOME, Placement::new(vec![NODES[3], NODES[4], NODES[2]]));
+    let mut stage = Stage::around(World::with_topology(topology.clone(), 1));
+    stage.wait_for("a leader", |it| it.leader(HOME) == Some(NODES[3]));
+    publish_without(&mut stage, NODES[2], HOME, NODES[3]);
+    topology.nodes.retain(|node, _| NODES[..3].contains(node));
+    (topology.shards, topology.version) = Default::default();
+    NODES[3..].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    let disks = NODES[3..].iter().map(|&node| (node, stage.disk(node).snapshot())).collect();
+    for &node in &NODES[3..] {
+        stage.disk(node).wipe();
+        stage.start_with(node, Some(topology.clone())).unwrap();
+    }
+    settle(&mut stage);
+    assert_stopped(&stage, HOME);
     mount(&mut stage, disks);
     stage.finish();
 }
 
 #[test]
-fn a_shard_on_two_spares_with_new_disks_starts_once_an_operator_vouches_for_one() {
+fn a_shard_on_two_spares_with_new_disks_starts_by_itself() {
     let mut stage = Stage::new(WITH_SPARES, None);
     unmount(&mut stage, &NODES[3..]);
     let shard = add_shard(&mut stage, &NODES[2..], &NODES);
-    stage.run_for(ms(3000));
-    assert_eq!(stage.replica(NODES[3], shard).map(|it| it.role), Some(Role::Stranded));
-    stage.vouch(NODES[3]);
     takes_a_record(stage, shard);
 }
 
@@ -186,17 +252,17 @@ fn move_only_replica() -> (Stage, Vec<(NodeId, DiskSnapshot)>) {
 }
 
 #[test]
-fn an_only_replica_does_not_move_to_a_spare_until_its_disk_is_mounted() {
+fn a_shard_stops_while_a_disk_is_mounted_over_the_folder_that_its_only_replica_has_moved_to() {
     let (mut stage, disks) = move_only_replica();
-    mount(&mut stage, disks);
+    let folders = stops_on(&mut stage, HOME, disks);
+    mount(&mut stage, folders);
     stage.finish();
 }
 
 #[test]
-fn an_only_replica_moves_to_a_spare_with_a_new_disk_once_an_operator_vouches() {
-    let (mut stage, _) = move_only_replica();
-    assert_eq!(stage.role(NODES[1]), Role::Stranded);
-    stage.vouch(NODES[1]);
+fn an_only_replica_moves_to_a_spare_with_a_new_disk_by_itself() {
+    let (stage, _) = move_only_replica();
+    assert_eq!(stage.role(NODES[1]), Role::Leader);
     stage.finish();
 }
 
@@ -215,7 +281,7 @@ fn move_to_unmounted_spares() -> (Stage, Vec<(NodeId, DiskSnapshot)>) {
 /// Ends all cuts, and gives the shard's nodes the time to elect a leader if they are going to.
 fn settle(stage: &mut Stage) {
     stage.heal();
-    NODES.into_iter().for_each(|node| stage.offer_topology(node));
+    stage.nodes().for_each(|node| stage.offer_topology(node));
     stage.run_for(ms(5000));
 }
 
@@ -246,7 +312,7 @@ fn a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_it_has_moved_to(
 }
 
 #[test]
-fn a_note_of_a_late_mount_does_not_stop_the_shard_once_one_of_the_folders_is_back() {
+fn the_shard_goes_on_after_late_mounts_once_one_of_the_folders_is_back() {
     let (mut stage, disks) = move_to_unmounted_spares();
     publish_without(&mut stage, NODES[2], HOME, NODES[3]);
     NODES[3..].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
@@ -254,11 +320,12 @@ fn a_note_of_a_late_mount_does_not_stop_the_shard_once_one_of_the_folders_is_bac
     mount(&mut stage, disks);
     settle(&mut stage);
     stage.restart(NODES[4], |_| {});
+    settle(&mut stage);
     assert!(stage.replica(NODES[4], HOME).unwrap().has_lost, "the loss is forgotten");
     mount(&mut stage, folder);
     settle(&mut stage);
     stage.restart(NODES[4], |_| {});
-    assert!(!stage.replica(NODES[4], HOME).unwrap().has_lost, "the note outlives the loss");
+    assert!(!stage.replica(NODES[4], HOME).unwrap().has_lost, "the loss is not made up for");
     takes_a_record(stage, HOME);
 }
 
@@ -296,27 +363,12 @@ fn disks_that_are_mounted_late_need_no_operator_if_each_catches_up_before_the_ne
 }
 
 #[test]
-fn disks_that_are_mounted_late_need_no_operator_if_the_third_replica_still_leads() {
+fn a_leader_in_office_does_not_enrol_a_majority_of_disks_alone() {
     let (mut stage, disks) = move_to_unmounted_spares();
     stage.move_to(&NODES[2..]);
     stage.wait_for("node 3 to lead", |it| it.leader(HOME) == Some(NODES[2]));
-    mount(&mut stage, disks);
-    settle(&mut stage);
-    stage.restart(NODES[2], |_| {});
-    takes_a_record(stage, HOME);
-}
-
-/// A forced join leaves no note in the empty folder.
-#[test]
-fn two_voters_that_are_forced_to_join_on_empty_folders_need_no_vouching() {
-    let (mut stage, _) = move_to_unmounted_spares();
-    for &node in &NODES[3..] {
-        stage.restart(node, |disk| {
-            let owner = Store::inspect(disk).unwrap().owner().unwrap().clone();
-            disk.wipe();
-            Store::format(disk, &owner, &StoreConfig::default()).unwrap();
-        });
-    }
+    let folders = stops_on(&mut stage, HOME, disks);
+    mount(&mut stage, folders);
     takes_a_record(stage, HOME);
 }
 
@@ -336,10 +388,8 @@ fn a_shard_goes_on_if_one_founder_is_rolled_back_and_another_has_never_had_an_en
     takes_a_record(stage, shard);
 }
 
-/// A founder's log may be empty because it has never had an entry.
 #[test]
-#[should_panic(expected = "the shard serves as if nothing were lost")]
-fn known_issue_a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_founded_it() {
+fn a_shard_stops_if_two_disks_are_mounted_over_the_folders_that_founded_it() {
     let (mut stage, disks) = move_to_unmounted_spares();
     let shard = add_shard(&mut stage, &[NODES[3], NODES[2], NODES[4]], &NODES);
     stage.run_for(ms(2000));

@@ -1,0 +1,103 @@
+//! Nodes boot on any disk that they have ever had, or on an empty one, at any moment and in any number.
+//!
+//! No disk is lost or changed, so however the shard stops in between, it must lose nothing, and must go
+//! on without an operator's word once the right disks are in place.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use tagline_log::store::DiskSnapshot;
+use tagline_log::{NodeId, Role};
+use tagline_sim::{Coverage, Shape, Stop, World, ms};
+
+use crate::stage::{HOME, ORDERS, Stage};
+
+struct Site {
+    stage: Stage,
+    rng: SmallRng,
+    /// The disks of each node that are not mounted.
+    shelves: BTreeMap<NodeId, Vec<DiskSnapshot>>,
+}
+
+impl Site {
+    fn any_node(&mut self) -> NodeId {
+        self.stage.nodes().choose(&mut self.rng).unwrap()
+    }
+
+    /// Restarts `node` on a disk from its shelf, or else on an empty one.
+    fn swap_disk(&mut self, node: NodeId, is_from_shelf: bool) {
+        let shelf = self.shelves.entry(node).or_default();
+        shelf.shuffle(&mut self.rng);
+        let next = shelf.pop_if(|_| is_from_shelf);
+        self.stage.restart(node, |disk| {
+            shelf.push(disk.snapshot());
+            next.map_or_else(|| disk.wipe(), |next| disk.restore(&next));
+        });
+    }
+
+    fn inject_fault(&mut self) {
+        let node = self.any_node();
+        match self.rng.random_range(0..10) {
+            0..2 => self.swap_disk(node, self.shelves.get(&node).is_some_and(|it| it.len() > 1)),
+            2..5 => self.swap_disk(node, true),
+            5 => self.stage.isolate(node),
+            6 => self.stage.restart(node, |_| {}),
+            7 => {
+                self.stage.nodes().for_each(|node| self.stage.stop(node, Stop::PowerCut));
+                self.stage.nodes().for_each(|node| self.stage.start(node).unwrap());
+            }
+            _ => self.find_the_right_disks(),
+        }
+    }
+
+    /// Tries other disks in the nodes that `status` would name, until the shard has a leader.
+    fn find_the_right_disks(&mut self) {
+        self.stage.heal();
+        for _ in 0..500 {
+            self.stage.run_for(ms(1500));
+            let is_whole = |node| matches!(self.stage.role(node), Role::Leader | Role::Follower);
+            if self.stage.leader(HOME).is_some() && self.stage.nodes().all(is_whole) {
+                return;
+            }
+            let stranded = self.stage.nodes().filter(|&it| self.stage.role(it) == Role::Stranded);
+            if let Some(node) = stranded.choose(&mut self.rng) {
+                self.swap_disk(node, true);
+            }
+        }
+        panic!("no choice of disks lets the shard go on");
+    }
+}
+
+fn run(replicas: u32, seed: u64) -> Coverage {
+    println!("{replicas} replicas, seed {seed}");
+    let stage = Stage::around(World::new(Shape { nodes: replicas, shards: 1, replicas }, seed));
+    let mut site = Site { stage, rng: SmallRng::seed_from_u64(seed), shelves: BTreeMap::new() };
+    for _ in 0..30 {
+        let node = site.stage.leader(HOME).unwrap_or_else(|| site.any_node());
+        let producer = site.stage.user_at(node);
+        site.stage.client(producer).publish(&[((ORDERS, 1, 20), None)]);
+        // An enrolment takes a few milliseconds, and the next fault is to strike at any step of it.
+        match site.rng.random_range(0..3) {
+            0 => (0..site.rng.random_range(0..100)).for_each(|_| site.stage.step()),
+            _ => site.stage.run_for(ms(site.rng.random_range(0..1000))),
+        }
+        site.stage.kill(producer);
+        site.inject_fault();
+    }
+    site.find_the_right_disks();
+    let coverage = site.stage.coverage().clone();
+    site.stage.finish();
+    coverage
+}
+
+#[test]
+fn no_order_of_missed_and_late_mounts_loses_a_record_or_needs_an_operators_word() {
+    let seeds = std::env::var("SWAPPED_DISKS_SEEDS").map_or(40, |it| it.parse().unwrap());
+    let mut coverage = Coverage::default();
+    for seed in 0..seeds {
+        coverage.merge(&run(if seed % 3 == 2 { 5 } else { 3 }, seed));
+    }
+    assert!(coverage.count("enrolling a disk") > 0, "{coverage}");
+}
