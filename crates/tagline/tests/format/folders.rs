@@ -1,10 +1,11 @@
 //! A data folder of each released format is kept, and this build must still open it and go on billing.
 //!
-//! The folders are opened long after they were made, and on other ports. So they are made with the
+//! The folders are opened long after they were made. So they are made with the
 //! clocks set back a year, and the events carry a time long past: every run takes the same path.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
@@ -14,13 +15,15 @@ use serde_json::{Value, json};
 use tagline_batch::Producer;
 use tagline_log::FORMAT;
 use tagline_log::store::StoreConfig;
-use tagline_testbed::cluster::{Cli, free_ports};
+use tagline_testbed::cluster::Cli;
 
 use crate::harness::PATIENCE;
 use crate::wire::{Outcome, Wire, batch, lost, offset_commit};
 use crate::{is_freezing, path_of, released_formats};
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
+/// A folder has its nodes' addresses in it. No other test uses ports this low.
+const PORT: u16 = 7318;
 const TS: u64 = 1_700_000_000_000;
 /// With less, the cluster would refuse producers for clocks that are plausibly right, and far ahead.
 const YEAR_S: i64 = 366 * 86_400;
@@ -30,17 +33,23 @@ const PRODUCER: Producer = Producer { id: 7, epoch: 0, sequence: 0 };
 struct Up {
     process: Child,
     cli: Cli,
-    port: u16,
+    /// Keeps another run of this test off the ports.
+    _reservation: TcpListener,
 }
 
 impl Up {
     fn start(dir: &Path, mut command: Command) -> Self {
-        let port = free_ports(8).unwrap();
+        let reservation =
+            eventually("the ports", || TcpListener::bind(("127.0.0.1", PORT - 1)).ok());
         command.args(["up", "--workers", "1", "--shards", "2", "--disk-quota", "256MiB"]);
-        command.args(["--port", &port.to_string(), "--dir"]).arg(dir).stdout(Stdio::piped());
+        command.args(["--port", &PORT.to_string(), "--dir"]).arg(dir).stdout(Stdio::piped());
         let mut process = command.spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
-        let up = Self { process, cli: Cli::new(TAGLINE, format!("127.0.0.1:{port}")), port };
+        let up = Self {
+            process,
+            cli: Cli::new(TAGLINE, format!("127.0.0.1:{PORT}")),
+            _reservation: reservation,
+        };
         assert!(lines.next().expect("the cluster starts").unwrap().starts_with("ready"));
         up
     }
@@ -74,7 +83,7 @@ impl Up {
 
     /// Puts a Kafka request to each node in turn, until the right one has answered.
     fn kafka<T>(&self, request: impl Fn(&mut Wire) -> Outcome<T>) -> T {
-        let mut ports = (self.port..self.port + 3).cycle();
+        let mut ports = (PORT..PORT + 3).cycle();
         eventually("a node's answer", || {
             let wire = Wire::connect(&format!("127.0.0.1:{}", ports.next()?)).map_err(lost);
             request(&mut wire.ok()?).ok()
