@@ -125,7 +125,8 @@ pub enum Command<B = Bytes> {
     #[serde(with = "VariantSince::<19>")]
     Tick(Tick<B>),
     /// One step of a [backup](crate::backup).
-    Backup(#[serde(with = "VariantSince::<19>")] (crate::BackupId, crate::BackupStep)),
+    #[serde(with = "VariantSince::<19>")]
+    Backup((crate::BackupId, crate::BackupStep)),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
