@@ -2,6 +2,7 @@
 
 mod awaited_input;
 mod backups;
+mod barriers;
 mod clean_stops;
 mod clocks;
 mod cold_copies;
