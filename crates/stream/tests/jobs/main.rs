@@ -8,6 +8,7 @@ mod forwarding;
 mod hidden_types;
 mod history;
 mod large_commits;
+mod moving_state;
 mod operators;
 mod order;
 mod outages;
