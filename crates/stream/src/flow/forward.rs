@@ -2,10 +2,10 @@
 //!
 //! An event that is in the right place goes straight on. Any other goes through the log to the task of
 //! the first stage that has its own partition. All that one task forwards to another shares one tag, and
-//! so keeps its order. How a task learns that nothing more is on its way is in `task/forwarding.rs`.
+//! so keeps its order. How a task learns that nothing more is on its way is in `task/forwarding`.
 //!
 //! ```text
-//! slice = (address, event | address, entry)*
+//! slice = (header, event | header, entry)*
 //! event = time, input record, stamp, value
 //! ```
 
@@ -49,16 +49,18 @@ pub(crate) struct Route {
     pub stamps: Option<Clock>,
 }
 
-/// Where one forwarded item goes.
+/// What precedes each forwarded item.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Address {
+pub(crate) struct ItemHeader {
     pub partition: u32,
-    pub cargo: Cargo,
+    pub kind: ItemKind,
+    /// Its sender's [`Age::logged`](crate::state::Age::logged).
+    pub logged: Time,
 }
 
 /// What a forwarded item is.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Cargo {
+pub(crate) enum ItemKind {
     /// An event, from the [`Forward`] with this number.
     Event(usize),
     /// An entry of state, from the [`Movable`](crate::Movable) process with this number.
@@ -109,7 +111,7 @@ impl<T: Data> Stream<T> {
             Ok(())
         });
         let mut graph = self.graph.borrow_mut();
-        let cargo = Cargo::Event(graph.forwards.len());
+        let kind = ItemKind::Event(graph.forwards.len());
         let sampler = Rc::<RefCell<KeySampler>>::default();
         graph.aligned.push(self.inlets);
         graph.forwards.push(Forward {
@@ -126,7 +128,7 @@ impl<T: Data> Stream<T> {
         let outlet = next.outlet.clone();
         let deliver = move |step: &mut Step, partition, stamp: Option<Time>, event| match stamp {
             _ if partition != step.outbox.lane() => {
-                send(step, Address { partition, cargo }, stamp, &event);
+                send(step, ItemHeader { partition, kind, logged: step.age.logged }, stamp, &event);
             }
             Some(stamp) => step.with_row_stamp(stamp, |step| outlet.push(step, event)),
             None => outlet.push(step, event),
@@ -153,9 +155,9 @@ impl<T: Data> Stream<T> {
     }
 }
 
-fn send<T: Data>(step: &mut Step, address: Address, stamp: Option<Time>, event: &T) {
+fn send<T: Data>(step: &mut Step, header: ItemHeader, stamp: Option<Time>, event: &T) {
     let (time, record) = (step.time, step.origin.and_then(|origin| origin.record));
-    step.outbox.forward(address, |out| {
+    step.outbox.forward(header, |out| {
         put(out, &(time, record, stamp));
         let start = out.len();
         put_readable(out, event);

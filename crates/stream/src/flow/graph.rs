@@ -305,6 +305,8 @@ pub(crate) struct Graph {
     pub grace: Grace,
     /// Age is sent through shuffles as far as this stage.
     pub last_aged_stage: usize,
+    /// Whether anything in any stage waits for age.
+    pub reads_age: bool,
     /// The values of the parameters that are not adjustable.
     pub fixed: Params,
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
@@ -335,6 +337,7 @@ impl Graph {
 
     /// Notes that something in this stage waits for age.
     pub fn read_age(&mut self, stage: usize) {
+        self.reads_age = true;
         self.last_aged_stage = self.last_aged_stage.max(stage);
     }
 

@@ -37,7 +37,7 @@ pub use aged_timers::{AgedTimers, Birth};
 pub use chores::Chores;
 pub(crate) use deferred::{Action, Deferred};
 pub use definition::{Definition, Params};
-pub(crate) use forward::{Address, Cargo};
+pub(crate) use forward::{ItemHeader, ItemKind};
 pub(crate) use graph::{Due, Feed, Graph, Inlet, NamedStore, Output, Step, Timing};
 pub use job::Job;
 pub use keyed::Keyed;

@@ -3,12 +3,12 @@
 //! Until then a key's events were handled wherever producers had put them, so several partitions may
 //! have state for one key. Only the process knows how to merge that. An entry is removed in the commit
 //! that sends it, so a task that takes over just goes through the keys again. The order of the steps
-//! across tasks is in `task/forwarding.rs`.
+//! across tasks is in `task/forwarding`.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use super::forward::{Address, Cargo};
+use super::forward::{ItemHeader, ItemKind};
 use super::graph::Step;
 use super::process::Running;
 use super::shuffle::Receiver;
@@ -33,8 +33,8 @@ pub trait Movable: Process {
     /// Removes the next entry of a key that belongs elsewhere, until it has none.
     fn take_entry(&mut self, key: &Self::Key) -> Option<Self::Entry>;
 
-    /// What every other partition must learn from this one, whatever its keys. It may arrive twice.
-    fn entry_for_all(&mut self) -> Option<Self::Entry> {
+    /// Removes what belongs to no key, so that every partition gets it, this one included.
+    fn take_entry_for_all(&mut self, _partition: u32) -> Option<Self::Entry> {
         None
     }
 
@@ -77,8 +77,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
             return next;
         };
         let (partitioner, route) = (forward.partitioner, forward.route.clone());
-        let cargo = Cargo::Entry(graph.movers.len());
-        let mut walk = Walk { running: running.clone(), cargo, pass: None };
+        let kind = ItemKind::Entry(graph.movers.len());
+        let mut walk = Walk { running: running.clone(), kind, pass: None };
         let advance = Box::new(move |step: &mut Step, pass| {
             let (partitions, mut text) = (route.get().expect("it was set").partitions, Vec::new());
             walk.advance(step, pass, partitions, |key| {
@@ -101,7 +101,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
 /// One lane's way through the keys of one process.
 struct Walk<P: Movable> {
     running: Rc<RefCell<Running<P>>>,
-    cargo: Cargo,
+    kind: ItemKind,
     /// The last pass that was begun, and the keys that it has not finished.
     pass: Option<(Pass, std::iter::Peekable<Keys<P::Key>>)>,
 }
@@ -114,17 +114,15 @@ impl<P: Movable> Walk<P> {
         partitions: u32,
         mut partition_of: impl FnMut(&P::Key) -> u32,
     ) -> bool {
-        let (mut running, here, cargo) =
-            (self.running.borrow_mut(), step.outbox.lane(), self.cargo);
+        let (mut running, here, kind) = (self.running.borrow_mut(), step.outbox.lane(), self.kind);
         self.pass.take_if(|(begun, _)| *begun != pass);
         let (_, keys) = self.pass.get_or_insert_with(|| {
             if pass == Pass::Send
                 && here < partitions
-                && let Some(entry) = running.call(step, |process, _| process.entry_for_all())
+                && let Some(entry) =
+                    running.call(step, |process, _| process.take_entry_for_all(here))
             {
-                for partition in (0..partitions).filter(|&it| it != here) {
-                    send(step, Address { partition, cargo }, &entry);
-                }
+                (0..partitions).for_each(|partition| send(step, partition, kind, &entry));
             }
             (pass, running.call(step, |process, _| process.keys()).peekable())
         });
@@ -138,7 +136,7 @@ impl<P: Movable> Walk<P> {
             } else if let Some(partition) = Some(partition_of(key)).filter(|&it| it != here)
                 && let Some(entry) = running.call(step, |process, _| process.take_entry(key))
             {
-                send(step, Address { partition, cargo }, &entry);
+                send(step, partition, kind, &entry);
                 continue;
             }
             keys.next();
@@ -147,8 +145,8 @@ impl<P: Movable> Walk<P> {
     }
 }
 
-fn send<E: Data>(step: &mut Step, address: Address, entry: &E) {
-    step.outbox.forward(address, |out| {
+fn send<E: Data>(step: &mut Step, partition: u32, kind: ItemKind, entry: &E) {
+    step.outbox.forward(ItemHeader { partition, kind, logged: step.age.logged }, |out| {
         let start = out.len();
         put_readable(out, entry);
         out.len() - start

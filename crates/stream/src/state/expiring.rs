@@ -113,9 +113,12 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow().cutoff().expiry - 1
     }
 
-    /// Raises the floor to that of another partition, which has held some of this one's keys.
-    pub fn raise_floor(&mut self, floor: Time) {
-        self.arena.borrow_mut().raise_floor(floor);
+    /// Gives the floor, and starts a new one at `Time::MIN`. This is for a [`Movable`](crate::Movable)
+    /// process, since the old floor says nothing of the keys that other partitions have had.
+    pub fn take_floor(&mut self) -> Time {
+        let floor = self.floor();
+        self.arena.borrow_mut().reset_floor();
+        floor
     }
 
     /// The keys that are held, for [`Movable::keys`](crate::Movable::keys).

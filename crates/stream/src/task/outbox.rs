@@ -10,7 +10,7 @@ use tagline_log::Tag;
 use super::marker::Part;
 use crate::Time;
 use crate::encoding::{partition_hash, put};
-use crate::flow::Address;
+use crate::flow::ItemHeader;
 use crate::plan::Wiring;
 
 /// A task takes no more input once its next marker is about this large.
@@ -125,10 +125,10 @@ impl Outbox {
     }
 
     /// Adds the item that `encode` writes, for a partition of the first stage. `encode` gives its size.
-    pub fn forward(&mut self, address: Address, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
-        let task = self.wiring.layout.stages[0].owners[address.partition as usize];
+    pub fn forward(&mut self, header: ItemHeader, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
+        let task = self.wiring.layout.stages[0].owners[header.partition as usize];
         self.add_item(self.wiring.job.forwarded(task), |out| {
-            put(out, &address);
+            put(out, &header);
             encode(out)
         });
     }

@@ -218,6 +218,9 @@ impl Task {
         }
         settle(&self.lanes[input.lane()].graph, step);
         step.fuel = fuel.saturating_sub(allowance - step.fuel);
+        if matches!(input, Input::Forwarded(_)) {
+            self.note_forwarded_age();
+        }
         if offset == start && start < end {
             return Ok((0, false));
         }
@@ -227,7 +230,7 @@ impl Task {
             self.inputs.consumed +=
                 self.inputs.count(tag, reached.map_or(0, |it| it.offset)..offset);
         }
-        if !had_output && !step.outbox.is_empty() {
+        if !had_output && !self.step.outbox.is_empty() {
             self.meter.note_first_output(mark.stamp);
         }
         self.pacing.note_processed(tag, offset);

@@ -7,8 +7,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    Budget, Definition, Job, JobSpec, Keyed, Memory, Out, Partitioner, Process, Rehearsal,
-    Scheduler, Sink, Sizes, Source, Table, Time, Timers, Window,
+    AgedTimers, Budget, Definition, Either, Job, JobSpec, Keyed, Memory, Out, Partitioner, Process,
+    Rehearsal, Scheduler, Sink, Sizes, Source, Table, Time, Timers, Window,
 };
 
 use crate::rehearse;
@@ -217,6 +217,70 @@ fn an_interval_join_finds_every_pair_whichever_partitions_the_two_are_in() {
         let due = all.filter(|(l, r)| l.key == r.key && (-20..=50).contains(&(r.time - l.time)));
         let pairs = cluster.drained().take::<(Event, Event)>("out");
         assert_eq!(sorted(pairs), sorted(due.collect()), "seed {seed}");
+    }
+}
+
+/// Says of each key whether its second event came before its first was given up.
+struct Pairing {
+    waiting: Table<u32, ()>,
+    deadlines: AgedTimers<u32>,
+}
+
+impl Process for Pairing {
+    type Key = u32;
+    type In = Either<Event, Event>;
+    type Out = (u32, bool);
+
+    fn on_event(&mut self, key: &u32, _: Self::In, out: &mut Out<'_, Self::Out>) {
+        if self.waiting.remove(key).is_some() {
+            return out.emit((*key, true));
+        }
+        self.waiting.insert(key, ());
+        self.deadlines.set(key, out.time());
+    }
+
+    fn on_timer(&mut self, key: &u32, out: &mut Out<'_, Self::Out>) {
+        self.waiting.remove(key).into_iter().for_each(|()| out.emit((*key, false)));
+    }
+}
+
+#[test]
+fn age_gives_up_on_no_partner_that_was_logged_within_the_grace_however_far_apart_the_tasks_are() {
+    const KEYS: u32 = 120;
+    const STEP: Duration = Duration::from_secs(10);
+    let define = |job: &mut Job| {
+        job.grace(3 * STEP);
+        let both = checked(job, "left").connect(checked(job, "right"));
+        let outcomes = both.process(|state| {
+            let timers = state.timers("deadlines");
+            Pairing {
+                waiting: state.table("waiting"),
+                deadlines: state.aged_timers("young", timers),
+            }
+        });
+        outcomes.write(Sink::json("out"));
+    };
+    let has_partner = |key: u32| !key.is_multiple_of(5);
+    for ((partitions, tasks), seed) in trials() {
+        let mut cluster = Scheduler::new(rehearse(define, partitions, tasks), seed, 30);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        ["left", "right"].iter().for_each(|stream| end(cluster.job(), stream, partitions));
+        for step in 0..KEYS + 3 {
+            let right = step.checked_sub(3).filter(|&key| has_partner(key));
+            for (stream, key) in [("left", (step < KEYS).then_some(step)), ("right", right)] {
+                let partition = rng.random_range(0..partitions);
+                key.inspect(|&key| {
+                    send(cluster.job(), stream, &[Event { key, partition, time: 0 }])
+                });
+            }
+            cluster.job().pass_age(STEP);
+            cluster.run(rng.random_range(0..10 + 10 * seed as u32));
+        }
+        let job = cluster.drained();
+        job.run();
+        job.pass_age(4 * STEP);
+        let due = Vec::from_iter((0..KEYS).map(|key| (key, has_partner(key))));
+        assert_eq!(sorted(job.take::<(u32, bool)>("out")), due, "seed {seed}");
     }
 }
 

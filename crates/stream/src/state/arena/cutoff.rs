@@ -14,7 +14,7 @@ const SAMPLES_PER_GRACE: Time = 8;
 /// The birth of an entry that need not age. It is before any reading of the clock.
 const ALREADY_OLD: Time = -1;
 
-/// Neither part ever goes back. Both are above `Time::MIN`, so a removal is never held.
+/// Neither part goes back, unless state is moved. Both are above `Time::MIN`, so a removal is never held.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Cutoff {
     pub expiry: Time,
@@ -22,7 +22,7 @@ pub(crate) struct Cutoff {
 }
 
 impl Cutoff {
-    const FIRST: Self = Self { expiry: Time::MIN + 1, born: Time::MIN + 1 };
+    pub(super) const FIRST: Self = Self { expiry: Time::MIN + 1, born: Time::MIN + 1 };
 
     #[inline]
     pub(super) fn holds(self, expiry: Time, born: Time) -> bool {

@@ -116,6 +116,12 @@ impl Arena {
         }
     }
 
+    /// Lets nothing more go until the floor is raised again. What has not been dropped is held once more.
+    pub fn reset_floor(&mut self) {
+        self.clocks.cutoff.expiry = Cutoff::FIRST.expiry;
+        (self.unlogged.has_news, self.last_lookup.1) = (true, None);
+    }
+
     /// Drops one block, if there is one to drop.
     pub fn drop_expired_block(&mut self) -> bool {
         let Some(number) = self.reviews.pop_due(self.clocks.cutoff, &self.ring) else {

@@ -140,9 +140,17 @@ impl Task {
         Ok(true)
     }
 
-    /// Gives the lanes of the first stage the age that follows from the ticks.
-    fn show_ticks(&mut self) {
-        let age = self.aging.ticks.age(&self.inputs);
+    /// Has the next commit keep an age that forwarded input has raised.
+    pub(super) fn note_forwarded_age(&mut self) {
+        self.aging.is_saved &= self.lanes[0].age == self.aging.committed;
+        self.announce_age_if_due();
+    }
+
+    /// Gives the lanes of the first stage the age that follows from the ticks, as far as all that other
+    /// tasks have to forward has arrived.
+    pub(super) fn show_ticks(&mut self) {
+        let mut age = self.aging.ticks.age(&self.inputs);
+        self.forwarding.iter_mut().for_each(|it| age.settled = it.limit_age(age.settled));
         for lane in self.lanes.iter_mut().take_while(|lane| lane.stage == 0) {
             lane.raise_age(age);
         }

@@ -8,6 +8,9 @@
 //!
 //! The same messages take a job that has begun to check its keys through the [phases](Phase) of moving its state.
 
+mod progress;
+
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::panic::resume_unwind;
 use std::time::Duration;
@@ -15,15 +18,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Tag};
 
+use progress::{Announcement, Phase, Progress};
+
 use super::inputs::{Input, Inputs};
 use super::lane::{Lane, settle};
 use super::marker::Part;
 use super::{Origin, Task};
-use crate::encoding::{Misfit, put, take};
-use crate::flow::{Address, Cargo, Feed, Pass, Step};
+use crate::encoding::{Misfit, take};
+use crate::flow::{Feed, ItemHeader, ItemKind, Pass, Step};
 use crate::plan::Wiring;
-use crate::state::{SharedStore, Unavailable};
-use crate::time::floor;
+use crate::state::{Age, SharedStore, Unavailable};
 use crate::{Table, Time};
 
 /// Bounds on the time between a task's reports, and between summaries.
@@ -45,46 +49,6 @@ pub(super) enum Channel {
     Summaries,
 }
 
-/// How far a task is with [moving state](crate::Movable). A new job starts at the end.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Phase {
-    /// It sends away the entries that belong elsewhere.
-    Sending,
-    /// It waits until all tasks have done so, and then reconciles its keys.
-    Sent,
-    /// It waits for the others, so that no event that it forwards can overtake an entry.
-    Reconciled,
-    Running,
-}
-
-/// How far one task has come, or all of them.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Progress {
-    phase: Phase,
-    /// One for each place where the job checks keys, rounded down to what matters there.
-    watermarks: Vec<Time>,
-}
-
-impl Progress {
-    /// Combines each part of two, with `min` or `max`.
-    fn merge(&mut self, other: &Self, takes_other: impl Fn(std::cmp::Ordering) -> bool) {
-        if takes_other(other.phase.cmp(&self.phase)) {
-            self.phase = other.phase;
-        }
-        for (own, other) in self.watermarks.iter_mut().zip(&other.watermarks) {
-            if takes_other(other.cmp(own)) {
-                *own = *other;
-            }
-        }
-    }
-
-    fn part(&self, tag: Tag, sender: u32) -> Part {
-        let mut data = Vec::new();
-        put(&mut data, &(sender, self));
-        Part { tag, count: 1, data: data.into() }
-    }
-}
-
 /// Whose progress an entry has.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Subject {
@@ -96,33 +60,6 @@ enum Subject {
     Task(u32),
 }
 
-/// What was last sent in reports or in summaries. It is not saved: a new instance just says it again.
-#[derive(Default)]
-struct Announcement {
-    last: Option<Progress>,
-    is_outdated: bool,
-    not_before: Duration,
-}
-
-impl Announcement {
-    fn due(&self) -> Option<Duration> {
-        self.is_outdated.then_some(self.not_before)
-    }
-
-    /// The progress to send now, if it is time and there is news.
-    fn poll(
-        &mut self,
-        now: Duration,
-        period: Duration,
-        progress: impl FnOnce() -> Option<Progress>,
-    ) -> Option<&Progress> {
-        self.due().filter(|&due| due <= now)?;
-        (self.is_outdated, self.not_before) = (false, now + period);
-        let news = progress().filter(|it| Some(it) != self.last.as_ref())?;
-        Some(self.last.insert(news))
-    }
-}
-
 pub(super) struct Forwarding {
     /// The task's number in the first stage, and how many tasks that has.
     number: u32,
@@ -132,6 +69,8 @@ pub(super) struct Forwarding {
     /// The shards from which this instance has had items.
     senders: BTreeSet<ShardId>,
     phase: Phase,
+    /// The age up to which it has checked all of its own partitions.
+    age: Time,
     known: Table<Subject, Progress>,
     report: Announcement,
     summary: Announcement,
@@ -161,9 +100,10 @@ impl Forwarding {
             senders: BTreeSet::new(),
             // Only an earlier release can have left state in the wrong place.
             phase: if wiring.job.revision > 1 { Phase::Sending } else { Phase::Running },
+            age: 0,
             known: Table::new(),
             report: Announcement::default(),
-            summary: Announcement { is_outdated: number == 0, ..Announcement::default() },
+            summary: Announcement::default(),
         })
     }
 
@@ -176,13 +116,21 @@ impl Forwarding {
             Some(phase) => self.phase = phase,
             None => self.enter(self.phase, lanes),
         }
+        self.summary.is_outdated = self.number == 0;
         self.show_summary(lanes, step);
+    }
+
+    /// Takes the age up to which the task has read its own partitions. Gives that up to which it has had
+    /// the events of all partitions.
+    pub fn limit_age(&mut self, own: Time) -> Time {
+        self.age = own;
+        self.known.get(&Subject::All).map_or(0, |all| all.age.min(own))
     }
 
     fn enter(&mut self, phase: Phase, lanes: &mut [Lane]) {
         self.phase = phase;
         lanes.iter_mut().for_each(|lane| lane.wake = Some(Duration::ZERO));
-        self.known.insert(&Subject::Own, progress(phase, &lanes[..self.lanes]));
+        self.known.insert(&Subject::Own, Progress::of(phase, 0, &lanes[..self.lanes]));
     }
 
     /// Takes the items of a slice from offset `start`, up to `end` or the end of the turn. Gives how many.
@@ -201,7 +149,7 @@ impl Forwarding {
         let subject =
             if channel == Channel::Reports { Subject::Task(sender) } else { Subject::All };
         // A new instance may say less than the last one did, until its clocks have caught up.
-        self.known.get(&subject).inspect(|before| progress.merge(before, |it| it.is_gt()));
+        self.known.get(&subject).inspect(|before| progress.merge(before, Ordering::Greater));
         self.known.insert(&subject, progress);
         match subject {
             Subject::All => self.show_summary(lanes, step),
@@ -238,14 +186,15 @@ impl Forwarding {
             let each = TASK_TIME + FRONTIER_QUESTION_TIME * shards as u32;
             (each * self.tasks).clamp(MIN_PERIOD, MAX_PERIOD)
         };
-        let own = || Some(progress(self.phase, &lanes[..self.lanes]));
+        let own = || Some(Progress::of(self.phase, self.age, &lanes[..self.lanes]));
         if let Some(report) = self.report.poll(now, period(0), own) {
-            outputs.push(report.part(wiring.progress_reports(), self.number));
+            outputs.push(report.to_part(wiring.progress_reports(), self.number));
         }
         if let Some(least) =
             self.summary.poll(now, period(self.senders.len()), || least(&self.known, self.tasks))
         {
-            outputs.extend((0..self.tasks).map(|it| least.part(wiring.progress_summaries(it), 0)));
+            outputs
+                .extend((0..self.tasks).map(|it| least.to_part(wiring.progress_summaries(it), 0)));
         }
     }
 
@@ -275,23 +224,12 @@ impl Forwarding {
     }
 }
 
-/// How far these lanes have come. Time stands still for all tasks until the last is running.
-fn progress(phase: Phase, lanes: &[Lane]) -> Progress {
-    let watermark = |number: usize| {
-        let grain = lanes[0].graph.forwards[number].arrived.grain()?;
-        let least = lanes.iter().map(|lane| lane.graph.forwards[number].sent.get()).min()?;
-        (phase == Phase::Running).then(|| floor(least, grain))
-    };
-    let numbers = 0..lanes[0].graph.forwards.len();
-    Progress { phase, watermarks: numbers.map(|it| watermark(it).unwrap_or(Time::MIN)).collect() }
-}
-
 /// The least progress of all tasks, once each has reported.
 fn least(known: &Table<Subject, Progress>, tasks: u32) -> Option<Progress> {
     let (mut least, mut reports) = (None::<Progress>, 0);
     known.for_each(|subject, progress| {
         if matches!(subject, Subject::Task(_)) {
-            least.get_or_insert_with(|| progress.clone()).merge(progress, |it| it.is_lt());
+            least.get_or_insert_with(|| progress.clone()).merge(progress, Ordering::Less);
             reports += 1;
         }
     });
@@ -306,13 +244,18 @@ fn receive_items(
 ) -> Result<u64, Misfit> {
     let (tag, shard, mut items) = (slice.tag, slice.shard, &slice.data[..]);
     for offset in slice.mark.offset..end {
-        let Address { partition, cargo } = take(&mut items)?;
+        let ItemHeader { partition, kind, logged } = take(&mut items)?;
+        // The sender may be hours ahead. Later stages must hear of its age before they get the event.
+        if offset >= start && logged > lanes[0].age.logged {
+            lanes.iter_mut().for_each(|lane| lane.raise_age(Age { logged, ..lane.age }));
+            return Ok(offset - start);
+        }
         let index = lanes.binary_search_by_key(&partition, |it| it.writable[0]).or(Err(Misfit))?;
         let lane = &mut lanes[index];
         lane.wake = Some(Duration::ZERO);
-        let receive = match cargo {
-            Cargo::Event(number) => &lane.graph.forwards.get(number).ok_or(Misfit)?.receive,
-            Cargo::Entry(number) => &lane.graph.movers.get(number).ok_or(Misfit)?.receive,
+        let receive = match kind {
+            ItemKind::Event(number) => &lane.graph.forwards.get(number).ok_or(Misfit)?.receive,
+            ItemKind::Entry(number) => &lane.graph.movers.get(number).ok_or(Misfit)?.receive,
         };
         if offset < start {
             receive(None, &mut items)?;
@@ -371,8 +314,14 @@ impl Task {
         if forwarding.phase < Phase::Running {
             forwarding.move_state(&mut self.lanes, &mut self.step);
         }
-        let Forwarding { phase, lanes, report, .. } = forwarding;
-        report.is_outdated =
-            report.is_outdated || report.last != Some(progress(*phase, &self.lanes[..*lanes]));
+        let Forwarding { phase, age, lanes, report, .. } = forwarding;
+        report.is_outdated = report.is_outdated
+            || report.is_news(&Progress::of(*phase, *age, &self.lanes[..*lanes]));
+        // Events that came before the last summary may still be waiting for their state.
+        if !self.step.is_deferring()
+            && forwarding.limit_age(forwarding.age) > self.lanes[0].age.settled
+        {
+            self.show_ticks();
+        }
     }
 }
