@@ -18,6 +18,8 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// Whether it refuses ordinary appends for lack of disk space.
     pub disk_full: bool,
+    /// How much more its files can take before that.
+    pub room_bytes: u64,
     /// What its files take.
     pub disk_bytes: u64,
     /// What it has written since it started.

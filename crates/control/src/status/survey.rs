@@ -366,7 +366,16 @@ impl Survey {
         for job in self.catalog.jobs.values().filter(|job| job.running) {
             let (name, code) = (&job.plan.name, &job.plan.release.code);
             if !self.beats.values().any(|beat| beat.worker.codes.contains(code)) {
-                warnings.push(format!("job {name} waits for a worker that can run {code}"));
+                let others = self.beats.values().flat_map(|beat| &beat.worker.codes);
+                let later = others.filter(|it| it.kind == code.kind && it.version >= code.version);
+                let advice = later.max_by_key(|it| it.version).map(|later| {
+                    format!(
+                        ". To go on with the workers' {later}, run `tagline job upgrade {name}`, or \
+                         `upgrade {name}` with the job's own program"
+                    )
+                });
+                let advice = advice.unwrap_or_default();
+                warnings.push(format!("job {name} waits for a worker that can run {code}{advice}"));
             }
             let failure = self.rollout_failure(job);
             warnings

@@ -365,6 +365,7 @@ impl Node {
             topology_version: cx.topology.version,
             replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
             disk_full: cx.store.is_full(),
+            room_bytes: cx.store.room_bytes(),
             disk_bytes: usage.disk_bytes,
             written_bytes: usage.written_bytes,
             symptom: cx.health.symptom,

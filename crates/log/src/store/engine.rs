@@ -290,6 +290,11 @@ impl Store {
         space > Space::Plenty
     }
 
+    /// How much more can be stored before producers are kept out.
+    pub fn room_bytes(&self) -> u64 {
+        self.folder.free_bytes(&self.config).saturating_sub(self.config.low_space_bytes)
+    }
+
     /// How much room there will be once so many more bytes have been written.
     pub fn space_after(&self, bytes: u64) -> Space {
         if self.is_stuck() {

@@ -307,6 +307,8 @@ pub(crate) struct Graph {
     pub last_aged_stage: usize,
     /// Whether anything in any stage waits for age.
     pub reads_age: bool,
+    /// For each state that is held for the grace: its stage, and for how much longer it is held.
+    pub lifetimes: Vec<(usize, Time)>,
     /// The values of the parameters that are not adjustable.
     pub fixed: Params,
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.

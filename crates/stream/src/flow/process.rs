@@ -184,6 +184,7 @@ impl<K: Key> State<K> {
         let arena = Rc::new(RefCell::new(Arena::new()));
         arena.borrow_mut().hold_for(self.graph.borrow().grace.clone(), lifetime, expire_by);
         self.graph.borrow_mut().read_age(self.stage);
+        self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
         self.followed.push(self.clock.clone());
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.arenas.push(arena.clone());

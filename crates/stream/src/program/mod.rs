@@ -6,6 +6,7 @@
 mod board;
 mod budget;
 mod config;
+mod disk_check;
 mod reachability;
 mod serve;
 mod start;

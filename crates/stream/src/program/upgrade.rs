@@ -9,7 +9,9 @@ use tagline_control::status::JobStatus;
 use tagline_control::{Admin, AdminError, Code, Evolution, Job, Rejection, Release};
 use tokio::time::{Instant, sleep};
 
+use super::disk_check::check_disks;
 use super::start::parameter;
+use crate::flow::Graph;
 use crate::{Definition, Rollout};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -30,6 +32,9 @@ pub struct UpgradeArgs {
     /// Only say whether it would fit
     #[arg(long)]
     check: bool,
+    /// Go ahead although the disks seem to lack room for the state that the job would hold
+    #[arg(long)]
+    skip_disk_check: bool,
 }
 
 /// The arguments of `tagline job rollback`.
@@ -56,6 +61,10 @@ impl UpgradeArgs {
             let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
             let (rollout, code) =
                 (Rollout::upgrade(&job, &definition, &params)?, definition.code());
+            let graph = definition.build(&params)?;
+            if !self.skip_disk_check && may_hold_longer(&graph, &job, definitions) {
+                check_disks(admin, &job, &graph).await?;
+            }
             if self.check {
                 return Ok(format!("{code} fits the state of {name}") + &describe(&rollout, name));
             }
@@ -93,6 +102,16 @@ async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
         Some(job) => Ok(Job::clone(job)),
         None => Err(admin.job_not_found(name).await.into()),
     }
+}
+
+/// Whether the job may hold state for longer as `graph` has it. Only its present code could rule that out.
+fn may_hold_longer(graph: &Graph, job: &Job, definitions: &[Definition]) -> bool {
+    let Release { code, params, .. } = &job.plan.release;
+    let present = definitions.iter().find(|it| it.kind() == code.kind && it.code() == *code);
+    let present = present.and_then(|it| it.build(params).ok());
+    !graph.lifetimes.is_empty()
+        && present
+            .is_none_or(|it| it.lifetimes != graph.lifetimes || it.grace.get() < graph.grace.get())
 }
 
 /// A line for each change to what is stored, and one that says whether there is a way back.

@@ -4,6 +4,7 @@ mod clock_leaps;
 mod deferred_timers;
 mod evolving_state;
 mod evolving_types;
+mod fingerprints;
 mod forwarding;
 mod hidden_types;
 mod history;

@@ -5,7 +5,7 @@ use tagline_stream::{Definition, Job, Out, Sink, Source};
 
 pub fn definition(build: &str) -> Definition {
     match build {
-        "billing-2" => tagline_billing::BILLING.version(2),
+        "billing-3" => tagline_billing::BILLING.version(3),
         "sums-1" => Definition::new("sums", |job| sums::<Sum>(job, "first")),
         "sums-2" => Definition::new("sums", |job| sums::<Sum>(job, "second")).version(2),
         "sums-misfit" => Definition::new("sums", |job| sums::<Signed>(job, "third")).version(3),

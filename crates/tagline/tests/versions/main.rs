@@ -84,7 +84,7 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
     let mut fleet = Fleet::new(2);
     let times = "attribution=1s --param lateness=500ms";
     fleet.tagline(&format!("job start billing --tasks 24 --standbys 1 --param {times}"));
-    let new = [(); 2].map(|()| fleet.add_worker("billing-2"));
+    let new = [(); 2].map(|()| fleet.add_worker("billing-3"));
     let load = "bench billing --json --audit --rate 3000 --seconds 10 --attribution 1s \
                 --lateness 500ms --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
                 --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
@@ -92,11 +92,11 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
         let load =
             scope.spawn(|| fleet.tagline(&format!("{load} --cluster {}", fleet.0.address())));
         thread::sleep(Duration::from_secs(2));
-        let refusal = fleet.run("billing-2", "upgrade billing --param attribution=2s").unwrap_err();
+        let refusal = fleet.run("billing-3", "upgrade billing --param attribution=2s").unwrap_err();
         assert!(refusal.contains("attribution was 1s and would be 2s"), "{refusal}");
         assert_eq!(new.map(|it| fleet.tasks_on(it)), [0, 0]);
 
-        let upgrade = scope.spawn(|| fleet.run("billing-2", "upgrade billing"));
+        let upgrade = scope.spawn(|| fleet.run("billing-3", "upgrade billing"));
         let mut victims_tasks = 0;
         while victims_tasks == 0 {
             let was_finished = upgrade.is_finished();
