@@ -35,6 +35,8 @@ pub enum Subject {
     State,
     /// A job that finds most of its events in the wrong partitions. Some seeds grow, or lack memory.
     Forwarding,
+    /// A job whose upgrades change what it stores, and are rolled back or finalized at any moment.
+    Releases,
     /// Idempotent producers, on shards that soon forget them.
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
@@ -92,6 +94,7 @@ impl Trial {
                 Subject::Growth
                     | Subject::Bulk
                     | Subject::State
+                    | Subject::Releases
                     | Subject::Forwarding
                     | Subject::Retention
                     | Subject::Backup
@@ -117,6 +120,7 @@ impl Trial {
             | Subject::Growth
             | Subject::Bulk
             | Subject::State
+            | Subject::Releases
             | Subject::Forwarding => tasks::play(&mut world, self.subject),
         }));
         let ending = ending.unwrap_or_else(|panic| {

@@ -9,11 +9,13 @@ mod cache;
 mod check;
 mod consumer;
 mod crowd;
+mod evolving_job;
 mod fleet;
 mod growth;
 mod job;
 pub(crate) mod live_backup;
 mod producer;
+mod releases;
 mod threads;
 mod trial;
 mod worker;
@@ -26,7 +28,7 @@ use tagline_control::{
     Catalog, Duties, Duty, Edit, Job, Phase, Plan, Settings, TaskId, TaskReport,
 };
 use tagline_log::{Source, Tag};
-use tagline_stream::JobSpec;
+use tagline_stream::{Definition, JobSpec};
 
 pub use backup::Backup;
 use consumer::Consumer;
@@ -108,6 +110,16 @@ impl Deployment {
         variant: Option<&str>,
         adjust: fn(&mut Plan),
     ) -> Self {
+        Self::planned_from(world, job::TALLY, setup, variant, adjust)
+    }
+
+    fn planned_from(
+        world: &mut World,
+        definition: Definition,
+        setup: Setup,
+        variant: Option<&str>,
+        adjust: fn(&mut Plan),
+    ) -> Self {
         let mut catalog = Catalog::founded("simulated", world.topology(), Settings::default());
         let params = [
             ("ahead".into(), setup.is_ahead.to_string()),
@@ -116,7 +128,7 @@ impl Deployment {
         let params = params.into_iter().chain(variant.map(|it| (it.into(), true.to_string())));
         let (partitions, tasks) = (Some(setup.partitions), Some(setup.tasks));
         let spec = JobSpec { partitions, tasks, params: params.collect(), ..JobSpec::default() };
-        let mut plan = job::TALLY.plan(&spec, &catalog).expect("the setup fits the cluster");
+        let mut plan = definition.plan(&spec, &catalog).expect("the setup fits the cluster");
         adjust(&mut plan);
         let changes = catalog.judge(&Edit::StartJob {
             plan,
@@ -202,6 +214,7 @@ impl Deployment {
 
     /// Decides that `worker` should run `task`, with a new claim. Nobody is told yet.
     pub fn assign(&mut self, task: TaskId, worker: WorkerId) {
+        self.note_assignment(task);
         self.last_claim += worker::CLAIM_STEP;
         for duties in self.duties.values_mut() {
             duties.retain(|&other, &mut duty| other != task || duty == Duty::Standby);

@@ -10,6 +10,7 @@ use tagline_control::Duty;
 use tagline_log::{Answer, Query, ShardId, Stamp};
 
 use super::growth::Grower;
+use super::releases::Releaser;
 use super::{Deployment, Setup, WorkerId};
 use crate::audit::expect;
 use crate::nemesis::Nemesis;
@@ -19,7 +20,7 @@ const WORKERS: usize = 3;
 
 pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
     let is_growing = match subject {
-        Subject::State | Subject::Forwarding => world.rng.random_ratio(1, 3),
+        Subject::State | Subject::Forwarding | Subject::Releases => world.rng.random_ratio(1, 3),
         _ => subject != Subject::Job,
     };
     let mut nemesis = Nemesis::new(world);
@@ -30,19 +31,24 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     let mut deployment = match subject {
         Subject::Bulk => Deployment::with_bulk_input(world, setup),
         Subject::Forwarding => Deployment::with_forwarding(world, setup),
+        Subject::Releases => Deployment::with_releases(world, setup),
         _ => Deployment::new(world, setup),
     };
-    if subject == Subject::State || (subject == Subject::Forwarding && world.rng.random()) {
+    if subject == Subject::State
+        || (matches!(subject, Subject::Forwarding | Subject::Releases) && world.rng.random())
+    {
         deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
     }
     let mut manager = Manager::new(world, deployment);
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();
+    let mut releaser = (subject == Subject::Releases).then(|| Releaser::new(world));
 
     let end = ms(world.rng.random_range(3000..7000));
     while world.now() < end {
         nemesis.torment(world);
         manager.meddle(world);
+        releaser.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
         if is_growing {
             let nodes = nemesis.operator.survivors(world).collect();
             grower.meddle(world, &mut manager.deployment, nodes);
@@ -56,6 +62,7 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         }
     }
     let mut deployment = manager.finish(world);
+    releaser.into_iter().for_each(|it| it.finish(world, &mut deployment));
     nemesis.calm_down(world)?;
     grower.finish(world, &mut deployment)?;
     count_trims(world, &deployment)?;

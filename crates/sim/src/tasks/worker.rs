@@ -9,6 +9,7 @@ use tagline_stream::{Memory, Worker};
 
 use super::WorkerId;
 use super::cache::cramped_memory;
+use super::evolving_job::RELEASES;
 use super::job::{AUTHOR, PREFETCHES, TALLY};
 use super::threads::Threads;
 use crate::{Program, World};
@@ -26,6 +27,9 @@ pub struct WorkerProcess {
     pub(super) name: usize,
     /// Whether its tasks may fail. If not, a failure ends the run.
     pub(super) may_fail: bool,
+    /// The job's newest revision, and the last that made an upgrade final. It may not have been told.
+    pub(super) newest_revision: u32,
+    pub(super) last_final_revision: u32,
     /// Whether the job announces its keys here.
     pub(super) prefetches: bool,
     /// Duties that it has been sent and has not acted on.
@@ -43,7 +47,9 @@ impl WorkerProcess {
             cache_fault_chance.map_or_else(Memory::unlimited, |it| cramped_memory(seed, it));
         let (session, worker) = (
             Session::new(topology, seed),
-            Threads::new(move || Worker::new(&[TALLY]).with_memory(memory.clone())),
+            Threads::new(move || {
+                Worker::new(&[&[TALLY], &RELEASES[..]].concat()).with_memory(memory.clone())
+            }),
         );
         Self {
             session,
@@ -51,6 +57,8 @@ impl WorkerProcess {
             attendant: None,
             name: 0,
             may_fail: false,
+            newest_revision: 0,
+            last_final_revision: 0,
             prefetches: true,
             news: None,
             reports: BTreeMap::new(),
@@ -72,6 +80,19 @@ impl WorkerProcess {
         let process = world.client(id);
         (process.name, process.attendant) = (id.number(), Some(Attendant::new(now, member)));
         id
+    }
+
+    /// Whether a task has failed only because it met what a later release stored. Its state may be such at
+    /// any time. But it must understand every event, until an upgrade that it lacks is final.
+    fn is_outdated(&self, report: &TaskReport) -> bool {
+        report.error.as_ref().is_some_and(|error| {
+            let least = if error.starts_with("at ") {
+                self.last_final_revision
+            } else {
+                self.newest_revision
+            };
+            error.contains("does not fit the job's types") && report.revision < least
+        })
     }
 
     /// Carries its renewals over to new duties, and renews the claims that its tasks doubt.
@@ -116,7 +137,9 @@ impl Program for WorkerProcess {
         }
         let is_busy = self.worker.work(now, &mut self.session);
         while let Some((task, report)) = self.worker.poll_report() {
-            if let (Some(error), false) = (&report.error, self.may_fail) {
+            if let (Some(error), false) =
+                (&report.error, self.may_fail || self.is_outdated(&report))
+            {
                 panic!("{task:?} failed, though its job cannot: {error}");
             }
             self.attendant.iter_mut().for_each(|it| it.report(task, report.clone()));

@@ -127,6 +127,12 @@ fn a_job_keeps_every_promise_when_its_events_are_in_the_wrong_partitions() {
 }
 
 #[test]
+fn a_job_keeps_every_promise_while_its_state_changes_back_and_forth() {
+    let branches = ["releases: Final", "releases: Rollback in the middle of a rollout"];
+    passes_and_reaches(Subject::Releases, 20, &branches);
+}
+
+#[test]
 fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
     let branches = ["only the recent markers", "fetched a block", "cache lost or changed"];
     passes_and_reaches(Subject::State, 25, &branches);
