@@ -18,7 +18,7 @@ const AND: &str = ", and ";
 static PACKED: LazyLock<Facts> = LazyLock::new(anatomy::<Packed>);
 
 /// One of the states that a release declares.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct DeclaredState<'a> {
     /// Escaped as it is between the quotes of its subject.
     pub name: &'a str,

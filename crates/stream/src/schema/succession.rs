@@ -38,7 +38,7 @@ pub(super) fn evolve(
     graph: &Graph,
 ) -> Result<(SchemaHistory, Vec<String>), Vec<String>> {
     let conversions = DeclaredConversion::resolve(&graph.conversions).map_err(|it| vec![it])?;
-    let mut history = history.unwrap_or_else(|| first_history(old));
+    let mut history = history.unwrap_or_else(|| first_history(old, graph));
     let places_before = history.places.len();
     history.version += 1;
     let (differences, refusals) = Default::default();
@@ -58,24 +58,31 @@ pub(super) fn evolve(
 }
 
 /// The history of a job whose state is still as its first release had it.
-fn first_history(release: &Release) -> SchemaHistory {
+fn first_history(release: &Release, graph: &Graph) -> SchemaHistory {
     let all = states(&release.shape);
-    let places = Vec::from_iter(all.iter().map(|state| place_for(state, &all)));
+    let places = Vec::from_iter(all.iter().map(|state| place_for(state, &all, graph)));
     let (first_places, changes) = (places.len(), Default::default());
     SchemaHistory { version: 0, places, first_places, changes, trial: None }
 }
 
+fn place_for(state: &DeclaredState<'_>, all: &[DeclaredState<'_>], graph: &Graph) -> Place {
+    let in_stage = graph.stores.iter().filter(|it| it.stage == state.stage);
+    let earlier_namesakes = all
+        .iter()
+        .take_while(|it| *it != state)
+        .filter(|it| (it.name, it.stage) == (state.name, state.stage));
+    let built =
+        in_stage.filter(|it| escaped(&it.name) == state.name).nth(earlier_namesakes.count());
+    let stores = built.map_or_else(|| stores_of_dropped(state, all), |it| it.parts().count());
+    Place { name: Some(state.name.into()), stage: state.stage, stores }
+}
+
 /// Tables and queues have a second store for their overflow, but for the two tables that a window keeps.
-fn place_for(state: &DeclaredState<'_>, all: &[DeclaredState<'_>]) -> Place {
+fn stores_of_dropped(state: &DeclaredState<'_>, all: &[DeclaredState<'_>]) -> usize {
     let window = state.name.strip_suffix(" stamps of late events");
     let window = window.or(state.name.strip_prefix(NAME_PREFIX));
     let is_of_window = all.iter().any(|it| Some(it.name) == window && it.kind.starts_with("panes"));
-    let has_overflow = state.kind == "queues" || state.kind == "a table" && !is_of_window;
-    Place {
-        name: Some(state.name.into()),
-        stage: state.stage,
-        stores: 1 + usize::from(has_overflow),
-    }
+    1 + usize::from(state.kind == "queues" || state.kind == "a table" && !is_of_window)
 }
 
 impl Successor<'_> {
@@ -95,7 +102,7 @@ impl Successor<'_> {
             });
             if was.is_empty() {
                 let added = new.iter().filter(|state| state.name == *name);
-                self.history.places.extend(added.map(|state| place_for(state, &new)));
+                self.history.places.extend(added.map(|state| place_for(state, &new, self.graph)));
                 self.differences.push(format!("state \"{name}\" is added"));
             } else if would_be.is_empty() {
                 self.drop_state(name);

@@ -56,6 +56,17 @@ fn lines_of_input_are_spread_by_key_as_the_java_client_would() {
 }
 
 #[test]
+fn a_byte_order_mark_is_no_part_of_the_first_key() {
+    let cluster = Cluster::start(&[]);
+    let mut write = cluster.cli().command();
+    write.args(["stream", "write", TOPIC, "-K", ":"]).stdin(Stdio::piped());
+    let mut write = write.spawn().unwrap();
+    write.stdin.take().unwrap().write_all("\u{feff}a:1\n".as_bytes()).unwrap();
+    assert!(write.wait().unwrap().success());
+    assert_eq!(stream(&cluster, "read clicks -K :").unwrap(), "a:1\n");
+}
+
+#[test]
 fn neither_many_records_nor_an_endless_line_make_a_batch_too_large() {
     let cluster = Cluster::start(&[]);
     let (key, records) = ("k".repeat(100_000), ["x"; 100]);

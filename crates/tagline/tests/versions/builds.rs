@@ -11,6 +11,7 @@ pub fn definition(build: &str) -> Definition {
         "sums-misfit" => Definition::new("sums", |job| sums::<Signed>(job, "third")).version(3),
         "sums-unnumbered" => Definition::new("sums", |job| sums::<Signed>(job, "third")),
         "sums-broken" => Definition::new("sums", |job| sums::<Sum>(job, "")).version(4),
+        "sums-wider" => Definition::new("sums", |job| sums::<Wider>(job, "wider")).version(5),
         _ => panic!("there is no build {build}"),
     }
 }
@@ -28,6 +29,19 @@ struct Sum {
 #[derive(Default, Serialize, Deserialize)]
 struct Signed {
     total: i64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Wider {
+    before: Option<u64>,
+    total: u64,
+}
+
+impl Total for Wider {
+    fn add_one(&mut self) -> u64 {
+        (self.before, self.total) = (Some(self.total), self.total + 1);
+        self.total
+    }
 }
 
 impl Total for Sum {

@@ -121,8 +121,9 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
 
 fn new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs() {
     let mut fleet = Fleet::new(0);
-    let builds = ["sums-1", "sums-2", "sums-misfit", "sums-unnumbered", "sums-broken"];
-    let [first, second, misfit, unnumbered, _] = builds.map(|it| fleet.add_worker(it));
+    let builds =
+        ["sums-1", "sums-2", "sums-misfit", "sums-unnumbered", "sums-broken", "sums-wider"];
+    let [first, second, misfit, unnumbered, ..] = builds.map(|it| fleet.add_worker(it));
     fleet.run("sums-1", "start sums --partitions 20 --tasks 40").unwrap();
     let mut writer = fleet.0.cli().command();
     let mut writer =
@@ -148,6 +149,12 @@ fn new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs() {
             assert_eq!(fleet.tasks_on(second), 40);
             first.terminate().unwrap();
             fleet.await_sums(has("second"));
+
+            fleet.run("sums-wider", "upgrade sums").unwrap();
+            fleet.await_sums(has("wider"));
+            assert!(fleet.tagline("job finalize sums").contains("is final"));
+            let refusal = fleet.0.cli().run(&["job", "rollback", "sums"]).unwrap_err();
+            assert!(refusal.to_string().contains("cannot be undone"), "{refusal}");
         });
         let mut sent = 0;
         while !steps.is_finished() {
