@@ -33,6 +33,7 @@ from .mechanisms import MECHANISMS, Mechanisms, count_merged_batches
 from .neighbours import NEIGHBOURS
 from .network import Network
 from .past import live_through
+from .mounts import MOUNTS
 from .restores import UNDONE
 from .sick import SICKNESSES
 from .sieges import LASTING, SIEGES
@@ -46,7 +47,7 @@ from .workers import WORKER_FAULTS
 FAULT_SETS = {"ambushes": AMBUSHES, "ailments": AILMENTS, "sieges": SIEGES, "clean_stops": CLEAN_STOPS, "clocks": CLOCK_FAULTS,
               "values": VALUE_FAULTS, "sicknesses": SICKNESSES, "twins": TWINS, "leaps": LEAPS, "lasting": LASTING,
               "blackouts": BLACKOUTS, "halts": HALTS}
-BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *UNMOUNTED, *UNDONE, *HASTES, *WORKER_FAULTS, *CONTROL_NODE_OFF, *FROZEN_TWIN, *UNEVEN,
+BEYOND_ALL = ("fill_disk", "fail_reads", "kill_rack", *MOUNTS, *UNMOUNTED, *UNDONE, *HASTES, *WORKER_FAULTS, *CONTROL_NODE_OFF, *FROZEN_TWIN, *UNEVEN,
               *(fault for faults in FAULT_SETS.values() for fault in faults))
 UNEVEN_WIDTHS = {"bids": 5, "impressions": 3, "clicks": 3, "budgets": 1, "charges": 4, "cutoffs": 1, "spend": 2, "unbilled": 4, "rejects": 1}
 

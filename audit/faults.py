@@ -20,6 +20,7 @@ from .clocks import Clocks
 from .cluster import Hang, free_ports, running, wait_for
 from .halts import Halts
 from .leaps import Leaps
+from .mounts import Mounts
 from .restores import Restores
 from .sick import Sick
 from .sieges import Sieges
@@ -37,7 +38,7 @@ UNCOUNTED = ("stop_job", "twin_worker", "fail_calls", "fail_reads", "ambush_new_
 MOST_STRIKES = 12
 
 
-class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers, Twins, Restores, Leaps, Blackouts, Uneven, Halts):
+class Faults(Ambushes, Ailments, Sieges, CleanStops, Clocks, Sick, Values, Workers, Twins, Restores, Leaps, Blackouts, Uneven, Mounts, Halts):
     def __init__(self, cluster, history, seed):
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
         self.nodes = [f"node-{n + 1}" for n in range(cluster.nodes)]

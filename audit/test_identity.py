@@ -15,7 +15,7 @@ NODES = ("node-1", "node-2", "node-3")
 
 class Twins(Billing):
     def setUp(self):
-        """A twin is founded by accident on empty folders, and gets later terms and a longer log than the real cluster has."""
+        """A twin is created by a mistaken `init` on empty folders, and gets later terms and a longer log than the real cluster has."""
         self.start()
         self.cluster.insist("stream", "create", "t", "--partitions", 1)
         self.sent, self.id = [f"real {n}" for n in range(100)], self.cluster.status()["cluster_id"]
@@ -27,6 +27,7 @@ class Twins(Billing):
                 with self.cluster.by_hand() as start:
                     for node in NODES:
                         start(node)
+                    self.cluster.insist("init")
                     self.cluster.insist("stream", "create", "t", "--partitions", 1, unless=["exists"])
                     self.cluster.insist("stream", "write", "t", input="twin\n" * 1000)
                     twin = self.cluster.status()

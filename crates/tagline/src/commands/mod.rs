@@ -8,7 +8,6 @@ mod drain;
 mod init;
 mod job;
 mod log;
-mod next_second;
 mod node;
 mod remove;
 mod restore;

@@ -5,7 +5,6 @@ use std::net::TcpListener;
 use std::num::NonZero;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
@@ -24,7 +23,6 @@ use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-use super::next_second::time_to_wait;
 use super::silent_peers::vouch;
 use super::startup::{Found, check_address, find_cluster};
 use crate::ClusterArg;
@@ -164,9 +162,6 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let has_restarted = !is_empty(&args.dir);
-    if has_restarted {
-        tokio::time::sleep(time_to_wait(SystemTime::now())).await;
-    }
     let (id, node) = (NodeId(args.id), args.describe()?);
     let (startup, store) = (args.startup(&node)?, args.store());
     let listener =
