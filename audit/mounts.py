@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
-from .cluster import Cluster, Hang, wait_for
+from .cluster import Hang, LocalCluster, wait_for
 
 MOUNTS = ("late_mount", "late_mounts", "missed_mounts")
 
@@ -15,7 +15,7 @@ MOUNTS = ("late_mount", "late_mounts", "missed_mounts")
 class Mounts:
     """A part of `Faults`, which has these attributes."""
 
-    cluster: Cluster
+    cluster: LocalCluster
     nodes: list[str]
     random: random.Random
     _linger: Callable[[float], None]

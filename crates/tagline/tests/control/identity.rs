@@ -340,18 +340,15 @@ async fn a_foreign_folder_that_starts_before_the_other_nodes_is_not_written_to()
 
 /// Without `--cluster-id`, nothing tells this from a restart of the other cluster.
 #[tokio::test]
-#[should_panic(expected = "the foreign folder was written to")]
-async fn known_issue_two_nodes_on_foreign_folders_write_to_them() {
-    let (mut machines, ..) = Machines::with_old_and_new_cluster().await;
+async fn two_nodes_that_know_their_clusters_id_refuse_foreign_folders_unchanged() {
+    let (mut machines, _, new) = Machines::with_old_and_new_cluster().await;
     machines.kill_nodes();
-    let before = machines.contents(3, "old");
-    machines.start(2, "old", "");
-    for seconds in [2, 4, 8, 16, 32] {
-        machines.start(3, "old", "");
-        tokio::time::sleep(std::time::Duration::from_secs(seconds)).await;
-        machines.kill("3");
-        assert!(machines.contents(3, "old") == before, "the foreign folder was written to");
+    let before = [2, 3].map(|node| machines.contents(node, "old"));
+    [2, 3].into_iter().for_each(|node| machines.start(node, "old", &format!("--cluster-id {new}")));
+    for node in ["2", "3"] {
+        machines.await_log(node, "belongs to node").await;
     }
+    assert!([2, 3].map(|node| machines.contents(node, "old")) == before);
 }
 
 #[tokio::test]
