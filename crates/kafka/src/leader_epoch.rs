@@ -44,8 +44,8 @@ pub fn leader_epoch(catalog: &Catalog, tag: Tag, reign: Reign) -> i32 {
         Reign::During(term) => term.saturating_mul(2),
         Reign::After(term) => term.saturating_mul(2) | 1,
     };
-    let by_moves = catalog.times_moved_since_restore(tag) as u64 * EPOCHS_PER_MOVE;
-    let epoch = on_shard.saturating_add(by_moves).saturating_add(catalog.leader_epoch_base());
+    let by_moves = catalog.times_moved(tag) as u64 * EPOCHS_PER_MOVE;
+    let epoch = on_shard.saturating_add(catalog.restored_epoch_base(tag).unwrap_or(by_moves));
     i32::try_from(epoch).unwrap_or(i32::MAX).saturating_add(BATCH_EPOCHS.end)
 }
 

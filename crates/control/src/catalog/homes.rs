@@ -118,6 +118,7 @@ impl Catalog {
         for &tag in &what.tags {
             if !self.is_dead_space(tag.space()) {
                 self.growth.trails.entry(tag).or_default().push((what.to, self.jobs_used));
+                self.raise_epoch_for_move(tag, &what);
             }
         }
     }
@@ -127,6 +128,7 @@ impl Catalog {
         let tags = self.growth.trails.keys().copied();
         for tag in Vec::from_iter(tags.filter(|tag| self.is_dead_space(tag.space()))) {
             self.growth.trails.remove(&tag);
+            self.forget_epoch(tag);
         }
     }
 }

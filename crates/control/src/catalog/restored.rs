@@ -2,9 +2,12 @@
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tagline_log::{ClusterId, Tag, Topology};
+use tagline_log::{ClusterId, Move, Tag, Topology};
 
 use super::Catalog;
+
+/// A shard's term is never this far beyond that of its milestone, which each new leader reports at once.
+const UNREPORTED_TERMS: u64 = 128;
 
 /// What Kafka's topic ids and leader epochs go on from, in a cluster that was restored. Raft terms and
 /// the count of moves start afresh at a restore, so epochs do not depend on which backup was chosen.
@@ -12,8 +15,8 @@ use super::Catalog;
 pub(super) struct Origin {
     first_cluster: Option<ClusterId>,
     epoch_base: u64,
-    /// How often each partition had been moved before the restore, if ever.
-    earlier_moves: OrdMap<Tag, usize>,
+    /// What the moves since the restore have added for each partition.
+    epochs_of_moves: OrdMap<Tag, u64>,
 }
 
 impl Catalog {
@@ -26,13 +29,8 @@ impl Catalog {
         topology: &Topology,
         epoch_base: u64,
     ) -> Self {
-        let tags = self.streams.values().flat_map(|stream| stream.tags());
-        let moves = tags.map(|tag| (tag, self.times_moved(tag))).filter(|&(_, times)| times > 0);
-        let origin = Origin {
-            first_cluster: Some(self.first_cluster(old)),
-            epoch_base,
-            earlier_moves: moves.collect(),
-        };
+        let first_cluster = Some(self.first_cluster(old));
+        let origin = Origin { first_cluster, epoch_base, epochs_of_moves: OrdMap::new() };
         let new = Self::founded(cluster, topology, Default::default());
         Self {
             cluster: new.cluster,
@@ -56,14 +54,24 @@ impl Catalog {
         self.origin.first_cluster.unwrap_or(own)
     }
 
-    /// What is added to every leader's epoch. Each restore gives a higher one.
-    pub fn leader_epoch_base(&self) -> u64 {
-        self.origin.epoch_base
+    /// What is added to twice its shard's term to make a partition's leader epoch, if the cluster was
+    /// restored. It rises with each restore, and with each move.
+    pub fn restored_epoch_base(&self, tag: Tag) -> Option<u64> {
+        let Origin { first_cluster, epoch_base, epochs_of_moves } = &self.origin;
+        first_cluster.map(|_| epoch_base + epochs_of_moves.get(&tag).unwrap_or(&0))
     }
 
-    /// How often a partition has been moved in this cluster, and not in one that it was restored from.
-    pub fn times_moved_since_restore(&self, tag: Tag) -> usize {
-        let earlier = self.origin.earlier_moves.get(&tag);
-        self.times_moved(tag).saturating_sub(earlier.copied().unwrap_or(0))
+    /// Raises a moved partition's epoch above those of its old home, and not much further. The next
+    /// restore must get beyond it, and gains only one epoch a second.
+    pub(super) fn raise_epoch_for_move(&mut self, tag: Tag, what: &Move) {
+        if self.origin.first_cluster.is_some() && self.stream_in(tag.space()).is_some() {
+            let term = |shard| self.milestones.get(&shard).map_or(0, |entry| entry.end.term);
+            let terms = term(what.from).saturating_sub(term(what.to)) + UNREPORTED_TERMS;
+            *self.origin.epochs_of_moves.entry(tag).or_default() += 2 * terms;
+        }
+    }
+
+    pub(super) fn forget_epoch(&mut self, tag: Tag) {
+        self.origin.epochs_of_moves.remove(&tag);
     }
 }
