@@ -167,6 +167,7 @@ class Restore(Billing):
             nodes[node] = run("node", "--id", node, "--dir", self.path(f"disk-{node}"), "--listen", address, "--join", self.cluster.address)
         self.assertEqual(contents(old), before)
         cluster = Cluster(PROGRAM, self.cluster.address)
+        self.assertIn(cluster.status()["cluster_id"], cluster.insist("init").stdout)
         run("worker", "--cluster", cluster.address, "--threads", 1)
         self.assert_charged_once(cluster, send_clicks(cluster, range(100, 200)))
 

@@ -10,7 +10,7 @@ use crate::shard::ShardSnapshot;
 use crate::store::{
     Committed, Disk, Event, FileName, Identity, LogEnd, OpenError, Page, Store, StoreConfig,
 };
-use crate::{NodeId, ShardId, Stamp, Tag, Topology, format};
+use crate::{DiskId, NodeId, ShardId, Stamp, Tag, Topology, format};
 
 const PAGE_BYTES: usize = 1 << 20;
 
@@ -30,6 +30,7 @@ pub struct CopiedReplica {
     /// That entry.
     pub end: LogEnd,
     node: NodeId,
+    disk: DiskId,
     /// How far its log may have reached before it was damaged.
     lost_through: Option<LogEnd>,
 }
@@ -48,11 +49,12 @@ impl CopiedDirectory {
             let lost_through =
                 found.lost_through.max(store.has_lost_track().then_some(LogEnd::MAX));
             let placement = topology.shards.get(&shard).cloned().unwrap_or_default();
-            if let Some((state, end)) =
-                offline::replay(shard, &placement.founders, found, &mut store)
-            {
+            if let Some((state, end)) = offline::replay(shard, &placement, found, &mut store) {
                 let (snapshot, node) = (ShardSnapshot(state), identity.node);
-                replicas.insert(shard, CopiedReplica { snapshot, end, node, lost_through });
+                replicas.insert(
+                    shard,
+                    CopiedReplica { snapshot, end, node, disk: store.disk_id(), lost_through },
+                );
             }
         }
         Ok(Some(Self { identity, replicas, store }))
@@ -97,11 +99,13 @@ impl CopiedReplica {
     }
 
     /// Whether `copies`, of which this has the newest log, prove that it has every committed entry.
-    /// That takes a majority of the shard's voters, none of which has lost a later one.
+    /// That takes a majority of the shard's voters, on enrolled disks that have lost no later entry.
     pub fn is_confirmed_by(&self, copies: &[&Self]) -> bool {
-        self.snapshot.0.members.is_quorum(|node| {
-            copies.iter().any(|copy| copy.node == node && copy.lost_through <= Some(self.end))
-        })
+        let state = &self.snapshot.0;
+        let counts = |copy: &Self| {
+            state.disks.counts(copy.node, copy.disk) && copy.lost_through <= Some(self.end)
+        };
+        state.members.is_quorum(|node| copies.iter().any(|copy| copy.node == node && counts(copy)))
     }
 }
 

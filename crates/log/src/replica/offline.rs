@@ -3,21 +3,25 @@
 
 use super::entry::{self, Decoded, Payload};
 use super::message;
-use crate::shard::{ShardState, Stored};
+use crate::shard::{Disks, ShardState, Stored};
 use crate::store::{Checkpoint, LogEnd, RecoveredShard, Store};
-use crate::{FORMAT, NodeId, ShardId};
+use crate::{FORMAT, Placement, ShardId};
 
 /// Gives the state after the log's last entry, and that entry. The slices are indexed in `store`.
 /// None if the checkpoint cannot be decoded, or an entry that no operator has had skipped.
 pub(crate) fn replay(
     shard: ShardId,
-    founders: &[NodeId],
+    placement: &Placement,
     disk: RecoveredShard,
     store: &mut Store,
 ) -> Option<(ShardState, LogEnd)> {
     let (mut state, mut end) = match disk.checkpoint {
         Some(Checkpoint { end, state }) => (ShardState::decode(&state, shard)?, end),
-        None => (ShardState::new(shard, founders), LogEnd::default()),
+        None => {
+            let mut state = ShardState::new(shard, &placement.founders);
+            state.disks = Disks::declared(&placement.disks);
+            (state, LogEnd::default())
+        }
     };
     let entries = Vec::from_iter(disk.entries.into_iter().map(message::from_stored));
     for entry in &entries {
@@ -37,7 +41,7 @@ pub(crate) fn replay(
                     let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
                     (start..start + data.len(), mark)
                 };
-                apply(&mut state, payload, |slices| {
+                apply(&mut state, payload, end, |slices| {
                     store.index(shard, entry.index, slices[0].tag, slices.iter().map(locate));
                 })?;
             }
@@ -49,6 +53,7 @@ pub(crate) fn replay(
 fn apply(
     state: &mut ShardState,
     payload: Payload<&[u8]>,
+    at: LogEnd,
     mut index: impl FnMut(&[Stored]),
 ) -> Option<()> {
     match payload {
@@ -60,7 +65,8 @@ fn apply(
             state.apply(proposal, |_, slices| index(slices));
         }
         Payload::Format(format) => state.format = Some(format).filter(|&it| it <= FORMAT)?,
-        Payload::Begin(_) | Payload::Compare | Payload::Skip(_) | Payload::Enrol(_) => {}
+        Payload::Begin(_) | Payload::Compare | Payload::Skip(_) => {}
+        Payload::Enrol((node, disk)) => state.disks.enrol(node, disk, at),
     }
     Some(())
 }

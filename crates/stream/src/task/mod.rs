@@ -62,7 +62,7 @@ use crate::state::{Age, Changelog, Shown, Viewer};
 use crate::time::Clock;
 use crate::{Definition, PlanError, Table, Time};
 
-const AFTER_A_BAD_RESTORE: &str = "restore every node from backups of one moment, or remove the \
+const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or remove the \
                                    job and start it afresh (see \"Backups\" in docs/operations.md)";
 
 /// Why a task cannot go on. Nothing of the step that met it is committed.

@@ -1,4 +1,4 @@
-//! Log nodes that are restored from copies of their folders, under the billing job.
+//! Log nodes whose folders are rolled back to earlier copies, under the billing job.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -153,7 +153,7 @@ async fn tasks_stop_and_say_why_when_one_node_is_restored_from_a_later_backup_th
         status.tasks.iter().any(|task| task.report.error.as_ref().is_some_and(says_why))
     })
     .await;
-    assert!(job.run("status").contains("restore every node from backups of one moment"));
+    assert!(job.run("status").contains("make a new cluster with `tagline restore`"));
 }
 
 #[tokio::test]
