@@ -100,7 +100,7 @@ async fn check_for_twin(startup: &Startup, credentials: &Credentials) -> anyhow:
     ensure!(
         !matches!(answer.await, Ok(Ok(other)) if other.is_running && other.node == *node),
         "another process runs as node {node} at {address}, which is this node's address. The folder \
-         is unchanged. Try a backup only on a network that cannot reach the cluster"
+         is unchanged. To try a backup, use `tagline restore`"
     );
     Ok(())
 }
