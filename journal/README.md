@@ -41,6 +41,8 @@ A review names tests as they were then, and some have since been renamed or repl
 - [pacing-and-late-events.md](pacing-and-late-events.md): a bill does not depend on how much memory was in use
 - [unreadable-state.md](unreadable-state.md): types that cannot be read back are refused, and each value is checked
 - [job-versions.md](job-versions.md): whether new code may inherit old state
+- [evolving-state.md](evolving-state.md): values are converted as they are read, and written in both forms until an upgrade is final
+- [events-as-they-come.md](events-as-they-come.md): long ids, any spelling of a number and the usual framings, for 1% more instructions
 - [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job
 - [running-input-again.md](running-input-again.md): a removed job's outputs are not written again unasked
 - [asking-about-the-past.md](asking-about-the-past.md): state as of a position, and the marker behind an output
