@@ -5,8 +5,8 @@
 //! so keeps its order. How a task learns that nothing more is on its way is in `task/forwarding`.
 //!
 //! ```text
-//! slice = (header, event | header, entry)*
-//! event = time, input record, stamp, value
+//! slice = (header, event | header, form, entry)*
+//! event = time, input record, stamp, form, value
 //! ```
 
 use std::cell::{OnceCell, RefCell};
@@ -21,7 +21,7 @@ use super::key_sampler::KeySampler;
 use super::shuffle::Receiver;
 use super::stored_type::StoredType;
 use crate::encoding::{put, spell, take};
-use crate::read_back::put_readable;
+use crate::schema::Codec;
 use crate::time::Clock;
 use crate::{Data, Key, Keyed, Partitioner, PlanError, Stream, Time};
 
@@ -36,6 +36,7 @@ pub(crate) struct Forward {
     pub arrived: Clock,
     pub receive: Receiver,
     pub event: StoredType,
+    codec: Codec,
     pub sampler: Rc<RefCell<KeySampler>>,
     /// Set by the task, since it depends on the plan.
     pub route: Rc<OnceCell<Route>>,
@@ -101,9 +102,11 @@ impl<T: Data> Stream<T> {
         let clock = Clock::least(vec![self.clock.clone(), arrived.clone()]);
         let next = Stream { clock, ..self.sibling() };
 
-        let outlet = next.outlet.clone();
+        let codec = Codec::default();
+        let (outlet, decoder) = (next.outlet.clone(), codec.clone());
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
-            let (time, record, stamp, event) = take(input)?;
+            let (time, record, stamp) = take(input)?;
+            let event = decoder.take_with_form(input)?;
             if let Some(step) = step {
                 step.origin.iter_mut().for_each(|it| (it.record, it.stamp) = (record, stamp));
                 outlet.push_at(step, time, event);
@@ -121,6 +124,7 @@ impl<T: Data> Stream<T> {
             arrived,
             receive,
             event: StoredType::of::<T>(),
+            codec: codec.clone(),
             sampler: sampler.clone(),
             route: route.clone(),
         });
@@ -128,7 +132,8 @@ impl<T: Data> Stream<T> {
         let outlet = next.outlet.clone();
         let deliver = move |step: &mut Step, partition, stamp: Option<Time>, event| match stamp {
             _ if partition != step.outbox.lane() => {
-                send(step, ItemHeader { partition, kind, logged: step.age.logged }, stamp, &event);
+                let header = ItemHeader { partition, kind, logged: step.age.logged };
+                send(step, header, stamp, &codec, &event);
             }
             Some(stamp) => step.with_row_stamp(stamp, |step| outlet.push(step, event)),
             None => outlet.push(step, event),
@@ -155,13 +160,17 @@ impl<T: Data> Stream<T> {
     }
 }
 
-fn send<T: Data>(step: &mut Step, header: ItemHeader, stamp: Option<Time>, event: &T) {
+fn send<T: Data>(
+    step: &mut Step,
+    header: ItemHeader,
+    stamp: Option<Time>,
+    codec: &Codec,
+    event: &T,
+) {
     let (time, record) = (step.time, step.origin.and_then(|origin| origin.record));
     step.outbox.forward(header, |out| {
         put(out, &(time, record, stamp));
-        let start = out.len();
-        put_readable(out, event);
-        out.len() - start
+        codec.put_with_form(out, event)
     });
 }
 
@@ -195,6 +204,13 @@ impl Graph {
         let (events, entries) = (self.forwards.iter().enumerate(), self.movers.iter().enumerate());
         let events = events.map(|(number, it)| (format!("forwarding {number} event"), it.event));
         events.chain(entries.map(|(number, it)| (format!("forwarding {number} entry"), it.entry)))
+    }
+
+    /// The codecs of those types, each under the same subject.
+    pub fn forwarding_codecs(&self) -> impl Iterator<Item = (String, &Codec)> {
+        let codecs =
+            self.forwards.iter().map(|it| &it.codec).chain(self.movers.iter().map(|it| &it.codec));
+        self.forwarded_types().map(|(subject, _)| subject).zip(codecs)
     }
 
     /// What the [shape](Graph::shape) says of forwarding.

@@ -13,8 +13,8 @@ use super::graph::Step;
 use super::process::Running;
 use super::shuffle::Receiver;
 use super::stored_type::StoredType;
-use crate::encoding::{spell, take};
-use crate::read_back::put_readable;
+use crate::encoding::spell;
+use crate::schema::Codec;
 use crate::{Data, Key, Keyed, Keys, Out, Process, Pulse, State, Stream};
 
 /// A [`Process`] whose state can move between partitions. It is run by [`Keyed::process_movable`].
@@ -61,6 +61,7 @@ pub(crate) struct Mover {
     pub advance: Advance,
     pub receive: Receiver,
     pub entry: StoredType,
+    pub(super) codec: Codec,
 }
 
 impl<K: Key, T: Data> Keyed<K, T> {
@@ -78,7 +79,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
         };
         let (partitioner, route) = (forward.partitioner, forward.route.clone());
         let kind = ItemKind::Entry(graph.movers.len());
-        let mut walk = Walk { running: running.clone(), kind, pass: None };
+        let codec = Codec::default();
+        let mut walk = Walk { running: running.clone(), kind, codec: codec.clone(), pass: None };
         let advance = Box::new(move |step: &mut Step, pass| {
             let (partitions, mut text) = (route.get().expect("it was set").partitions, Vec::new());
             walk.advance(step, pass, partitions, |key| {
@@ -86,14 +88,15 @@ impl<K: Key, T: Data> Keyed<K, T> {
                 partitioner.partition(&text, partitions)
             })
         });
+        let decoder = codec.clone();
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
-            let entry = take(input)?;
+            let entry = decoder.take_with_form(input)?;
             if let Some(step) = step {
                 running.borrow_mut().call(step, |process, _| process.on_entry(entry));
             }
             Ok(())
         });
-        graph.movers.push(Mover { advance, receive, entry: StoredType::of::<P::Entry>() });
+        graph.movers.push(Mover { advance, receive, entry: StoredType::of::<P::Entry>(), codec });
         next
     }
 }
@@ -102,6 +105,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
 struct Walk<P: Movable> {
     running: Rc<RefCell<Running<P>>>,
     kind: ItemKind,
+    codec: Codec,
     /// The last pass that was begun, and the keys that it has not finished.
     pass: Option<(Pass, std::iter::Peekable<Keys<P::Key>>)>,
 }
@@ -122,7 +126,8 @@ impl<P: Movable> Walk<P> {
                 && let Some(entry) =
                     running.call(step, |process, _| process.take_entry_for_all(here))
             {
-                (0..partitions).for_each(|partition| send(step, partition, kind, &entry));
+                (0..partitions)
+                    .for_each(|partition| send(step, partition, kind, &self.codec, &entry));
             }
             (pass, running.call(step, |process, _| process.keys()).peekable())
         });
@@ -136,7 +141,7 @@ impl<P: Movable> Walk<P> {
             } else if let Some(partition) = Some(partition_of(key)).filter(|&it| it != here)
                 && let Some(entry) = running.call(step, |process, _| process.take_entry(key))
             {
-                send(step, partition, kind, &entry);
+                send(step, partition, kind, &self.codec, &entry);
                 continue;
             }
             keys.next();
@@ -145,10 +150,7 @@ impl<P: Movable> Walk<P> {
     }
 }
 
-fn send<E: Data>(step: &mut Step, partition: u32, kind: ItemKind, entry: &E) {
-    step.outbox.forward(ItemHeader { partition, kind, logged: step.age.logged }, |out| {
-        let start = out.len();
-        put_readable(out, entry);
-        out.len() - start
-    });
+fn send<E: Data>(step: &mut Step, partition: u32, kind: ItemKind, codec: &Codec, entry: &E) {
+    let header = ItemHeader { partition, kind, logged: step.age.logged };
+    step.outbox.forward(header, |out| codec.put_with_form(out, entry));
 }

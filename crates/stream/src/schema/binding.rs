@@ -8,7 +8,7 @@ use tagline_control::Job;
 use super::SchemaHistory;
 use super::codec::Translator;
 use super::conversion::{DeclaredConversion, MissingFunction};
-use super::facts::{escaped, events_of, values_of};
+use super::facts::{escaped, event_codecs, values_of};
 use super::history::Place;
 use crate::Definition;
 use crate::flow::{Graph, NamedStore};
@@ -58,8 +58,8 @@ impl Binding {
                 }
             }
         }
-        for (number, shuffle) in graph.shuffles.iter().enumerate() {
-            self.translators.get(&events_of(number)).inspect(|it| shuffle.codec.bind(it));
+        for (subject, codec) in event_codecs(graph) {
+            self.translators.get(&subject).inspect(|translator| codec.bind(translator));
         }
     }
 

@@ -146,6 +146,20 @@ impl Codec {
         }
     }
 
+    /// Adds a value after its form, and says how many bytes that took.
+    #[inline]
+    pub fn put_with_form<V: Data>(&self, out: &mut Vec<u8>, value: &V) -> usize {
+        let start = out.len();
+        put(out, &self.form());
+        self.put(out, value);
+        out.len() - start
+    }
+
+    #[inline]
+    pub fn take_with_form<V: Data>(&self, input: &mut &[u8]) -> Result<V, Misfit> {
+        self.take(take(input)?, input)
+    }
+
     /// As [`Codec::take`], for a value that the task itself has kept. Failing fails the task.
     #[inline]
     pub fn recall<V: Data>(&self, form: Form, mut bytes: &[u8]) -> V {

@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use super::Codec;
 use super::shape::{Container, Leaf, Shape};
-use crate::flow::StoredType;
+use crate::flow::{Graph, StoredType};
 use crate::{Data, Packed};
 
 /// Each subject, and what is so of it.
@@ -63,8 +64,12 @@ pub(super) fn values_of(escaped_name: &str) -> String {
     format!("state \"{escaped_name}\" value")
 }
 
-pub(super) fn events_of(shuffle: usize) -> String {
-    format!("shuffle {shuffle} event")
+/// The subject and the codec of each type that is shuffled or forwarded.
+pub(super) fn event_codecs(graph: &Graph) -> impl Iterator<Item = (String, &Codec)> {
+    let shuffles = graph.shuffles.iter().enumerate();
+    shuffles
+        .map(|(number, it)| (format!("shuffle {number} event"), &it.codec))
+        .chain(graph.forwarding_codecs())
 }
 
 /// What is left of a path after `prefix`, if that ends between two of its steps.

@@ -8,7 +8,7 @@ use tagline_control::Release;
 use super::SchemaHistory;
 use super::change::Comparison;
 use super::conversion::{Conversion, DeclaredConversion};
-use super::facts::{DeclaredState, below, escaped, events_of, states, values_of};
+use super::facts::{DeclaredState, below, escaped, event_codecs, states, values_of};
 use super::history::{Place, Trial};
 use super::shape::Shape;
 use crate::flow::Graph;
@@ -45,7 +45,7 @@ pub(super) fn evolve(
     let mut successor =
         Successor { old, new, graph, conversions, history, differences, refusals, is_final: false };
     successor.compare_states();
-    (0..graph.shuffles.len()).for_each(|shuffle| successor.compare_type(&events_of(shuffle)));
+    event_codecs(graph).for_each(|(subject, _)| successor.compare_type(&subject));
     successor.compare_the_rest();
     let Successor { mut history, differences, refusals, is_final, .. } = successor;
     history.trial = (!is_final).then(|| Trial {
@@ -186,7 +186,8 @@ impl Successor<'_> {
         let may_differ = |subject: &str| {
             let is_in_both = was.contains_key(subject) && would_be.contains_key(subject);
             subject.starts_with("state \"")
-                || (0..self.graph.shuffles.len()).any(|it| below(subject, &events_of(it)).is_some())
+                || event_codecs(self.graph)
+                    .any(|(it, _)| was.contains_key(&it) && below(subject, &it).is_some())
                 || !is_in_both
                     && (subject.starts_with("window \"") || subject.starts_with("join \""))
                 || begins_forwarding

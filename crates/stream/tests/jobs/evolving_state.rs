@@ -7,8 +7,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    Budget, CacheFile, Data, Definition, Expiring, Job, JobSpec, Memory, Out, Process, Queues,
-    Rehearsal, Sink, Sizes, Source, Table, Time, Timers,
+    Budget, CacheFile, Data, Definition, Expiring, Job, JobSpec, Memory, Out, Partitioner, Process,
+    Queues, Rehearsal, Sink, Sizes, Source, Table, Time, Timers,
 };
 
 /// Small enough that a short test's state overflows, is renewed, and is fetched on demand.
@@ -367,6 +367,31 @@ fn every_lane_of_a_task_keeps_its_own_state_while_states_come_and_go_around_it()
     job.upgrade(third.version(3)).unwrap();
     assert_eq!(count(&mut job, 0).0, [3, 1, 2, 3]);
     assert_eq!(count(&mut job, 0).0, [4, 2, 3, 4]);
+}
+
+#[test]
+fn forwarded_events_are_converted_on_their_way() {
+    fn totals<M: Money>(job: &mut Job) {
+        let sales = job.read(Source::json("keys")).map(|key: u32| (key, M::of(7)));
+        let sales = sales.key_by(|sale| sale.0).partitioned_by(Partitioner::Crc32);
+        let add = |sum: &mut M, (_, money), out: &mut Out<'_, u64>| {
+            sum.add(&money);
+            out.emit(sum.cents());
+        };
+        sales.scan("totals", add).write(Sink::json("totals"));
+    }
+    let spec = JobSpec { partitions: Some(3), ..JobSpec::default() };
+    let mut job = Rehearsal::with(Definition::new("totals", totals::<First>), &spec).unwrap();
+    let leave_on_their_way = |job: &mut Rehearsal| {
+        job.run();
+        (0..30).for_each(|key| job.send("keys", &key.to_string(), &key));
+        job.step();
+    };
+    leave_on_their_way(&mut job);
+    job.upgrade(Definition::new("totals", totals::<Second>).version(2)).unwrap();
+    leave_on_their_way(&mut job);
+    job.roll_back().unwrap();
+    assert_eq!(job.take::<u64>("totals").iter().sum::<u64>(), 30 * (7 + 14));
 }
 
 #[test]
