@@ -4,6 +4,8 @@
 folder is empty, and no node runs until all founders have it on disk. Folders record it and greetings name it. A node asks other nodes
 which cluster they are of before it opens its store, so a foreign folder is refused without a write.
 
+Founders have since stopped creating a cluster by themselves, and `--force-join` is gone: see [disk-identity.md](disk-identity.md).
+
 ## The problem
 
 A cluster had only a name, and all that were started by hand were called "tagline". Raft compares terms and indexes, and those mean nothing

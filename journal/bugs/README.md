@@ -153,7 +153,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [Repairs after failed reads filled a node's disk, and producers were then refused](repairs-fill-the-disk.md)
 - [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
 - [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
-- [A replacement on an unmounted disk takes itself for new, on the word of the machine that it replaced (partly fixed)](replacement-takes-itself-for-new.md)
+- [A replacement on an unmounted disk takes itself for new, on the word of the machine that it replaced](replacement-takes-itself-for-new.md)
 - [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
 - [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
 - [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)
@@ -230,7 +230,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
-- [A trim cannot commit if it needs a wiped follower that has no room for its copy (open)](wiped-follower-has-no-room-for-its-copy.md)
+- [A trim cannot commit if it needs a wiped follower that has no room for its copy](wiped-follower-has-no-room-for-its-copy.md)
 - [Two wiped replicas stay out of sync while their leader stays in office](wiped-majority-under-a-leader.md)
 - [A worker that could not reach one leader kept its tasks, and the job stalled](worker-cut-off-from-one-node.md)
 - [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)

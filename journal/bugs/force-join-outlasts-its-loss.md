@@ -1,5 +1,7 @@
 # `--force-join` outlasts the loss that it was given for
 
+**Fixed for good** when [clusters and disks came to be declared](../disk-identity.md). The option is gone. Joining a cluster no longer makes a disk count. The rest of this page describes the time before that.
+
 The guide says to start a node with it once. But it can be a key in `tagline.toml`, which `deploy/cluster` keeps, and nothing shows that it is still there.
 
 ## While most nodes answer (fixed)

@@ -1,5 +1,7 @@
 # Founders whose disks are all unmounted create a new cluster, whose records are then stranded
 
+**Fixed for good** when [clusters and disks came to be declared](../disk-identity.md). Founders now wait for `tagline init`. The test is `founders_whose_disks_are_all_unmounted_take_no_writes`. The rest of this page describes the time before that.
+
 **Fix, for disks in `/etc/fstab`.** A node does not start on an empty folder if `/etc/fstab` lists a file system above that folder which is not mounted. It writes nothing, and names the mount point. A tmpfs does not count, and a disk with `noauto` does.
 The unit tests of `crates/tagline/src/commands/mounts.rs` show it. The cost is that a disk which is gone for good must be taken out of that file before its node runs without it.
 

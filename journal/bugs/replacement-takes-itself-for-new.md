@@ -1,4 +1,6 @@
-# A replacement on an unmounted disk takes itself for new, on the word of the machine that it replaced (partly fixed)
+# A replacement on an unmounted disk takes itself for new, on the word of the machine that it replaced
+
+**Fixed for good** when [clusters and disks came to be declared](../disk-identity.md). A node no longer judges whether it is new. The test is `two_founders_that_hear_only_of_a_topology_from_before_their_shard_stop_it`. The rest of this page describes the time before that.
 
 **How it shows.** In the simulator. Node 1 dies, and nodes 4 and 5 are added and given replicas. Later all lose power. Node 1 comes back, and is the first to answer. Nodes 4 and 5 boot before their disks are mounted.
 Node 1's topology lists neither, so each takes itself for new, joins on that one answer, and leaves no [note of a loss](unmounted-disks-of-one-shard.md). Their shard follows its third replica, which lags, and goes on without an acknowledged record.

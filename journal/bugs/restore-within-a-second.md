@@ -1,5 +1,7 @@
 # Consumers skipped records after a restore that took less than a second
 
+**Fixed for good** when [clusters and disks came to be declared](../disk-identity.md). `tagline restore` sets its epochs ahead, so restarts no longer wait. The rest of this page describes the time before that.
+
 **How it showed.** In a repeat of run 908 of [the audit](../audit.md#the-tenth-round), with folders in memory, the nodes were killed at 9.6 s and took writes again at 9.99 s.
 Both consumers missed the first 19 clicks of a partition. The case is `restore-within-a-second`.
 

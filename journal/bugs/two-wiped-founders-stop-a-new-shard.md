@@ -1,5 +1,7 @@
 # A shard that was added on two nodes that were still making up for lost disks did not start
 
+**Fixed for good** when [clusters and disks came to be declared](../disk-identity.md). A shard is now created on named disks, so no founder is in doubt. The tests are in `crates/sim/tests/simulator/disk_ids.rs`. The rest of this page describes the time before that.
+
 **How it showed.** Two nodes that share no shard are wiped. Before they have caught up, a shard is added on them and a third. Their old shards heal, but the new one has no leader until an operator vouches.
 Had it been added after they had caught up, it would have started. No record is lost.
 

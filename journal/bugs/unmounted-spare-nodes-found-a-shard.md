@@ -1,5 +1,7 @@
 # Two spare nodes whose disks were not mounted founded a new shard, and its records went with their folders
 
+**Fixed for good** when [clusters and disks came to be declared](../disk-identity.md). A shard now names its disks, and stops if others are mounted over most of them. The tests are in `crates/sim/tests/simulator/disk_ids.rs`. The rest of this page describes the time before that.
+
 **How it showed.** Two nodes that hold no replica start on empty folders, and a shard is added on them and a third. The two acknowledge a record that the third lacks.
 Both are then restarted on their real disks before the third has caught up, and the record is gone. A shard with one replica could also be moved to such a node, and then lost all its records.
 

@@ -1,4 +1,6 @@
-# A trim cannot commit if it needs a wiped follower that has no room for its copy (open)
+# A trim cannot commit if it needs a wiped follower that has no room for its copy
+
+**Fixed for good** when [clusters and disks came to be declared](../disk-identity.md). An enrolment shows that a majority has the log without the new disk, so that disk may defer its copy. The test is `a_trim_does_not_wait_for_a_wiped_follower_that_has_no_room_for_its_copy`. The rest of this page describes the time before that.
 
 **How it showed.** Seed 373 of `simulate room` waits in vain for the cluster to recover, at `27585ac`. No record is lost.
 
