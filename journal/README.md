@@ -55,6 +55,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [fetch.md](fetch.md): serving polls from a log that pushes
 - [consumer-groups.md](consumer-groups.md): groups and producer ids without the control shard
 - [stuck-clients.md](stuck-clients.md): clients that stuck on "Unknown partition"
+- [client-libraries.md](client-libraries.md): an unrecognised client gets the strict rules
 - [leader-epochs.md](leader-epochs.md): epochs and hints, so that clients find a new leader at once
 
 **Running a cluster**

@@ -39,8 +39,6 @@ pub struct Host {
     pub catalog: watch::Receiver<Catalog>,
     /// How far the node has read the control shard's log, and the catalog as of there.
     pub logged_catalog: watch::Receiver<(Stamp, Catalog)>,
-    /// Whether the node has started on a folder that was not empty, and so may be a backup.
-    pub has_restarted: bool,
     /// The way to change the catalog.
     pub admin: Admin,
     /// If there is one, clients must log in, and may do only what their rights allow.

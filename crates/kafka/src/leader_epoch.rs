@@ -4,9 +4,9 @@
 //! partition's moves in its high bits, and then twice the Raft term of its shard. The odd number after
 //! a term is for the time between its end and the next.
 //!
-//! By a *batch's* epoch, a consumer finds out that the log was truncated under it, which only a restore
-//! from a backup can do. Terms repeat then, so a batch's epoch is the second of its stamp instead: all
-//! that follows a restore is in later epochs than all that it undid. These are below any leader's,
+//! By a *batch's* epoch, a consumer finds out that the log was truncated under it, as when all disks are
+//! rolled back. Terms repeat then, so a batch's epoch is the second of its stamp instead: all
+//! that follows a rollback is in later epochs than all that it undid. These are below any leader's,
 //! because Java ignores news of a leader whose epoch is lower than that of a batch that it has read.
 
 use std::ops::Range;
@@ -14,7 +14,7 @@ use std::ops::Range;
 use tagline_control::Catalog;
 use tagline_log::{Stamp, Tag};
 
-/// No epoch. Java and librdkafka forget the one that they had when they are told this.
+/// No epoch.
 pub const NO_EPOCH: i32 = -1;
 /// Enough for the years 2021 to 2054. Leaders' epochs come after them.
 const BATCH_EPOCHS: Range<i32> = 1 << 24..1 << 30;
@@ -23,10 +23,6 @@ const ORIGIN_S: u64 = 1_600_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 /// Room for half a million terms, and for a thousand moves of one partition.
 const EPOCHS_PER_MOVE: u64 = 1 << 20;
-/// The seconds that are added to a leader's epoch count from 2026, and from zero again in 2043.
-/// That leaves room for five hundred moves.
-const RISE_ORIGIN_S: u64 = 1_767_225_600;
-const RISE_PERIOD_S: u64 = 1 << 29;
 
 /// Where a leader stands in the history of its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,18 +45,8 @@ pub fn leader_epoch(catalog: &Catalog, tag: Tag, reign: Reign) -> i32 {
     i32::try_from(epoch).unwrap_or(i32::MAX).saturating_add(BATCH_EPOCHS.end)
 }
 
-/// A leader's epoch with its shard's time added, so that it soon rises beyond any that a restore undid.
-pub fn rising_epoch(epoch: i32, time_ms: u64) -> i32 {
-    epoch.saturating_add(((time_ms / 1000).wrapping_sub(RISE_ORIGIN_S) % RISE_PERIOD_S) as i32)
-}
-
-/// Whether a leader can have this epoch.
-pub fn is_a_leaders(epoch: i32) -> bool {
-    epoch >= BATCH_EPOCHS.end
-}
-
 /// Whether a batch can have this epoch.
-pub fn is_a_batchs(epoch: i32) -> bool {
+fn is_a_batchs(epoch: i32) -> bool {
     BATCH_EPOCHS.contains(&epoch)
 }
 
@@ -73,36 +59,4 @@ pub fn batch_epoch(stamp: Stamp) -> i32 {
 /// The lowest stamp whose batch has a later epoch than this. None if it is not a batch's.
 pub fn first_stamp_after(epoch: i32) -> Option<Stamp> {
     is_a_batchs(epoch).then(|| Stamp((ORIGIN_S + epoch as u64 + 1) * SECOND_NS))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether the epoch has risen so many seconds after a restore that took it back by `undone`.
-    fn has_risen(undone: u64, after_s: u64) -> bool {
-        let (restored, then_ms) = (BATCH_EPOCHS.end + 8, 1_800_000_000_000);
-        let known = rising_epoch(restored + undone as i32, then_ms);
-        rising_epoch(restored, then_ms + after_s * 1000) > known
-    }
-
-    #[test]
-    fn a_rising_epoch_makes_up_for_each_undone_term_in_two_seconds() {
-        assert!(has_risen(0, 1) && has_risen(2 * 5, 11));
-    }
-
-    #[test]
-    #[should_panic(expected = "it is still refused after a day")]
-    fn known_issue_a_consumer_that_never_forgets_stops_if_a_restore_undoes_a_move() {
-        assert!(has_risen(EPOCHS_PER_MOVE, 86_400), "it is still refused after a day");
-    }
-
-    /// An operator accepts clocks that are two days behind the log's time. A day later there is an election.
-    #[test]
-    #[should_panic(expected = "it ignores the new leader")]
-    fn known_issue_a_client_that_never_forgets_stops_if_the_logs_time_is_put_back() {
-        let (epoch, then_ms, day_ms) = (BATCH_EPOCHS.end + 8, 1_800_000_000_000, 86_400_000);
-        let told = rising_epoch(epoch + 2, then_ms - 2 * day_ms + day_ms);
-        assert!(told > rising_epoch(epoch, then_ms), "it ignores the new leader");
-    }
 }

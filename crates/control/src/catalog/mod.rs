@@ -118,11 +118,6 @@ impl Catalog {
         }
     }
 
-    /// False while the first controller's process is the only one that there has been.
-    pub fn may_have_been_restored(&self) -> bool {
-        self.lineage.len() > 1
-    }
-
     /// Whether the topology has a branch with this id.
     pub fn has_branch(&self, id: u64) -> bool {
         self.lineage.iter().any(|branch| branch.id == id)

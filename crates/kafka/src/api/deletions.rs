@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::Call;
 use super::list_offsets::is_retired;
-use super::offset_commit::SilentShards;
+use super::silent_shards::SilentShards;
 use crate::Host;
 use crate::door::PATIENCE;
 use crate::groups::shard_of;

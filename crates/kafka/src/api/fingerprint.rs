@@ -122,7 +122,7 @@ mod tests {
             let (mut builder, mut data) = (BatchBuilder::new(Compression::None), Vec::new());
             builder.push(0, None, None);
             builder.finish(Some(Producer { id: 1, epoch, sequence }), &mut data);
-            let library = Library::Librdkafka { knows_epochs: true, can_forget: true };
+            let library = Library::Librdkafka;
             Fingerprint::new(Batch::parse(&data).unwrap(), library, has_objection).opening.is_some()
         };
         assert!(is_listed(1, 3, true), "stored records among its own would be called refused");

@@ -7,12 +7,6 @@
 //!
 //! A client that shows signs of writing or reading gets no stand-in. It asks again by itself, and
 //! leaders that come and go can lead it [astray](super::strays).
-//!
-//! Java and librdkafka ignore a leader whose [epoch](crate::leader_epoch) is lower than one that they
-//! have seen, for as long as they run. But terms go back when a cluster is restored from a backup. All
-//! connections break then, so the first that a connection is told of a topic has no epochs, which
-//! makes those clients forget theirs. franz-go gives way by itself, after five answers. An older
-//! librdkafka cannot forget, and is told [epochs that rise with time](super::rising_epochs).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -27,14 +21,11 @@ use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, Topi
 use tagline_control::{Catalog, Edit, Node, Right};
 use tagline_log::{NodeId, ShardId};
 
-use super::{Call, Caller, Complaint, code_of, rising_epochs, topics};
+use super::{Call, Caller, Complaint, code_of, topics};
 use crate::connection::Hangup;
 use crate::door::Found;
-use crate::leader_epoch::{NO_EPOCH, Reign, leader_epoch, rising_epoch};
+use crate::leader_epoch::{NO_EPOCH, Reign, leader_epoch};
 use crate::scout;
-
-/// The first version whose answers have leaders' epochs.
-const EPOCH_VERSION: i16 = 7;
 
 pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<MetadataResponse, Hangup> {
     let Call { door, caller, .. } = *call;
@@ -99,17 +90,9 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     if is_outnumbered && leaders.is_empty() && !shards.is_empty() {
         return Err(Hangup::CutOff);
     }
-    let library = *caller.library.lock();
-    let times_ms = match library.needs_rising_epochs() && call.version() >= EPOCH_VERSION {
-        true => Some(rising_epochs::times_ms(caller, &leaders).await),
-        false => None,
-    };
-    let epoch_of = |tag, shard| {
-        let epoch = leader_epoch(&catalog, tag, Reign::During(leaders.get(&shard)?.term));
-        let Some(times_ms) = &times_ms else { return Some(epoch) };
-        Some(rising_epoch(epoch, *times_ms.get(&shard)?))
-    };
-    let is_librdkafka = library.is_librdkafka();
+    let epoch_of =
+        |tag, shard| Some(leader_epoch(&catalog, tag, Reign::During(leaders.get(&shard)?.term)));
+    let is_librdkafka = caller.library.lock().is_librdkafka();
     // By default librdkafka's producers allow topics to be created, and its consumers do not.
     let is_at_work =
         request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
@@ -129,15 +112,13 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let if_sure = |error| if is_in_touch { error } else { LeaderNotAvailable };
     let topics = names.into_iter().zip(streams).map(|(name, stream)| {
         let stream = stream.map_err(if_sure);
-        let has_epochs = !library.must_forget_epochs()
-            || stream.as_ref().is_ok_and(|stream| !caller.described.lock().insert(stream.space));
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
         let partitions = partitions.map(|(tag, index)| {
             let shard = catalog.home(tag);
             let told = if strays.take(&name, index) {
                 home(&catalog, shard, None, &alive)
             } else {
-                let epoch = epoch_of(tag, shard).filter(|_| has_epochs).unwrap_or(NO_EPOCH);
+                let epoch = epoch_of(tag, shard).unwrap_or(NO_EPOCH);
                 homes[&shard].clone().with_leader_epoch(epoch)
             };
             told.with_partition_index(index)

@@ -28,10 +28,10 @@ mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
 mod rights;
-mod rising_epochs;
 mod sasl;
 mod setbacks;
 mod settled;
+mod silent_shards;
 mod strays;
 mod sync_group;
 mod topics;
@@ -50,7 +50,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tagline_security::Login;
 use tokio::sync::{Notify, oneshot};
 
@@ -76,9 +76,6 @@ pub struct Caller<'a> {
     login: Option<Login>,
     /// What it has said that it is built on.
     library: Mutex<Library>,
-    /// The spaces of the streams whose partitions it has been told of.
-    described: Mutex<FxHashSet<u32>>,
-    readings: Mutex<rising_epochs::Readings>,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
     /// Whether it has produced to a stream that is not bulk.
@@ -91,15 +88,13 @@ pub struct Caller<'a> {
     fetch_session: Mutex<Option<fetch::Session>>,
     /// See [`Self::request_bytes`].
     request_bytes: AtomicUsize,
-    validations: Mutex<fetch::Validations>,
+    epoch_checks: Mutex<offset_for_leader_epoch::EpochChecks>,
     /// How many partitions each stream had when it last fetched from it, by the stream's space.
     widths: Mutex<FxHashMap<u32, u32>>,
     /// Passed from each Produce to the next, because their fates may come in any order.
     setbacks: Mutex<Option<oneshot::Receiver<setbacks::Setbacks>>>,
     settled: Arc<Mutex<settled::Settled>>,
-    /// Whether it has asked for a group's offsets.
-    has_asked_for_offsets: AtomicBool,
-    silent_shards: Mutex<offset_commit::SilentShards>,
+    silent_shards: Mutex<silent_shards::SilentShards>,
 }
 
 impl<'a> Caller<'a> {
@@ -111,9 +106,7 @@ impl<'a> Caller<'a> {
             address,
             login,
             library: library.into(),
-            described: Mutex::default(),
-            readings: Mutex::default(),
-            validations: Mutex::default(),
+            epoch_checks: Mutex::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,
             is_mixed,
@@ -124,7 +117,6 @@ impl<'a> Caller<'a> {
             widths,
             setbacks,
             settled: Arc::default(),
-            has_asked_for_offsets: AtomicBool::default(),
             silent_shards: Mutex::default(),
         }
     }

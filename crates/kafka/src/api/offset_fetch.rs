@@ -1,7 +1,9 @@
 //! OffsetFetch: a group's committed offsets, none of which is older than an answered commit.
+//!
+//! They come without epochs. A batch's epoch changes every second, and some clients commit a later
+//! offset with an earlier record's epoch, which would send the next consumer back.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
@@ -23,7 +25,6 @@ type Wanted = BTreeMap<TopicName, Vec<i32>>;
 type Offsets = BTreeMap<Partition, Committed>;
 
 pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchResponse {
-    call.caller.has_asked_for_offsets.store(true, Ordering::Relaxed);
     let wanted = request.topics.map(wanted_in);
     let offsets = offsets(call, &request.group_id, wanted.as_ref()).await;
     let code = code_of(&offsets);
@@ -40,13 +41,13 @@ pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchR
         let mut key = (name.to_string(), 0);
         let answers = partitions.into_iter().map(|partition| {
             key.1 = partition;
-            let committed = offsets.remove(&key).map(|it| (it.offset, it.batch_epoch, it.metadata));
-            let (offset, epoch, metadata) = committed.unwrap_or((-1, None, String::new()));
+            let committed = offsets.remove(&key).map(|it| (it.offset, it.metadata));
+            let (offset, metadata) = committed.unwrap_or((-1, String::new()));
             OffsetFetchResponsePartition::default()
                 .with_partition_index(partition)
                 .with_error_code(code)
                 .with_committed_offset(offset)
-                .with_committed_leader_epoch(epoch.unwrap_or(NO_EPOCH))
+                .with_committed_leader_epoch(NO_EPOCH)
                 .with_metadata(Some(metadata.into()))
         });
         OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)

@@ -1,9 +1,13 @@
-//! OffsetForLeaderEpoch: where a consumer must go back to, if a restore has taken its records back.
+//! OffsetForLeaderEpoch: where a consumer must go back to, if the log was rolled back under it.
 //!
 //! It names the [epoch](crate::leader_epoch) of the last batch that it read, and is told where that
 //! epoch ends. Any epoch that is not a batch's ends where the partition does.
+//!
+//! librdkafka asks while a fetch may be in flight, and compares the answer with where that fetch has
+//! taken it meanwhile. So a client is told where an epoch ends only once it has stood still, unless it
+//! is known to wait for the answer.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, RequestTimedOut};
@@ -11,16 +15,52 @@ use kafka_protocol::messages::offset_for_leader_epoch_response::{
     EpochEndOffset, OffsetForLeaderTopicResult,
 };
 use kafka_protocol::messages::{OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse};
-use tagline_log::TagInfo;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tagline_log::{Tag, TagInfo};
 
-use super::fetch::Question;
 use super::list_offsets::describe;
-use super::{Call, Library, code_of};
+use super::{Call, code_of};
 use crate::door::tag_of;
 use crate::leader_epoch::NO_EPOCH;
 use crate::partitions::end_of_epoch;
 
 const CONCURRENT_SEARCHES: usize = 256;
+/// Ample for librdkafka to hand a partition to its new leader's thread, after which it drops what the
+/// old leader sends. It asks again after twice this time.
+const HANDOVER_TIME: Duration = Duration::from_millis(250);
+
+/// What one connection has shown of its consumer's positions.
+#[derive(Default)]
+pub struct EpochChecks {
+    /// The partitions whose records it has carried. No rollback has come since.
+    served: FxHashSet<Tag>,
+    /// The last question about each partition that was put off, and when it first came.
+    put_off: FxHashMap<Tag, (Question, Instant)>,
+}
+
+/// The epochs that a request names for a partition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Question {
+    /// That of the last batch that the client has read.
+    batch_epoch: i32,
+    leader_epoch: i32,
+}
+
+impl EpochChecks {
+    /// Notes that records of these partitions are being sent.
+    pub fn note_served(&mut self, tags: impl Iterator<Item = Tag>) {
+        self.served.extend(tags);
+    }
+
+    /// Whether the client has been asking this for so long that no earlier fetch can move it on.
+    fn has_stood_still(&mut self, tag: Tag, question: Question, now: Instant) -> bool {
+        let first = self.put_off.entry(tag).or_insert((question, now));
+        if first.0 != question {
+            *first = (question, now);
+        }
+        now.duration_since(first.1) >= HANDOVER_TIME
+    }
+}
 
 pub async fn serve(
     call: &Call<'_>,
@@ -60,25 +100,18 @@ pub async fn serve(
 }
 
 async fn answer(call: &Call<'_>, info: &TagInfo, question: Question) -> Result<u64, ResponseError> {
-    let validations = &call.caller.validations;
-    // Only librdkafka can be moved past the epoch that it names before it has the answer.
-    // An unknown name may be one that an application has given it.
-    let may_move =
-        matches!(*call.caller.library.lock(), Library::Librdkafka { .. } | Library::Unknown { .. });
-    let is_served = validations.lock().is_served(info.tag);
-    let end = match may_move && is_served {
-        // Its position comes from this connection's records, which no restore has undone.
-        true => info.end_offset(),
-        false => end_of_epoch(&call.door.host.client, info, question.batch_epoch).await?,
-    };
-    let mut validations = validations.lock();
+    let checks = &call.caller.epoch_checks;
+    let may_move = !call.caller.library.lock().waits_for_epoch_checks();
+    if may_move && checks.lock().served.contains(&info.tag) {
+        return Ok(info.end_offset());
+    }
+    let end = end_of_epoch(&call.door.host.client, info, question.batch_epoch).await?;
     if may_move
         && end < info.end_offset()
-        && !validations.has_stood_still(info.tag, question, Instant::now())
+        && !checks.lock().has_stood_still(info.tag, question, Instant::now())
     {
         // It then asks again in half a second, and fetches nothing meanwhile.
         return Err(RequestTimedOut);
     }
-    validations.note_check(info.tag, end);
     Ok(end)
 }

@@ -389,7 +389,7 @@ mod tests {
         timestamps.iter().for_each(|&it| builder.push(it, None, None));
         builder.finish(Some(Producer { id: 1, epoch: 1, sequence: 0 }), &mut data);
         let tag = Tag::local(ShardId(1), 100, 0);
-        let library = Library::Librdkafka { knows_epochs: true, can_forget: true };
+        let library = Library::Librdkafka;
         let item = validate(tag, data.into(), library, false, &mut 0).ok().unwrap().to_item();
         assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
         [item.opening.unwrap().first_ms, item.plausible_ms.unwrap_or(item.time_ms)]

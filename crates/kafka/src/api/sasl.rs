@@ -92,7 +92,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
                 .await;
         }
         let request = ApiVersionsRequest::decode(&mut body, header.request_api_version);
-        self.library = request.map_or(Library::Other, |request| Library::of(&header, &request));
+        self.library = request.map_or(Library::Other, |request| Library::of(&request));
         let mut listing = api_versions::listing();
         let ours =
             |(api, newest)| ApiVersion::default().with_api_key(api as i16).with_max_version(newest);

@@ -106,7 +106,7 @@ impl Setbacks {
                 let (partition, batch) =
                     (self.partitions.entry(key).or_insert(fresh), numbers.next().flatten());
                 match library {
-                    Library::Librdkafka { .. } => partition.amend_for_librdkafka(answer, batch),
+                    Library::Librdkafka => partition.amend_for_librdkafka(answer, batch),
                     _ => partition.amend(answer),
                 }
                 if let Some(batch) = batch.filter(|_| library.may_restart_numbering()) {
@@ -230,10 +230,7 @@ mod tests {
 
     impl Connection {
         fn of_librdkafka() -> Self {
-            Self {
-                library: Library::Librdkafka { knows_epochs: true, can_forget: true },
-                ..Self::default()
-            }
+            Self { library: Library::Librdkafka, ..Self::default() }
         }
 
         fn answer(&mut self, first: u32, code: i16) -> PartitionProduceResponse {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tagline_log::{
     Answer, Client, Failure, Order, Position, Query, ReadError, ReadSpec, Record, RecordError,
-    ShardId, Stamp, Tag, Writer, WriterId, WriterSpec, format,
+    ShardId, Tag, Writer, WriterId, WriterSpec, format,
 };
 
 use super::ledger::Piece;
@@ -77,11 +77,6 @@ impl Journal {
 
     pub fn instance(&self) -> u64 {
         self.writer.fence().instance
-    }
-
-    /// When the shard last started as it does after a restore from a backup, if it ever has.
-    pub fn cold_start(&self) -> Option<Stamp> {
-        self.writer.fence().cold_start.map(|it| it.stamp)
     }
 
     /// Saves changes in order, and gives the position of the first. Even with none, success

@@ -30,8 +30,8 @@ pub struct Committed {
     /// The stream's space, which tells it from a later stream of the same name.
     pub space: u32,
     pub offset: i64,
-    /// The [epoch](crate::leader_epoch) of the batch before the offset, if the client has named it.
-    pub batch_epoch: Option<i32>,
+    /// Format 18 stored an epoch here. Nothing reads it.
+    pub unused_epoch: Option<i32>,
     pub metadata: String,
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, NotCoordinator};
 use parking_lot::Mutex;
 use tagline_control::{Catalog, Stream};
-use tagline_log::{ShardId, Stamp};
+use tagline_log::ShardId;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -43,8 +43,6 @@ pub struct Seat {
     desk: Mutex<Option<Desk>>,
     has_waiters: Notify,
     epoch: Instant,
-    /// No restore from a backup has come after this. None if there has been none at all.
-    pub cold_start: Option<Stamp>,
 }
 
 struct Desk {
@@ -122,7 +120,6 @@ impl Seats {
             desk: Mutex::new(Some(Desk { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
             epoch: Instant::now(),
-            cold_start: journal.cold_start(),
         });
         self.seats.lock().insert(shard, seat.clone());
         let (mut next_tick, mut seen) = (Duration::ZERO, self.host.catalog.borrow().clone());

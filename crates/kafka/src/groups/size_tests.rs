@@ -35,7 +35,7 @@ fn commit_as(
     offset: i64,
 ) -> Result<(), ResponseError> {
     let committed =
-        Committed { space: SPACE, offset, batch_epoch: None, metadata: "x".repeat(4000) };
+        Committed { space: SPACE, offset, unused_epoch: None, metadata: "x".repeat(4000) };
     let offsets = (0..partitions).map(|index| (("clicks".into(), index), committed.clone()));
     to.commit(
         NOW,

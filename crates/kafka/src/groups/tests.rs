@@ -86,7 +86,7 @@ impl Scene {
 
     fn commit(&mut self, who: Identity<'_>, offset: i64) -> Result<(), ResponseError> {
         let committed =
-            Committed { space: 64, offset, batch_epoch: Some(1 << 24), metadata: "note".into() };
+            Committed { space: 64, offset, unused_epoch: Some(1 << 24), metadata: "note".into() };
         self.coordinator.commit(
             self.now,
             GROUP,
@@ -230,7 +230,7 @@ fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
     let (mut scene, leader, _) = Scene::with_pair([None, None]);
     let stray = (
         ("bids".into(), 0),
-        Committed { space: 65, offset: 1, batch_epoch: None, metadata: String::new() },
+        Committed { space: 65, offset: 1, unused_epoch: None, metadata: String::new() },
     );
     scene.coordinator.commit(scene.now, "gone", ANONYMOUS_OWNER, OUTSIDER, vec![stray]).unwrap();
     scene.fail_over();

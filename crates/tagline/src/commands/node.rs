@@ -161,7 +161,6 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
     super::restore::check_complete(&args.dir)?;
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
-    let has_restarted = !is_empty(&args.dir);
     let (id, node) = (NodeId(args.id), args.describe()?);
     let (startup, store) = (args.startup(&node)?, args.store());
     let listener =
@@ -213,7 +212,6 @@ async fn serve(args: Serve) -> anyhow::Result<()> {
         leading,
         catalog,
         logged_catalog: agent.logged_catalog(),
-        has_restarted,
         admin: admin.clone(),
         gatekeeper,
     };

@@ -76,10 +76,6 @@ fn a_follower_names_the_leader_when_it_refuses_and_a_new_leader_has_a_higher_epo
 }
 
 /// Commits an offset with an epoch, and gives the two that a successor is told.
-pub fn handed_on(cluster: &Cluster, offset: i64, epoch: i32) -> (i64, i32) {
-    handed_on_by(cluster, "apache-kafka-java", offset, epoch)
-}
-
 fn handed_on_by(cluster: &Cluster, library: &'static str, offset: i64, epoch: i32) -> (i64, i32) {
     let hello = ApiVersionsRequest::default().with_client_software_name(library.into());
     let mut commit = offset_commit(offset, String::new());
@@ -96,56 +92,17 @@ fn handed_on_by(cluster: &Cluster, library: &'static str, offset: i64, epoch: i3
     (position.committed_offset, position.committed_leader_epoch)
 }
 
-/// With the epoch, whoever takes the position over can check that no restore has undone it.
+/// Sarama commits the epoch that it inherited, however far it has read, and applications may do so too.
 #[test]
-fn a_committed_offset_keeps_a_batchs_epoch_and_no_other() {
+fn an_offset_that_is_committed_with_an_earlier_records_epoch_does_not_send_its_successor_back() {
     let cluster = Cluster::start(&[]);
     let (epoch, end) = with_two_epochs(&cluster);
-    let (_, leaders) = cluster.with_leader(led);
-    for other in [-1, 0, 3, leaders] {
-        assert_eq!(handed_on(&cluster, 1, epoch), (1, epoch), "the epoch is lost");
-        assert_eq!(handed_on(&cluster, end, other), (end, -1));
-    }
-}
-
-#[test]
-fn the_epoch_that_sarama_inherits_and_commits_again_does_not_send_its_successor_back() {
-    let cluster = Cluster::start(&[]);
-    let (epoch, end) = with_two_epochs(&cluster);
-    for name in ["sarama", ""] {
-        for predecessor in ["apache-kafka-java", "librdkafka", "kgo"] {
-            assert_eq!(handed_on_by(&cluster, predecessor, 1, epoch), (1, epoch));
-            assert_eq!(handed_on_by(&cluster, name, end, epoch), (end, -1), "it would go back");
-        }
-    }
-}
-
-/// They are frozen first, so that none sees another come back.
-pub fn restart_all(cluster: &Cluster) {
     let processes = cluster.processes();
     processes.iter().copied().for_each(freeze);
     processes.iter().for_each(|process| process.kill().unwrap());
-}
-
-#[test]
-#[should_panic(expected = "its successor starts beyond the cut")]
-fn known_issue_a_commit_that_names_no_epoch_makes_its_successor_skip_after_a_restore() {
-    let cluster = Cluster::start(&[]);
-    let (_, end) = with_two_epochs(&cluster);
-    restart_all(&cluster);
-    assert!(handed_on(&cluster, end, -1).0 < end, "its successor starts beyond the cut");
-}
-
-/// Every node has restarted and the epoch ends before the offset, as when a restore has undone the position.
-#[test]
-fn a_position_that_a_restore_has_undone_is_committed_as_the_cut() {
-    let cluster = Cluster::start(&[]);
-    let (epoch, end) = with_two_epochs(&cluster);
-    restart_all(&cluster);
-    for library in ["apache-kafka-java", "kafka-python"] {
-        let handed_on = handed_on_by(&cluster, library, end, epoch);
-        assert_eq!(handed_on, (end - 1, epoch), "a successor that does not check skips");
-        assert_eq!(handed_on_by(&cluster, library, 1, epoch), (1, epoch));
+    for name in ["sarama", "", "apache-kafka-java", "librdkafka", "kgo", "kafka-python"] {
+        assert_eq!(handed_on_by(&cluster, name, 1, epoch), (1, -1));
+        assert_eq!(handed_on_by(&cluster, name, end, epoch), (end, -1), "it would go back");
     }
 }
 
@@ -188,19 +145,6 @@ fn the_epoch_rises_when_a_partition_moves_to_a_shard_in_an_earlier_term() {
 }
 
 #[test]
-fn clients_that_never_take_a_lower_epoch_are_first_told_none_on_each_connection() {
-    let cluster = Cluster::start(&[]);
-    for (library, forgets) in [("apache-kafka-java", true), ("librdkafka", true), ("kgo", false)] {
-        let have_epochs = cluster.with_leader(|wire| {
-            let hello = ApiVersionsRequest::default().with_client_software_name(library.into());
-            wire.call(&hello).unwrap();
-            Ok([led(wire)?, led(wire)?].map(|(_, epoch)| epoch >= 0))
-        });
-        assert_eq!(have_epochs, [!forgets, true], "{library}");
-    }
-}
-
-#[test]
 fn a_topic_that_is_made_again_has_another_id_and_is_not_served_under_the_old_one() {
     let cluster = Cluster::start(&[]);
     let old = cluster.with_leader(describe);
@@ -238,7 +182,7 @@ fn every_epoch_ends_where_the_partition_does() {
 }
 
 /// A partition whose last batch has a later epoch than its first. Gives the first's, and the end.
-pub fn with_two_epochs(cluster: &Cluster) -> (i32, i64) {
+fn with_two_epochs(cluster: &Cluster) -> (i32, i64) {
     let write_and_read_epoch = || {
         let offset = cluster.with_leader(|wire| wire.produce(batch(&["a"], None)));
         let epoch = cluster.with_leader(|wire| {
@@ -313,27 +257,6 @@ fn librdkafka_whose_fetch_gave_it_nothing_is_sent_back_to_the_cut_and_not_to_the
         }
     });
     assert_eq!(told, end - 1, "it would skip what was written since the cut");
-}
-
-/// Its folder may be a backup, which the catalog does not show until another controller has started.
-#[test]
-fn a_node_that_has_restarted_makes_consumers_check_although_the_controller_is_the_first() {
-    let cluster = Cluster::start(&[]);
-    let offset = 1 + cluster.with_leader(|wire| wire.produce(batch(&["a", "b"], None)));
-    let leader = cluster.leader_index();
-    let process = cluster.processes()[leader];
-    process.kill().unwrap();
-    until(|| Ok(process.has_ended()));
-    let answer = persist(|| {
-        let wire = &mut cluster.connect(leader);
-        let hello = ApiVersionsRequest::default().with_client_software_name("kgo".into());
-        call_in(wire, 3, &hello)?;
-        match fetched(call_in(wire, 12, &fetch([(0, offset)], PATIENCE))?).remove(0) {
-            Err(error) if error != FencedLeaderEpoch => Err(error),
-            answer => Ok(answer),
-        }
-    });
-    assert!(answer.is_err(), "it reads on unchecked");
 }
 
 /// What librdkafka is first told through a new connection, and what once it has kept asking.

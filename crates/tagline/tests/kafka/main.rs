@@ -15,8 +15,6 @@ mod outnumbered;
 mod outputs;
 mod produce;
 mod renumbering;
-mod resets;
-mod rising_epochs;
 mod strays;
 mod undecodable;
 mod wire;

@@ -27,7 +27,7 @@ fn known_issue_an_undecodable_record_of_the_journal_stops_the_coordinator() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     until(|| Ok(runtime.block_on(plant_nonsense(&cluster)).is_some()));
 
-    let reason = "have no coordinator: a change to a group cannot be encoded or decoded";
+    let reason = "have no coordinator: a change to a group cannot be decoded";
     let has_gone_on = persist(|| match cluster.leader().committed() {
         Err(CoordinatorLoadInProgress) if cluster.local.logs().contains(reason) => Ok(false),
         Ok(offset) => {

@@ -4,7 +4,6 @@
 
 mod gather;
 mod session;
-mod validation;
 mod wait;
 
 use std::sync::atomic::Ordering;
@@ -19,7 +18,6 @@ use tagline_log::Tag;
 use uuid::Uuid;
 
 pub use self::session::Session;
-pub use self::validation::{Question, Validations};
 use super::{Call, Caller, code_of, hints, millis};
 use crate::door::Found;
 use crate::partitions::Standing;
@@ -43,8 +41,6 @@ struct Want {
     partition: i32,
     offset: u64,
     max_bytes: usize,
-    /// The epoch that the client takes its leader to have.
-    leader_epoch: i32,
     /// Its tag, or the error that the next answer gives for it.
     tag: Result<Tag, ResponseError>,
     /// None until the partition has a tail.
@@ -71,7 +67,7 @@ pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
     wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
     gather::records(call.door, &mut session, max_bytes).await;
     let served = session.wants.iter().filter(|want| !want.records.is_empty());
-    call.caller.validations.lock().note_served(served.filter_map(|want| want.tag.ok()));
+    call.caller.epoch_checks.lock().note_served(served.filter_map(|want| want.tag.ok()));
 
     let mut topics = Vec::<FetchableTopicResponse>::new();
     let mut last_topic = None;

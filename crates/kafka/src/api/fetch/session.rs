@@ -9,13 +9,11 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
 use std::collections::HashMap;
-use std::time::Instant;
 use uuid::Uuid;
 
 use super::{TOPIC_ID_VERSION, Topic, Want};
 use crate::api::Caller;
 use crate::door::{Found, tag_of};
-use crate::leader_epoch::{Reign, leader_epoch};
 
 const MAX_PARTITIONS: usize = 100_000;
 const MAX_PARTITION_BYTES: usize = 4 << 20;
@@ -84,30 +82,6 @@ impl Session {
             let stream = look_up(caller, &topic);
             asked.partitions.iter().for_each(|it| session.note(&topic, &stream, it));
         }
-        // The catalog shows a restore only once a controller has started, and shards do not wait for one.
-        let host = &caller.door.host;
-        if host.has_restarted || host.catalog.borrow().may_have_been_restored() {
-            let (catalog, now) = (caller.door.catalog(), Instant::now());
-            let (client, mut validations) =
-                ((*caller.library.lock(), version), caller.validations.lock());
-            let own_epoch = |tag| {
-                let term = *host.leading.borrow().get(&catalog.home(tag))?;
-                Some(leader_epoch(&catalog, tag, Reign::During(term)))
-            };
-            // A partition that was refused stays in its session without being named again.
-            for want in &mut session.wants {
-                let admit = |tag| {
-                    validations.admit(
-                        client,
-                        (tag, catalog.home(tag)),
-                        want,
-                        || own_epoch(tag),
-                        now,
-                    )
-                };
-                want.tag = want.tag.and_then(admit);
-            }
-        }
         Ok(session)
     }
 
@@ -140,7 +114,6 @@ impl Session {
             let place = *self.places.entry(key).or_insert(self.wants.len());
             if let Some(want) = self.wants.get_mut(place) {
                 (want.offset, want.max_bytes) = (offset, max_bytes);
-                want.leader_epoch = asked.current_leader_epoch;
                 return;
             }
         }
@@ -149,7 +122,6 @@ impl Session {
             partition: asked.partition,
             offset,
             max_bytes,
-            leader_epoch: asked.current_leader_epoch,
             tag: tag_of(stream, asked.partition),
             standing: None,
             confirmed_end: None,
