@@ -1,20 +1,25 @@
-//! The two common joins. Both are ordinary [`Process`]es, and a model for writing others.
+//! The two common joins. Both are [`Process`]es.
 
+use std::cell::Cell;
 use std::iter::successors;
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
+use crate::state::{ExpiringLists, Grace, Moment};
 use crate::time::{Clock, floor};
-use crate::{Data, Either, Key, Keyed, Out, Process, Queues, Stream, Table, Time, Timers};
+use crate::{Data, Either, Key, Keyed, Out, Process, State, Stream, Table, Time, Timers};
 
 const BUCKETS_PER_INTERVAL: Time = 4;
 
 impl<K: Key, L: Data + Clone> Keyed<K, L> {
     /// Every pair of events with the same key for which the right one's time, less the left
     /// one's, is `within` this many milliseconds. Either may come first. A pair has the later of
-    /// the two times, and is missed only if one of its events is behind the watermark of its
-    /// own partition. How far other partitions have been read makes no difference.
+    /// the two times.
+    ///
+    /// A pair is missed only if the watermark had passed its second event for longer than the job's
+    /// [grace](crate::Job::grace), and its first was logged longer ago than the grace and the interval
+    /// together. So no producer's clock or delay costs another its pairs.
     pub fn interval_join<R: Data + Clone>(
         self,
         name: &str,
@@ -32,14 +37,18 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
             clocks.fill(both);
         }
         let (left, right) = (self.stamped(&clocks[0]), right.stamped(&clocks[1]));
+        let grace = left.stream.graph.borrow().grace.clone();
         left.connect(right).process_in_any_order(|state| IntervalJoin {
-            lefts: Buckets { events: state.queues(&format!("{name} left")), width, reach: most },
-            rights: Buckets {
-                events: state.queues(&format!("{name} right")),
+            lefts: Buckets::new(state, &format!("{name} left"), width, most, &grace),
+            rights: Buckets::new(
+                state,
+                &format!("{name} right"),
                 width,
-                reach: least.saturating_neg(),
-            },
-            expiries: state.timers(&format!("{name} expiries")),
+                least.saturating_neg(),
+                &grace,
+            ),
+            _expiries: state.timers(&format!("{name} expiries")),
+            moment: state.moment.clone(),
             within,
         })
     }
@@ -77,28 +86,51 @@ impl<K: Key, L: Data> Keyed<K, L> {
     }
 }
 
-/// One side's events, in a queue for each key and stretch of time. So however many events a key
+/// One side's events, in a list for each key and stretch of time. So however many events a key
 /// has, each is logged once, and is looked at by few others than those that it pairs with.
 struct Buckets<K, T> {
     /// By key, and by the start of the stretch.
-    events: Queues<(K, Time), (Time, Stamped<T>)>,
+    events: ExpiringLists<(K, Time), (Time, Stamped<T>)>,
     width: Time,
     /// How long after an event its last partner may be.
     reach: Time,
+    grace: Grace,
 }
 
 impl<K: Key, T: Data> Buckets<K, T> {
-    /// The watermark at which to [forget](Buckets::forget) an event of this time.
+    fn new(state: &mut State<K>, name: &str, width: Time, reach: Time, grace: &Grace) -> Self {
+        Self {
+            events: state.expiring_lists(name, reach.max(0)),
+            width,
+            reach,
+            grace: grace.clone(),
+        }
+    }
+
+    /// The watermark from which only late events can pair with one of this time.
     fn expiry(&self, time: Time) -> Time {
         floor(time, self.width).saturating_add(self.width).saturating_add(self.reach)
     }
 
     fn keep(&mut self, key: &K, time: Time, event: Stamped<T>) {
-        self.events.push(&(key.clone(), floor(time, self.width)), (time, event));
+        self.events.push(
+            &(key.clone(), floor(time, self.width)),
+            &(time, event),
+            self.expiry(time),
+        );
     }
 
-    /// Visits the partners of an event that has this stamp and expiry: those for which neither of the two
-    /// could have been forgotten before the other came. So the order in which they came does not matter.
+    /// The starts of the stretches that have any of these times.
+    fn starts(&self, times: &RangeInclusive<Time>) -> impl Iterator<Item = Time> + use<K, T> {
+        let (first, last, width) = (floor(*times.start(), self.width), *times.end(), self.width);
+        let next = move |start: &Time| start.checked_add(width).map(|it| floor(it, width));
+        successors(Some(first), next).take_while(move |&start| start <= last)
+    }
+
+    /// Visits the partners of an event that has this stamp and expiry.
+    ///
+    /// With no grace, those are only the ones for which neither of the two could have been let go before
+    /// the other came. So even then the order in which they came does not matter.
     fn visit(
         &mut self,
         key: &K,
@@ -106,32 +138,52 @@ impl<K: Key, T: Data> Buckets<K, T> {
         (stamp, expiry): (Time, Time),
         mut visit: impl FnMut(Time, &T, Time),
     ) {
-        let (first, width) = (floor(*times.start(), self.width), self.width);
-        let next = |start: &Time| start.checked_add(width).map(|it| floor(it, width));
-        for start in successors(Some(first), next).take_while(|start| start <= times.end()) {
-            if self.expiry(start) <= stamp {
+        let has_grace = self.grace.get() > 0;
+        for start in self.starts(&times) {
+            if !has_grace && self.expiry(start) <= stamp {
                 continue;
             }
             self.events.for_each(&(key.clone(), start), |(time, (event, its_stamp))| {
-                if times.contains(time) && *its_stamp < expiry {
+                if times.contains(time) && (has_grace || *its_stamp < expiry) {
                     visit(*time, event, stamp.max(*its_stamp));
                 }
             });
         }
     }
 
-    /// Drops the key's latest stretch that no event at or after `watermark` can pair with.
-    fn forget(&mut self, key: &K, watermark: Time) {
+    fn prefetch_keep(&mut self, key: &K, time: Time) {
+        self.events.prefetch_push(&(key.clone(), floor(time, self.width)));
+    }
+
+    fn prefetch_visit(&mut self, key: &K, times: RangeInclusive<Time>) {
+        self.starts(&times).for_each(|start| self.events.prefetch_all(&(key.clone(), start)));
+    }
+
+    /// Gives an expiry to the key's latest stretch that no event at or after `watermark` can pair with.
+    fn set_expiry(&mut self, key: &K, watermark: Time) {
         let within = watermark.saturating_sub(self.reach).saturating_sub(self.width);
-        self.events.retain(&(key.clone(), floor(within, self.width)), |_| false);
+        self.events.set_expiry(&(key.clone(), floor(within, self.width)), self.expiry(within));
     }
 }
 
 struct IntervalJoin<K, L, R> {
     lefts: Buckets<K, L>,
     rights: Buckets<K, R>,
-    expiries: Timers<K>,
+    /// Only state of format 18 has any. Its events have no expiry until their timer fires.
+    _expiries: Timers<K>,
+    moment: Rc<Cell<Moment>>,
     within: RangeInclusive<Time>,
+}
+
+impl<K, L, R> IntervalJoin<K, L, R> {
+    /// The times of the partners of a left event.
+    fn right_times(&self, time: Time) -> RangeInclusive<Time> {
+        time.saturating_add(*self.within.start())..=time.saturating_add(*self.within.end())
+    }
+
+    fn left_times(&self, time: Time) -> RangeInclusive<Time> {
+        time.saturating_sub(*self.within.end())..=time.saturating_sub(*self.within.start())
+    }
 }
 
 impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R> {
@@ -140,36 +192,47 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
     type Out = (L, R);
 
     fn on_event(&mut self, key: &K, event: Self::In, out: &mut Out<'_, Self::Out>) {
-        let (time, least, most) = (out.time(), *self.within.start(), *self.within.end());
+        let time = out.time();
         let mut pair = |at: Time, left: &L, right: &R, stamp: Time| {
             out.emit_stamped(time.max(at), stamp, (left.clone(), right.clone()));
         };
-        let expiry = match event {
+        match event {
             Either::Left(left) => {
-                let times = time.saturating_add(least)..=time.saturating_add(most);
+                let times = self.right_times(time);
                 let expiry = self.lefts.expiry(time);
                 self.rights.visit(key, times, (left.1, expiry), |at, it, stamp| {
                     pair(at, &left.0, it, stamp)
                 });
                 self.lefts.keep(key, time, left);
-                expiry
             }
             Either::Right(right) => {
-                let times = time.saturating_sub(most)..=time.saturating_sub(least);
+                let times = self.left_times(time);
                 let expiry = self.rights.expiry(time);
                 self.lefts.visit(key, times, (right.1, expiry), |at, it, stamp| {
                     pair(at, it, &right.0, stamp)
                 });
                 self.rights.keep(key, time, right);
-                expiry
             }
-        };
-        self.expiries.set(key, expiry);
+        }
+    }
+
+    fn prefetch(&mut self, key: &K, event: &Self::In) {
+        let time = self.moment.get().time;
+        match event {
+            Either::Left(_) => {
+                self.rights.prefetch_visit(key, self.right_times(time));
+                self.lefts.prefetch_keep(key, time);
+            }
+            Either::Right(_) => {
+                self.lefts.prefetch_visit(key, self.left_times(time));
+                self.rights.prefetch_keep(key, time);
+            }
+        }
     }
 
     fn on_timer(&mut self, key: &K, out: &mut Out<'_, Self::Out>) {
-        self.lefts.forget(key, out.time() + 1);
-        self.rights.forget(key, out.time() + 1);
+        self.lefts.set_expiry(key, out.time() + 1);
+        self.rights.set_expiry(key, out.time() + 1);
     }
 }
 

@@ -10,7 +10,8 @@ use super::deferred::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use super::graph::{Due, Graph, Operator, Outlet, Step};
 use super::timers::{Side, Timers};
 use crate::state::{
-    Agenda, Arena, Evictor, ExpireBy, Floor, Moment, Offer, OfferKey, SharedStore, View,
+    Agenda, Arena, Evictor, ExpireBy, ExpiringLists, Floor, Moment, Offer, OfferKey, SharedStore,
+    View,
 };
 use crate::time::Clock;
 use crate::{Data, Expiring, Key, Keyed, Pulse, Queues, Stream, Table, Time, millis};
@@ -123,7 +124,7 @@ pub struct State<K> {
     arenas: Vec<Rc<RefCell<Arena>>>,
     evictors: Vec<Evictor>,
     floors: Vec<Rc<RefCell<Floor>>>,
-    moment: Rc<Cell<Moment>>,
+    pub(super) moment: Rc<Cell<Moment>>,
 }
 
 impl<K: Key> State<K> {
@@ -173,6 +174,18 @@ impl<K: Key> State<K> {
         self.keep::<OfferKey, Offer>("a floor", &name, offers.store(), offers.view());
         self.floors.push(Rc::new(RefCell::new(floor)));
         Expiring::new(arena, self.floors.last().cloned(), self.moment.clone())
+    }
+
+    /// A list for each key. Its items are held for `lifetime` and the grace, as well as until they expire.
+    pub(super) fn expiring_lists<Q: Data + Clone, V: Data>(
+        &mut self,
+        name: &str,
+        lifetime: Time,
+    ) -> ExpiringLists<Q, V> {
+        let (queues, grace) = (self.queues(name), self.graph.borrow().grace.clone());
+        self.graph.borrow_mut().read_age(self.stage);
+        self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
+        ExpiringLists::new(queues, &grace, lifetime, &self.moment)
     }
 
     fn keep_arena<Q: Data, V: Data>(
@@ -285,8 +298,8 @@ impl<P: Process> Running<P> {
     #[inline]
     fn push(this: &Rc<RefCell<Self>>, step: &mut Step, key: P::Key, event: P::In) {
         let running = &mut *this.borrow_mut();
+        running.show_stores(step);
         if running.is_ready_for(&key, &event) && !step.is_deferring() {
-            running.show_stores(step);
             let Self { process, outlet, input, .. } = running;
             return process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
         }

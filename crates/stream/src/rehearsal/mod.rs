@@ -1,6 +1,8 @@
 //! Running a job in memory, for its unit tests.
 
 mod age;
+#[cfg(test)]
+mod format_18;
 mod scheduler;
 mod services;
 mod turn;

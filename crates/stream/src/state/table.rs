@@ -54,9 +54,18 @@ impl<K: Data, V: Data> Table<K, V> {
     where
         Q: Lookup<K> + ?Sized,
     {
-        if let (None, Some(arena)) = (self.find_decoded(key), &self.overflow) {
-            arena.borrow_mut().prefetch(&self.key);
-        }
+        self.is_ready_for(key);
+    }
+
+    /// Announces the key, and says whether it can be used now.
+    pub(super) fn is_ready_for(&mut self, key: &(impl Lookup<K> + ?Sized)) -> bool {
+        self.find_decoded(key).is_some()
+            || self.overflow.iter().all(|arena| arena.borrow_mut().prefetch(&self.key))
+    }
+
+    /// Its overflow. The table also reads entries that are put there with an expiry, while they are held.
+    pub(super) fn overflow(&self) -> Rc<RefCell<Arena>> {
+        self.overflow.clone().expect("a job's table has one")
     }
 
     pub(crate) fn store(&self) -> SharedStore {
@@ -163,10 +172,12 @@ impl<K: Data, V: Data> Table<K, V> {
     where
         Q: Lookup<K> + ?Sized,
     {
-        match self.find_decoded(key) {
-            Some(slot) => Some(self.slots.borrow_mut().remove(slot)),
-            None => self.take_overflow(),
-        }
+        self.remove_decoded(key).or_else(|| self.take_overflow())
+    }
+
+    /// The same, unless the key is in the overflow.
+    pub(super) fn remove_decoded(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<V> {
+        self.find_decoded(key).map(|slot| self.slots.borrow_mut().remove(slot))
     }
 
     /// Its keys, for [`Movable::keys`](crate::Movable::keys).

@@ -7,25 +7,15 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    Budget, CacheFile, Data, Definition, Expiring, Job, JobSpec, Memory, Out, Partitioner, Process,
-    Queues, Rehearsal, Sink, Sizes, Source, Table, Time, Timers,
+    Budget, Data, Definition, Expiring, Job, JobSpec, Memory, Out, Partitioner, Process, Queues,
+    Rehearsal, Sink, Sizes, Source, Table, Time, Timers,
 };
+
+use crate::state::Pages;
 
 /// Small enough that a short test's state overflows, is renewed, and is fetched on demand.
 fn tiny_memory() -> Memory {
-    Memory::new(Budget::new(usize::MAX), Box::new(NoCache), Sizes::TINY, 7)
-}
-
-struct NoCache;
-
-impl CacheFile for NoCache {
-    fn write(&mut self, _: u64, _: &[u8]) -> std::io::Result<()> {
-        unreachable!("there is no budget to exceed")
-    }
-
-    fn read(&mut self, _: u64, _: &mut [u8]) -> std::io::Result<()> {
-        unreachable!("nothing was written")
-    }
+    Memory::new(Budget::new(usize::MAX), Box::<Pages>::default(), Sizes::TINY, 7)
 }
 
 /// An amount, as one release or another stores it.
@@ -220,7 +210,7 @@ fn an_upgrade_converts_and_rewrites_only_what_is_used() {
         totals::<Third>(job);
     });
     let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };
-    let memory = Memory::new(Budget::new(usize::MAX), Box::new(NoCache), sizes, 7);
+    let memory = Memory::new(Budget::new(usize::MAX), Box::<Pages>::default(), sizes, 7);
     let mut job = Rehearsal::new(Definition::new("totals", totals::<First>)).with_memory(memory);
     for key in 0..5_000 {
         job.send("keys", "", &key);

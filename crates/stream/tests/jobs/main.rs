@@ -6,6 +6,7 @@ mod evolving_state;
 mod evolving_types;
 mod fingerprints;
 mod forwarding;
+mod grace;
 mod hidden_types;
 mod history;
 mod large_commits;

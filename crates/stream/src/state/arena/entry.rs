@@ -98,9 +98,9 @@ impl<'a> Entry<'a> {
         self.expiry == Time::MIN
     }
 
-    /// The most that it can take in a block.
+    /// The most that it takes in a block, unless its times are ages apart from the others.
     pub(super) fn max_bytes(self) -> usize {
-        self.key.len() + self.value.len() + 30 + 5 * usize::from(self.form != Form::FIRST)
+        self.key.len() + self.value.len() + 20 + 5 * usize::from(self.form != Form::FIRST)
     }
 
     #[inline]

@@ -43,11 +43,12 @@ impl Arena {
         self.ring.is_all_here()
     }
 
-    /// Asks for the key's block, if it has one that is only in the log.
-    pub fn prefetch(&mut self, key: &[u8]) {
-        if let Some(number) = self.block_of(self.fingerprint(key)) {
-            self.fetches.has_missed |= self.fetch_if_absent(number);
-        }
+    /// Asks for the key's block, if it has one that is only in the log. Says whether the key can be used now.
+    pub fn prefetch(&mut self, key: &[u8]) -> bool {
+        let block = self.block_of(self.fingerprint(key));
+        let is_missed = block.is_some_and(|number| self.fetch_if_absent(number));
+        self.fetches.has_missed |= is_missed;
+        !is_missed
     }
 
     /// Whether any key that was [announced](Arena::prefetch) since the last call must be waited for.

@@ -15,7 +15,7 @@ use crate::Pulse;
 use crate::state::Memory;
 use crate::state::cache::Extent;
 
-/// An item is a fingerprint, above its block's distance from the run's first.
+/// An item is a fingerprint's place in the order, above its block's distance from the run's first.
 const ITEM_BYTES: usize = 8;
 const LINE_ITEMS: usize = 38;
 /// The end of the order of fingerprints.
@@ -28,7 +28,6 @@ struct Line([u64; 8]);
 
 /// A fingerprint, as any run looks for it.
 pub(super) struct Probe {
-    fingerprint: u32,
     order: u64,
     bits: [u64; 8],
 }
@@ -36,10 +35,15 @@ pub(super) struct Probe {
 impl Probe {
     #[inline]
     pub fn new(fingerprint: u32) -> Self {
-        let hash = u64::from(fingerprint).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        Self::at(order_of(fingerprint))
+    }
+
+    #[inline]
+    fn at(order: u64) -> Self {
+        let hash = order.wrapping_mul(0x9E37_79B9_7F4A_7C15);
         let hash = (hash ^ hash >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93);
         let bits = std::array::from_fn(|word| 1 << (hash >> (16 + 6 * word) & 63));
-        Self { fingerprint, order: fingerprint.reverse_bits().into(), bits }
+        Self { order, bits }
     }
 }
 
@@ -94,15 +98,19 @@ impl Run {
     /// Adds an item, whose page must not have been stored.
     #[inline]
     pub fn add(&mut self, fingerprint: u32, block: u64) {
-        let page = share(fingerprint.reverse_bits().into(), self.pages.len());
+        self.add_item(item(fingerprint, block - self.blocks.start));
+    }
+
+    #[inline]
+    fn add_item(&mut self, item: u64) {
+        let page = share(item >> 32, self.pages.len());
         assert!(page >= self.stored_pages, "items come before their page is stored");
         let Page::InMemory(items) = &mut self.pages[page] else { unreachable!("it is not stored") };
         if items.is_empty() {
             items.reserve_exact(self.memory.sizes().block_bytes);
         }
-        let item = u64::from(fingerprint) << 32 | (block - self.blocks.start);
         items.extend_from_slice(&item.to_le_bytes());
-        self.blocks.end = self.blocks.end.max(block + 1);
+        self.blocks.end = self.blocks.end.max(self.block_of(item) + 1);
     }
 
     /// Stores the pages that are complete, given that all items before this place in the order are in.
@@ -115,7 +123,7 @@ impl Run {
                 *bytes = without_superseded(bytes);
             }
             for item in items(bytes) {
-                let Probe { order, bits, .. } = Probe::new((item >> 32) as u32);
+                let Probe { order, bits, .. } = Probe::at(item >> 32);
                 let Line(words) = &mut self.filter[share(order, lines)];
                 words.iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
             }
@@ -131,7 +139,7 @@ impl Run {
     /// A word of the fingerprint's line of the filter, for bringing that into the processor's cache.
     #[inline]
     pub fn touch(&self, fingerprint: u32) -> u64 {
-        self.filter[share(fingerprint.reverse_bits().into(), self.filter.len())].0[0]
+        self.filter[share(order_of(fingerprint), self.filter.len())].0[0]
     }
 
     #[inline]
@@ -151,8 +159,13 @@ impl Run {
                 &read
             }
         };
-        let found = items(page).filter(|item| (item >> 32) as u32 == probe.fingerprint);
-        found.max().map(|item| self.blocks.start + u64::from(item as u32))
+        let found = items(page).filter(|item| item >> 32 == probe.order);
+        found.max().map(|item| self.block_of(item))
+    }
+
+    #[inline]
+    fn block_of(&self, item: u64) -> u64 {
+        self.blocks.start + u64::from(item as u32)
     }
 }
 
@@ -170,7 +183,7 @@ impl Drop for Run {
 /// and each group into pages at the end, so both steps stay within the processor's cache.
 pub(super) struct Unsorted {
     first: u64,
-    groups: [Vec<(u32, u32)>; 64],
+    groups: [Vec<u64>; 64],
 }
 
 impl Unsorted {
@@ -180,19 +193,29 @@ impl Unsorted {
 
     #[inline]
     pub fn add(&mut self, fingerprint: u32, block: u64) {
-        let group = share(fingerprint.reverse_bits().into(), self.groups.len());
-        self.groups[group].push((fingerprint, (block - self.first) as u32));
+        let group = share(order_of(fingerprint), self.groups.len());
+        self.groups[group].push(item(fingerprint, block - self.first));
     }
 
     pub fn into_run(self, memory: Memory) -> Run {
         let mut run = Run::new(memory, self.first, self.groups.iter().map(Vec::len).sum());
         let stretch = ORDER_END / self.groups.len() as u64;
         for (end, group) in (1..).zip(self.groups) {
-            group.into_iter().for_each(|(it, block)| run.add(it, self.first + u64::from(block)));
+            group.into_iter().for_each(|item| run.add_item(item));
             run.store_before(end * stretch);
         }
         run
     }
+}
+
+#[inline]
+fn order_of(fingerprint: u32) -> u64 {
+    fingerprint.reverse_bits().into()
+}
+
+#[inline]
+fn item(fingerprint: u32, distance: u64) -> u64 {
+    order_of(fingerprint) << 32 | distance
 }
 
 /// Which of `count` equal stretches has this place in the order.
