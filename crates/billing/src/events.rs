@@ -22,15 +22,14 @@ pub struct Impression {
     pub impression_id: Id,
     pub advertiser: Id,
     pub cpc: u64,
-    pub offset: u64,
-    /// If this is only the notice that pacing leaves it in the log, the first offset that waits there.
-    pub waits_from: Option<u64>,
+    pub logged: Time,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Click {
     pub click_id: Id,
     pub impression_id: Id,
+    pub logged: Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,13 +56,13 @@ impl Impression {
             fields(message, ["ts", "heartbeat", "impression_id", "advertiser", "cpc"])?;
         timed(message, ts, heartbeat, || {
             let (impression_id, advertiser) = (impression_id.id()?, advertiser.id()?);
-            let (cpc, offset) = (cpc.number(MAX_PRICE)?, message.offset);
-            Ok(Self { impression_id, advertiser, cpc, offset, waits_from: None })
+            Ok(Self {
+                impression_id,
+                advertiser,
+                cpc: cpc.number(MAX_PRICE)?,
+                logged: message.logged,
+            })
         })
-    }
-
-    pub fn into_notice(self, first_waiting: u64) -> Self {
-        Self { waits_from: Some(first_waiting), ..self }
     }
 }
 
@@ -72,7 +71,8 @@ impl Click {
         let [ts, heartbeat, click_id, impression_id] =
             fields(message, ["ts", "heartbeat", "click_id", "impression_id"])?;
         timed(message, ts, heartbeat, || {
-            Ok(Self { click_id: click_id.id()?, impression_id: impression_id.id()? })
+            let (click_id, impression_id) = (click_id.id()?, impression_id.id()?);
+            Ok(Self { click_id, impression_id, logged: message.logged })
         })
     }
 }

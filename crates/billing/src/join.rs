@@ -1,11 +1,15 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Chores, Either, Expiring, Out, Packed, Process, Side, State, Time, Timers};
+use tagline_stream::{
+    AgedTimers, Birth, Chores, Either, Expiring, Out, Packed, Process, Side, State, Time, millis,
+};
 
 use crate::events::{Click, Id, Impression};
-use crate::repeats::Repeats;
-use crate::waiting::{Waiting, WaitingClicks};
+use crate::waiting::{Overdue, Waiting, WaitingClicks};
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
 const RELEASE_CLICKS: usize = 256;
@@ -26,6 +30,8 @@ pub struct Unbilled {
     pub impression_id: Id,
     pub reason: Reason,
     pub ts: Time,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -45,87 +51,114 @@ struct Held {
     charged: bool,
 }
 
+/// The job's parameters of these names.
+pub struct Limits {
+    pub attribution: Duration,
+    pub grace: Duration,
+    pub skew: Duration,
+}
+
 pub struct Join {
     attribution: Time,
-    /// Kept until *both* watermarks are past the attribution. By then no click that could match is
-    /// still waiting, so an impression that is sent again later cannot be charged again.
+    grace: Time,
+    skew: Time,
+    /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution.
     held: Expiring<Packed, Held>,
     waiting: WaitingClicks,
-    /// These follow the watermark of `impressions` alone.
-    deadlines: Timers<Id>,
-    repeats: Repeats,
-    /// The ids that may have more clicks to release, each with the watermark that made them due.
+    /// One for each click that found no impression. These follow the watermark of `impressions` alone.
+    deadlines: AgedTimers<Id>,
+    /// The ids that may have more clicks to release.
     releases: Chores<Id>,
 }
 
 impl Join {
-    pub fn new(state: &mut State<Id>, attribution: Time) -> Self {
+    pub fn new(state: &mut State<Id>, Limits { attribution, grace, skew }: Limits) -> Self {
+        let deadlines = state.timers_on("click deadlines", Side::Left);
         Self {
             // An expiry must not saturate, since it stands for the impression's `ts` too.
-            attribution: attribution.min(Time::MAX / 2),
+            attribution: millis(attribution).min(Time::MAX / 2),
+            grace: millis(grace),
+            skew: millis(skew).min(Time::MAX / 2),
             // Every impression goes in here, and `Packed` has its own tests of being read back.
-            held: state.expiring("impressions").without_read_back().on_demand(),
+            held: state.expiring_once("impressions", attribution).without_read_back().on_demand(),
             waiting: WaitingClicks::new(state),
-            deadlines: state.timers_on("click deadlines", Side::Left),
-            repeats: Repeats::new(state),
+            deadlines: state.aged_timers("young clicks", deadlines),
             releases: state.chores("unfinished releases"),
         }
     }
 
-    /// An impression and its expiry. The watermark decides whether it is still held, so that no
-    /// outcome depends on when its memory happens to be freed.
-    fn held(&mut self, key: &Packed, out: &Out<'_, Outcome>) -> Option<(Held, Time)> {
-        self.held.get(key).filter(|&(_, expiry)| expiry >= out.watermark())
-    }
-
     fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
-        let Impression { advertiser, cpc, offset, waits_from, .. } = impression;
-        let (key, expiry) = (pack(id), out.time().saturating_add(self.attribution));
-        let first = self.held(&key, out).map(|(_, expiry)| expiry);
-        if let Some(first_waiting) = waits_from {
-            // `impressions` leads, so the watermark is that of `clicks`, as it would be unpaced.
-            return self.repeats.note(id, (first_waiting, offset), first, out.watermark());
-        }
-        if self.repeats.judge(id, offset, expiry, first.is_some()) {
+        let Impression { advertiser, cpc, logged, .. } = impression;
+        let (key, expiry) = (pack(id), out.time() + self.attribution);
+        // Rule 6: one at or below the floor may have been charged and let go already.
+        if expiry <= self.held.floor() || self.held.get_held(&key).is_some() {
             return;
         }
         let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
-        // Rule 6: a click that the watermark has passed stays `no_impression`.
-        let watermark = self.deadlines.watermark();
-        if let Some(click) = self.waiting.charge_first(id, out.time().max(watermark)..=expiry) {
+        if self.waiting.has_any(id)
+            && let Some(click) =
+                self.waiting.charge_first(id, self.click_times(expiry), self.overdue())
+        {
             charge(id, &mut held, click, out);
-            self.release(id, watermark, out);
+            self.release(id, out);
         }
-        self.held.insert(&key, &held, expiry);
+        self.held.insert_capped(&key, &held, expiry, logged + self.attribution);
     }
 
-    fn on_click(&mut self, id: &Id, click_id: Id, out: &mut Out<'_, Outcome>) {
-        let mut click = Waiting { click_id, ts: out.time(), reason: Some(Reason::NoImpression) };
-        let (key, ts, attribution) = (pack(id), click.ts, self.attribution);
-        let matches = |&(_, expiry): &(Held, Time)| (expiry - attribution..=expiry).contains(&ts);
-        match self.held(&key, out).filter(matches) {
+    fn on_click(
+        &mut self,
+        id: &Id,
+        Click { click_id, logged, .. }: Click,
+        out: &mut Out<'_, Outcome>,
+    ) {
+        let (key, ts, reason) = (pack(id), out.time(), Some(Reason::NoImpression));
+        let mut click =
+            Waiting { click_id, ts, reason, birth: out.birth(), is_late: logged - ts > self.grace };
+        match self.held.get_held(&key).filter(|&(_, expiry)| self.click_times(expiry).contains(&ts))
+        {
             Some((held, _)) if held.charged => click.reason = Some(Reason::Duplicate),
             Some((mut held, expiry)) => {
                 charge(id, &mut held, click, out);
-                return self.held.insert(&key, &held, expiry);
+                return self.held.insert_capped(&key, &held, expiry, Time::MIN);
             }
-            None => self.deadlines.set(id, ts + 1),
+            None => self.deadlines.set(id, ts + self.skew + 1),
         }
         self.waiting.push(id, click);
-        self.release(id, self.deadlines.watermark(), out);
+        self.release(id, out);
     }
 
-    /// Writes the impression's `unbilled` rows, in order, up to the first that is not due at this
-    /// watermark. A click's reason is final once it is due, so it does not matter when that is finished.
-    fn release(&mut self, id: &Id, watermark: Time, out: &mut Out<'_, Outcome>) {
+    /// Rule 1: the times of the clicks that match an impression with this expiry.
+    fn click_times(&self, expiry: Time) -> RangeInclusive<Time> {
+        expiry - self.attribution - self.skew..=expiry
+    }
+
+    /// Rule 6: the clicks that are no longer held.
+    fn overdue(&self) -> Overdue {
+        let ts = self.deadlines.watermark().saturating_sub(self.skew);
+        Overdue { ts, birth: self.deadlines.grace_start() }
+    }
+
+    /// Writes the impression's `unbilled` rows, in order, up to the first click that is still held. The
+    /// reason of any other is final, so it does not matter when this is finished.
+    fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+        let overdue = self.overdue();
         for _ in 0..RELEASE_CLICKS {
-            let Some(click) = self.waiting.pop_due(id, watermark) else { return };
-            if let Waiting { click_id, ts, reason: Some(reason) } = click {
-                let row = Unbilled { click_id, impression_id: id.clone(), reason, ts };
+            let Some(click) = self.waiting.pop_due(id, overdue) else { return };
+            if let Waiting { click_id, ts, reason: Some(reason), is_late, .. } = click {
+                let late = is_late && reason == Reason::NoImpression;
+                let row = Unbilled { click_id, impression_id: id.clone(), reason, ts, late };
                 out.emit_at(ts, Either::Right(row));
             }
         }
-        self.releases.add(id, watermark);
+        self.releases.add(id, Time::MIN);
+    }
+
+    fn release_overdue(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+        self.release(id, out);
+        // A click from version 1 has no birth, and its deadline has not waited for the grace or the skew.
+        if let Some(click) = self.waiting.first(id).filter(|it| it.birth == Birth::default()) {
+            self.deadlines.set(id, click.ts + self.skew + 1);
+        }
     }
 }
 
@@ -151,7 +184,7 @@ impl Process for Join {
     fn on_event(&mut self, id: &Id, event: Self::In, out: &mut Out<'_, Outcome>) {
         match event {
             Either::Left(impression) => self.on_impression(id, impression, out),
-            Either::Right(click) => self.on_click(id, click.click_id, out),
+            Either::Right(click) => self.on_click(id, click, out),
         }
     }
 
@@ -160,10 +193,10 @@ impl Process for Join {
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        self.release(id, self.deadlines.watermark(), out);
+        self.release_overdue(id, out);
     }
 
     fn on_chore(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        self.release(id, out.time(), out);
+        self.release_overdue(id, out);
     }
 }

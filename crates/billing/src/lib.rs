@@ -14,17 +14,15 @@ mod join;
 mod json;
 mod ledger;
 mod number;
-mod repeats;
 mod spend;
 mod waiting;
 
 use std::time::Duration;
 
-use bytesize::ByteSize;
-use tagline_stream::{Definition, Job, Priority, Sink, Source, millis};
+use tagline_stream::{Definition, Job, Priority, Sink, Source};
 
 use events::{Bid, Budget, Click, Impression};
-use join::{Join, Unbilled};
+use join::{Join, Limits, Unbilled};
 use ledger::{Account, Charge, Cutoff, Entry};
 use spend::{Activity, Counts, Spend};
 
@@ -32,37 +30,37 @@ use spend::{Activity, Counts, Spend};
 pub const BILLING: Definition = Definition::new("billing", billing).version(2);
 
 const MINUTE: Duration = Duration::from_secs(60);
+/// What version 1 kept, and this one does not need.
+const DROPPED_STATES: [&str; 4] =
+    ["notices", "suspected ids", "unnamed suspects", "watermarks at notices"];
 
 fn billing(job: &mut Job) {
     let attribution = job.duration("attribution", 10 * MINUTE);
+    let grace = job.duration("grace", 60 * MINUTE);
+    let skew = job.duration("skew", Duration::from_secs(5));
     let lateness = job.duration("lateness", Duration::from_secs(5));
-    let pace_above = job.param("pace-above", ByteSize::mib(64));
-    job.duration("grace", 60 * MINUTE);
-    job.duration("skew", Duration::from_secs(5));
     job.adjustable("grace");
     job.adjustable("lateness");
-    job.adjustable("pace-above");
-    job.grace(Duration::ZERO);
+    job.grace(grace);
     job.name_stages(["join", "ledger"]);
+    DROPPED_STATES.into_iter().for_each(|name| job.drop_state(name));
 
-    // Rules 6 and 7: event time, and bad input. No leap of the clocks may expire impressions.
+    // Rules 6 and 7: event time, and bad input. No leap of the clocks may close windows early.
     let bids = job.read(Source::new("bids", Bid::decode).lateness(lateness).steady());
     // Nobody waits for an impression, but its click will need it soon.
     let impressions = Source::new("impressions", Impression::decode).priority(Priority::Normal);
-    let impressions = impressions.with_notices(Impression::into_notice);
     let impressions = job.read(impressions.lateness(lateness).steady());
     let clicks = job.read(Source::new("clicks", Click::decode).lateness(lateness).steady());
     let budgets = job.read(Source::new("budgets", Budget::decode));
     job.rejects().write(Sink::json("rejects"));
 
     // Rules 1 and 2: every click has exactly one outcome.
-    job.pace(["impressions", "clicks"], attribution, pace_above.as_u64());
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (billable, unbilled) = impressions
         .key_by(|impression| impression.impression_id.clone())
         .already_partitioned()
         .connect(clicks.key_by(|click| click.impression_id.clone()).already_partitioned())
-        .process(|state| Join::new(state, millis(attribution)))
+        .process(|state| Join::new(state, Limits { attribution, grace, skew }))
         .split();
     unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id.clone()));
 
@@ -80,7 +78,7 @@ fn billing(job: &mut Job) {
 
     // Rule 5: windows.
     bids.map(Activity::of_bid)
-        .merge(shown.flat_map(|it| it))
+        .merge(shown)
         .merge(charged)
         .key_by(|activity| activity.advertiser.clone())
         .tumbling(MINUTE)

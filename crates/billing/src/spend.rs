@@ -35,12 +35,9 @@ impl Activity {
         Self { advertiser: bid.advertiser, counts: Counts { bids: 1, ..Counts::default() } }
     }
 
-    pub fn of_impression(impression: &Impression) -> Option<Self> {
+    pub fn of_impression(impression: &Impression) -> Self {
         let counts = Counts { impressions: 1, ..Counts::default() };
-        impression
-            .waits_from
-            .is_none()
-            .then_some(Self { advertiser: impression.advertiser.clone(), counts })
+        Self { advertiser: impression.advertiser.clone(), counts }
     }
 
     pub fn of_charge(click: &Billable) -> Self {

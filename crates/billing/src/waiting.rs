@@ -1,14 +1,13 @@
 //! Rule 2 for the clicks of one id that wait, of which a broken client can make millions.
 //!
 //! No call does work in proportion to their number again and again, and none changes many of them. That
-//! rests on one fact: the times at which an id's impressions can match waiting clicks never overlap, and
-//! only rise. An impression counts only once the watermark has passed the one before it, and it matches
-//! no click that the watermark has passed.
+//! rests on one fact: the times at which an id's impressions match clicks only rise. An impression
+//! counts only once the one before it has been let go, and then only if it is later than that one.
 
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Queues, State, Table, Time};
+use tagline_stream::{Birth, Queues, State, Table, Time};
 
 use crate::events::Id;
 use crate::join::Reason;
@@ -23,6 +22,31 @@ pub struct Waiting {
     pub ts: Time,
     /// Its reason when it came. It has none once it has been charged, and then only keeps its place.
     pub reason: Option<Reason>,
+    #[serde(default)]
+    pub birth: Birth,
+    /// Whether it was logged over the grace after its `ts`.
+    #[serde(default)]
+    pub is_late: bool,
+}
+
+impl Waiting {
+    /// Whether it can still be charged.
+    fn is_held(&self, overdue: Overdue) -> bool {
+        self.reason == Some(Reason::NoImpression) && !overdue.has(self)
+    }
+}
+
+/// The clicks that are no longer held at some moment: those that are before both of these.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Overdue {
+    pub ts: Time,
+    pub birth: Birth,
+}
+
+impl Overdue {
+    fn has(self, click: &Waiting) -> bool {
+        click.ts < self.ts && click.birth < self.birth
+    }
 }
 
 /// The clicks that an impression found waiting behind the one that it charged.
@@ -30,8 +54,11 @@ pub struct Waiting {
 struct Duplicates {
     /// They come before this number in the queue,
     end: u64,
-    /// and have these times.
+    /// have these times,
     times: RangeInclusive<Time>,
+    /// and are not among these.
+    #[serde(default)]
+    overdue: Overdue,
 }
 
 /// A node of the tree: the clicks that have `width` numbers from `start`.
@@ -46,6 +73,7 @@ struct Search<'a> {
     id: &'a Id,
     numbers: Range<u64>,
     times: &'a RangeInclusive<Time>,
+    overdue: Overdue,
 }
 
 /// What it finds in a node.
@@ -78,20 +106,39 @@ impl WaitingClicks {
         self.clicks.push(id, click);
     }
 
-    /// Gives the first click with one of these times to be charged, and makes the others duplicates.
-    pub fn charge_first(&mut self, id: &Id, times: RangeInclusive<Time>) -> Option<Waiting> {
-        let numbers = self.clicks.numbers(id);
-        if numbers.is_empty() || times.is_empty() {
-            return None;
+    pub fn has_any(&mut self, id: &Id) -> bool {
+        !self.clicks.numbers(id).is_empty()
+    }
+
+    pub fn first(&mut self, id: &Id) -> Option<Waiting> {
+        self.clicks.numbers(id).next().map(|number| self.get(id, number))
+    }
+
+    /// A click, with its reason so far.
+    fn get(&mut self, id: &Id, number: u64) -> Waiting {
+        let mut click = self.clicks.get(id, number).expect("a queue has no gaps").clone();
+        if click.reason == Some(Reason::NoImpression) && self.is_duplicate(id, number, &click) {
+            click.reason = Some(Reason::Duplicate);
         }
+        click
+    }
+
+    /// Gives the first held click with one of these times to be charged, and makes the others duplicates.
+    pub fn charge_first(
+        &mut self,
+        id: &Id,
+        times: RangeInclusive<Time>,
+        overdue: Overdue,
+    ) -> Option<Waiting> {
+        let numbers = self.clicks.numbers(id);
         let end = numbers.end;
-        let root = Node { start: 0, width: FANOUT.pow(end.ilog(FANOUT) + 1) };
-        let Finding::Match(number) = self.search(&Search { id, numbers, times: &times }, root)
-        else {
+        let root = Node { start: 0, width: FANOUT.pow(end.checked_ilog(FANOUT)? + 1) };
+        let search = Search { id, numbers, times: &times, overdue };
+        let Finding::Match(number) = self.search(&search, root) else {
             return None;
         };
         if number + 1 < end {
-            self.duplicates.push(id, Duplicates { end, times });
+            self.duplicates.push(id, Duplicates { end, times, overdue });
         }
         let mut click = self.clicks.get_mut(id, number).expect("it was just found");
         click.reason = None;
@@ -100,10 +147,13 @@ impl WaitingClicks {
 
     /// A node is searched in vain again only if one more of its clicks has been passed for good.
     fn search(&mut self, search: &Search<'_>, node: Node) -> Finding {
-        let (&Search { id, ref numbers, times }, end) = (search, node.start + node.width);
+        let (&Search { id, ref numbers, times, overdue }, end) = (search, node.start + node.width);
         if node.width == 1 {
-            return match self.clicks.get(id, node.start).expect("a queue has no gaps").ts {
-                ts if ts < *times.start() => Finding::Earliest(Time::MAX),
+            let click = self.get(id, node.start);
+            return match click.ts {
+                ts if ts < *times.start() || !click.is_held(overdue) => {
+                    Finding::Earliest(Time::MAX)
+                }
                 ts if ts > *times.end() => Finding::Earliest(ts),
                 _ => Finding::Match(node.start),
             };
@@ -127,17 +177,10 @@ impl WaitingClicks {
         Finding::Earliest(earliest)
     }
 
-    /// Takes the first click, with its final reason, if it has one at this watermark of `impressions`.
-    pub fn pop_due(&mut self, id: &Id, watermark: Time) -> Option<Waiting> {
+    /// Takes the first click, with its final reason, unless it is still held.
+    pub fn pop_due(&mut self, id: &Id, overdue: Overdue) -> Option<Waiting> {
         let number = self.clicks.numbers(id).next()?;
-        let mut click = self.clicks.get(id, number).expect("a queue has no gaps").clone();
-        if click.reason == Some(Reason::NoImpression) {
-            if self.is_duplicate(id, number, click.ts) {
-                click.reason = Some(Reason::Duplicate);
-            } else if watermark <= click.ts {
-                return None;
-            }
-        }
+        let click = Some(self.get(id, number)).filter(|it| !it.is_held(overdue))?;
         self.clicks.pop_if(id, |_| true);
         let end = number + 1;
         while self.duplicates.pop_if(id, |it| it.end <= end).is_some() {}
@@ -148,20 +191,22 @@ impl WaitingClicks {
         Some(click)
     }
 
-    /// Whether an impression found this click waiting, and matched it. It is a binary search.
-    fn is_duplicate(&mut self, id: &Id, number: u64, ts: Time) -> bool {
-        let mut candidates = self.duplicates.numbers(id);
+    /// Whether an impression found this click waiting, and matched it.
+    ///
+    /// A binary search gives the first that came after the click and reached as far as its time. If that
+    /// one was too late for it, so were all after it.
+    fn is_duplicate(&mut self, id: &Id, number: u64, click: &Waiting) -> bool {
+        let (mut candidates, mut is_matched) = (self.duplicates.numbers(id), false);
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);
             let found = self.duplicates.get(id, middle).expect("a queue has no gaps");
-            if ts < *found.times.start() {
+            if number < found.end && click.ts <= *found.times.end() {
+                is_matched = found.times.contains(&click.ts) && !found.overdue.has(click);
                 candidates.end = middle;
-            } else if ts > *found.times.end() {
-                candidates.start = middle + 1;
             } else {
-                return number < found.end;
+                candidates.start = middle + 1;
             }
         }
-        false
+        is_matched
     }
 }

@@ -45,8 +45,7 @@ fn events_and_heartbeats_by_clocks_that_leapt_expire_no_later_impression() {
 
 /// Until the last click, the log is that of an outage after which a producer closes its windows.
 #[test]
-#[should_panic(expected = "a click by a right clock is unbilled")]
-fn known_issue_heartbeats_that_are_set_ahead_of_clocks_that_leapt_are_believed() {
+fn heartbeats_that_are_set_ahead_of_clocks_that_leapt_cost_no_charge() {
     let mut job = Rehearsal::new(BILLING);
     job.set_log_time(NOW + LEAP);
     job.set_clock_lead(LEAP_S, LEAP_S);
@@ -55,16 +54,18 @@ fn known_issue_heartbeats_that_are_set_ahead_of_clocks_that_leapt_are_believed()
     job.set_clock_lead(LEAP_S, 0);
     click(&mut job, "right", NOW + 30_000);
     let outcomes = [count(&mut job, "charges"), count(&mut job, "unbilled")];
-    assert_ne!(outcomes, [0, 1], "a click by a right clock is unbilled");
+    assert_eq!(outcomes, [1, 0]);
 }
 
 /// A job after an outage of the log, with a click that has an impression and one that has none.
+/// Both are older than the grace.
 fn after_an_outage() -> Rehearsal {
     let mut job = Rehearsal::new(BILLING);
     job.set_log_time(NOW + LEAP);
     job.set_clock_lead(LEAP_S, LEAP_S);
     click(&mut job, "new", NOW + LEAP);
     job.send("clicks", "", &json!({"click_id": "a", "impression_id": "none", "ts": NOW + LEAP}));
+    job.pass_age(Duration::from_secs(2 * 3600));
     job
 }
 
@@ -86,7 +87,7 @@ fn heartbeats_that_are_old_or_ahead_on_purpose_count_in_full_after_a_leap() {
 #[test]
 fn a_watermark_that_was_held_back_catches_up_without_more_input_and_goes_no_further() {
     let mut job = after_an_outage();
-    beat(&mut job, NOW + LEAP + 10_000);
+    beat(&mut job, NOW + LEAP + 15_000);
     job.idle(LEAP_S / 4);
     job.crash();
     assert_eq!(count(&mut job, "unbilled"), 0);

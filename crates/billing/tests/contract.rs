@@ -1,11 +1,14 @@
 //! Each rule of `docs/billing.md`, on the real tasks, in memory.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::{JobSpec, Rehearsal};
 
 const LATENESS: i64 = 5_000;
 const ATTRIBUTION: i64 = 600_000;
+const SKEW: i64 = 5_000;
 
 struct Exchange(Rehearsal);
 
@@ -40,6 +43,11 @@ impl Exchange {
         for stream in streams {
             self.0.send(stream, "", &json!({"heartbeat": true, "ts": watermark + LATENESS}));
         }
+    }
+
+    /// Makes all that has been sent older than the attribution and the grace.
+    fn age(&mut self) {
+        self.0.pass_age(Duration::from_secs(2 * 3600));
     }
 
     fn raw(&mut self, stream: &str, value: &[u8]) {
@@ -86,25 +94,27 @@ fn a_charge_has_the_impressions_price_the_clicks_time_and_a_running_total() {
 }
 
 #[test]
-fn both_ends_of_the_attribution_match_and_nothing_beyond_them() {
+fn the_ends_of_the_skew_and_the_attribution_match_and_nothing_beyond_them() {
     let mut job = Exchange::new();
-    for (id, ts) in [("early", 999), ("first", 1_000), ("last", 601_000), ("late", 601_001)] {
-        job.impression(id, 1, 1_000);
+    for (id, ts) in [("early", 999), ("first", 1_000), ("last", 606_000), ("late", 606_001)] {
+        job.impression(id, 1, 6_000);
         job.click(id, id, ts);
     }
     assert_eq!(job.charged(), ["first", "last"]);
+    job.age();
     job.watermark(&["impressions"], 700_000);
     assert_eq!(job.unbilled(), ["early no_impression", "late no_impression"]);
 }
 
 #[test]
-fn an_orphan_waits_until_the_impressions_watermark_alone_is_above_it() {
+fn an_old_orphan_waits_until_the_impressions_watermark_alone_is_above_it_and_the_skew() {
     let mut job = Exchange::new();
     job.click("c", "i", 10_000);
     job.watermark(&["clicks", "bids"], 9_000_000);
-    job.watermark(&["impressions"], 10_000);
+    job.age();
+    job.watermark(&["impressions"], 10_000 + SKEW);
     assert!(job.unbilled().is_empty());
-    job.watermark(&["impressions"], 10_001);
+    job.watermark(&["impressions"], 10_001 + SKEW);
     assert_eq!(job.unbilled(), ["c no_impression"]);
 }
 
@@ -117,7 +127,8 @@ fn unbilled_rows_wait_for_earlier_ones_of_their_impression_and_charges_do_not() 
     job.click("good", "i", 2_000);
     assert_eq!(job.charged(), ["good"]);
     assert!(job.unbilled().is_empty());
-    job.watermark(&["impressions"], 700_001);
+    job.age();
+    job.watermark(&["impressions"], 700_001 + SKEW);
     assert_eq!(job.unbilled(), ["too-late no_impression", "good duplicate"]);
 }
 
@@ -130,18 +141,20 @@ fn of_clicks_that_came_before_their_impression_the_first_in_the_partition_is_cha
     // Far past the attribution, but only after those clicks.
     job.watermark(&["clicks"], 9_000_000);
     job.0.run();
-    job.impression("i", 1, 1_000);
-    job.watermark(&["impressions"], 501);
+    job.impression("i", 1, 6_000);
+    job.age();
+    job.watermark(&["impressions"], 501 + SKEW);
     assert_eq!(job.charged(), ["first"]);
     assert_eq!(job.unbilled(), ["before no_impression", "second duplicate"]);
 }
 
 #[test]
-fn an_impression_is_held_until_the_clicks_watermark_is_past_its_attribution() {
+fn an_old_impression_is_held_until_the_clicks_watermark_is_past_its_attribution() {
     let mut job = Exchange::new();
     job.impression("i", 1, 1_000);
     job.watermark(&["impressions"], 9_000_000);
     job.watermark(&["clicks"], 1_000 + ATTRIBUTION);
+    job.age();
     job.0.run();
     job.click("c", "i", 1_000);
     assert_eq!(job.charged(), ["c"]);
@@ -155,10 +168,12 @@ fn a_repeated_impression_is_counted_but_never_charged_again() {
     job.click("c1", "i", 2_000);
     for streams in [&["clicks"], EVENT_STREAMS] {
         job.watermark(streams, 9_000_000);
+        job.age();
         job.0.run();
         job.click("again", "i", 2_000);
         job.impression("i", 7, 1_000);
     }
+    job.age();
     assert_eq!(job.rows("charges", &["click_id", "amount"]), ["c1 7"]);
     assert_eq!(job.unbilled(), ["again duplicate", "again no_impression"]);
     assert_eq!(job.spend(), ["0 0 3 1 7", "0 0 1 0 0"]);
@@ -172,6 +187,7 @@ fn an_impression_that_is_sent_again_after_its_expiry_is_not_held_for_a_later_cli
         job.impression("i", 7, 1_000);
         job.click(click_id, "i", 2_000);
         job.watermark(EVENT_STREAMS, 9_000_000);
+        job.age();
         job.0.run();
     }
     assert_eq!(job.rows("charges", &["click_id", "amount"]), ["c1 7"]);
@@ -230,8 +246,9 @@ fn an_event_for_a_closed_window_is_counted_in_a_further_row() {
 fn an_event_from_the_future_moves_the_watermark_only_to_when_it_was_logged() {
     let mut job = Exchange::new();
     job.0.set_log_time(100_000);
-    job.click("now", "x", 94_999);
-    job.click("soon", "y", 95_000);
+    job.click("now", "x", 94_999 - SKEW);
+    job.click("soon", "y", 95_000 - SKEW);
+    job.age();
     job.impression("fast-clock", 1, 3_700_000);
     assert_eq!(job.unbilled(), ["now no_impression"]);
     job.impression("too-fast", 1, 3_700_001);
@@ -273,6 +290,7 @@ fn bad_input_gives_one_reject_each_and_moves_no_watermark() {
 
     let mut job = Exchange::new();
     job.click("c", "i", 0);
+    job.age();
     job.0.send_batch(
         "impressions",
         0,
@@ -343,8 +361,9 @@ fn a_click_costs_the_same_however_many_are_waiting_on_its_impression() {
         job.click(&ts.to_string(), "unknown", ts);
         job.0.run();
     }
+    job.age();
     for watermark in 1..=2_000 {
-        job.watermark(&["impressions"], watermark);
+        job.watermark(&["impressions"], watermark + SKEW);
         assert_eq!(job.unbilled(), [format!("{} no_impression", watermark - 1)]);
     }
     let written = job.0.changelog_bytes_written();

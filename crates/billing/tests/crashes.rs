@@ -2,6 +2,7 @@
 //! crash.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -29,8 +30,12 @@ fn drive(job: &mut Rehearsal, seed: u64, mut between: impl FnMut(&mut Rehearsal)
             &clicked,
             &json!({"click_id": n.to_string(), "impression_id": clicked, "ts": ts}),
         );
+        if n % 100 == 0 {
+            job.pass_age(Duration::from_secs(3));
+        }
         between(job);
     }
+    job.pass_age(Duration::from_secs(60));
     let end = json!({"heartbeat": true, "ts": 1_000_000}).to_string();
     for (stream, partition) in ["bids", "impressions", "clicks"]
         .into_iter()
@@ -61,11 +66,7 @@ fn results(job: &mut Rehearsal) -> Vec<String> {
 }
 
 fn start(tasks: u32) -> Rehearsal {
-    start_with(tasks, "64MiB")
-}
-
-fn start_with(tasks: u32, pace_above: &str) -> Rehearsal {
-    let params = [("attribution", "20s"), ("pace-above", pace_above)];
+    let params = [("attribution", "20s"), ("grace", "10s")];
     let params = params.map(|(name, value)| (name.into(), value.into())).into();
     let spec =
         JobSpec { partitions: Some(PARTITIONS), tasks: Some(tasks), params, ..JobSpec::default() };
@@ -90,34 +91,5 @@ fn crashes_and_the_number_of_tasks_change_no_result() {
             stormy.crash();
         }
         assert!(results(&mut stormy) == expected, "seed {seed}");
-    }
-}
-
-#[test]
-fn while_one_side_of_the_join_is_silent_the_other_waits_in_the_log_and_no_result_changes() {
-    for (first, second, tasks) in [("impressions", "clicks", 2), ("clicks", "impressions", 1)] {
-        let run = |pace_above| {
-            let (mut job, mut rng) = (start_with(tasks, pace_above), SmallRng::seed_from_u64(1));
-            let mut send = |job: &mut Rehearsal, stream| {
-                for n in 0..8_000 {
-                    let id = format!("{n:048}");
-                    let event = json!({"impression_id": id, "click_id": id, "advertiser": "a", "cpc": n, "ts": n * 100});
-                    job.send(stream, &id, &event);
-                    match rng.random_range(0..400) {
-                        0 => job.crash(),
-                        1..15 => _ = job.step(),
-                        _ => {}
-                    }
-                }
-                job.run();
-            };
-            send(&mut job, first);
-            let held_bytes = job.changelog_bytes();
-            send(&mut job, second);
-            (held_bytes, results(&mut job))
-        };
-        let (free, paced) = (run("1GiB"), run("10KiB"));
-        assert!(paced.0 * 4 < free.0, "{} bytes against {}", paced.0, free.0);
-        assert!(paced.1 == free.1 && paced.1.len() == 8_000);
     }
 }

@@ -2,6 +2,7 @@
 //! which ids share a fingerprint.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -28,8 +29,8 @@ impl CacheFile for Pages {
     }
 }
 
-fn start(tasks: u32, pace_above: &str) -> Rehearsal {
-    let params = [("attribution", "30s"), ("pace-above", pace_above)];
+fn start(tasks: u32) -> Rehearsal {
+    let params = [("attribution", "30s"), ("grace", "10s")];
     let params = params.map(|(name, value)| (name.into(), value.into())).into();
     let spec =
         JobSpec { partitions: Some(PARTITIONS), tasks: Some(tasks), params, ..JobSpec::default() };
@@ -60,8 +61,12 @@ fn drive(job: &mut Rehearsal, seed: u64, mut between: impl FnMut(&mut Rehearsal)
         if !(2_000..3_500).contains(&n) {
             job.send("clicks", &id, &click);
         }
+        if n % 10 == 0 {
+            job.pass_age(Duration::from_secs(1));
+        }
         between(job);
     }
+    job.pass_age(Duration::from_secs(60));
     let end = json!({"heartbeat": true, "ts": 2_000_000}).to_string();
     for stream in ["bids", "impressions", "clicks"] {
         (0..PARTITIONS).for_each(|it| job.send_batch(stream, it, [(None, Some(end.as_bytes()))]));
@@ -89,7 +94,7 @@ fn bills(job: &mut Rehearsal) -> (Vec<String>, BTreeMap<String, [u64; 3]>) {
 #[test]
 fn takeovers_with_no_memory_for_state_and_colliding_ids_change_no_bill() {
     for seed in 0..8 {
-        let mut calm = start(2, "1GiB");
+        let mut calm = start(2);
         drive(&mut calm, seed, |_| {});
         let expected = bills(&mut calm);
         assert_eq!(expected.0.len() as i64, EVENTS - 1_500);
@@ -97,8 +102,8 @@ fn takeovers_with_no_memory_for_state_and_colliding_ids_change_no_bill() {
 
         let sizes = Sizes { fingerprint_bits: [7, 32][seed as usize % 2], ..Sizes::TINY };
         let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), sizes, seed);
-        let (tasks, pace_above) = [(2, "1GiB"), (4, "1KiB")][seed as usize / 2 % 2];
-        let mut cramped = start(tasks, pace_above).with_memory(memory);
+        let tasks = [2, 4][seed as usize / 2 % 2];
+        let mut cramped = start(tasks).with_memory(memory);
         let mut rng = SmallRng::seed_from_u64(seed);
         drive(&mut cramped, seed, |job| match rng.random_range(0..100) {
             0 => job.crash(),

@@ -1,7 +1,8 @@
-//! The job against a plain model of rules 1, 2 and 6, with pacing, takeovers and leaps of the clocks.
+//! The job while its watermarks catch up after a leap of the clocks, with takeovers.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -53,7 +54,7 @@ impl Record {
     }
 }
 
-/// One pair of partitions, as the rules have it.
+/// One pair of partitions, as the rules have it with no grace. The job holds no record for less.
 #[derive(Default)]
 struct Model {
     watermarks: [i64; 2],
@@ -97,12 +98,10 @@ impl Model {
     }
 }
 
-fn start(rng: &mut SmallRng, partitions: u32) -> Rehearsal {
-    let pace_above = ["0", "0", "1KiB"][rng.random_range(0..3)];
-    let params = [("pace-above", pace_above), ("attribution", "100s")];
+fn start(rng: &mut SmallRng) -> Rehearsal {
+    let params = [("grace", "0s"), ("skew", "0s"), ("attribution", "100s")];
     let params = params.map(|(name, value)| (name.into(), value.into())).into();
-    let spec =
-        JobSpec { partitions: Some(partitions), tasks: Some(2), params, ..JobSpec::default() };
+    let spec = JobSpec { partitions: Some(1), tasks: Some(2), params, ..JobSpec::default() };
     let job = Rehearsal::with(BILLING, &spec).unwrap();
     let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
     if rng.random() { job.with_memory(memory) } else { job }
@@ -130,45 +129,10 @@ fn take_charges(job: &mut Rehearsal) -> Vec<(u64, u64)> {
 }
 
 #[test]
-fn few_ids_that_are_used_again_and_again_are_charged_as_the_rules_say() {
-    for seed in 0..SEEDS {
-        let rng = &mut SmallRng::seed_from_u64(seed);
-        let (mut job, mut models) = (start(rng, 2), [Model::default(), Model::default()]);
-        let (ids, mut times, mut number) = (rng.random_range(2..40), [[START; 2]; 2], 0);
-        job.set_log_time(100 * START);
-        for _ in 0..40 {
-            let (partition, side) = (rng.random_range(0..2), rng.random_range(0..2));
-            for _ in 0..rng.random_range(1..20) {
-                let mut values = Vec::new();
-                for _ in 0..rng.random_range(1..6) {
-                    let time = &mut times[partition][side];
-                    *time += rng.random_range(0..10) * 1_000;
-                    let id = rng.random_ratio(9, 10).then(|| rng.random_range(0..ids));
-                    let far = if rng.random_ratio(1, 20) { rng.random_range(-300..100) } else { 0 };
-                    number += 1;
-                    let record = Record { side, id, ts: *time + far * 1_000, number };
-                    models[partition].apply(record, 100 * START);
-                    values.push(record.value());
-                }
-                send(&mut job, STREAMS[side], partition, &values);
-                disturb(&mut job, rng);
-            }
-        }
-        for (stream, partition) in STREAMS.iter().flat_map(|it| [(it, 0), (it, 1)]) {
-            send(&mut job, stream, partition, &[json!({"heartbeat": true, "ts": 100 * START})]);
-        }
-        let mut charges = take_charges(&mut job);
-        charges.sort();
-        let expected = BTreeSet::from_iter(models.into_iter().flat_map(|it| it.charges));
-        assert_eq!(charges, Vec::from_iter(expected), "seed {seed}");
-    }
-}
-
-#[test]
 fn watermarks_that_catch_up_cost_no_charge_and_make_no_row_early() {
     for seed in 0..SEEDS {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let (mut job, mut model) = (start(rng, 1), Model::default());
+        let (mut job, mut model) = (start(rng), Model::default());
         let (mut times, mut next_id, mut number, mut logged) = ([START; 2], 0, 0, START);
         let (mut shown, mut clicks, mut unbilled) = (Vec::new(), 0, 0);
         let mut lead_s = rng.random_range(120..400);
@@ -202,6 +166,7 @@ fn watermarks_that_catch_up_cost_no_charge_and_make_no_row_early() {
                 send(&mut job, STREAMS[side], 0, &[record.value()]);
                 disturb(&mut job, rng);
             }
+            job.pass_age(Duration::from_secs(5));
             job.idle(rng.random_range(0..100));
             for row in job.take::<Value>("spend") {
                 let end = row["window_start"].as_i64().unwrap() + MINUTE;
@@ -223,6 +188,7 @@ fn watermarks_that_catch_up_cost_no_charge_and_make_no_row_early() {
         for stream in STREAMS {
             send(&mut job, stream, 0, &[json!({"heartbeat": true, "ts": last})]);
         }
+        job.pass_age(Duration::from_secs(60));
         job.idle(1_500);
         let charges = take_charges(&mut job);
         let charged = BTreeSet::from_iter(charges.iter().map(|it| it.0));

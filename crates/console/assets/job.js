@@ -56,12 +56,11 @@ function tile(label, value, note, mood = "") {
     html("span", {}, label), html("strong", {}, value), html("span", {}, note));
 }
 
-function lagTile({ lag, paced, tasks_stalled, waiting_ms }) {
+function lagTile({ lag, tasks_stalled, waiting_ms }) {
   if (tasks_stalled > 0) {
     return tile("Lag", count(lag), `stalled: no commit for ${duration(waiting_ms)}`, "warn");
   }
-  const note = paced > 0 ? `${count(paced)} held back by pacing` : "records yet to be processed";
-  return tile("Lag", count(lag), note);
+  return tile("Lag", count(lag), "records yet to be processed");
 }
 
 function taskTile(job) {

@@ -91,7 +91,6 @@ fn cluster(page: &mut Metrics, status: &Status) {
     let running = jobs(|it| Some(it.tasks_running as f64));
     page.gauge("job_tasks_running", "Those that are processing input", running);
     page.gauge("job_lag_records", "Input yet to be processed", jobs(|it| Some(it.lag as f64)));
-    page.gauge("job_paced_records", "Lag that pacing holds back", jobs(|it| Some(it.paced as f64)));
     let stalled = jobs(|it| Some(it.tasks_stalled as f64));
     page.gauge("job_tasks_stalled", "Tasks with input waiting and no commit for 5 s", stalled);
     let unconfirmed = jobs(|it| Some(it.tasks_unconfirmed as f64));

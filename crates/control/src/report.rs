@@ -82,8 +82,6 @@ pub struct TaskReport {
     pub counted_at_ms: u64,
     /// How many input records it has yet to process.
     pub lag: u64,
-    /// How many of those are held back by pacing.
-    pub paced: u64,
     /// Its event time, in milliseconds since the Unix epoch.
     pub watermark_ms: Option<i64>,
     /// The input partition that holds its watermark back, unless a shuffle does.

@@ -63,8 +63,6 @@ struct Dial {
     owner: Owner,
     /// Whether timers follow it without the stream that it is connected to.
     is_followed_alone: Cell<bool>,
-    /// See [`Clock::foresee`].
-    foreseen: Cell<Time>,
     /// See [`Clock::expect`].
     expected: Cell<Time>,
     parents: Vec<Clock>,
@@ -85,7 +83,6 @@ impl Dial {
             is_prompt: Cell::new(false),
             owner: Owner::Other,
             is_followed_alone: Cell::new(false),
-            foreseen: Cell::new(Time::MIN),
             expected: Cell::new(Time::MIN),
             parents,
         }
@@ -123,32 +120,17 @@ impl Clock {
         time.set(time.get().max(to));
     }
 
-    /// Lets timers fire up to the watermark that the next record will bring, while that record waits.
-    /// Nothing else moves, so the record still finds the state and the watermark that it would have.
-    pub fn foresee(&self, to: Time) {
-        self.0.foreseen.set(self.0.foreseen.get().max(to));
-    }
-
-    /// How far timers may fire.
-    #[inline]
-    pub fn foreseen(&self) -> Time {
-        match &self.0.time {
-            Some(time) => time.get().max(self.0.foreseen.get()),
-            None => self.0.parents.iter().map(Self::foreseen).min().unwrap_or(Time::MAX),
-        }
-    }
-
-    /// Notes that deferred work will raise it, or let it foresee, this far.
+    /// Notes that deferred work will raise it this far.
     pub fn expect(&self, to: Time) {
         self.0.expected.set(self.0.expected.get().max(to));
     }
 
     /// No timer or window that follows it and is later than this falls due in the work that is deferred.
     pub fn ceiling(&self) -> Time {
-        let Dial { time, foreseen, expected, parents, .. } = &*self.0;
+        let Dial { time, expected, parents, .. } = &*self.0;
         let inherited = parents.iter().map(Self::ceiling).min();
         let Some(time) = time else { return inherited.unwrap_or(Time::MAX) };
-        time.get().max(foreseen.get()).max(expected.get()).max(inherited.unwrap_or(Time::MIN))
+        time.get().max(expected.get()).max(inherited.unwrap_or(Time::MIN))
     }
 
     /// Asks to be told whenever the watermark passes a multiple of `grain`, since results wait for that.

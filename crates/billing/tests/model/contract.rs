@@ -1,4 +1,4 @@
-//! What `docs/billing.md` says that the job writes, worked out record by record in the log's order.
+//! What `docs/billing.md` says of the input, worked out record by record in the log's order.
 
 use std::collections::BTreeMap;
 
@@ -10,37 +10,55 @@ const HOUR_MS: i64 = 3_600_000;
 /// The bids, impressions, clicks and spend of each advertiser and window.
 pub type Sums = BTreeMap<(String, i64), [u64; 4]>;
 
-#[derive(Clone, Debug, PartialEq)]
-pub enum Outcome {
-    /// To this advertiser, at this price.
-    Charged(String, u64),
-    Duplicate,
-    /// So far.
-    NoImpression,
+/// The job's parameters, in milliseconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Limits {
+    pub attribution: i64,
+    pub grace: i64,
+    pub skew: i64,
+    pub lateness: i64,
 }
 
+/// The age clock, and the watermarks of one pair of partitions.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    pub age: i64,
+    pub impressions: i64,
+    pub clicks: i64,
+}
+
+/// An impression or a click.
 #[derive(Clone, Debug)]
-pub struct Click {
-    pub id: String,
+pub struct Event {
+    pub value: Value,
+    pub is_click: bool,
     pub ts: i64,
-    pub outcome: Outcome,
+    pub logged: i64,
+    /// How things stood just before it.
+    pub moment: Moment,
+    /// The latest `ts` that its partition may have let go by then.
+    pub floor: i64,
 }
 
-struct Held {
-    ts: i64,
-    /// Until it has been charged.
-    charge: Option<Outcome>,
+impl Event {
+    /// Rule 6.
+    pub fn may_be_let_go(&self, now: Moment, limits: Limits) -> bool {
+        let beyond_grace = now.age - self.moment.age - limits.grace;
+        match self.is_click {
+            true => beyond_grace > 0 && now.impressions > self.ts + limits.skew,
+            false => beyond_grace.min(now.clicks.saturating_sub(self.ts)) > limits.attribution,
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Model {
-    attribution: i64,
-    lateness: i64,
+    pub limits: Limits,
+    pub age: i64,
     /// By stream and partition.
     watermarks: BTreeMap<(&'static str, u32), i64>,
-    /// By partition and impression id, as are the clicks.
-    held: BTreeMap<(u32, String), Held>,
-    pub clicks: BTreeMap<(u32, String), Vec<Click>>,
+    /// By partition and impression id.
+    pub events: BTreeMap<(u32, String), Vec<Event>>,
     /// Without the charges.
     sums: Sums,
     pub budgets: BTreeMap<String, Vec<u64>>,
@@ -55,21 +73,19 @@ fn window(ts: i64) -> i64 {
     ts - ts % MINUTE_MS
 }
 
-impl Held {
-    fn take_click(&mut self, click: &mut Click, attribution: i64) {
-        if (0..=attribution).contains(&(click.ts - self.ts)) {
-            click.outcome = self.charge.take().unwrap_or(Outcome::Duplicate);
-        }
-    }
-}
-
 impl Model {
-    pub fn new(attribution: i64, lateness: i64) -> Self {
-        Self { attribution, lateness, ..Self::default() }
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
     }
 
     pub fn watermark(&self, stream: &'static str, partition: u32) -> i64 {
         self.watermarks.get(&(stream, partition)).copied().unwrap_or(i64::MIN)
+    }
+
+    pub fn moment(&self, partition: u32) -> Moment {
+        let [impressions, clicks] =
+            ["impressions", "clicks"].map(|it| self.watermark(it, partition));
+        Moment { age: self.age, impressions, clicks }
     }
 
     /// Takes a record that is sound but for its `ts`.
@@ -87,55 +103,36 @@ impl Model {
             ("bids", _) => count(0),
             ("impressions", _) => {
                 count(1);
-                self.add_impression(partition, event, ts);
+                self.add_to_join(partition, event, false, logged);
             }
-            ("clicks", _) => self.add_click(partition, event, ts),
+            ("clicks", _) => self.add_to_join(partition, event, true, logged),
             _ => {
                 let budgets = self.budgets.entry(text(event, "advertiser")).or_default();
                 budgets.push(event["budget"].as_u64().unwrap());
             }
         }
-        let watermark = if is_heartbeat { ts } else { ts.min(logged) } - self.lateness;
+        let watermark = if is_heartbeat { ts } else { ts.min(logged) } - self.limits.lateness;
         let watermark = watermark.max(self.watermark(stream, partition));
         self.watermarks.insert((stream, partition), watermark);
     }
 
-    fn held(&mut self, key: &(u32, String)) -> Option<&mut Held> {
-        let both = self.watermark("impressions", key.0).min(self.watermark("clicks", key.0));
-        self.held.get_mut(key).filter(|it| both.saturating_sub(it.ts) <= self.attribution)
+    fn add_to_join(&mut self, partition: u32, value: &Value, is_click: bool, logged: i64) {
+        let (moment, ts) = (self.moment(partition), value["ts"].as_i64().unwrap());
+        let earlier = self.events.iter().filter(|it| it.0.0 == partition).flat_map(|it| it.1);
+        let gone = earlier.filter(|it| !it.is_click && it.may_be_let_go(moment, self.limits));
+        let floor = if is_click { None } else { gone.map(|it| it.ts.min(it.logged)).max() };
+        let floor = floor.unwrap_or(i64::MIN);
+        let event = Event { value: value.clone(), is_click, ts, logged, moment, floor };
+        self.events.entry((partition, text(value, "impression_id"))).or_default().push(event);
     }
 
-    fn add_impression(&mut self, partition: u32, event: &Value, ts: i64) {
-        let key = (partition, text(event, "impression_id"));
-        if self.held(&key).is_some() {
-            return;
-        }
-        let charge = Outcome::Charged(text(event, "advertiser"), event["cpc"].as_u64().unwrap());
-        let mut held = Held { ts, charge: Some(charge) };
-        let watermark = self.watermark("impressions", partition);
-        for click in self.clicks.get_mut(&key).into_iter().flatten() {
-            if click.outcome == Outcome::NoImpression && click.ts >= watermark {
-                held.take_click(click, self.attribution);
-            }
-        }
-        self.held.insert(key, held);
-    }
-
-    fn add_click(&mut self, partition: u32, event: &Value, ts: i64) {
-        let (key, attribution) = ((partition, text(event, "impression_id")), self.attribution);
-        let mut click = Click { id: text(event, "click_id"), ts, outcome: Outcome::NoImpression };
-        self.held(&key).into_iter().for_each(|held| held.take_click(&mut click, attribution));
-        self.clicks.entry(key).or_default().push(click);
-    }
-
-    /// The sums of the windows that have ended by this watermark.
-    pub fn sums(&self, watermark: i64) -> Sums {
+    /// The sums, with these charges, of the windows that have ended by this watermark.
+    pub fn sums(&self, charges: &[Value], watermark: i64) -> Sums {
         let mut sums = self.sums.clone();
-        for click in self.clicks.values().flatten() {
-            if let Outcome::Charged(advertiser, amount) = &click.outcome {
-                let sum = sums.entry((advertiser.clone(), window(click.ts))).or_default();
-                (sum[2], sum[3]) = (sum[2] + 1, sum[3] + amount);
-            }
+        for charge in charges {
+            let key = (text(charge, "advertiser"), window(charge["ts"].as_i64().unwrap()));
+            let sum = sums.entry(key).or_default();
+            (sum[2], sum[3]) = (sum[2] + 1, sum[3] + charge["amount"].as_u64().unwrap());
         }
         sums.retain(|(_, start), _| start + MINUTE_MS <= watermark);
         sums

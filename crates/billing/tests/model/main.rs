@@ -2,16 +2,23 @@
 //! order the tasks get their input, and wherever they fail.
 
 mod contract;
+mod hot_id;
+mod join;
+mod outputs;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use contract::{Model, Outcome, Sums, text};
+use contract::{Limits, Model};
+use outputs::Outputs;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{Budget, CacheFile, JobSpec, Memory, Rehearsal, Scheduler, Sizes};
+use tagline_stream::{
+    Budget, CacheFile, JobSpec, Memory, Params, Partitioner, Rehearsal, Scheduler, Sizes,
+};
 
 const STREAMS: [&str; 4] = ["bids", "impressions", "clicks", "budgets"];
 
@@ -75,111 +82,36 @@ impl Traffic {
         let is_heartbeat = rng.random_ratio(1, 30) && (ts < logged || rng.random_ratio(1, 9));
         let event = json!({
             "heartbeat": is_heartbeat, "ts": ts, "advertiser": name(advertiser), "bid_id": "b",
-            "impression_id": name(id), "click_id": name(number / 2), "price": money, "cpc": money,
+            "impression_id": name(id), "click_id": name(number), "price": money, "cpc": money,
             "budget": budget + number,
         });
         (event, if stream == "budgets" { advertiser } else { id })
     }
 }
 
-/// All that the job has written so far.
-#[derive(Default)]
-struct Outputs {
-    charges: Vec<Value>,
-    cutoffs: Vec<Value>,
-    unbilled: BTreeMap<String, Vec<Value>>,
-    sums: Sums,
-    rejects: usize,
+fn params(Limits { attribution, grace, skew, lateness }: Limits) -> Params {
+    [("attribution", attribution), ("grace", grace), ("skew", skew), ("lateness", lateness)]
+        .map(|(name, ms)| (name.into(), format!("{}s {}ms", ms / 1000, ms % 1000)))
+        .into()
 }
 
-impl Outputs {
-    fn read(&mut self, job: &mut Rehearsal) {
-        self.charges.extend(job.take::<Value>("charges"));
-        self.cutoffs.extend(job.take::<Value>("cutoffs"));
-        self.rejects += job.take::<Value>("rejects").len();
-        for row in job.take::<Value>("unbilled") {
-            self.unbilled.entry(text(&row, "impression_id")).or_default().push(row);
-        }
-        for row in job.take::<Value>("spend") {
-            let key = (text(&row, "advertiser"), row["window_start"].as_i64().unwrap());
-            let fields = ["bids", "impressions", "clicks", "spend"];
-            for (sum, field) in self.sums.entry(key).or_default().iter_mut().zip(fields) {
-                *sum += row[field].as_u64().unwrap();
-            }
-        }
-    }
-
-    /// Rules 1 and 2. Unless `is_complete`, rows may be missing, but none may be early.
-    fn check_clicks(&self, model: &Model, is_complete: bool) {
-        let mut charges = Vec::new();
-        for ((partition, id), clicks) in &model.clicks {
-            let (mut unbilled, mut is_due) = (Vec::new(), true);
-            for click in clicks {
-                let mut row = json!({"click_id": click.id, "impression_id": id, "ts": click.ts});
-                row["reason"] = match &click.outcome {
-                    Outcome::Charged(advertiser, amount) => {
-                        charges.push(json!([click.id, id, click.ts, advertiser, amount]));
-                        continue;
-                    }
-                    Outcome::Duplicate => "duplicate".into(),
-                    Outcome::NoImpression => {
-                        is_due &= model.watermark("impressions", *partition) > click.ts;
-                        "no_impression".into()
-                    }
-                };
-                unbilled.extend(is_due.then_some(row));
-            }
-            let written = self.unbilled.get(id).map_or(&[][..], |it| it);
-            unbilled.truncate(if is_complete { usize::MAX } else { written.len() });
-            assert_eq!(written, unbilled);
-        }
-        let mut balance = BTreeMap::<String, i32>::new();
-        charges.iter().for_each(|it| *balance.entry(it.to_string()).or_default() += 1);
-        for row in &self.charges {
-            let fields = ["click_id", "impression_id", "ts", "advertiser", "amount"];
-            *balance.entry(json!(fields.map(|it| &row[it])).to_string()).or_default() -= 1;
-        }
-        balance.retain(|_, missing| *missing < 0 || (is_complete && *missing > 0));
-        assert!(balance.is_empty(), "these charges are missing or too many: {balance:?}");
-    }
-
-    /// Rules 3 and 4.
-    fn check_ledgers(&self, model: &Model) {
-        let mut totals = BTreeMap::new();
-        for row in &self.charges {
-            let totals = totals.entry(text(row, "advertiser")).or_insert(vec![0]);
-            totals.push(totals.last().unwrap() + row["amount"].as_u64().unwrap());
-            assert_eq!(json!([row["seq"], row["total"]]), json!([totals.len() - 1, totals.last()]));
-        }
-        for (advertiser, budgets) in &model.budgets {
-            let totals = totals.entry(advertiser.clone()).or_insert(vec![0]);
-            let mut unfired = budgets.iter();
-            for row in self.cutoffs.iter().filter(|it| it["advertiser"] == *advertiser) {
-                let [budget, seq] = ["budget", "seq"].map(|it| row[it].as_u64().unwrap());
-                assert!(unfired.any(|&it| it == budget), "{row} is out of order");
-                assert!(row["total"] == totals[seq as usize] && totals[seq as usize] >= budget);
-            }
-            assert!(unfired.last().is_none_or(|last| Some(last) > totals.last()));
-        }
-    }
+fn pass_age(job: &mut Rehearsal, model: &mut Model, ms: i64) {
+    job.pass_age(Duration::from_millis(ms as u64));
+    model.age += ms;
 }
 
 fn play(seed: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let attribution = pick(rng, &[0, 1_000, 30_000, 30_000, 600_000, i64::MAX / 1000 * 1000]);
     let lateness = pick(rng, &[0, 1_000, 5_000, 200_000]);
-    let pace_above = pick(rng, &["0", "2KiB", "1GiB", "1GiB"]);
-    let params = [
-        ("attribution", format!("{}s", attribution / 1000)),
-        ("lateness", format!("{lateness}ms")),
-        ("pace-above", pace_above.into()),
-    ];
+    let (grace, skew) = (pick(rng, &[0, 10_000, 60_000, 3_600_000]), pick(rng, &[0, 1_000, 5_000]));
+    let limits = Limits { attribution, grace, skew, lateness };
     let [bids, joined, budgets] = [0; 3].map(|_| rng.random_range(1..=3));
     let widths = [bids, joined, joined, budgets];
     let spec = JobSpec {
         partitions: widths.into_iter().max(),
         tasks: Some(rng.random_range(1..=5)),
-        params: params.map(|(name, value)| (name.into(), value)).into(),
+        params: params(limits),
         ..JobSpec::default()
     };
     let streams = Vec::from_iter(STREAMS.into_iter().zip(widths));
@@ -198,18 +130,7 @@ fn play(seed: u64) {
         ids: pick(rng, &[3, 40, 200, i64::MAX, i64::MAX]),
         disorder: pick(rng, &[0, 3, 30, 200]),
     };
-    let (mut model, mut outputs) = (Model::new(attribution, lateness), Outputs::default());
-    let mut check = |cluster: &mut Scheduler, model: &Model, is_complete| {
-        outputs.read(cluster.drained());
-        outputs.check_clicks(model, is_complete);
-        outputs.check_ledgers(model);
-        let partitions = streams[..3].iter().flat_map(|&(it, n)| (0..n).map(move |p| (it, p)));
-        let sums = model.sums(partitions.map(|(it, p)| model.watermark(it, p)).min().unwrap());
-        assert!(outputs.sums.keys().all(|it| sums.contains_key(it)), "a window closed early");
-        if is_complete {
-            assert_eq!((&outputs.sums, outputs.rejects), (&sums, model.rejects));
-        }
-    };
+    let (mut model, mut outputs) = (Model::new(limits), Outputs::default());
     let (mut sent, mut logged) = ([0; 4], traffic.start);
     let (longest_burst, longest_batch) = (pick(rng, &[2, 20, 100]), pick(rng, &[1, 5, 40]));
     while sent.iter().sum::<i64>() < 2_500 {
@@ -219,7 +140,8 @@ fn play(seed: u64) {
             let mut batches = vec![Vec::new(); widths[side] as usize];
             for _ in 0..rng.random_range(1..=longest_batch) {
                 let (event, key) = traffic.record(STREAMS[side], sent[side], logged);
-                let partition = key.rem_euclid(widths[side].into()) as usize;
+                let partition =
+                    Partitioner::Murmur2.partition(name(key).as_bytes(), widths[side]) as usize;
                 model.add(STREAMS[side], partition as u32, &event, logged);
                 batches[partition].push(event.to_string());
                 sent[side] += 1;
@@ -229,10 +151,17 @@ fn play(seed: u64) {
                 let records = batch.iter().map(|value| (None, Some(value.as_bytes())));
                 cluster.job().send_batch(STREAMS[side], partition, records);
             }
+            if rng.random_ratio(longest_batch, 60) {
+                pass_age(
+                    cluster.job(),
+                    &mut model,
+                    pick(rng, &[1, 1_000, 1_000, 10_000, 10_000, 60_000]),
+                );
+            }
             cluster.run(rng.random_range(0..20 * longest_batch));
         }
         if rng.random_ratio(longest_burst.max(longest_batch), 2_000) {
-            check(&mut cluster, &model, pace_above == "1GiB");
+            outputs.check(cluster.drained(), &model, &streams);
         }
     }
     logged += 10_000_000;
@@ -245,7 +174,8 @@ fn play(seed: u64) {
             cluster.run(500);
         }
     }
-    check(&mut cluster, &model, true);
+    pass_age(cluster.job(), &mut model, 2 * grace + 60_000);
+    outputs.check(cluster.drained(), &model, &streams);
 }
 
 #[test]
@@ -261,11 +191,11 @@ fn no_attribution_is_so_long_that_a_click_before_its_impression_is_charged() {
     let params = [("attribution".into(), "1000000000y".into())].into();
     let spec = JobSpec { partitions: Some(1), params, ..JobSpec::default() };
     let mut job = Rehearsal::with(BILLING, &spec).unwrap();
-    let impression = json!({"impression_id": "i", "advertiser": "a", "cpc": 1, "ts": 100});
+    let impression = json!({"impression_id": "i", "advertiser": "a", "cpc": 1, "ts": 10_000});
     job.send("impressions", "i", &impression);
-    for ts in [99, 101] {
+    for ts in [4_999, 10_001] {
         job.send("clicks", "i", &json!({"click_id": "c", "impression_id": "i", "ts": ts}));
     }
     let charges = job.take::<Value>("charges");
-    assert_eq!(Vec::from_iter(charges.iter().map(|it| &it["ts"])), [101]);
+    assert_eq!(Vec::from_iter(charges.iter().map(|it| &it["ts"])), [10_001]);
 }

@@ -33,11 +33,10 @@ struct Standstill {
 }
 
 impl Standstill {
-    /// There is none unless the task restores, or runs and has input that pacing does not hold back or
-    /// a marker that is unsaved.
+    /// There is none unless the task restores, or runs and has input or a marker that is unsaved.
     fn of(claim: u64, report: &TaskReport) -> Option<Self> {
         let &TaskReport { phase, instance, markers, is_committing, records, .. } = report;
-        let has_work = is_committing || report.lag > report.paced;
+        let has_work = is_committing || report.lag > 0;
         let records = (!is_committing).then_some(records);
         let restored_slices = (phase == Phase::Restoring).then_some(report.restored_slices);
         let is_busy = restored_slices.is_some() || phase == Phase::Running && has_work;

@@ -15,9 +15,16 @@ pub use measure::{measure, quiet_tasks};
 pub struct Progress {
     /// How many records lie before its cursors, over all its partitions and shuffles.
     pub consumed: u64,
-    /// How many records after those it leaves in the log on purpose, until their partner stream
-    /// catches up.
-    pub paced: u64,
+    /// Format 18 counted here the records that a task left in the log on purpose. Every marker keeps
+    /// the place, since its header does not say which format it has.
+    reserved: u64,
+}
+
+impl Progress {
+    /// That of a task that has so many records before its cursors.
+    pub fn new(consumed: u64) -> Self {
+        Self { consumed, reserved: 0 }
+    }
 }
 
 /// What the log has of one of a task's inputs, on one shard if it is a shuffle. Its offsets
@@ -35,9 +42,7 @@ pub struct Input {
 pub struct Lag {
     /// How many records no marker covers.
     pub records: u64,
-    /// How many of those are rightly held back by pacing.
-    pub paced: u64,
-    /// For how long any of the others have been waiting without a commit.
+    /// For how long any of them have been waiting without a commit.
     pub waiting: Duration,
 }
 
@@ -48,16 +53,13 @@ impl Lag {
         let new_records: u64 = new().map(|(end, first)| end.saturating_sub(first.offset)).sum();
         let old_records = inputs.iter().map(|input| input.end).sum::<u64>() - new_records;
         // Without a marker, all that is not new was trimmed before the task could start.
-        let (left, paced) = marker.map_or((0, 0), |(_, progress)| {
-            let left = old_records.saturating_sub(progress.consumed);
-            (left, left.min(progress.paced))
-        });
+        let left = marker.map_or(0, |(_, progress)| old_records.saturating_sub(progress.consumed));
         let since_ms = match marker {
-            Some((mark, _)) if left > paced => Some(mark.logged_ms),
+            Some((mark, _)) if left > 0 => Some(mark.logged_ms),
             _ => new().map(|(_, first)| first.logged_ms).min(),
         };
         let waiting = Duration::from_millis(now_ms.saturating_sub(since_ms.unwrap_or(now_ms)));
-        Self { records: left + new_records, paced, waiting }
+        Self { records: left + new_records, waiting }
     }
 }
 
@@ -67,11 +69,11 @@ mod tests {
 
     const NOW_MS: u64 = 100_000;
 
-    /// The records, the paced ones and the milliseconds of waiting, after a marker at 10 s.
-    fn judge(consumed: u64, paced: u64, inputs: &[Input]) -> (u64, u64, u128) {
-        let marker = (Mark { logged_ms: 10_000, ..Mark::default() }, Progress { consumed, paced });
+    /// The records and the milliseconds of waiting, after a marker at 10 s.
+    fn judge(consumed: u64, inputs: &[Input]) -> (u64, u128) {
+        let marker = (Mark { logged_ms: 10_000, ..Mark::default() }, Progress::new(consumed));
         let lag = Lag::judge(Some(marker), inputs, NOW_MS);
-        (lag.records, lag.paced, lag.waiting.as_millis())
+        (lag.records, lag.waiting.as_millis())
     }
 
     fn old(end: u64) -> Input {
@@ -84,28 +86,22 @@ mod tests {
 
     #[test]
     fn an_idle_task_has_nothing_waiting_however_old_its_marker_is() {
-        assert_eq!(judge(30, 0, &[old(10), old(20)]), (0, 0, 0));
+        assert_eq!(judge(30, &[old(10), old(20)]), (0, 0));
     }
 
     #[test]
     fn input_that_came_after_the_marker_has_waited_since_the_first_of_it() {
-        assert_eq!(judge(30, 0, &[grown(10, 12, 99_900), grown(20, 25, 99_000)]), (7, 0, 1000));
+        assert_eq!(judge(30, &[grown(10, 12, 99_900), grown(20, 25, 99_000)]), (7, 1000));
     }
 
     #[test]
     fn input_that_the_marker_left_has_waited_since_the_marker() {
-        assert_eq!(judge(28, 0, &[old(10), grown(20, 25, 99_000)]), (7, 0, 90_000));
-    }
-
-    #[test]
-    fn paced_input_counts_as_lag_and_does_not_wait() {
-        assert_eq!(judge(22, 8, &[old(10), old(20)]), (8, 8, 0));
-        assert_eq!(judge(22, 8, &[old(10), grown(20, 21, 99_000)]), (9, 8, 1000));
+        assert_eq!(judge(28, &[old(10), grown(20, 25, 99_000)]), (7, 90_000));
     }
 
     #[test]
     fn a_cursor_past_the_end_of_a_rolled_back_input_hides_nothing_that_came_since() {
-        assert_eq!(judge(200, 0, &[grown(100, 150, 50_000)]), (50, 0, 50_000));
+        assert_eq!(judge(200, &[grown(100, 150, 50_000)]), (50, 50_000));
     }
 
     #[test]

@@ -63,8 +63,7 @@ impl TaskStatus {
     fn is_behind_in(&self, partition: u32) -> bool {
         const BACKLOG_RECORDS: u64 = 100_000;
         let reads_it = !self.report.inputs.is_empty() && self.partitions.contains(&partition);
-        let left = self.report.lag.saturating_sub(self.report.paced);
-        reads_it && (self.stalled || left > BACKLOG_RECORDS)
+        reads_it && (self.stalled || self.report.lag > BACKLOG_RECORDS)
     }
 }
 

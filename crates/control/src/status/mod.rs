@@ -162,8 +162,6 @@ pub struct JobStatus {
     pub standbys: u32,
     /// The sum of its tasks' lags, also while it is stopped.
     pub lag: u64,
-    /// How much of that is held back by pacing.
-    pub paced: u64,
     /// How many of its tasks are [stalled](TaskStatus::stalled).
     pub tasks_stalled: usize,
     /// How many the log did not answer about. Their lag is only their own word, and they may be
@@ -205,7 +203,7 @@ pub struct TaskStatus {
     /// the log's own figure, unless the task is committing or the log did not answer.
     #[serde(flatten)]
     pub report: TaskReport,
-    /// For how long the log has had input for it that is not paced, and no commit.
+    /// For how long the log has had input for it, and no commit.
     /// Zero while it commits.
     pub waiting_ms: u64,
     /// Whether that has been five seconds or more.

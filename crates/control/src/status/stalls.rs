@@ -52,7 +52,6 @@ impl Status {
             let of_stopped = job.tasks().filter(|_| !job.running).filter_map(|it| lags.get(&it.0));
             let each = tasks.iter().map(|task| task.report.lag);
             row.lag = each.chain(of_stopped.map(|lag| lag.records)).fold(0, u64::saturating_add);
-            row.paced = tasks.iter().map(|task| task.report.paced).sum();
             row.tasks_stalled = tasks.iter().filter(|task| task.stalled).count();
             row.tasks_unconfirmed = job.tasks().filter(|it| !is_confirmed(&it.0)).count();
             row.waiting_ms = tasks.iter().map(|task| task.waiting_ms).max().unwrap_or(0);
@@ -65,7 +64,7 @@ impl Status {
 
 impl TaskStatus {
     fn take_lag(&mut self, lag: &Lag) {
-        (self.report.lag, self.report.paced) = (lag.records, lag.paced);
+        self.report.lag = lag.records;
         self.waiting_ms = lag.waiting.as_millis() as u64;
         self.stalled = lag.waiting >= STALLED_AFTER;
     }

@@ -138,7 +138,6 @@ impl Survey {
                 tasks_current: running.filter(|it| it.report.revision == job.revision).count(),
                 standbys: job.plan.standbys,
                 lag: own.iter().map(|it| it.report.lag).fold(0, u64::saturating_add),
-                paced: 0,
                 tasks_stalled: 0,
                 tasks_unconfirmed: job.plan.tasks.len(),
                 waiting_ms: 0,

@@ -100,9 +100,8 @@ fn a_task_whose_marker_is_never_saved_is_replaced_ever_less_often() {
 }
 
 #[test]
-fn a_task_that_is_paced_or_slow_or_commits_seldom_is_left_alone() {
-    let reports: [fn(u64) -> TaskReport; 3] = [
-        |lag| TaskReport { lag, paced: lag, ..TaskReport::default() },
+fn a_task_that_is_slow_or_commits_seldom_is_left_alone() {
+    let reports: [fn(u64) -> TaskReport; 2] = [
         |at| TaskReport { lag: 9, markers: at / 50, is_committing: true, ..TaskReport::default() },
         |records| TaskReport { lag: 9, records, ..TaskReport::default() },
     ];

@@ -9,8 +9,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_log::Tag;
-
 use super::anatomy::Anatomy;
 use super::deferred::Deferred;
 use super::forward::Forward;
@@ -175,12 +173,7 @@ pub(crate) enum Feed {
     Forwarded,
     /// Like `Ahead`, for partial aggregates, which must not delay anything else.
     Bulk,
-    /// A second read of one partition, for the records that pacing has left in the log.
-    Apart(Tag),
 }
-
-/// Pushes the notice that a record waits, along with all from this offset.
-pub(crate) type Notify = Box<dyn Fn(&mut Step, &Message<'_>, u64)>;
 
 /// A stream that the job reads.
 pub(crate) struct Inlet {
@@ -192,13 +185,10 @@ pub(crate) struct Inlet {
     pub clock: Clock,
     /// What `clock` would show, if a leap of the clocks did not hold it back.
     pub uncapped: Clock,
-    pub lateness: Time,
     /// Whether its records wait after a leap of the clocks, until that is believed or taken back.
     pub has_probation: bool,
     pub push: Intake,
     pub peek: Peek,
-    /// See [`Source::with_notices`](crate::Source::with_notices).
-    pub notify: Option<Notify>,
     /// What the job said with [`Source::priority`](crate::Source::priority).
     pub stated_priority: Option<Priority>,
     /// Whether its events can reach a sink without passing through a window.
@@ -217,28 +207,11 @@ impl Inlet {
     }
 }
 
-/// What a record means for event time.
-#[derive(Clone, Copy)]
-pub(crate) struct Timing {
-    pub time: Time,
-    pub is_heartbeat: bool,
-    /// The watermark of its partition is at least this once it has been processed.
-    pub watermark: Time,
-}
-
-/// Two streams of which neither may run far ahead: see [`Job::pace`](crate::Job::pace).
-pub(crate) struct Pairing {
-    pub inlets: [usize; 2],
-    /// How long after an event of the first its last partner in the second may be.
-    pub reach: Time,
-    pub state_bytes: u64,
-}
-
 /// Decodes one record, and pushes it on.
 pub(crate) type Intake = Box<dyn FnMut(&mut Step, &Message<'_>, Cap)>;
 
-/// Decodes one record for its timing alone. A record that would be rejected has none.
-pub(crate) type Peek = Box<dyn Fn(&Message<'_>, Cap) -> Option<Timing>>;
+/// Decodes one record only for the watermark that it brings. A record that would be rejected has none.
+pub(crate) type Peek = Box<dyn Fn(&Message<'_>, Cap) -> Option<Time>>;
 
 /// A stream that a stage writes. There is one for each sink.
 pub(crate) struct Output {
@@ -296,7 +269,6 @@ pub(crate) struct Graph {
     pub(super) time_readers: Vec<Clock>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
-    pub pairings: Vec<Pairing>,
     pub stage_names: Vec<String>,
     /// `None` to mark whenever there is output.
     pub marker_interval: Option<Duration>,
@@ -399,10 +371,6 @@ impl Graph {
         facts.extend(self.forwarding_facts());
         for stage in &self.narrow_stages {
             facts.push((format!("stage {stage}"), "run by one task".into()));
-        }
-        for Pairing { inlets, .. } in &self.pairings {
-            let [one, other] = inlets.map(|it| &self.inlets[it].stream);
-            facts.push((format!("input {one}"), format!("paced with {other}")));
         }
         for Output { stage, stream, .. } in self.outputs.iter().filter(|it| it.stage > 0) {
             facts.push((format!("output {stream}"), format!("written by stage {stage}")));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tagline_control::{Incident, Incidents, InputReport, KeyPlacement, PartitionWatermark};
 
-use super::Inlet;
+use super::graph::Inlet;
 use crate::{Message, Time};
 
 /// A warning quotes no more of a decoder's error than this.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::str::FromStr;
 use std::time::Duration;
 
-use super::graph::{Graph, Outlet, Pairing};
+use super::graph::{Graph, Outlet};
 use super::sink::align_sinks;
 use crate::time::Clock;
 use crate::{Params, PlanError, Reject, Source, Stream, millis};
@@ -123,25 +123,6 @@ impl Job {
     pub fn rejects(&mut self) -> Stream<Reject> {
         let timeless = Stream::new(self.graph.clone(), Clock::least(Vec::new()), Vec::new());
         Stream { outlet: self.rejects.clone(), ..timeless }
-    }
-
-    /// Bounds the state that waits for event time in a join of two streams that the job has read.
-    /// An event of the first has its partners in the second, no earlier and at most `reach` later.
-    ///
-    /// While a partition's state is over `state_bytes`, and one stream's watermark there is over a
-    /// minute beyond any partner of what has come from the other, the one that leads is left in the
-    /// log. So a silent partition costs disk instead of memory. An event overtakes the records that
-    /// wait only if it has no partner among them, or if it is dated ahead of the log's clock and
-    /// they are on time. So events meet their partners as they would without pacing.
-    ///
-    /// Records that wait are decoded more than once. A stream can be paced with only one other.
-    pub fn pace(&mut self, streams: [&str; 2], reach: Duration, state_bytes: u64) {
-        let mut graph = self.graph.borrow_mut();
-        let inlet = |stream| graph.inlets.iter().position(|it| it.stream == stream);
-        let inlets = streams.map(|it| inlet(it).expect("a stream is read before it is paced"));
-        let mut paced = graph.pairings.iter().flat_map(|pairing| pairing.inlets);
-        assert!(paced.all(|inlet| !inlets.contains(&inlet)), "a stream is paced only once");
-        graph.pairings.push(Pairing { inlets, reach: millis(reach), state_bytes });
     }
 
     /// Names the job's tasks: first those that read its sources, then those after each shuffle.

@@ -38,7 +38,7 @@ pub use chores::Chores;
 pub(crate) use deferred::{Action, Deferred};
 pub use definition::{Definition, Params};
 pub(crate) use forward::{ItemHeader, ItemKind};
-pub(crate) use graph::{Due, Feed, Graph, Inlet, NamedStore, Output, Step, Timing};
+pub(crate) use graph::{Due, Feed, Graph, NamedStore, Output, Step};
 pub use job::Job;
 pub use keyed::Keyed;
 pub use movable::Movable;

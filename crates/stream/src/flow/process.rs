@@ -340,7 +340,7 @@ impl<P: Process> Running<P> {
     /// The time of the first timer that is due, and which of the timers have it.
     #[inline]
     fn next_timer(&self) -> Option<(Time, usize)> {
-        let due = |it: &Timers<_>| it.agenda.borrow().due_by(it.clock.foreseen());
+        let due = |it: &Timers<_>| it.agenda.borrow().due_by(it.clock.get());
         self.timers.iter().enumerate().filter_map(|(at, it)| Some((due(it)?, at))).min()
     }
 }
@@ -386,7 +386,7 @@ impl<P: Process> Operator for Running<P> {
         self.timers.iter().any(|Timers { agenda, clock, .. }| {
             let (agenda, ceiling) = (agenda.borrow(), clock.ceiling());
             // The first limit is for the timers that deferred events will set.
-            ceiling.saturating_sub(clock.foreseen()) > MAX_DEFERRED_SPAN_MS
+            ceiling.saturating_sub(clock.get()) > MAX_DEFERRED_SPAN_MS
                 || agenda.has_more_due_than(MAX_DEFERRED_DUE, ceiling)
                 || agenda.is_further_behind_than(MAX_DEFERRED_SPAN_MS, ceiling)
         })

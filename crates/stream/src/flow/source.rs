@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use tagline_log::Mark;
 
-use super::graph::{Feed, Inlet, Notify, Outlet, Step, Timing};
+use super::graph::{Feed, Inlet, Outlet, Step};
 use super::input_meter::InputMeter;
 use crate::time::Clock;
 use crate::{Priority, Time, millis};
@@ -94,18 +94,22 @@ impl Cap {
 }
 
 impl<T> Decoded<T> {
-    fn timing(&self, cap: Cap, lateness: Time) -> Timing {
+    fn time(&self) -> Time {
+        let (Self::Event(_, time) | Self::Heartbeat(time)) = *self;
+        time
+    }
+
+    /// The watermark of its partition is at least this once it has been processed.
+    fn watermark(&self, cap: Cap, lateness: Time) -> Time {
         let Cap { steady, suspect_lead, suspect_until, .. } = cap;
-        let (time, counts_as, is_heartbeat) = match *self {
-            Self::Event(_, time) => (time, time.min(steady), false),
+        let counts_as = match *self {
+            Self::Event(_, time) => time.min(steady),
             // The leap does not explain it, so it is ahead on purpose.
-            Self::Heartbeat(time) if time > suspect_until => (time, time, true),
+            Self::Heartbeat(time) if time > suspect_until => time,
             // It may be ahead on purpose, so it only loses what the clocks may be wrong by.
-            Self::Heartbeat(time) => {
-                (time, time.min(steady.max(time.saturating_sub(suspect_lead))), true)
-            }
+            Self::Heartbeat(time) => time.min(steady.max(time.saturating_sub(suspect_lead))),
         };
-        Timing { time, is_heartbeat, watermark: counts_as.saturating_sub(lateness) }
+        counts_as.saturating_sub(lateness)
     }
 }
 
@@ -143,7 +147,6 @@ pub struct Source<T> {
     is_steady: bool,
     /// Whether each event's time is when it was logged, which never goes back.
     is_timed_by_log: bool,
-    notice: Option<fn(T, u64) -> T>,
 }
 
 impl<T: 'static> Source<T> {
@@ -160,7 +163,6 @@ impl<T: 'static> Source<T> {
             priority: None,
             is_steady: false,
             is_timed_by_log: false,
-            notice: None,
         }
     }
 
@@ -205,13 +207,6 @@ impl<T: 'static> Source<T> {
         Self { is_steady: true, ..self }
     }
 
-    /// Has each event that [pacing](crate::Job::pace) leaves in the log send a notice in its place, for a
-    /// job that must know how things stood there. `notice` makes that of the event and the first offset
-    /// that waits. It moves no watermark, and the event itself follows when its turn comes.
-    pub fn with_notices(self, notice: fn(T, u64) -> T) -> Self {
-        Self { notice: Some(notice), ..self }
-    }
-
     /// Takes records as they come, instead of in the log's total order with the other sources.
     /// Each partition keeps its own order, and a slow shard then delays only its own partitions.
     ///
@@ -232,25 +227,16 @@ impl<T: 'static> Source<T> {
         events: Outlet<T>,
         rejects: Outlet<Reject>,
     ) -> Inlet {
-        let Self { stream, decode, lateness, feed, priority, is_steady, is_timed_by_log, notice } =
-            self;
-        let timing = move |decoded: &Decoded<T>, message: &Message<'_>, cap: Cap| {
+        let Self { stream, decode, lateness, feed, priority, is_steady, is_timed_by_log } = self;
+        let watermark_of = move |decoded: &Decoded<T>, message: &Message<'_>, cap: Cap| {
             let is_capped = is_steady || (cap.is_disproved && !is_timed_by_log);
-            decoded.timing(if is_capped { cap } else { Cap::plain(message.logged) }, lateness)
+            decoded.watermark(if is_capped { cap } else { Cap::plain(message.logged) }, lateness)
         };
         let decode = Rc::new(RefCell::new(decode));
         let peek_decode = decode.clone();
         let peek = move |message: &Message<'_>, cap| {
-            Some(timing(&peek_decode.borrow_mut()(message).ok()?, message, cap))
+            Some(watermark_of(&peek_decode.borrow_mut()(message).ok()?, message, cap))
         };
-        let notify = notice.map(|notice| -> Notify {
-            let (decode, events) = (decode.clone(), events.clone());
-            Box::new(move |step, message, first_waiting| {
-                if let Ok(Decoded::Event(event, time)) = decode.borrow_mut()(message) {
-                    events.push_at(step, time, notice(event, first_waiting));
-                }
-            })
-        });
         let uncapped = Clock::behind(Vec::new());
         let (name, watermark, full) = (stream.clone(), clock.clone(), uncapped.clone());
         let meter = Rc::new(InputMeter::new());
@@ -268,15 +254,15 @@ impl<T: 'static> Source<T> {
             };
             match decoded {
                 Ok(decoded) => {
-                    let timing = timing(&decoded, message, cap);
-                    if timing.watermark < timing.time.saturating_sub(lateness) {
-                        full.raise(decoded.timing(Cap::plain(message.logged), lateness).watermark);
+                    let reached = watermark_of(&decoded, message, cap);
+                    if reached < decoded.time().saturating_sub(lateness) {
+                        full.raise(decoded.watermark(Cap::plain(message.logged), lateness));
                     }
                     if let Decoded::Event(event, time) = decoded {
                         counts.note_event(time);
                         events.push_at(step, time, event);
                     }
-                    watermark.raise(timing.watermark);
+                    watermark.raise(reached);
                 }
                 Err(mut error) => {
                     error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
@@ -301,11 +287,9 @@ impl<T: 'static> Source<T> {
             asked_feed: feed,
             clock,
             uncapped,
-            lateness,
             has_probation: !(is_steady || is_timed_by_log),
             push: Box::new(push),
             peek: Box::new(peek),
-            notify,
             stated_priority: priority,
             is_awaited: false,
         }

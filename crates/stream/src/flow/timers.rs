@@ -33,6 +33,6 @@ impl<K: Key> Timers<K> {
 
     /// The watermark that these timers follow.
     pub fn watermark(&self) -> Time {
-        self.firing.get().map_or_else(|| self.clock.get(), |time| time.min(self.clock.foreseen()))
+        self.clock.get().min(self.firing.get().unwrap_or(Time::MAX))
     }
 }

@@ -260,7 +260,7 @@ impl Rehearsal {
             }
             tell_of_clocks(self.clocks(), task);
             trim(&mut self.log, task);
-            if task.poll_regrouped() {
+            if task.poll_rewound() {
                 reader.subscribe();
                 self.offer(reader);
             }

@@ -115,7 +115,7 @@ impl Scheduler {
         let clocks = self.job.clocks();
         let (reader, pending) = (&mut self.job.tasks[index], &mut self.pending[index]);
         tell_of_clocks(clocks, &mut reader.task);
-        if reader.task.poll_regrouped() {
+        if reader.task.poll_rewound() {
             reader.subscribe();
         }
         pending.unsaved.extend(std::iter::from_fn(|| reader.task.poll_marker(self.job.now)));

@@ -1,54 +1,57 @@
-//! What a task knows of the records of one partition that [pacing](super::pacing) has left in the log.
+//! Records that a task of format 18 has passed in its feed without processing them.
+//!
+//! That format could leave a partition that was far ahead of its partner in the log. A task that inherits
+//! such a backlog reads its feed again from there, and passes over what it has had of the other tags.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::{Stamp, Tag};
 
+use super::inputs::Inputs;
 use crate::Time;
-use crate::flow::Timing;
-use crate::time::floor;
+use crate::flow::Feed;
 
-/// The times of late events are rounded down to this, so a day's backlog notes 1,440 at most.
-const LATE_GRAIN_MS: Time = 60_000;
-
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Backlog {
-    /// The records that the task has passed in the log's order, and has not processed.
-    pub offsets: Range<u64>,
-    /// The partition's watermark after the last of them.
-    watermark: Time,
-    /// The time and offset of each late event that is earlier than all late ones after it. Both
-    /// therefore ascend, and the first has the least time of any late event that waits.
-    late: Vec<(Time, u64)>,
+    offsets: Range<u64>,
+    /// What was known of their event times.
+    _times: (Time, Vec<(Time, u64)>),
 }
 
-impl Backlog {
-    /// An empty backlog, for a partition that has this watermark before `offset`.
-    pub fn starting_at(offset: u64, watermark: Time) -> Self {
-        Self { offsets: offset..offset, watermark, late: Vec::new() }
+impl Inputs {
+    /// The stamp of the last slice before the feed's backlogs, if it has any left.
+    pub fn backlog_start(&self, feed: Feed) -> Option<Stamp> {
+        let mut starts = Vec::new();
+        self.backlogs.for_each(|tag: Tag, backlog| {
+            let reached = self.furthest(tag).filter(|(it, _)| it.offset < backlog.offsets.end);
+            starts.extend(reached.filter(|_| self.is_in(tag, feed)).map(|(it, _)| it.stamp));
+        });
+        starts.into_iter().min()
     }
+}
 
-    /// Adds the partition's next record. An event before `horizon` is too old to have a partner.
-    pub fn push(&mut self, timing: Option<Timing>, horizon: Time) {
-        if let Some(Timing { time, is_heartbeat, watermark }) = timing {
-            if !is_heartbeat && (horizon..self.watermark).contains(&time) {
-                let time = floor(time, LATE_GRAIN_MS);
-                self.late.truncate(self.late.partition_point(|&(other, _)| other < time));
-                self.late.push((time, self.offsets.end));
-            }
-            self.watermark = self.watermark.max(watermark);
-        }
-        self.offsets.end += 1;
-    }
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
 
-    /// Forgets the records before `offset`, which have been processed.
-    pub fn advance_to(&mut self, offset: u64) {
-        self.offsets = offset..self.offsets.end.max(offset);
-        self.late.drain(..self.late.partition_point(|&(_, other)| other < offset));
-    }
+    use super::super::inputs::{Input, Reached};
+    use super::*;
 
-    /// No late event that waits is earlier than this.
-    pub fn earliest_late(&self) -> Option<Time> {
-        self.late.first().map(|&(time, _)| time)
+    #[test]
+    fn a_feed_is_read_and_held_from_its_backlog_until_that_has_been_processed() {
+        let (shard, mut inputs) = (ShardId(1), Inputs::new());
+        let [waiting, other] = [1, 2].map(|space| Tag::local(shard, space, 0));
+        let reach = |inputs: &mut Inputs, tag, offset, stamp| {
+            inputs.add(tag, Feed::Ordered, Input::Source { lane: 0, inlet: 0 });
+            let reached = Reached { offset, stamp: Stamp(stamp), watermark: None, uncapped: None };
+            inputs.reached.insert(&(tag, shard), reached);
+            inputs.cursor(Feed::Ordered).on(shard)
+        };
+        inputs.backlogs.insert(&waiting, Backlog { offsets: 5..9, _times: Default::default() });
+        assert_eq!(reach(&mut inputs, waiting, 5, 100), Stamp(99));
+        assert_eq!(reach(&mut inputs, other, 70, 900), Stamp(99));
+        assert_eq!(reach(&mut inputs, waiting, 8, 300), Stamp(299));
+        assert_eq!(reach(&mut inputs, waiting, 9, 400), Stamp(899));
     }
 }

@@ -43,8 +43,7 @@ impl Task {
             let Some((reached, shard)) = self.inputs.furthest(tag) else { continue };
             self.catch_up.offsets.insert(tag, reached.offset);
             let is_quiet = before.get(&tag) == Some(&reached.offset)
-                && self.inputs.queues[&feed].iter().all(|slice| slice.tag != tag)
-                && !self.pacing.has_waiting_records(tag);
+                && self.inputs.queues[&feed].iter().all(|slice| slice.tag != tag);
             if may_rise && is_quiet {
                 inlet.clock.raise(inlet.clock.get().saturating_add(millis(elapsed)).min(uncapped));
                 let (watermark, uncapped) = (Some(inlet.clock.get()), inlet.held_back_from());

@@ -113,7 +113,7 @@ impl Task {
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
-        let progress = Progress { consumed: self.inputs.consumed, paced: self.paced_records() };
+        let progress = Progress::new(self.inputs.consumed);
         outputs.extend(self.aging.commit(&self.lanes));
         self.save_trim_point();
         self.markers.commit(&mut self.changelog, outputs, progress);

@@ -56,6 +56,9 @@ impl Overlap {
 impl Task {
     /// What a read of this feed must start with, if it starts at the feed's cursor.
     pub fn overlap(&self, feed: Feed) -> Overlap {
+        if self.inputs.backlog_start(feed).is_some() {
+            return Overlap::default();
+        }
         let mut records = BTreeMap::new();
         self.inputs.reached.for_each(|(tag, shard), reached| {
             if self.inputs.is_in(tag, feed) {

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tagline_log::{Cursor, OffsetGaps, Position, ShardId, Slice, Stamp, Tag};
 
+use super::backlog::Backlog;
 use super::forwarding::Channel;
 use crate::flow::Feed;
 use crate::state::SharedStore;
@@ -64,10 +65,11 @@ pub(super) struct Inputs {
     /// For each feed that has tags, the slices that have been taken from the log and not finished.
     pub queues: BTreeMap<Feed, VecDeque<Slice>>,
     pub reached: Table<(Tag, ShardId), Reached>,
+    pub backlogs: Table<Tag, Backlog>,
     /// See [`Progress::consumed`](tagline_control::lag::Progress::consumed).
     pub consumed: u64,
-    /// Whether the feeds have changed, and the driver has not heard.
-    pub is_regrouped: bool,
+    /// Whether the feeds have been emptied to be read again, and the driver has not heard.
+    pub is_rewound: bool,
     /// The skipped offsets of the partitions that have any. Every read tells of them afresh.
     pub gaps: BTreeMap<Tag, OffsetGaps>,
 }
@@ -75,7 +77,15 @@ pub(super) struct Inputs {
 impl Inputs {
     pub fn new() -> Self {
         let (roles, queues, gaps) = Default::default();
-        Self { roles, queues, reached: Table::new(), consumed: 0, is_regrouped: false, gaps }
+        Self {
+            roles,
+            queues,
+            reached: Table::new(),
+            consumed: 0,
+            backlogs: Table::new(),
+            is_rewound: false,
+            gaps,
+        }
     }
 
     /// The first of a tag's offsets from `offset` on that was not skipped.
@@ -96,16 +106,15 @@ impl Inputs {
         self.queues.entry(feed).or_default();
     }
 
-    /// Empties the feeds, and has a second one for each of these partitions and for no other.
-    pub fn regroup(&mut self, apart: Vec<Tag>) {
-        let feeds =
-            self.roles.values().map(|role| role.0).chain(apart.into_iter().map(Feed::Apart));
-        self.queues = feeds.map(|feed| (feed, VecDeque::new())).collect();
+    /// Empties the feeds, so that they are read again from their cursors.
+    pub fn rewind(&mut self) {
+        self.queues.values_mut().for_each(VecDeque::clear);
+        self.is_rewound = true;
     }
 
     /// Whether the feed reads this tag.
     pub fn is_in(&self, tag: Tag, feed: Feed) -> bool {
-        feed == self.roles[&tag].0 || feed == Feed::Apart(tag)
+        feed == self.roles[&tag].0
     }
 
     /// The feed that is served after this one, or first.
@@ -130,10 +139,11 @@ impl Inputs {
 
     /// A point in the feed behind which everything has been processed.
     pub fn cursor(&self, feed: Feed) -> Cursor {
-        let mut cursor = Cursor::default();
+        let (mut cursor, limit) =
+            (Cursor::default(), self.backlog_start(feed).unwrap_or(Stamp::MAX));
         self.reached.for_each(|(tag, shard), reached| {
             if self.is_in(tag, feed) {
-                cursor.advance(Position { stamp: reached.stamp.previous(), shard });
+                cursor.advance(Position { stamp: reached.stamp.min(limit).previous(), shard });
             }
         });
         cursor

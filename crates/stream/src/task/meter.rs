@@ -59,7 +59,6 @@ impl Task {
         let Meter { records, markers, latencies, .. } = self.meter;
         (report.records, report.markers, report.latencies) = (records, markers, latencies);
         report.is_committing = !self.markers.is_saved_to(self.markers.end());
-        report.paced = self.markers.progress().paced;
         report.state_bytes = self.changelog.live_bytes();
         report.memory_bytes = self.memory_bytes();
         let readers = self.lanes.iter().filter(|lane| lane.stage == 0);

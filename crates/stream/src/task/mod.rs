@@ -18,7 +18,6 @@ mod marker;
 mod meter;
 mod on_demand;
 mod outbox;
-mod pacing;
 mod pins;
 mod probation;
 mod serial;
@@ -46,7 +45,6 @@ use marker::Markers;
 pub(crate) use marker::Part;
 use meter::Meter;
 pub(crate) use outbox::Outbox;
-use pacing::Pacing;
 use pins::Pinning;
 pub(crate) use pins::Pins;
 use probation::Probation;
@@ -136,7 +134,6 @@ pub(crate) struct Task {
     step: Step,
     inputs: Inputs,
     aging: Aging,
-    pacing: Pacing,
     announcers: Vec<Announcer>,
     gatherers: BTreeMap<usize, Gatherer>,
     /// The watermark of each shuffle whose events bring watermarks of their own.
@@ -213,10 +210,10 @@ impl Task {
         let own = [inputs.store()].into_iter().chain(gatherers.values().map(Gatherer::store));
         let states = Vec::from_iter(lanes.iter().map(|lane| (lane.stage, &lane.graph.stores[..])));
         let [jobs, added] = binding.stores(&states);
-        let pacing = Pacing::new();
         let received = Table::new();
         let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
-        let stores = own.chain(jobs).chain([pacing.store(), received.store()]).chain(sorted);
+        let stores =
+            own.chain(jobs).chain([inputs.backlogs.store(), received.store()]).chain(sorted);
         let pinning = Pinning::default();
         let stores = stores.chain([pinning.saved_trims.store()]).chain(aging.stores());
         let changelog =
@@ -257,7 +254,6 @@ impl Task {
             lanes,
             inputs,
             aging,
-            pacing,
             announcers,
             gatherers,
             received,
@@ -303,7 +299,6 @@ impl Task {
                 inlet.uncapped.raise(reached.uncapped.unwrap_or(watermark));
             }
         });
-        self.inputs.regroup(self.pacing.apart());
         self.resume_aging();
         self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
         self.inherit_trims();
@@ -323,6 +318,12 @@ impl Task {
             tags.push(self.wiring.job.ticks());
         }
         (tags, self.inputs.cursor(feed))
+    }
+
+    /// Whether it has dropped all that it was offered since this was last asked. If so, every feed must
+    /// be subscribed to afresh.
+    pub fn poll_rewound(&mut self) -> bool {
+        std::mem::take(&mut self.inputs.is_rewound)
     }
 
     /// Whether it has finished all that it was offered of this feed.

@@ -16,7 +16,6 @@ use super::Task;
 use super::catch_up::MAX_GAP;
 use super::history::SavedTrims;
 use super::inputs::Input;
-use crate::flow::Feed;
 
 /// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
 const LAST_REPEAT_SWEEPS: u32 = 32;
@@ -166,7 +165,7 @@ impl Task {
         let mut pins = Pins::default();
         self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
-            let stamp = cursors.get(&Feed::Apart(tag)).unwrap_or(&cursors[&feed]).on(shard);
+            let stamp = cursors[&feed].on(shard);
             let own = (shard, self.id.holder(), tag, stamp);
             match input {
                 // The stream's retention trims it, and the hold keeps that behind the job.

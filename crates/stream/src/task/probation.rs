@@ -14,14 +14,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tagline_batch::Unpacker;
+use tagline_batch::{Batch, Unpacker};
 use tagline_log::{Mark, Position, ShardClocks, ShardId, Slice, Stamp};
 
 use super::inputs::Input;
-use super::pacing::peek;
 use super::{Fault, Task};
 use crate::flow::{Cap, Feed};
-use crate::{Time, millis};
+use crate::{Message, Time, millis};
 
 /// Clocks that keep their lead for this long are believed.
 const PROBATION: Duration = Duration::from_secs(30);
@@ -156,7 +155,7 @@ impl Task {
         let now = self.step.now;
         if self.probation.trials.contains_key(&feed) {
             if self.probation.hear(feed, slice, now) {
-                self.read_again();
+                self.inputs.rewind();
             }
             return Ok(true);
         }
@@ -199,12 +198,7 @@ impl Task {
             }
             None => self.probation.believe(feed),
         }
-        self.read_again();
-    }
-
-    fn read_again(&mut self) {
-        self.inputs.regroup(self.pacing.apart());
-        self.inputs.is_regrouped = true;
+        self.inputs.rewind();
     }
 
     /// Whether a new record of the slice takes a watermark that results wait for beyond the steady time.
@@ -217,20 +211,19 @@ impl Task {
             return Ok(false);
         }
         self.step.origin = None;
-        let (mark, mut leaps) = (slice.mark, false);
+        let (mark, partition) = (slice.mark, slice.tag.index());
         let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
-        peek(
-            inlet,
-            (slice, false),
-            self.inputs.skip_gap(slice.tag, start),
-            unpacker,
-            |message, timing| {
-                let capped = (inlet.peek)(message, Cap::new(&mark, 0).disproved(true));
-                let least = capped.map_or(Time::MAX, |it| it.watermark).max(inlet.clock.get());
-                leaps = timing.is_some_and(|it| it.watermark > least);
-                !leaps
-            },
-        )?;
-        Ok(leaps)
+        let records = (mark.offset..).zip(unpacker.records(Batch::parse(&slice.data)?)?);
+        for (offset, record) in records.filter(|&(offset, _)| offset >= start) {
+            let (record, logged) = (record?, mark.logged_ms as Time);
+            let message =
+                Message { key: record.key, value: record.value, partition, offset, logged };
+            let believed = (inlet.peek)(&message, Cap::new(&mark, record.timestamp_ms));
+            let capped = (inlet.peek)(&message, Cap::new(&mark, 0).disproved(true));
+            if believed > capped.max(Some(inlet.clock.get())) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -8,7 +8,6 @@ use tagline_log::Slice;
 
 use super::inputs::{Input, Reached};
 use super::lane::settle;
-use super::pacing::Admission;
 use super::watermarks::Announcer;
 use super::{Fault, Origin, StreamRecord, Task};
 use crate::flow::{Cap, Feed};
@@ -42,14 +41,7 @@ impl Task {
                     self.step.fuel -= 1;
                     continue;
                 }
-                let (done, is_finished) = match self.admit(feed, &slice, unpacker)? {
-                    Admission::Before(limit) => self.consume(feed, &slice, limit, unpacker)?,
-                    Admission::Passed { decoded } => (decoded, true),
-                    Admission::Blocked => {
-                        self.inputs.queues.entry(feed).or_default().push_front(slice);
-                        break;
-                    }
-                };
+                let (done, is_finished) = self.consume(feed, &slice, unpacker)?;
                 (events, self.step.fuel) = (events + done, self.step.fuel.saturating_sub(done + 1));
                 if !is_finished {
                     self.inputs.queues.entry(feed).or_default().push_front(slice);
@@ -58,7 +50,6 @@ impl Task {
         }
         self.step.origin = None;
         self.end_probations();
-        self.regroup_if_needed();
         // If the events have filled a marker with state, it goes out before timers add to it.
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         // Event time gets more fuel than the events took, so it catches up with what they set.
@@ -97,7 +88,7 @@ impl Task {
 
     /// When it next has work for a turn, if it is offered nothing more.
     pub(super) fn turn_due(&self) -> Option<Duration> {
-        match (self.is_blocked() || self.step.is_deferring(), self.has_work()) {
+        match (self.is_blocked() || self.step.is_deferring(), self.has_backlog()) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
             (false, false) => {
@@ -112,13 +103,12 @@ impl Task {
         self.step.outbox.is_full() || self.markers.has_queued() || self.cadence.is_forced
     }
 
-    /// Processes the part of a slice that is new, or a start of that, and nothing from offset
-    /// `limit` on. Gives how many events that was, and whether it came to the end.
+    /// Processes the part of a slice that is new, or a start of that. Gives how many events that was,
+    /// and whether it came to the end.
     fn consume(
         &mut self,
         feed: Feed,
         slice: &Slice,
-        limit: u64,
         unpacker: &mut Unpacker,
     ) -> Result<(usize, bool), Fault> {
         let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
@@ -144,7 +134,7 @@ impl Task {
             return Ok((0, false));
         }
         let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);
-        let mut end = mark.end_offset().min(start + most as u64).min(limit);
+        let mut end = mark.end_offset().min(start + most as u64);
         // Stop before the record that the last instance failed at, so that all up to it commits.
         let is_here = |it: &mut Origin| (it.tag, it.shard) == (tag, shard) && it.offset < end;
         // If nothing comes before it there is no marker, which would pass for a sign of life.
@@ -233,7 +223,6 @@ impl Task {
         if !had_output && !self.step.outbox.is_empty() {
             self.meter.note_first_output(mark.stamp);
         }
-        self.pacing.note_processed(tag, offset);
         let reached = Reached { offset, stamp: mark.stamp, watermark, uncapped };
         self.inputs.reached.insert(&(tag, shard), reached);
         Ok(((offset - start) as usize, offset == mark.end_offset()))

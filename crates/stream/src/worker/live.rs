@@ -97,7 +97,7 @@ impl Live {
             check.finish(task);
         }
         let check = self.clock_check.take().or_else(|| ClockCheck::ask(link, task));
-        if task.poll_regrouped() {
+        if task.poll_rewound() {
             std::mem::replace(self, Self::open(link, task)).close(link);
         }
         self.clock_check = check;

@@ -233,35 +233,3 @@ fn known_issue_all_pairs_of_one_event_of_an_interval_join_are_one_commit() {
     send(&mut job, "left", [(7, 0)]);
     assert_rows_come_in_small_commits(job);
 }
-
-#[test]
-fn a_paced_interval_join_holds_less_and_makes_the_same_pairs() {
-    let paced = |job: &mut Job| {
-        pairs(job).write(Sink::json("out"));
-        job.pace(["left", "right"], Duration::from_secs(1), 1_000);
-    };
-    let events = |shift: Time| (0..3_000).map(move |n| (n % 5, 300 * Time::from(n) + shift));
-    for [first, second] in [[("left", 0), ("right", 100)], [("right", 100), ("left", 0)]] {
-        let outcome = |define: fn(&mut Job)| {
-            let mut job = rehearse(define, 1, 1);
-            send(&mut job, second.0, [(9, 0)]);
-            // State counts towards the limit once it has been committed.
-            send(&mut job, first.0, events(first.1).take(100));
-            job.run();
-            send(&mut job, first.0, events(first.1).skip(100));
-            job.run();
-            let held = job.state_bytes();
-            send(&mut job, second.0, events(second.1));
-            for _ in 0..5 {
-                (0..3).for_each(|_| _ = job.step());
-                job.crash();
-            }
-            let mut pairs = job.take::<(Event, Event)>("out");
-            pairs.sort_unstable();
-            (held, pairs)
-        };
-        let (plain, paced) = (outcome(|job| pairs(job).write(Sink::json("out"))), outcome(paced));
-        assert!(plain.1.len() == 3_000 && paced.1 == plain.1, "{} pairs", paced.1.len());
-        assert!(paced.0 < plain.0 / 2, "{} of {} bytes were held", paced.0, plain.0);
-    }
-}

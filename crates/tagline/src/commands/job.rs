@@ -80,18 +80,11 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             },
             format!("{}/{}", job.tasks_running, job.tasks),
             job.standbys.to_string(),
-            lag(job.lag, job.paced) + if job.tasks_unconfirmed > 0 { " (unconfirmed)" } else { "" },
+            job.lag.to_string() + if job.tasks_unconfirmed > 0 { " (unconfirmed)" } else { "" },
             list(job.params.iter().map(|(name, value)| format!("{name}={value}"))),
         ]
     });
     table(["JOB", "VERSION", "STATE", "TASKS", "STANDBYS", "LAG", "PARAMETERS"], rows)
-}
-
-fn lag(records: u64, paced: u64) -> String {
-    match paced {
-        0 => records.to_string(),
-        _ => format!("{records} ({paced} held back by pacing)"),
-    }
 }
 
 async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
@@ -121,7 +114,7 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
             },
             task.report.revision.to_string(),
             task.report.instance.to_string(),
-            lag(task.report.lag, task.report.paced),
+            task.report.lag.to_string(),
             list(task.report.watermark_ms.map(time)),
             task.report.error.clone().unwrap_or_default(),
         ]

@@ -132,22 +132,3 @@ async fn an_idle_job_is_not_stalled_without_a_worker_until_input_comes() {
     let status = status_when(&admin, "the log confirms the lag", is_confirmed).await;
     assert_eq!((status.jobs[0].lag, status.jobs[0].tasks_stalled), (2, 0));
 }
-
-#[tokio::test]
-async fn input_that_pacing_holds_back_is_called_so_and_is_no_stall() {
-    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
-    tagline(&cluster, "job start billing --partitions 1 --param pace-above=0");
-    tagline(&cluster, &format!("stream write clicks {}", json!({"heartbeat": true, "ts": 0})));
-    for ts in [0, 600_000, 600_001, 600_002] {
-        let event = json!({"impression_id": ts.to_string(), "advertiser": "a", "cpc": 1, "ts": ts});
-        tagline(&cluster, &format!("stream write impressions {event}"));
-    }
-    tokio::time::sleep(A_WHILE).await;
-    let admin = connect(&cluster).await;
-    let is_paced = |it: &Status| it.jobs.iter().any(|job| job.paced > 0);
-    let status = status_when(&admin, "input is paced", is_paced).await;
-    let job = &status.jobs[0];
-    assert_eq!((job.lag, job.paced, job.waiting_ms), (2, 2, 0));
-    assert!(status.warnings.iter().all(|it| it.contains("has windows or timers held back by")));
-    assert!(confirmed(&cluster, "job list").await.contains("2 held back by pacing"));
-}
