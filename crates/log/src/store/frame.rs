@@ -67,7 +67,7 @@ pub(super) enum Head {
     },
     /// In a value log. The data is an entry's.
     Value,
-    /// The shard's log may have lost anything, although this disk shows no damage.
+    /// The shard's log may have lost anything, although this disk shows no damage. Only format 18 wrote it.
     NoteLoss(ShardId),
 }
 
