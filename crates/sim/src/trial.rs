@@ -35,6 +35,8 @@ pub enum Subject {
     State,
     /// A job that finds most of its events in the wrong partitions. Some seeds grow, or lack memory.
     Forwarding,
+    /// A job whose watermark is far ahead, so that only age holds its expiring state and its join's.
+    Grace,
     /// A job whose upgrades change what it stores, and are rolled back or finalized at any moment.
     Releases,
     /// Idempotent producers, on shards that soon forget them.
@@ -96,6 +98,7 @@ impl Trial {
                     | Subject::State
                     | Subject::Releases
                     | Subject::Forwarding
+                    | Subject::Grace
                     | Subject::Retention
                     | Subject::Backup
             ));
@@ -121,6 +124,7 @@ impl Trial {
             | Subject::Bulk
             | Subject::State
             | Subject::Releases
+            | Subject::Grace
             | Subject::Forwarding => tasks::play(&mut world, self.subject),
         }));
         let ending = ending.unwrap_or_else(|panic| {

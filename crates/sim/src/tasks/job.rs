@@ -18,6 +18,8 @@ use tagline_stream::{
     Definition, Expiring, Job, Out, Partitioner, Process, Sink, Source, Table, Time, Timers, Window,
 };
 
+use super::grace::{late_payments, paired};
+
 pub(super) const TALLY: Definition = Definition::new("tally", tally);
 pub(super) const PAYMENTS: &str = "payments";
 pub(super) const COPIES: &str = "copies";
@@ -131,6 +133,7 @@ fn tally(job: &mut Job) {
     job.grace(Duration::ZERO);
     let has_bulk_input = job.param("bulk", false);
     let forwards = job.param("forwarding", false);
+    let is_late = job.param("late", false);
     let mut read = |stream| {
         let source = Source::json(stream).timed_by(|payment: &Payment| payment.time);
         job.read(source).filter(|payment| payment.account.is_some())
@@ -143,14 +146,13 @@ fn tally(job: &mut Job) {
     let accounts = counted.map(|payment| payment.account.unwrap_or_default());
 
     let payer = |noted: &Noted| noted.payment.account.unwrap_or_default();
-    let mut by_account = payments
-        .key_by(|payment| payment.partition)
-        .already_partitioned()
-        .process(|state| Clerk {
+    let payments = if is_late { late_payments(job) } else { payments };
+    let noted =
+        payments.key_by(|payment| payment.partition).already_partitioned().process(|state| Clerk {
             seen: state.table("seen"),
             amounts: state.expiring("amounts").on_demand(),
-        })
-        .key_by(payer);
+        });
+    let mut by_account = if is_late { paired(noted) } else { noted }.key_by(payer);
     if forwards {
         by_account = by_account.partitioned_by(Partitioner::Crc32).shuffled().key_by(payer);
     }

@@ -11,12 +11,14 @@ mod consumer;
 mod crowd;
 mod evolving_job;
 mod fleet;
+mod grace;
 mod growth;
 mod job;
 pub(crate) mod live_backup;
 mod producer;
 mod releases;
 mod threads;
+mod ticker;
 mod trial;
 mod worker;
 

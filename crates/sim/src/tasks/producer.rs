@@ -96,6 +96,12 @@ impl Producer {
         self.partitions.iter().all(|it| it.saved >= self.sent[it.tag.index() as usize].len())
     }
 
+    /// The time of the oldest payment that is not known to be saved.
+    pub fn oldest_unsaved(&self) -> Option<Time> {
+        let next = |it: &Partition| Some(self.sent[it.tag.index() as usize].get(it.saved)?.time);
+        self.partitions.iter().filter_map(next).min()
+    }
+
     pub fn close(&mut self) {
         self.is_closed = true;
     }

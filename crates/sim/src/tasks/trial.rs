@@ -21,7 +21,7 @@ const WORKERS: usize = 3;
 pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
     let is_growing = match subject {
         Subject::State | Subject::Forwarding | Subject::Releases => world.rng.random_ratio(1, 3),
-        _ => subject != Subject::Job,
+        _ => !matches!(subject, Subject::Job | Subject::Grace),
     };
     let mut nemesis = Nemesis::new(world);
     if world.rng.random() {
@@ -32,9 +32,10 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         Subject::Bulk => Deployment::with_bulk_input(world, setup),
         Subject::Forwarding => Deployment::with_forwarding(world, setup),
         Subject::Releases => Deployment::with_releases(world, setup),
+        Subject::Grace => Deployment::planned(world, setup, Some("late"), |_| {}),
         _ => Deployment::new(world, setup),
     };
-    if subject == Subject::State
+    if matches!(subject, Subject::State | Subject::Grace)
         || (matches!(subject, Subject::Forwarding | Subject::Releases) && world.rng.random())
     {
         deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
@@ -43,9 +44,12 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();
     let mut releaser = (subject == Subject::Releases).then(|| Releaser::new(world));
+    let ticker = (subject == Subject::Grace).then(|| manager.deployment.start_ticker(world));
 
-    let end = ms(world.rng.random_range(3000..7000));
+    // State goes some seconds after its age is over.
+    let end = ms(world.rng.random_range(3000..7000)) * if ticker.is_some() { 3 } else { 1 };
     while world.now() < end {
+        ticker.iter().for_each(|&ticker| manager.deployment.stay_within_grace(world, ticker));
         nemesis.torment(world);
         manager.meddle(world);
         releaser.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
@@ -61,6 +65,7 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
             manager.deployment.pay(world, partition, account);
         }
     }
+    ticker.iter().for_each(|&ticker| world.client(ticker).is_held = true);
     let mut deployment = manager.finish(world);
     releaser.into_iter().for_each(|it| it.finish(world, &mut deployment));
     nemesis.calm_down(world)?;

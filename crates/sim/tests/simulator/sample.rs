@@ -133,6 +133,13 @@ fn a_job_keeps_every_promise_while_its_state_changes_back_and_forth() {
 }
 
 #[test]
+fn a_job_keeps_every_promise_when_only_age_holds_its_state() {
+    let branches =
+        ["moved the index of cold", "loaded the index of cold", "a block's grace is over"];
+    passes_and_reaches(Subject::Grace, 8, &branches);
+}
+
+#[test]
 fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
     let branches = ["only the recent markers", "fetched a block", "cache lost or changed"];
     passes_and_reaches(Subject::State, 25, &branches);

@@ -127,6 +127,9 @@ impl Arena {
         let Some(number) = self.reviews.pop_due(self.clocks.cutoff, &self.ring) else {
             return false;
         };
+        if self.least_age() > 0 {
+            tracing::debug!(number, "a block's grace is over");
+        }
         self.retire(number);
         true
     }
