@@ -67,8 +67,8 @@ class Refusals(unittest.TestCase):
         with cluster.dead("node-2", "node-3"), cluster.by_hand() as start:
             wait_for("one node to be up", lambda: [node["id"] for node in survivor.status()["nodes"] if node["up"]] == [1])
             start("node-2")
-            wait_for("the remedy", lambda: any("tagline node vouch 2" in warning for warning in survivor.status()["warnings"]))
-            survivor.insist("node", "vouch", 2)
+            wait_for("the remedy", lambda: any("tagline recover" in warning for warning in survivor.status()["warnings"]))
+            survivor.insist("recover", "--lost", 3)
             self.assertEqual(survivor.insist("stream", "read", "t").stdout.splitlines(), ["kept"])
 
     def test_a_node_and_a_worker_go_on_while_nobody_reads_their_logs(self):

@@ -66,7 +66,7 @@ class Tools(unittest.TestCase):
         self.assertTrue(saved == (lines[: len(saved)] if answer.returncode else lines), f"{len(saved)} saved, and exit {answer.returncode}")
         self.assertEqual(bool(answer.returncode), bool(answer.stderr))
 
-    def test_on_a_secured_cluster_only_an_admin_of_all_may_vouch_and_only_health_needs_no_password(self):
+    def test_on_a_secured_cluster_only_an_admin_of_all_may_recover_and_only_health_needs_no_password(self):
         cluster = self.up("--secure")
         tls = cluster.folder / "tls" / "localhost"
         for name, *rights in (["root", "--admin", "*"], ["ann", "--admin", "ads"], ["rob", "--read", "*", "--write", "*"]):
@@ -74,7 +74,7 @@ class Tools(unittest.TestCase):
             login = ["--tls", tls, "--user", name]
             password = os.environ | {"TAGLINE_PASSWORD": PASSWORD}
             cluster.insist("status", *login, env=password)
-            self.assertEqual(cluster.command("node", "vouch", 1, *login, env=password).returncode == 0, name == "root", name)
+            self.assertEqual(cluster.command("recover", *login, env=password).returncode == 0, name == "root", name)
         trust = ssl.create_default_context(cafile=tls / "ca.pem")
         trust.verify_flags &= ~ssl.VERIFY_X509_STRICT
         for path in ("api/overview", "api/streams", "metrics", "healthz", "readyz"):

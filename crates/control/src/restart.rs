@@ -4,12 +4,12 @@
 //! one that witnessed its clean stop. So stopping a second node too early stops their shards until
 //! that one is back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tagline_log::protocol::{Inquiry, Reply};
-use tagline_log::{Failure, NodeId, Role, ShardId};
+use tagline_log::{NodeId, Role, ShardId};
 use tokio::time::{sleep, timeout};
 
 use crate::status::Status;
@@ -57,19 +57,6 @@ impl Admin {
                 "stopping, although some replicas will need both of their peers to return"
             );
         }
-    }
-
-    /// Gives an operator's word for a node's disk. The peers that it waits for are told first: one
-    /// that is only cut off from it may hold the record of a clean stop, which is about to be stale.
-    /// Unless it `is_forced`, the node [may refuse](Inquiry::VouchIfSafe).
-    pub async fn vouch(&self, node: NodeId, is_forced: bool) -> Result<Reply, Failure> {
-        let replicas = self.client().status(node).await?.replicas;
-        let silent = BTreeSet::from_iter(replicas.into_iter().flat_map(|it| it.waiting_for));
-        let hasty = self.client().with_patience(WITNESS_LIMIT);
-        join_all(silent.into_iter().map(|peer| hasty.inquire(peer, Inquiry::ForgetStop(node))))
-            .await;
-        let inquiry = if is_forced { Inquiry::Vouch } else { Inquiry::VouchIfSafe };
-        self.client().inquire(node, inquiry).await
     }
 
     /// Why stopping one more process now would cost more than it must. Empty if all is at rest.

@@ -22,6 +22,7 @@ mod policy;
 mod position;
 pub mod protocol;
 mod record;
+pub mod recovery;
 mod replica;
 mod shard;
 mod slice;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::packed_slices::PackedSlices;
+use crate::recovery::{Order, Progress, Survey};
 use crate::{Answer, Failure, Moved, NodeId, NodeStatus, Operation, ShardId, Stamp, Tag, Topology};
 
 /// The most that a subscription may have on its way or unread, in [weight](crate::Slice::weight).
@@ -114,11 +115,10 @@ pub enum Inquiry {
     Topology,
     /// Gets [`Reply::Status`].
     Status,
-    /// An operator's word that the node's disk has all that it ever acknowledged, so its returning
-    /// replicas may stop waiting for peers that are gone. Gets [`Reply::Status`].
-    Vouch,
     /// Reads what the node's replica of a shard has for a backup. Gets [`Reply::Backup`].
     Backup(ShardId, crate::BackupId, crate::BackupRead),
+    /// Gets [`Reply::Survey`].
+    Survey,
     /// Passed to the program that embeds the node. Gets [`Reply::Owner`].
     Owner(Bytes),
     /// Has the node hand over whatever it leads, now or in the next second. Gets [`Reply::Status`].
@@ -132,7 +132,7 @@ pub enum Inquiry {
     /// after five seconds. Gets [`Reply::Status`], in which none waits for a peer once that is done.
     PrepareToStop,
     /// The owner's word of an entry that each of these shards has committed. A leader whose log lacks
-    /// it refuses all calls until an operator vouches. Gets [`Reply::Status`].
+    /// it refuses all calls until the shard is recovered. Gets [`Reply::Status`].
     Milestones(Vec<(ShardId, crate::store::Committed)>),
     /// The owner's word that no shard from `shard` on had been made at some moment after the node
     /// gave a status with this count of [other processes](NodeStatus::other_processes). As a founder
@@ -143,12 +143,8 @@ pub enum Inquiry {
         /// The word has no effect if the node has heard of more since.
         other_processes: u64,
     },
-    /// Says that an operator is about to vouch for this peer, so that the record of its last clean
-    /// stop will be out of date. Gets [`Reply::Status`].
-    ForgetStop(crate::NodeId),
-    /// A [`Vouch`](Self::Vouch), unless that would [endanger](NodeStatus::endangered_by_vouch) a
-    /// replica. Gets [`Reply::Status`], which names such a replica if nothing was done.
-    VouchIfSafe,
+    /// One step of a recovery that an operator has confirmed. Gets [`Reply::Recovery`].
+    Recover(Order),
 }
 
 /// The outcome of an [`Inquiry`].
@@ -162,4 +158,8 @@ pub enum Reply {
     Owner(Option<Bytes>),
     /// Part of a backup.
     Backup(crate::BackupPart),
+    /// What a recovery must know of the node.
+    Survey(Box<Survey>),
+    /// What has come of a step of a recovery.
+    Recovery(Progress),
 }

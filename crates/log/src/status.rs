@@ -37,21 +37,6 @@ impl NodeStatus {
     pub fn enrolled_disk(&self) -> Option<DiskId> {
         self.replicas.iter().all(|it| it.is_enrolled).then_some(self.disk)
     }
-
-    /// A replica for which a vouch would be a false word. It would do without peers that have not
-    /// answered, although the node's disk is known not to be current.
-    pub fn endangered_by_vouch(&self) -> Option<&ReplicaStatus> {
-        let is_outdated = self.replicas.iter().any(|it| it.has_lost || it.is_rolled_back);
-        // One that awaits the only copy refuses a vouch. One that has a leader needs none, unless it
-        // has lost entries, and then the peer that it waits for may be that very leader. A returning
-        // one only remembers its leader.
-        let would_stop_waiting = |it: &&ReplicaStatus| {
-            !it.waiting_for.is_empty()
-                && (it.leader.is_none() || it.has_lost || it.role == Role::Returning)
-                && !it.awaits_only_copy
-        };
-        self.replicas.iter().find(would_stop_waiting).filter(|_| is_outdated)
-    }
 }
 
 /// What a node finds wrong with itself, and not with most of its peers.
@@ -81,6 +66,8 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     /// The voters, as of the last entry that it applied.
     pub voters: Vec<NodeId>,
+    /// The groups of which a decision takes a majority each: two while voters change, and else one.
+    pub voter_groups: Vec<Vec<NodeId>>,
     /// The members that do not vote yet.
     pub learners: Vec<NodeId>,
     /// The Raft index of the last entry that it applied.
@@ -117,8 +104,6 @@ pub struct ReplicaStatus {
     pub clock_notice: Option<ClockNotice>,
     /// The running peers whose logs are of another history than its own. It treats them as dead.
     pub conflicts_with: Vec<NodeId>,
-    /// Whether it is empty, and peers that it waits for may alone have some commits. Vouching is no help.
-    pub awaits_only_copy: bool,
     /// Whether its disk is known to have lost entries, or is not the one that has its node's vote.
     pub has_lost: bool,
     /// Whether the shard's log names its disk. Until then it only answers polls.
@@ -147,7 +132,8 @@ pub enum Role {
     /// It takes appends.
     Leader,
     /// Its disk is damaged, or is not the one that the shard knows, and so are too many of its
-    /// peers'. It backs no leader until the right disks are back, or an operator gives them up.
+    /// peers'. It backs no leader until the right disks are back, or the shard is
+    /// [recovered](crate::recovery). A replica in the middle of a recovery has this role too.
     Stranded,
     /// It serves no client until it is mended. [`ReplicaStatus::halt`] says why.
     Halted,

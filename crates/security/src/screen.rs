@@ -41,9 +41,8 @@ impl Screen {
             Request::Inquire(_, Inquiry::Topology | Inquiry::Status) => None,
             Request::Inquire(
                 id,
-                Inquiry::Vouch
-                | Inquiry::VouchIfSafe
-                | Inquiry::ForgetStop(_)
+                Inquiry::Survey
+                | Inquiry::Recover(_)
                 | Inquiry::StepDown
                 | Inquiry::PrepareToStop
                 | Inquiry::Skip(..)

@@ -45,6 +45,8 @@ pub struct History {
     pub accepted_clocks: Vec<(ShardId, Acceptance)>,
     /// The times to which a replica was seen to set its shard's time back, and when.
     pub lows: Vec<(ShardId, u64, Duration)>,
+    /// The recoveries that an operator has confirmed.
+    pub recoveries: Vec<tagline_log::recovery::Recovery>,
 }
 
 macro_rules! index {

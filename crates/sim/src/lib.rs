@@ -23,6 +23,7 @@ mod nemesis;
 mod operator;
 mod porter;
 mod reaper;
+mod recovery;
 mod restore;
 mod retention;
 mod room;
@@ -49,7 +50,8 @@ pub use trace::{Coverage, Verbosity};
 pub use trial::{Outcome, Subject, Trial};
 pub use user::{Outline, User};
 pub use world::{
-    ClientId, Packets, Party, Program, Purpose, Shape, Stop, Usage, Visit, Weather, World,
+    ClientId, Packets, Party, Program, Purpose, RecoverCommand, Shape, Stop, Usage, Visit, Weather,
+    World,
 };
 
 /// So many milliseconds.

@@ -20,8 +20,8 @@ use crate::{Breach, Operator, Party, Stop, Weather, World, ms};
 
 const ROOMY_BYTES: u64 = 1 << 40;
 const HOUR_MS: i64 = 3_600_000;
-/// How long an operator gives the cluster to recover by itself before vouching for any disk.
-const VOUCH_AFTER: Duration = ms(4000);
+/// How long an operator gives the cluster to recover by itself before each `tagline recover`.
+const RECOVER_AFTER: Duration = ms(4000);
 /// The least time that a mild fault lasts.
 const SICKNESS_TIME: Duration = ms(1000);
 
@@ -164,7 +164,7 @@ impl Nemesis {
         world: &mut World,
         mut tend: impl FnMut(&mut Self, &mut World),
     ) -> Result<(), Breach> {
-        let (vouch_from, mut content_from) = (world.now() + VOUCH_AFTER, world.now());
+        let (mut recover_from, mut content_from) = (world.now() + RECOVER_AFTER, world.now());
         // One bad clock must never need an operator.
         if self.bad_clock.is_none() {
             world.accept_clocks_from_now_on();
@@ -172,8 +172,9 @@ impl Nemesis {
         expect(world, "the cluster to recover", |world| {
             tend(self, world);
             self.relent(world);
-            if world.now() >= vouch_from {
-                self.operator.vouch_where_needed(world);
+            if world.now() >= recover_from {
+                self.operator.recover_where_needed(world);
+                recover_from = world.now() + RECOVER_AFTER;
             }
             // It has to last: a node may be about to exit over an fsync that has just failed.
             if !self.operator.is_content(world) {

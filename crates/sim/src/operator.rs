@@ -77,19 +77,16 @@ impl Operator {
         });
     }
 
-    /// Vouches for each sound disk that waits only for machines that are gone, as `status` advises.
-    /// A shard that has a leader must do without.
-    pub(crate) fn vouch_where_needed(&self, world: &mut World) {
-        let shards = world.topology().shards.keys().copied();
-        let leaderless: Vec<_> = shards.filter(|&shard| world.leader(shard).is_none()).collect();
-        let is_stuck = |it: &ReplicaStatus| {
-            let are_gone = it.waiting_for.iter().all(|peer| self.destroyed.contains(peer));
-            leaderless.contains(&it.shard) && !it.waiting_for.is_empty() && are_gone
-        };
-        for node in world.nodes().filter(|node| !self.harmed.contains_key(node)) {
-            if world.node(node).is_some_and(|it| it.status().replicas.iter().any(is_stuck)) {
-                world.vouch(node);
-            }
+    /// Recovers the shards that wait only for machines that are gone, as `status` advises.
+    pub(crate) fn recover_where_needed(&self, world: &mut World) {
+        if self.destroyed.is_empty() {
+            return;
+        }
+        let mut plan = world.plan_recovery();
+        plan.shards.retain(|shard| !shard.lost.is_empty());
+        if plan.lost_nodes().is_subset(&self.destroyed) {
+            // If a node fails meanwhile, the next round makes another plan.
+            _ = world.confirm(&plan);
         }
     }
 

@@ -14,7 +14,7 @@ use crate::reaper::Reaper;
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    forgetting, judge, minority, ms, restore, retention, room, tasks,
+    forgetting, judge, minority, ms, recovery, restore, retention, room, tasks,
 };
 
 /// What a trial puts under load.
@@ -51,6 +51,8 @@ pub enum Subject {
     Room,
     /// A job that grows while backups and cold copies are taken, and then a cluster restored from one.
     Backup,
+    /// The log, after the loss of any number of disks. Its operator recovers it, and may be wrong.
+    Recovery,
 }
 
 /// A run that has yet to be made.
@@ -118,6 +120,7 @@ impl Trial {
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Backup => tasks::live_backup::play(&mut world),
+            Subject::Recovery => recovery::play(&mut world, &history),
             Subject::Room => room::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job
             | Subject::Growth
@@ -133,6 +136,7 @@ impl Trial {
             Err(Breach { promise: Promise::Invariants, story })
         });
         history.borrow_mut().accepted_clocks = world.accepted_clocks();
+        history.borrow_mut().recoveries = world.recoveries().to_vec();
         history.borrow_mut().lows = world.lows.clone();
         let history = history.borrow();
         tally(&mut world, &history);

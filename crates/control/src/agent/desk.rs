@@ -183,7 +183,7 @@ impl Desk {
         term.map_or(Fuse::terminated(), |term| {
             let first_branch = (!self.was_heard.load(Ordering::Relaxed)).then_some(self.process_id);
             let (client, cluster) = (self.client.clone(), self.cluster.clone());
-            Office::take(client, cluster, term, self.epoch, first_branch).boxed().fuse()
+            Office::take(client, self.id, cluster, term, self.epoch, first_branch).boxed().fuse()
         })
     }
 

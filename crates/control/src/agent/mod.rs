@@ -199,11 +199,12 @@ async fn send_beat(
     let status = admin.client().status(id).await.ok()?;
     let node = Node { disk: status.enrolled_disk(), ..node.clone() };
     let milestones = offers.due(&status);
-    let led =
-        status.replicas.into_iter().filter(|it| it.role == Role::Leader && it.learners.is_empty());
-    let voters = led.map(|replica| (replica.shard, replica.voters)).collect();
+    let leads = status.replicas.iter().filter(|it| it.role == Role::Leader);
+    let led = leads.clone().map(|replica| replica.shard).collect();
+    let settled = leads.filter(|replica| replica.learners.is_empty());
+    let voters = settled.map(|replica| (replica.shard, replica.voters.clone())).collect();
     let (topology_version, symptom) = (status.topology_version, status.symptom);
-    let beat = NodeBeat { id, node, topology_version, voters, symptom, milestones };
+    let beat = NodeBeat { id, node, topology_version, voters, symptom, led, milestones };
     if last.as_ref().is_some_and(|(_, last)| *last == beat) {
         return Some(Reply::Noted);
     }

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tagline_log::{
-    Appended, Client, Command, Failure, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
+    Appended, Client, Command, Failure, NodeId, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
     WriterSpec,
 };
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::later_catalogs::LaterCatalogs;
+use super::later_catalogs::{self, LaterCatalogs};
 use super::mover::Mover;
 use super::recall::Recall;
 use super::{RETRY_PAUSE, policies};
@@ -46,6 +46,7 @@ impl Office {
     /// given the id of the branch that it will begin.
     pub async fn take(
         client: Client,
+        node: NodeId,
         cluster: String,
         term: u64,
         epoch: Instant,
@@ -55,7 +56,9 @@ impl Office {
         let spec = WriterSpec { id, home, claim: term, reserved: true };
         loop {
             if let Ok(writer) = client.writer(spec).await
-                && let Some((catalog, run)) = inherit(&client, &cluster, &writer).await
+                && let Some((mut catalog, run)) = inherit(&client, &cluster, &writer).await
+                && let Ok(recovery) =
+                    later_catalogs::after_recovery(&client, node, &mut catalog).await
             {
                 let ask = |branch| LaterCatalogs::ask(&client, &catalog, branch);
                 let mut later_catalogs = first_branch.map(ask).unwrap_or_default();
@@ -65,6 +68,7 @@ impl Office {
                     Some(run) => Controller::resume(epoch.elapsed(), catalog, run.bytes),
                     None => Controller::new(epoch.elapsed(), catalog),
                 };
+                recovery.into_iter().for_each(|branch| controller.branch_after_recovery(branch));
                 controller.offer_decoy_key(rand::random());
                 later.iter().for_each(|it| controller.adopt_milestones(it));
                 return Self {

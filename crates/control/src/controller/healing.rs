@@ -22,6 +22,8 @@ pub(crate) struct Healer {
     /// controller counts against nobody.
     silent: BTreeMap<NodeId, u32>,
     heard: BTreeSet<NodeId>,
+    /// The shards that each node led at its last beat.
+    led: BTreeMap<NodeId, Vec<ShardId>>,
     /// The moves under way, each with a version of the topology since which it has been the same.
     moves: BTreeMap<ShardId, (Placement, u64)>,
     next_round: Duration,
@@ -33,8 +35,16 @@ pub(crate) struct Healer {
 
 impl Healer {
     pub fn new(now: Duration) -> Self {
-        let (silent, heard, moves) = Default::default();
-        Self { silent, heard, moves, next_round: now + ROUND, planned_for: None, is_content: false }
+        let (silent, heard, led, moves) = Default::default();
+        Self {
+            silent,
+            heard,
+            led,
+            moves,
+            next_round: now + ROUND,
+            planned_for: None,
+            is_content: false,
+        }
     }
 
     /// Whether shards will stay where they are. A node that has just joined may change that.
@@ -52,6 +62,7 @@ impl Healer {
     /// Notes a beat, and ends the moves that it reports complete.
     pub fn handle_beat(&mut self, catalog: &Catalog, beat: &NodeBeat) -> Vec<Change> {
         self.silent.insert(beat.id, 0);
+        self.led.insert(beat.id, beat.led.clone());
         if self.heard.insert(beat.id) {
             (self.is_content, self.planned_for) = (false, None);
         }
@@ -113,6 +124,7 @@ impl Healer {
             fresh: nodes().filter(is_fresh).collect(),
             dead: nodes().filter(|id| silence(id) > dead_after).collect(),
             shunned,
+            led: nodes().filter(is_fresh).flat_map(|id| self.led[&id].clone()).collect(),
         }
     }
 }

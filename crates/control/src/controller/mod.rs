@@ -153,6 +153,15 @@ impl Controller {
         }
     }
 
+    /// Gets ahead of whatever a recovery of the control shard has lost. Nodes that ran on through it
+    /// may have had later versions of the catalog, and take no lower one.
+    pub fn branch_after_recovery(&mut self, branch: u64) {
+        const VERSION_JUMP: u64 = 1 << 24;
+        let version = self.scribe.ahead().version + VERSION_JUMP;
+        self.scribe.stage([Change::SkipVersion(version), Change::Branch(branch)]);
+        self.scribe.start_afresh();
+    }
+
     /// Drafts a snapshot, because the log has an entry that cannot be decoded. Until that is saved,
     /// no node can read a later change, and no other controller can take over.
     pub fn handle_undecodable(&mut self) {

@@ -21,6 +21,8 @@ pub(super) struct NodeHealth {
     pub dead: BTreeSet<NodeId>,
     /// Those that should not lead, because [workers cannot reach them](super::cut_workers).
     pub shunned: BTreeSet<NodeId>,
+    /// The shards that the fresh nodes lead.
+    pub led: BTreeSet<ShardId>,
 }
 
 /// The shards whose placement should change now, each with the new one.
@@ -58,6 +60,7 @@ struct Planner<'a> {
     fresh: &'a BTreeSet<NodeId>,
     dead: &'a BTreeSet<NodeId>,
     shunned: &'a BTreeSet<NodeId>,
+    led: &'a BTreeSet<ShardId>,
     loads: BTreeMap<NodeId, Load>,
     /// Of how many data shards each node is the preferred leader.
     leads: BTreeMap<NodeId, usize>,
@@ -67,9 +70,9 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, shunned }: &'a NodeHealth) -> Self {
+    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, shunned, led }: &'a NodeHealth) -> Self {
         let (loads, leads, spares, steps) = Default::default();
-        let mut planner = Self { catalog, fresh, dead, shunned, loads, leads, spares, steps };
+        let mut planner = Self { catalog, fresh, dead, shunned, led, loads, leads, spares, steps };
         catalog.nodes.keys().for_each(|&node| planner.change_load(node, |_| {}));
         for (&shard, place) in &catalog.shards {
             planner.count(shard, place, !place.leaving.is_empty());
@@ -143,11 +146,12 @@ impl<'a> Planner<'a> {
         best.map(|&(_, id)| id)
     }
 
-    /// A dead replica can only be voted out by a living majority.
-    fn replacement(&self, _: ShardId, place: &Placement) -> Option<Placement> {
+    /// A dead replica can only be voted out by a living majority. After a recovery that may be one node.
+    fn replacement(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
         let old = *place.replicas.iter().find(|id| self.dead.contains(id))?;
         let alive = place.holders().filter(|id| self.fresh.contains(id)).count();
-        let new = self.spare(place, old).filter(|_| alive > place.replicas.len() / 2)?;
+        let has_majority = alive > place.replicas.len() / 2 || self.led.contains(&shard);
+        let new = self.spare(place, old).filter(|_| has_majority)?;
         Some(replaced(place, old, new))
     }
 

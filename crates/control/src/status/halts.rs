@@ -10,22 +10,6 @@ pub(super) fn warnings(
 ) -> Vec<String> {
     let mut warnings = Vec::new();
     for (node, replica) in replicas {
-        let silent =
-            replica.waiting_for.iter().find(|&peer| replicas.iter().all(|it| it.0 != *peer));
-        warnings.extend(silent.filter(|_| replica.awaits_only_copy).map(|peer| {
-            format!(
-                "node {node} has no copy of shard {shard} yet, and waits for node {peer}, which may \
-                 have the only copy of some records. Bring that node back. If its disk is lost, start \
-                 it on an empty folder"
-            )
-        }));
-        if replica.is_rolled_back {
-            warnings.push(format!(
-                "shard {shard} has stopped: it lacks records that it had committed, so its replicas \
-                 have been rolled back. Put their latest disks back, or restore every node from \
-                 backups of one moment. To go on without those records, run `tagline node vouch {node}`"
-            ));
-        }
         if !replica.conflicts_with.is_empty() && replica.leader.is_none() {
             let peers = Vec::from_iter(replica.conflicts_with.iter().map(NodeId::to_string));
             warnings.push(format!(

@@ -14,7 +14,7 @@ pub(super) fn warnings(
     catalog: &Catalog,
 ) -> Vec<String> {
     let leaders = replicas.iter().filter(|(_, it)| it.role == Role::Leader);
-    let Some((node, leader)) = leaders.max_by_key(|(_, it)| it.term) else { return Vec::new() };
+    let Some((_, leader)) = leaders.max_by_key(|(_, it)| it.term) else { return Vec::new() };
     let tags = BTreeSet::from_iter(leader.lost.iter().map(|it| it.tag));
     let streams = BTreeSet::from_iter(
         tags.iter().map(|tag| catalog.stream_in(tag.space()).map(|it| it.name.as_str())),
@@ -23,7 +23,7 @@ pub(super) fn warnings(
         Some(name) => format!(
             "every replica of shard {shard} has lost some records of stream {name} to damage, and \
              readers stop before them. Back up the folders. To go on without those records, run \
-             `tagline node vouch {node}`"
+             `tagline recover`"
         ),
         None => format!(
             "every replica of shard {shard} has lost some of a job's state, or of the cluster's own, \

@@ -6,6 +6,7 @@ mod halts;
 mod inputs;
 mod losses;
 mod stalls;
+mod stops;
 mod survey;
 
 use std::collections::BTreeMap;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, certificates, halts, losses,
+    stops,
 };
 use crate::protocol::Sightings;
 use crate::{
@@ -286,6 +287,12 @@ impl Survey {
 
     fn warnings(&self, shards: &[ShardStatus]) -> Vec<String> {
         let mut warnings = Vec::new();
+        // These come first, since `tagline wait` shows only the first few.
+        for (&id, place) in &self.catalog.shards {
+            let (replicas, answers) =
+                (Vec::from_iter(self.replicas(id)), |it| self.nodes.contains_key(&it));
+            warnings.extend(stops::warning(id, place, &replicas, answers));
+        }
         for shard in shards.iter().filter(|shard| shard.leader.is_none()) {
             warnings.push(match shard.id {
                 ShardId::CONTROL => "shard 0 has no leader: running jobs and clients go on, but \
@@ -327,31 +334,7 @@ impl Survey {
             ));
         }
         for (id, node) in &self.nodes {
-            let returning =
-                node.replicas.iter().filter(|it| it.leader.is_none() && !it.awaits_only_copy);
-            let mut absent: Vec<_> = returning.flat_map(|it| &it.waiting_for).collect();
-            absent.retain(|peer| !self.nodes.contains_key(peer));
-            absent.sort_unstable();
-            absent.dedup();
-            warnings.extend(absent.into_iter().map(|peer| {
-                format!(
-                    "node {id} has restarted, and cannot vote until node {peer} confirms that its \
-                     disk is not out of date. If node {peer} is gone for good, and node {id}'s disk \
-                     was neither wiped nor restored from a backup, run `tagline node vouch {id}`"
-                )
-            }));
             warnings.extend(super::disks::warning(node));
-            let stranded =
-                node.replicas.iter().filter(|it| it.role == log::Role::Stranded && it.is_enrolled);
-            warnings.extend(stranded.map(|ReplicaStatus { shard, leader, .. }| {
-                let trouble = if leader.is_some() { "cannot finish its move" } else { "has stopped" };
-                format!(
-                    "shard {shard} {trouble}: node {id}'s disk is damaged or has come back empty, \
-                     and too few others are sound to tell whether acknowledged records are lost. If \
-                     it is only not mounted, restart the node on it. To go on with what is left, \
-                     and delete what node {id} could not read, run `tagline node vouch {id}`"
-                )
-            }));
             warnings.extend(node.symptom.map(|symptom| {
                 format!("node {id} avoids leading, because {symptom}: check its machine")
             }));

@@ -321,12 +321,23 @@ impl World {
                 place.replicas.iter().find(|it| self.live_nodes.contains_key(it)) == Some(&id)
             });
             let led = led.filter(|_| !self.is_copying);
-            let voters = led.map(|(&shard, place)| (shard, place.replicas.clone())).collect();
+            let voters = Vec::from_iter(led.map(|(&shard, place)| (shard, place.replicas.clone())));
             let topology_version = self.catalog.topology_version();
             let asker = self.asker();
             let symptom = self.symptoms.get(&id).copied();
-            let beat =
-                NodeBeat { id, node, topology_version, voters, symptom, milestones: Vec::new() };
+            let has_majority = |group: &[NodeId]| {
+                2 * group.iter().filter(|it| self.live_nodes.contains_key(it)).count() > group.len()
+            };
+            let led = voters.iter().filter(|it| has_majority(&it.1)).map(|it| it.0).collect();
+            let beat = NodeBeat {
+                id,
+                node,
+                topology_version,
+                voters,
+                symptom,
+                led,
+                milestones: Vec::new(),
+            };
             self.controller.handle_node(self.now, asker, &beat);
         }
     }

@@ -12,6 +12,7 @@ use super::push_limit::PushLimiter;
 use super::{ConnectionId, Now, Output, Route, Tuning};
 use crate::health::{FRESH_TICKS, Fitness, Health, Vitals};
 use crate::protocol::{End, RequestId, Response};
+use crate::recovery::KnownRecoveries;
 use crate::replica::{Errand, Letter};
 use crate::store::{Space, Store, Ticket};
 use crate::{Answer, Failure, NodeId, Placement, ShardId, Topology};
@@ -40,6 +41,7 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub topology: Topology,
     pub store: Store,
+    pub recoveries: KnownRecoveries,
     pub health: Health,
     pub rng: SmallRng,
     pub ticks: u64,
@@ -225,7 +227,9 @@ impl Context {
         let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
         let (space, vitals) = (self.store.space(), self.health.vitals);
         let losses = self.peers.get_mut(&to).map_or(0, |it| std::mem::take(&mut it.untold_losses));
-        let envelope = Envelope { wall_ns, space, vitals, losses, topology_version, contents };
+        let recoveries = self.recoveries.digest();
+        let envelope =
+            Envelope { wall_ns, space, vitals, losses, topology_version, recoveries, contents };
         self.outputs.push_back(Output::Send { to, route, envelope });
     }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use super::context::Peer;
 use crate::health::Vitals;
+use crate::recovery::Recovery;
 use crate::replica::Letter;
 use crate::store::Space;
 use crate::{ClientContact, NodeId, ShardId, Sighting, Topology};
@@ -21,6 +22,8 @@ pub struct Envelope {
     /// How many segments the sender has had to send to the receiver again since it last said.
     pub(super) losses: u8,
     pub(super) topology_version: u64,
+    /// The digest of the recoveries that the sender knows of.
+    pub(super) recoveries: u64,
     pub(super) contents: Contents,
 }
 
@@ -37,6 +40,8 @@ pub(super) enum Contents {
     Probe {
         echoes: u8,
     },
+    /// The last of each shard.
+    Recoveries(Vec<Recovery>),
 }
 
 impl Envelope {
@@ -61,7 +66,7 @@ impl Envelope {
         match &self.contents {
             Contents::Letter(_, letter) => !letter.may_go_unanswered(),
             Contents::Topology(_) => true,
-            Contents::Receipt | Contents::Sightings(_) => false,
+            Contents::Receipt | Contents::Sightings(_) | Contents::Recoveries(_) => false,
             Contents::Probe { echoes } => *echoes > 0,
         }
     }
@@ -79,11 +84,14 @@ pub enum Route {
 impl Node {
     /// Takes in a message from another node.
     pub fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
-        let cx = &mut self.context;
         // Only a node of the same cluster can send one.
-        if from == cx.me || !cx.begin_writing() {
+        if from == self.context.me
+            || !self.context.begin_writing()
+            || !self.agrees_on_recoveries(from, &envelope)
+        {
             return;
         }
+        let cx = &mut self.context;
         let epoch_ns = envelope.wall_ns.saturating_sub(cx.running_time().as_nanos() as u64);
         let known = cx.peers.get(&from);
         let mut told_topology_tick = known.and_then(|peer| peer.told_topology_tick);
@@ -106,7 +114,7 @@ impl Node {
             _ if !cx.heeds(from) => {}
             Contents::Topology(topology) if topology.conflicts_with(&cx.topology) => {}
             Contents::Topology(topology) => self.set_topology(topology),
-            Contents::Receipt | Contents::Sightings(_) => {}
+            Contents::Receipt | Contents::Sightings(_) | Contents::Recoveries(_) => {}
             Contents::Probe { echoes } => cx.echo_probe(from, echoes),
             Contents::Letter(shard, letter) => {
                 if self.replicas.get(&shard).is_some_and(|it| it.is_shown_rewound(from, &letter)) {
@@ -115,6 +123,7 @@ impl Node {
                     // It may also have forgotten its part in a shard that was made since.
                     self.first_unmade_shard = None;
                     self.other_processes += 1;
+                    self.was_rewound = true;
                 }
                 if let Some(replica) = self.replicas.get_mut(&shard) {
                     replica.handle_letter(from, letter, cx);

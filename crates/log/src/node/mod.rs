@@ -9,6 +9,7 @@ mod copy_pacer;
 mod envelope;
 mod probes;
 mod push_limit;
+mod recoveries;
 mod requests;
 mod tuning;
 
@@ -108,6 +109,10 @@ pub struct Node {
     /// No process of this node has had a replica of any shard from this one on.
     first_unmade_shard: Option<ShardId>,
     other_processes: u64,
+    /// Whether this process has found that it went back in time.
+    was_rewound: bool,
+    /// Whether a recovery has given up its disk, so that it is about to be stopped.
+    is_given_up: bool,
 }
 
 impl Node {
@@ -139,6 +144,7 @@ impl Node {
             tuning: config.tuning,
             topology,
             store,
+            recoveries: Default::default(),
             health: Health::default(),
             rng: SmallRng::seed_from_u64(seed),
             ticks: 0,
@@ -173,8 +179,11 @@ impl Node {
             certificate_expiry_s: None,
             first_unmade_shard: None,
             other_processes: 0,
+            was_rewound: false,
+            is_given_up: false,
         };
         node.follow_topology();
+        node.announce_saved_recoveries();
         Ok(node)
     }
 
@@ -237,6 +246,13 @@ impl Node {
         }
     }
 
+    /// Has every replica do without its silent peers, which is unsafe. The simulator plants this as a
+    /// bug, to show that its scenarios do need the poll.
+    #[doc(hidden)]
+    pub fn plant_trust_in_disk(&mut self) {
+        self.replicas.values_mut().for_each(Replica::note_first_life);
+    }
+
     /// Tells the node the time. Call it before handing in anything else that has just happened.
     pub fn set_time(&mut self, now: Now) {
         self.context.set_time(now);
@@ -275,6 +291,7 @@ impl Node {
             tracing::info!("all that the damaged folder may have lost is made up for");
             cx.store.regain_track();
         }
+        self.tick_recoveries();
     }
 
     /// Takes in the result of an [`Output::Job`].

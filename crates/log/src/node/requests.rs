@@ -115,18 +115,8 @@ impl Node {
         let reply = match inquiry {
             Inquiry::Topology => Reply::Topology(self.context.topology.clone()),
             Inquiry::Status => Reply::Status(self.status()),
-            Inquiry::VouchIfSafe if self.status().endangered_by_vouch().is_some() => {
-                Reply::Status(self.status())
-            }
-            Inquiry::Vouch | Inquiry::VouchIfSafe if !self.context.begin_writing() => return,
-            Inquiry::Vouch | Inquiry::VouchIfSafe => {
-                self.replicas.values_mut().for_each(|replica| replica.vouch(&mut self.context));
-                Reply::Status(self.status())
-            }
-            Inquiry::ForgetStop(peer) => {
-                self.replicas.values_mut().for_each(|replica| replica.forget_stop(peer));
-                Reply::Status(self.status())
-            }
+            Inquiry::Survey => Reply::Survey(self.survey().into()),
+            Inquiry::Recover(order) => Reply::Recovery(self.handle_recovery_order(order)),
             Inquiry::StepDown => {
                 self.context.shuns_lead_until = self.context.ticks + STEP_DOWN_TICKS;
                 Reply::Status(self.status())

@@ -199,7 +199,6 @@ impl Replica {
     /// pre-vote fails and nothing is disturbed.
     pub fn handle_peer_lost(&mut self, peer: NodeId, cx: &Context) {
         self.raft.report_unreachable(peer.0.into());
-        self.witness.note_closed(peer, cx.time());
         if self.leader().is_some_and(|leader| leader == peer || leader == cx.me)
             && self.state.members.voters.contains(&peer)
         {
@@ -283,7 +282,7 @@ impl Replica {
             // has committed of it is on enough of the voters.
             let can_campaign = self.raft.raft.promotable() && !self.has_diverged();
             let end = if can_campaign { self.log_end() } else { self.applied };
-            let is_sound = self.is_sound() || self.standing.is_taken_for_current;
+            let is_sound = self.is_sound();
             let has_lost = self.standing.lost.is_some();
             let topology_version = cx.topology.version;
             let stop = self.stop_record_for(to, cx.me);
@@ -306,12 +305,19 @@ impl Replica {
     }
 
     pub(super) fn conclude_poll(&mut self, cx: &mut Context) {
-        if !self.standing.is_polling() || !self.judge_disks(cx.me) {
+        if !self.standing.is_polling()
+            || !self.judge_disks(cx.me)
+            || self.is_kept_out_by_recovery(cx)
+        {
             return;
         }
         let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
         let (own, members) = (self.log_end(), &self.state.members);
-        let Some(term) = self.standing.conclude(own, members, &upcoming, placement) else { return };
+        let concluded = match self.recovery.is_first(self.life) && !self.standing.is_cleared() {
+            true => Some(self.standing.conclude_after_recovery()),
+            false => self.standing.conclude(own, members, &upcoming, placement),
+        };
+        let Some(term) = concluded else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);
         self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
@@ -324,8 +330,7 @@ impl Replica {
     /// Leaves Raft and returns in a new life, since another process may have acted in its name.
     pub fn poll_afresh(&mut self, cx: &mut Context) {
         self.standing.is_first_life = false;
-        // An operator's word has yet to take effect while the shard has not been seen at work.
-        if self.peers(cx).is_empty() || self.standing.is_vouched && !self.is_warm {
+        if self.peers(cx).is_empty() {
             return;
         }
         // A witness shows its record to one life only, so one that is still polling goes on.
@@ -346,32 +351,7 @@ impl Replica {
     }
 
     /// Whether its loss is one that no peer can make up for.
-    pub(super) fn needs_vouching(&self) -> bool {
+    pub(super) fn is_stranded(&self) -> bool {
         self.standing.is_stranded() && self.leader().is_none()
-    }
-
-    /// A vouch is for all of a node's replicas. One that is catching up from a leader goes on doubting
-    /// its disk. One that is out of Raft takes nothing from a leader, and never forgets the last it knew.
-    fn heeds_vouch(&self) -> bool {
-        let has_leader = self.standing.is_cleared() && self.leader().is_some();
-        let is_being_mended = has_leader && !self.standing.is_stranded();
-        self.is_rolled_back() || !self.is_sound() && !is_being_mended
-    }
-
-    /// Ends the wait for peers, on an operator's word.
-    pub fn vouch(&mut self, cx: &mut Context) {
-        if self.peers_in_conflict(cx).len() > self.standing.poll().answers() {
-            tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but most of the peers that answer have another history");
-        } else if self.standing.awaits_only_copy(self.log_end(), cx.placement(self.shard)) {
-            tracing::error!(shard = %self.shard, "an operator has vouched for this disk, but it is empty, and a silent peer may have the only copy");
-        } else if self.heeds_vouch() && self.stopping.is_none() {
-            tracing::warn!(shard = %self.shard, "an operator has vouched for this disk");
-            if self.has_lost() {
-                self.forget_past(cx);
-            }
-            self.standing.vouch();
-            self.conclude_poll(cx);
-            cx.store.forget_loss(self.shard);
-        }
     }
 }

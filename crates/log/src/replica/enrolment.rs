@@ -86,7 +86,6 @@ impl Replica {
         let has_lost = |node| self.standing.reports().any(|(of, it)| of == node && it.has_lost);
         self.standing.disk = match since {
             Some(since) => DiskStanding::Enrolled(since.index),
-            None if self.standing.is_vouched => DiskStanding::Enrolled(u64::MAX),
             None if !members.voters.contains(&me) => DiskStanding::Joining,
             None if members.is_quorum(|it| it != me && !has_lost(it)) => DiskStanding::Replacing,
             None => DiskStanding::Stranded,

@@ -103,7 +103,7 @@ impl Replica {
         self.past.is_none_or(|past| self.has_entry(past))
     }
 
-    fn has_entry(&self, entry: Committed) -> bool {
+    pub(super) fn has_entry(&self, entry: Committed) -> bool {
         let end = self.log_end();
         end.index >= entry.end.index && !self.lineage().0.rules_out(end, entry)
     }
@@ -138,7 +138,7 @@ impl Replica {
         }
     }
 
-    /// Gives up entries that damage has taken from too many replicas.
+    /// Gives up entries that its log lacks.
     pub(super) fn forget_past(&mut self, cx: &mut Context) {
         (self.past, self.ballot.0.committed) = (None, None);
         self.ballot.0.losses += 1;
@@ -156,7 +156,14 @@ impl Replica {
         let is_lacking = |milestone: Committed| {
             self.applied < milestone.end || self.state.lineage.rules_out(self.applied, milestone)
         };
-        self.milestone.is_some_and(is_lacking) && !self.standing.is_vouched
+        self.commit_point().is_some_and(is_lacking)
+    }
+
+    /// Its milestone, unless that is from before a recovery whose operator accepted a loss.
+    pub(super) fn commit_point(&self) -> Option<Committed> {
+        let mut recoveries = self.state.recoveries.iter();
+        self.milestone
+            .filter(|entry| !recoveries.any(|it| it.accepts_loss && entry.end.term < it.term))
     }
 
     pub(super) fn note_conflict(&mut self, peer: NodeId) {

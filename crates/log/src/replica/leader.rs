@@ -195,7 +195,9 @@ impl Replica {
     pub(super) fn propose(&mut self, cx: &mut Context) {
         self.follow_role(cx);
         self.refuse_queued_if_full(cx);
-        let is_confirmed = self.is_confirmed();
+        // A plan to recover a shard that was rolled back is bound to the end of its log.
+        let is_idle = self.leadership.as_ref().is_some_and(|it| it.queue.is_empty());
+        let is_confirmed = self.is_confirmed() && !(is_idle && self.is_rolled_back());
         let Some(leadership) = self.leadership.as_mut().filter(|_| is_confirmed) else { return };
         while leadership.has_work()
             && leadership.has_room(&cx.tuning)

@@ -13,12 +13,13 @@ impl Replica {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
             self.wholeness.forget(from);
-            self.witness.note_life(from, letter.from, cx.time());
+            self.witness.note_life(from, letter.from);
             self.patience.note_restart(from, cx.me);
             self.comparison.is_due = true;
         }
         match letter.message {
             _ if !letter.message.is_in_range() || !self.check_counts(from, &letter, cx) => {}
+            _ if self.recovery.is_held() => {}
             _ if self.stopping.is_some() && letter.to != Some(self.life) => {}
             _ if self.stopping.is_some() => self.handle_while_stopping(from, &letter.message, cx),
             Message::Poll { outline, .. }
@@ -58,10 +59,6 @@ impl Replica {
             }
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             Message::Lacks { id, through } => self.copier.handle_lack(from, id, through),
-            Message::WhichLife(node) => {
-                self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)
-            }
-            Message::LifeOf(node, life) => self.witness.note_third(node, life, cx.time()),
             Message::WantTrims { past } if !self.confirms_past(from, past, cx) => {}
             Message::WantTrims { .. } => self.serve_trims(from, cx),
             Message::RuledOut(entry) => self.handle_ruled_out(entry, cx),
@@ -150,10 +147,7 @@ impl Replica {
             MessageType::MsgSnapshot => {
                 Message::Snapshot { term: message.term, checkpoint: self.checkpoint() }
             }
-            _ => Message::Raft(RaftMessage::pack(
-                message,
-                Some(self.disk).filter(|_| !self.standing.is_vouched),
-            )?),
+            _ => Message::Raft(RaftMessage::pack(message, self.disk)?),
         };
         Some((to, self.letter(to, message)))
     }

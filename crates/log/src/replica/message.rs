@@ -106,10 +106,6 @@ pub(crate) enum Message {
     StopRecorded,
     /// In place of a report, to a replica whose log is of another [history](super::history).
     Conflict,
-    /// From the witness of this node's clean stop, to the third replica.
-    WhichLife(NodeId),
-    /// The life in which the third replica last heard that node.
-    LifeOf(NodeId, Option<Life>),
     /// To a follower that is short of [room](super::room): commits wait for it to catch up.
     Needed,
     /// To a replica that asked for slices or trims: the shard has gone on without this entry.
@@ -149,7 +145,6 @@ impl Letter {
                     | Message::Digest { .. }
                     | Message::Conflict
                     | Message::Enrol(..)
-                    | Message::LifeOf(..)
             ),
         }
     }
@@ -263,7 +258,7 @@ const KINDS: [MessageType; 9] = [
 ];
 
 impl RaftMessage {
-    pub fn pack(mut message: eraftpb::Message, disk: Option<DiskId>) -> Option<Self> {
+    pub fn pack(mut message: eraftpb::Message, disk: DiskId) -> Option<Self> {
         let is_vote = matches!(
             message.msg_type,
             MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
@@ -279,7 +274,7 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
             entries: message.take_entries().iter().map(to_stored).collect(),
-            voter: disk.filter(|_| is_vote),
+            voter: is_vote.then_some(disk),
         })
     }
 
@@ -332,7 +327,10 @@ mod tests {
         let is_taken = |index| {
             let msg_type = MessageType::MsgAppend;
             let append = eraftpb::Message { msg_type, term: 1, index, ..Default::default() };
-            RaftMessage::pack(append, None).unwrap().unpack(NodeId(1), NodeId(2)).is_some()
+            RaftMessage::pack(append, DiskId::default())
+                .unwrap()
+                .unpack(NodeId(1), NodeId(2))
+                .is_some()
         };
         assert!(is_taken(0) && !is_taken(193));
     }

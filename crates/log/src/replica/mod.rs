@@ -34,6 +34,7 @@ mod patience;
 mod quiescence;
 mod reading;
 mod ready;
+mod recovery;
 mod relief;
 mod rewind;
 mod room;
@@ -62,6 +63,7 @@ use patience::Patience;
 use quiescence::Quiescence;
 pub(crate) use reading::Errand;
 use ready::Unsynced;
+use recovery::RecoveryState;
 use rewind::Counts;
 use room::Room;
 use standing::Standing;
@@ -90,6 +92,7 @@ pub(crate) struct Replica {
     /// An entry that the node's owner knows the shard to have committed.
     pub milestone: Option<Committed>,
     standing: Standing,
+    recovery: RecoveryState,
     stopping: Option<Stopping>,
     /// Until this tick it is to stop as soon as its voters have finished changing.
     stop_deferred_until: Option<u64>,
@@ -151,15 +154,23 @@ impl Replica {
         let state = state.unwrap_or_else(founded);
 
         let mut ballot = disk.ballot;
+        // A crash may have come between its rewrite of the shard and the ballot that follows that.
+        let rewrite = state
+            .recoveries
+            .last()
+            .filter(|it| (it.source.node, it.source.disk) == (cx.me, cx.store.disk_id()));
+        if ballot
+            .committed
+            .take_if(|entry| rewrite.is_some_and(|it| entry.end.term < it.term))
+            .is_some()
+        {
+            ballot.losses += 1;
+        }
         ballot.term = ballot.term.max(disk.entries.last().map_or(applied.term, |last| last.term));
         // If the entry that it names is of another history, this makes the shard pass that term.
         ballot.term = ballot.term.max(ballot.committed.map_or(0, |entry| entry.end.term));
         let entries = disk.entries.into_iter().map(message::from_stored).collect();
-        let tail = Tail::new(applied, ballot, &state.members, entries);
-        let config =
-            raft::Config { applied: applied.index, ..election::raft_config(cx.me, &cx.tuning) };
-        let silent = slog::Logger::root(slog::Discard, slog::o!());
-        let raft = RawNode::new(&config, tail, &silent).expect("the configuration is valid");
+        let raft = start_raft(applied, ballot, &state, entries, cx);
 
         let life = Life(cx.rng.random());
         let mut replica = Self {
@@ -173,6 +184,7 @@ impl Replica {
             past: ballot.committed,
             milestone: None,
             standing: Standing::new(cx.me, disk.lost_through),
+            recovery: RecoveryState::new(cx.ticks),
             stopping: None,
             stop_deferred_until: None,
             witness: Witness::default(),
@@ -222,7 +234,7 @@ impl Replica {
         self.release_held(|_| true, cx);
         self.fit_windows();
         self.tick_stopping(cx);
-        self.tick_witness(cx);
+        self.tick_hold(cx);
         self.tick_standing(cx);
         if self.standing.is_cleared() {
             self.tick_quiescence(cx);
@@ -332,10 +344,11 @@ impl Replica {
         let members = &self.state.members;
         let role = match self.raft.raft.state {
             _ if self.standing.disk == DiskStanding::Stranded => Role::Stranded,
+            _ if self.awaits_recovery(cx) => Role::Stranded,
             _ if !self.standing.is_cleared() => Role::Returning,
             _ if self.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,
-            _ if self.needs_vouching() => Role::Stranded,
+            _ if self.is_stranded() => Role::Stranded,
             _ if self.is_behind() && !self.is_disk_hung(cx) => Role::CatchingUp,
             _ if self.is_caught_up() => Role::Follower,
             _ => Role::CatchingUp,
@@ -346,6 +359,7 @@ impl Replica {
             term: self.raft.raft.term,
             leader: self.leader(),
             voters: members.voters.clone(),
+            voter_groups: members.groups().to_vec(),
             learners: members.learners.clone(),
             applied: self.applied.index,
             changed_index: self.changed_index,
@@ -373,9 +387,6 @@ impl Replica {
             has_lost: self.has_lost(),
             is_enrolled: self.is_enrolled(),
             conflicts_with: self.peers_in_conflict(cx),
-            awaits_only_copy: self
-                .standing
-                .awaits_only_copy(self.log_end(), cx.placement(self.shard)),
         }
     }
 
@@ -406,4 +417,19 @@ impl Replica {
     fn needed(&self) -> LogEnd {
         self.standing.floor().max(self.copier.trusted_from)
     }
+}
+
+/// Raft for a log whose `entries` follow `applied`, as of which the shard was in `state`.
+fn start_raft(
+    applied: LogEnd,
+    ballot: Ballot,
+    state: &ShardState,
+    entries: Vec<raft::eraftpb::Entry>,
+    cx: &Context,
+) -> RawNode<Tail> {
+    let tail = Tail::new(applied, ballot, &state.members, entries);
+    let config =
+        raft::Config { applied: applied.index, ..election::raft_config(cx.me, &cx.tuning) };
+    let silent = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, tail, &silent).expect("the configuration is valid")
 }

@@ -203,6 +203,15 @@ impl Replica {
             (Errand::Last(asker), Event::Read { result: Ok(mut page), .. }) => {
                 cx.answer(asker, Ok(Answer::Last(page.slices.pop())));
             }
+            // A recovery gives up slices that the store still has.
+            (
+                Errand::Seek(asker, tag),
+                Event::Found { result: Ok(Some(Mark { stamp, .. })), .. },
+            ) if self.state.losses.overlaps(tag, stamp.previous(), stamp) => {
+                let next = self.state.losses.skip(tag, stamp.previous()).plus(1);
+                let ticket = cx.store.seek(self.shard, tag, crate::Seek::Stamp(next));
+                cx.await_store(ticket, self.shard, Errand::Seek(asker, tag));
+            }
             // A trim has overtaken it. Asked again, this replica will point to the next home.
             (Errand::Seek(asker, tag), Event::Found { result: Ok(None), .. })
                 if self.state.tags.moved(tag).is_some() =>

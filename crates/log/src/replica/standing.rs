@@ -34,10 +34,6 @@ pub(super) struct Standing {
     poll: Poll,
     /// Whether the first poll is over.
     is_cleared: bool,
-    /// Whether an operator has vouched for the disk in this life.
-    pub is_vouched: bool,
-    /// Whether a poll has ended without some voter, on an operator's word that the disk is current.
-    pub is_taken_for_current: bool,
     /// Whether the shard was made while this process ran, so that no earlier life has done anything.
     pub is_first_life: bool,
     pub disk: DiskStanding,
@@ -57,15 +53,6 @@ pub(super) struct Poll {
     reports: BTreeMap<NodeId, Report>,
     age_ticks: u32,
     is_open: bool,
-    /// Whether an operator has said not to wait for silent peers. That holds for this poll alone: a
-    /// peer that answered then may be silent later, with the only copy.
-    is_waived: bool,
-}
-
-impl Poll {
-    pub fn answers(&self) -> usize {
-        self.reports.len()
-    }
 }
 
 impl Standing {
@@ -74,8 +61,6 @@ impl Standing {
             me,
             poll: Poll { is_open: true, ..Poll::default() },
             is_cleared: false,
-            is_vouched: false,
-            is_taken_for_current: false,
             is_first_life: false,
             disk: DiskStanding::Joining,
             reported: LogEnd::default(),
@@ -178,14 +163,12 @@ impl Standing {
         let is_unanimous = !voters.iter().any(|&voter| self.is_missing(voter));
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
-        let is_over =
-            self.poll.is_waived && (!self.is_cleared || self.poll.age_ticks >= LEADER_TICKS);
         // It has forgotten nothing, and waits only in case a peer turns out to be of another history.
         let has_forgotten_nothing = self.is_first_life && self.lost.is_none();
         let is_new =
             has_forgotten_nothing && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
         let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
-        if !is_new && !is_over {
+        if !is_new {
             let is_hasty = !is_unanimous && self.poll.age_ticks < STRAGGLER_TICKS;
             if is_hasty {
                 return None;
@@ -206,13 +189,11 @@ impl Standing {
         }
         // A silent peer may be a candidate that holds our vote. It cannot be more than one term
         // ahead of a majority: see `Replica::step`.
-        let may_have_voted =
-            !is_unanimous && !self.is_vouched && !is_new && voters.contains(&self.me);
+        let may_have_voted = !is_unanimous && !is_new && voters.contains(&self.me);
         let is_damaged = |node: &&NodeId| self.poll.reports.get(node).is_some_and(|it| it.has_lost);
         let damaged = |group: &[NodeId]| 1 + group.iter().filter(is_damaged).count();
         let is_outnumbered = members.groups().iter().all(|it| 2 * damaged(it) < it.len());
         self.reported = reports.map(|report| report.end).max().unwrap_or_default();
-        self.is_taken_for_current |= is_over && !is_unanimous;
         // What no undamaged peer has was never committed, and nobody could bring it back.
         if is_outnumbered {
             self.lost = self.lost.min(Some(self.reported));
@@ -238,43 +219,20 @@ impl Standing {
         Some(self.abstain_through)
     }
 
+    /// Clears a replica that a recovery has just made a voter, and gives the highest term reported.
+    pub fn conclude_after_recovery(&mut self) -> u64 {
+        let reports = std::mem::take(&mut self.poll.reports).into_values();
+        for Report { term, end, .. } in reports {
+            (self.abstain_through, self.reported) =
+                (self.abstain_through.max(term), self.reported.max(end));
+        }
+        (self.is_cleared, self.poll) = (true, Poll { round: self.poll.round, ..Poll::default() });
+        self.abstain_through
+    }
+
     /// Takes the replica out of Raft for the rest of this life.
     pub fn withdraw(&mut self) {
         (self.is_cleared, self.poll.is_open) = (false, false);
-    }
-
-    /// Takes an operator's word that the peers that do not answer have nothing that this disk has
-    /// forgotten. Those that do answer still count: this may be a new replica, with an empty log.
-    pub fn vouch(&mut self) {
-        (self.is_vouched, self.lost) = (true, None);
-        self.poll.is_waived = self.poll.is_open;
-    }
-
-    /// Whether its log is empty, and only a silent peer can have the shard. No operator's word makes
-    /// up for that: an empty replica takes the founders for the voters, and would found it again.
-    ///
-    /// If it knows of no loss, a peer with entries does not help. This node may have left the shard and
-    /// deleted its copy, while that peer lagged and still takes it for a voter.
-    pub fn awaits_only_copy(&self, own: LogEnd, placement: &Placement) -> bool {
-        let is_silent_heir = |node| self.is_missing(node) && !placement.founders.contains(&node);
-        let is_only_copy_silent = self.poll.reports.values().all(|report| report.end.index == 0)
-            && (self.reported.index > 0 || placement.holders().any(is_silent_heir));
-        self.poll.is_open
-            && own.index == 0
-            && (is_only_copy_silent || self.lost.is_none())
-            && self.may_hide_a_commit(placement)
-    }
-
-    /// Whether the holders that are silent, or know that they have lost entries, could be half of
-    /// the voters. If not, every commit reached a replica that answers and knows of no loss.
-    fn may_hide_a_commit(&self, placement: &Placement) -> bool {
-        let is_unknown = |&node: &NodeId| match self.poll.reports.get(&node) {
-            Some(report) => report.has_lost,
-            None => node != self.me || self.lost.is_some(),
-        };
-        // A move adds voters before it removes any.
-        let fewest_voters = placement.founders.len().min(placement.replicas.len());
-        2 * placement.holders().filter(is_unknown).count() >= fewest_voters
     }
 
     /// The voters that it knows of may be long out of date: an empty disk knows only the founders,

@@ -16,6 +16,7 @@ mod moves;
 mod policy;
 mod producers;
 mod publish;
+mod recovery;
 mod snapshot;
 mod tags;
 mod ticks;
@@ -45,6 +46,7 @@ pub use snapshot::{RetainedTag, ShardSnapshot};
 pub(crate) use tags::Tags;
 use writers::Writers;
 
+use crate::recovery::Recovery;
 use crate::vetting::{LAST_STAMP, MAX_COUNT};
 use crate::{
     Answer, Append, Capacity, Command, Counters, FieldSince, Mark, Moved, NodeId, Position,
@@ -120,6 +122,9 @@ pub(crate) struct ShardState {
     pub losses: Losses,
     #[serde(with = "FieldSince::<19>")]
     pub backups: Backups,
+    /// The latest ones, oldest first.
+    #[serde(with = "FieldSince::<19>")]
+    pub recoveries: Vec<Recovery>,
 }
 
 impl ShardState {
@@ -146,6 +151,7 @@ impl ShardState {
             lineage: Lineage::default(),
             losses: Losses::default(),
             backups: Backups::default(),
+            recoveries: Vec::new(),
         }
     }
 

@@ -136,6 +136,7 @@ impl ShardSnapshot {
         let LogEnd { term, index } = RESTORED_END;
         state.lineage.push(TermStart { term, index, id: Some(0) });
         state.skipped.clear();
+        state.recoveries.clear();
         state.writers.restart_terms();
         state.last_stamp = state.last_stamp.max(stamp);
         state.clock.raise_to(time_ms);

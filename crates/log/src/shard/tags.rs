@@ -387,6 +387,13 @@ impl Tags {
         self.states.get_mut(&tag)?.trimmed = through;
         Some(through)
     }
+
+    /// Notes a trim that has happened already.
+    pub(super) fn trim_despite_holds(&mut self, tag: Tag, through: Stamp) {
+        if let Some(state) = self.states.get_mut(&tag) {
+            state.trimmed = state.trimmed.max(through.min(state.last.stamp));
+        }
+    }
 }
 
 #[cfg(test)]

@@ -278,6 +278,17 @@ impl Store {
         tail.map_or(Stamp::ZERO, |tail| tail.held)
     }
 
+    /// Each of a shard's tags, with its [trim point](Self::trimmed) and its [newest stamp](Self::held_through).
+    pub fn extents(&self, shard: ShardId) -> Vec<(Tag, Stamp, Stamp)> {
+        let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails);
+        tails.map(|(&tag, tail)| (tag, tail.trimmed, tail.held)).collect()
+    }
+
+    /// The spaces that were [retired](Self::retire).
+    pub fn retired(&self, shard: ShardId) -> Spaces {
+        self.shards.present.get(&shard).map(|shard| shard.retired.clone()).unwrap_or_default()
+    }
+
     /// How much room there is. Refusing writes in good time is up to the owner.
     pub fn space(&self) -> Space {
         self.space_after(0)

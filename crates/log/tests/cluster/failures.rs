@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tagline_log::protocol::Inquiry;
+use tagline_log::protocol::{Inquiry, Reply};
+use tagline_log::recovery::{Plan, Progress, ShardPlan};
 use tagline_log::*;
 
 use crate::harness::*;
@@ -61,7 +62,7 @@ async fn every_disk_can_be_wiped_in_turn_without_losing_a_record() {
 }
 
 #[tokio::test]
-async fn after_a_stop_of_all_nodes_two_wait_for_the_third_unless_vouched_for() {
+async fn after_a_stop_of_all_nodes_two_wait_for_the_third_until_they_are_recovered() {
     let mut cluster = Cluster::start().await;
     let writer = cluster.writer(1, SHARDS[0]).await;
     save_all(&writer, TAG, 0..10).await;
@@ -73,8 +74,20 @@ async fn after_a_stop_of_all_nodes_two_wait_for_the_third_unless_vouched_for() {
         |it: &ReplicaStatus| it.role == Role::Returning && it.waiting_for == [NODES[2]];
     let status = async || cluster.client.status(NODES[0]).await.ok();
     eventually(async || status().await.filter(|it| it.replicas.iter().all(waits_for_third))).await;
+    let ask = async |node, inquiry: Inquiry| {
+        eventually(async || cluster.client.inquire(node, inquiry.clone()).await.ok()).await
+    };
+    let mut surveys = Vec::new();
     for node in [NODES[0], NODES[1]] {
-        eventually(async || cluster.client.inquire(node, Inquiry::Vouch).await.ok()).await;
+        let Reply::Survey(survey) = ask(node, Inquiry::Survey).await else { panic!("no survey") };
+        surveys.push(*survey);
+    }
+    let plan = Plan::new(&surveys);
+    for (node, order) in plan.shards.iter().flat_map(ShardPlan::holds).chain(plan.rewrites()) {
+        let is_done = async || {
+            ask(node, Inquiry::Recover(order.clone())).await == Reply::Recovery(Progress::Done)
+        };
+        eventually(async || is_done().await.then_some(())).await;
     }
     save_all(&writer, TAG, 10..20).await;
     assert!(

@@ -1,9 +1,10 @@
 //! Every reader gets the bytes that were sent, with the same marks as every other reader and as
-//! the sender was told. Offsets have no gaps, and no two records of writers share a position.
+//! the sender was told. Offsets have no gaps but those of
+//! recoveries, and no two records of writers share a position.
 
 use std::collections::BTreeMap;
 
-use tagline_log::{Published, Slice};
+use tagline_log::{Published, Slice, offset_floor};
 
 use super::evidence::{lane, record_of};
 use super::{Evidence, Verdict, require};
@@ -17,8 +18,15 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             require!(read.spec.tags.contains(&slice.tag), "{id:?} did not ask for {slice:?}");
             let end = (mark.end_offset(), mark.bytes_before + data.len() as u64);
             let expected = ends.insert(lane(slice), end);
+            let mut recoveries = evidence.history.recoveries.iter();
+            let is_first_after_gap = !slice.tag.is_shared()
+                && recoveries
+                    .any(|it| (it.shard, offset_floor(it.at_ms)) == (slice.shard, mark.offset));
+            let follows =
+                |offset| offset == mark.offset || offset < mark.offset && is_first_after_gap;
             require!(
-                expected.is_none_or(|it| it == (mark.offset, mark.bytes_before)),
+                expected
+                    .is_none_or(|(offset, bytes)| follows(offset) && bytes == mark.bytes_before),
                 "{id:?} expected offset and bytes {expected:?} in {:?}, and got {mark:?}",
                 lane(slice)
             );

@@ -93,6 +93,7 @@ impl Agent {
             topology_version,
             voters: Vec::new(),
             symptom: None,
+            led: Vec::new(),
         };
         self.session.ask(self.controller_node, encode(&Request::Node(beat)));
     }

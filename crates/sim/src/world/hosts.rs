@@ -41,6 +41,7 @@ pub(super) struct Host {
     read_delay: Duration,
     clock_error_ms: i64,
     pub is_powered: bool,
+    pub is_given_up: bool,
     /// How often a process has started here.
     pub life: u64,
     pub process: Option<Process>,
@@ -51,7 +52,7 @@ pub(super) struct Process {
     pub peers: PeerProcesses,
     /// Whether another process has run as its node at the same time.
     pub has_had_twin: bool,
-    node: Node,
+    pub node: Node,
     started: Duration,
     /// By how much its monotonic clock has jumped since.
     jumped: Duration,
@@ -83,6 +84,7 @@ impl Host {
             read_delay,
             clock_error_ms: 0,
             is_powered: true,
+            is_given_up: false,
             life: 0,
             process: None,
         }
@@ -145,11 +147,11 @@ impl World {
             inbox,
             jobs,
         });
-        (host.life, host.is_powered) = (host.life + 1, true);
+        (host.life, host.is_powered, host.is_given_up) = (host.life + 1, true, false);
         self.note_twins(id);
         self.mark(id, "started", "");
         if self.saboteur.trusts_any_disk() {
-            self.vouch(id);
+            self.process(id).expect("it has just started").node.plant_trust_in_disk();
         }
         self.wake(id.into());
         Ok(())
@@ -254,23 +256,6 @@ impl World {
             process.node.set_topology(newest.clone());
             self.trace.collect(self.now, id.into());
         }
-    }
-
-    /// Gives an operator's word that a node's disk has forgotten nothing.
-    pub fn vouch(&mut self, id: NodeId) {
-        self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), Inquiry::Vouch)));
-    }
-
-    /// The same without `--force`, so that the node may refuse.
-    pub fn vouch_if_safe(&mut self, id: NodeId) {
-        let request = Request::Inquire(RequestId(0), Inquiry::VouchIfSafe);
-        self.tell_node(id, Input::Request(CONSOLE, request));
-    }
-
-    /// Tells a node that an operator is about to vouch for `peer`, as the command does if it can.
-    pub fn announce_vouch(&mut self, id: NodeId, peer: NodeId) {
-        let request = Request::Inquire(RequestId(0), Inquiry::ForgetStop(peer));
-        self.tell_node(id, Input::Request(CONSOLE, request));
     }
 
     /// Tells a node of an entry that a shard has committed, as its agent would from the catalog.
@@ -398,7 +383,10 @@ impl World {
                     }
                 }
                 Output::Failed(why) => {
+                    let is_given_up = why.contains("was given up");
+                    self.hosts.get_mut(&id).expect("the node exists").is_given_up = is_given_up;
                     let reason = match why.contains("another history") {
+                        _ if is_given_up => "exited because a recovery gave up its disk",
                         true => "exited because its folder is of another history",
                         false => "exited because its disk failed",
                     };

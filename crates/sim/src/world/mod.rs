@@ -9,6 +9,7 @@ mod clock_operator;
 mod hosts;
 mod machines;
 mod network;
+mod recover_command;
 mod restore;
 mod twins;
 mod wiretap;
@@ -33,6 +34,7 @@ use machines::Machines;
 pub use machines::{Packets, Purpose};
 use network::Network;
 pub use network::Weather;
+pub use recover_command::RecoverCommand;
 use twins::Sender;
 use wiretap::Wiretap;
 pub(crate) use wiretap::{Appends, Fences};
@@ -106,6 +108,7 @@ pub struct World {
     topologies: Vec<Topology>,
     saboteur: Saboteur,
     wiretap: Wiretap,
+    recoveries: Vec<tagline_log::recovery::Recovery>,
 }
 
 impl World {
@@ -172,6 +175,7 @@ impl World {
             topologies: vec![topology],
             saboteur: Saboteur::new(bug),
             wiretap: Wiretap::default(),
+            recoveries: Vec::new(),
         };
         for (node, disk_id) in disks {
             world.hosts.insert(node, Host::new(disk_id, world.rng.random()));

@@ -202,63 +202,47 @@ fn it_acknowledges_nothing_after_its_record_and_returns_if_it_is_not_stopped_aft
     stage.finish();
 }
 
-/// Once the witness is out of the way, an operator vouches for the stopped node, which saves a record
-/// with the third. It is then restored from a copy of its folder, and reaches only the witness.
-fn vouch_and_roll_back(stage: &mut Stage, writer: Writer) {
-    let copy = stage.disk(STOPPED).snapshot();
-    stage.start(STOPPED).unwrap();
-    stage.run_for(ms(3000));
-    [STOPPED, THIRD].into_iter().for_each(|node| stage.vouch(node));
-    stage.save(writer, ORDERS);
-    stage.stop(STOPPED, Stop::PowerCut);
-    stage.isolate(THIRD);
-    stage.run_for(ms(100));
-    stage.disk(STOPPED).restore(&copy);
-    stage.mend(WITNESS, STOPPED);
-    stage.mend(STOPPED, WITNESS);
-    stage.resume(WITNESS);
-    stage.start(STOPPED).unwrap();
-    stage.run_for(ms(3000));
-    assert_eq!(stage.role(STOPPED), Role::Returning, "a stale record was believed");
-}
-
+/// The shard is recovered without the witness, and the stopped node saves a record with the third. It is
+/// then restored from a copy of its folder, and reaches only the witness, whose record is stale.
 #[test]
-fn a_witness_that_was_frozen_or_cut_off_while_an_operator_vouched_gives_its_record_up() {
-    for is_frozen in [false, true] {
+fn a_witness_that_a_recovery_has_given_up_cannot_undo_what_the_recovered_shard_saved() {
+    for (is_frozen, was_third_dead) in [(false, false), (false, true), (true, false), (true, true)]
+    {
         let mut stage = Stage::group(3);
         let writer = stage.writer(HOME);
+        if was_third_dead {
+            stage.stop(THIRD, Stop::Kill);
+        }
         stop_cleanly(&mut stage, STOPPED);
         stage.isolate(WITNESS);
         if is_frozen {
             stage.pause(WITNESS);
         }
-        vouch_and_roll_back(&mut stage, writer);
+        if was_third_dead {
+            stage.start(THIRD).unwrap();
+        }
+        let copy = stage.disk(STOPPED).snapshot();
+        stage.start(STOPPED).unwrap();
+        stage.recover_without(&[WITNESS]);
+        stage.save(writer, ORDERS);
+
+        stage.stop(STOPPED, Stop::PowerCut);
+        stage.isolate(THIRD);
+        stage.run_for(ms(100));
+        stage.mend(WITNESS, STOPPED);
+        stage.mend(STOPPED, WITNESS);
+        stage.resume(WITNESS);
+        stage.restart(STOPPED, |disk| disk.restore(&copy));
+        stage.run_for(ms(3000));
+        stage.heal();
+        stage.run_for(ms(1100));
+        assert!(stage.is_given_up(WITNESS));
+        for node in [WITNESS, STOPPED] {
+            stage.restart(node, MemoryDisk::wipe);
+        }
+        assert_eq!(stage.recover().shards[0].source.node, THIRD);
         stage.finish();
     }
-}
-
-#[test]
-fn a_witness_that_was_frozen_while_the_third_came_back_gives_it_up_too() {
-    let mut stage = Stage::group(3);
-    let writer = stage.writer(HOME);
-    stage.stop(THIRD, Stop::Kill);
-    stop_cleanly(&mut stage, STOPPED);
-    stage.isolate(WITNESS);
-    stage.pause(WITNESS);
-    stage.start(THIRD).unwrap();
-    vouch_and_roll_back(&mut stage, writer);
-    stage.finish();
-}
-
-#[test]
-fn a_witness_that_cannot_reach_the_next_life_hears_of_it_from_the_third() {
-    let mut stage = Stage::group(3);
-    let writer = stage.writer(HOME);
-    stop_cleanly(&mut stage, STOPPED);
-    stage.cut(WITNESS, STOPPED);
-    stage.cut(STOPPED, WITNESS);
-    vouch_and_roll_back(&mut stage, writer);
-    stage.finish();
 }
 
 #[test]
@@ -272,30 +256,4 @@ fn the_record_outlasts_a_third_replica_that_is_killed_during_the_stop() {
     stage.save(writer, ORDERS);
     stage.start(THIRD).unwrap();
     stage.finish();
-}
-
-#[test]
-fn a_witness_that_only_the_operator_can_reach_gives_its_record_up_before_a_vouch() {
-    let mut stage = Stage::group(3);
-    let writer = stage.writer(HOME);
-    stage.stop(THIRD, Stop::Kill);
-    stop_cleanly(&mut stage, STOPPED);
-    stage.isolate(WITNESS);
-    stage.start(THIRD).unwrap();
-    stage.announce_vouch(WITNESS, STOPPED);
-    vouch_and_roll_back(&mut stage, writer);
-    stage.finish();
-}
-
-/// To the witness and to the restored node, this is no different from a restart beside a dead peer.
-#[test]
-#[should_panic(expected = "a stale record was believed")]
-fn known_issue_a_witness_that_is_cut_off_while_the_third_comes_back_keeps_a_stale_record() {
-    let mut stage = Stage::group(3);
-    let writer = stage.writer(HOME);
-    stage.stop(THIRD, Stop::Kill);
-    stop_cleanly(&mut stage, STOPPED);
-    stage.isolate(WITNESS);
-    stage.start(THIRD).unwrap();
-    vouch_and_roll_back(&mut stage, writer);
 }

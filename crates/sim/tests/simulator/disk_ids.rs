@@ -44,14 +44,14 @@ fn a_shard_starts_although_a_minority_of_its_founders_has_just_been_wiped() {
 }
 
 #[test]
-fn vouching_starts_a_shard_with_one_founder_wiped_and_one_dead() {
+fn a_recovery_starts_a_shard_with_one_founder_wiped_and_one_dead() {
     let (mut stage, [wiped, _, dead, ..]) = (Stage::group(3), NODES);
     wipe(&mut stage, &[wiped]);
     stage.stop(dead, Stop::PowerCut);
     let shard = add_shard(&mut stage, &NODES[..3], &NODES[..2]);
     stage.run_for(ms(3000));
     assert_eq!(stage.leader(shard), None);
-    stage.vouch(wiped);
+    stage.recover();
     stage.wait_for("a leader", |it| it.leader(shard).is_some());
 }
 
@@ -341,14 +341,12 @@ fn a_shard_stops_if_one_such_disk_is_mounted_and_the_other_folder_is_wiped() {
 }
 
 #[test]
-fn vouching_for_a_disk_that_was_mounted_late_keeps_all_that_the_third_replica_has() {
+fn a_recovery_after_disks_were_mounted_late_keeps_all_that_the_third_replica_has() {
     let (mut stage, disks) = move_to_unmounted_spares();
     mount(&mut stage, disks);
     settle(&mut stage);
     assert_stopped(&stage, HOME);
-    // An empty replica takes no operator's word while a poll has yet to hear from the only copy.
-    stage.wait_for("an answer", |it| !it.replica(NODES[3], HOME).unwrap().awaits_only_copy);
-    stage.vouch(NODES[3]);
+    stage.recover();
     takes_a_record(stage, HOME);
 }
 

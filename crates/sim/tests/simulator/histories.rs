@@ -48,7 +48,7 @@ fn an_undone_log_is_refused_and_kept_whether_its_terms_are_later_or_earlier() {
         stage.restart(OLD, |it| it.restore(&disk));
         for _ in 0..2 {
             stage.run_for(ms(2000));
-            stage.vouch(OLD);
+            assert!(stage.plan_recovery().is_empty(), "a recovery would let it in");
             stage.run_for(ms(2000));
             let replica = stage.replica(OLD, HOME).unwrap();
             assert_eq!(replica.role, Role::Returning);
@@ -123,7 +123,7 @@ fn a_leader_that_has_yet_to_apply_its_log_after_a_power_cut_does_not_say_that_it
 }
 
 #[test]
-fn one_that_lacks_its_milestone_says_so_and_saves_nothing_until_an_operator_vouches() {
+fn one_that_lacks_its_milestone_says_so_and_saves_nothing_until_it_is_recovered() {
     let mut stage = Stage::group(3);
     let mut milestone = None;
     restore_after(&mut stage, OLD, |it| {
@@ -143,7 +143,7 @@ fn one_that_lacks_its_milestone_says_so_and_saves_nothing_until_an_operator_vouc
     let leader = stage.leader(HOME).unwrap();
     assert!(stage.replica(leader, HOME).unwrap().is_rolled_back);
     assert!(!stage.client(user).is_settled(), "it has served a call");
-    stage.vouch(leader);
+    assert!(stage.recover().may_lose_records());
     stage.wait_for("a fence", |it| it.client(user).is_settled());
 }
 

@@ -26,19 +26,20 @@ fn lose_one_and_restart_another(harm: fn(&MemoryDisk, &DiskSnapshot)) -> Stage {
     stage
 }
 
-fn is_record_kept_after_a_vouch(mut stage: Stage) -> bool {
+/// Whether the plan warns of a loss, and whether the record is kept.
+fn recover(mut stage: Stage) -> (bool, bool) {
     assert_eq!(stage.leader(HOME), None, "the shard went on by itself");
-    stage.vouch(RESTARTED);
+    let warns = stage.recover().may_lose_records();
     stage.wait_for("a leader", |it| it.leader(HOME).is_some());
     let (writer, read) = (stage.writer(HOME), stage.read(ReadSpec::new([ORDERS])));
     let last = stage.save(writer, ORDERS);
     stage.wait_for("the last record", |it| it.seen(read).contains(&last));
-    stage.seen(read).len() == 2
+    (warns, stage.seen(read).len() == 2)
 }
 
 #[test]
-fn vouching_for_a_current_disk_keeps_the_record_that_only_it_has() {
-    assert!(is_record_kept_after_a_vouch(lose_one_and_restart_another(|_, _| {})));
+fn a_recovery_keeps_the_record_that_only_the_restarted_disk_has() {
+    assert_eq!(recover(lose_one_and_restart_another(|_, _| {})), (false, true));
 }
 
 #[test]
@@ -48,16 +49,13 @@ fn known_issue_a_group_of_three_stops_if_one_replica_is_gone_and_another_crashes
     assert!(stage.leader(HOME).is_some(), "the shard waits for an operator");
 }
 
+/// No node can tell this from the run in which the record was never sent. Every plan names the condition.
 #[test]
-#[should_panic(expected = "the record is lost")]
-fn known_issue_vouching_for_a_disk_that_was_rolled_back_loses_records() {
-    let stage = lose_one_and_restart_another(MemoryDisk::restore);
-    assert!(is_record_kept_after_a_vouch(stage), "the record is lost");
+fn an_operator_who_is_wrong_that_no_survivors_disk_is_old_loses_the_record() {
+    assert_eq!(recover(lose_one_and_restart_another(MemoryDisk::restore)), (false, false));
 }
 
 #[test]
-#[should_panic(expected = "the record is lost")]
-fn known_issue_a_record_is_lost_with_the_majority_of_disks_that_had_it() {
-    let stage = lose_one_and_restart_another(|disk, _| disk.wipe());
-    assert!(is_record_kept_after_a_vouch(stage), "the record is lost");
+fn a_record_is_lost_with_the_majority_of_disks_that_had_it_only_after_a_warning() {
+    assert_eq!(recover(lose_one_and_restart_another(|disk, _| disk.wipe())), (true, false));
 }

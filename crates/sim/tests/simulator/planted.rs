@@ -20,7 +20,7 @@ fn a_volatile_cache_loses_what_was_acknowledged() {
 }
 
 #[test]
-fn so_does_vouching_for_disks_that_have_noticed_a_lying_fsync() {
+fn so_does_recovering_from_disks_that_have_noticed_a_lying_fsync() {
     let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 3 }, Some(Bug::LyingFsync));
     let writer = stage.writer(HOME);
     for _ in 0..10 {
@@ -28,10 +28,8 @@ fn so_does_vouching_for_disks_that_have_noticed_a_lying_fsync() {
     }
     stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
     // The nodes notice that synced writes are missing, so it takes an operator to get them going.
-    for node in stage.nodes() {
-        stage.start(node).unwrap();
-        stage.vouch(node);
-    }
+    stage.nodes().for_each(|node| stage.start(node).unwrap());
+    assert!(stage.recover().may_lose_records());
     assert!(stage.breaches().iter().any(|breach| breach.promise == Promise::Durability));
 }
 

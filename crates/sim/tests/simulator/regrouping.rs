@@ -196,7 +196,7 @@ fn known_issue_after_a_power_cut_three_voters_wait_for_one_of_two_newcomers() {
     }
     stage.run_for(ms(30_000));
     let has_gone_on = stage.leader(HOME).is_some();
-    survivors.into_iter().for_each(|node| stage.vouch(node));
+    assert!(!stage.recover().may_lose_records());
     stage.save(writer, ORDERS);
     stage.start(absent).unwrap();
     stage.finish();

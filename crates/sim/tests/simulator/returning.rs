@@ -126,7 +126,7 @@ fn a_replica_whose_peer_is_gone_names_it_and_waits_for_an_operators_word() {
     assert_eq!(stage.replica(restarted, HOME).unwrap().waiting_for, [gone]);
     assert_eq!(stage.fate(record), Fate::Unknown);
 
-    stage.vouch(restarted);
+    assert!(!stage.recover().may_lose_records());
     assert!(matches!(stage.outcome(record), Fate::Saved(_)));
     stage.finish();
 }
@@ -181,7 +181,7 @@ fn founders_that_get_their_shard_back_do_not_found_it_again() {
 }
 
 #[test]
-fn a_founder_that_is_getting_its_shard_back_does_not_lead_on_an_operators_word() {
+fn a_founder_that_is_getting_its_shard_back_loses_nothing_by_a_plan_that_says_so() {
     // The only copy is lost to it at each moment of the move in turn.
     for (moment_ms, is_restarted) in (0..400).step_by(8).flat_map(|it| [(it, false), (it, true)]) {
         let mut stage = Stage::new(Shape { nodes: 2, shards: 1, replicas: 1 }, None);
@@ -198,9 +198,14 @@ fn a_founder_that_is_getting_its_shard_back_does_not_lead_on_an_operators_word()
             stage.restart(founder, |_| {});
         }
         stage.run_for(ms(1000));
-        stage.vouch(founder);
+        let plan = stage.plan_recovery();
+        assert!(plan.may_lose_records() || stage.confirm(&plan));
         stage.run_for(ms(2000));
         stage.start(heir).unwrap();
+        stage.run_for(ms(1100));
+        if stage.is_given_up(heir) {
+            stage.restart(heir, MemoryDisk::wipe);
+        }
         stage.finish();
     }
 }
@@ -221,29 +226,27 @@ fn never_started_and_moved_over_a_dead_node() -> Stage {
 #[test]
 fn a_shard_that_never_started_does_not_wait_for_ever_for_a_node_that_it_was_to_move_to() {
     let mut stage = never_started_and_moved_over_a_dead_node();
-    NODES[..3].iter().for_each(|&node| stage.vouch(node));
+    stage.recover();
     let writer = stage.writer(HOME);
     stage.save(writer, ORDERS);
     stage.finish();
 }
 
 #[test]
-fn wiped_replicas_wait_for_the_heir_with_the_only_copy_however_often_they_are_vouched_for() {
+fn wiped_replicas_wait_for_the_heir_with_the_only_copy_and_a_plan_says_that_all_would_be_lost() {
     let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
     let ([first, second, _, heir, _], writer) = (NODES, stage.writer(HOME));
     stage.save(writer, ORDERS);
     stage.move_to(&[first, second, heir]);
     [first, second, heir].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
     [first, second].into_iter().for_each(|node| stage.restart(node, MemoryDisk::wipe));
-    for node in [first, second].repeat(3) {
-        stage.nodes().for_each(|node| stage.offer_topology(node));
-        stage.run_for(ms(1000));
-        stage.vouch(node);
-        assert!(stage.replica(node, HOME).unwrap().awaits_only_copy);
-    }
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(6000));
+    let plan = stage.plan_recovery();
+    assert!(plan.may_lose_records() && plan.shards[0].source.end.index == 0);
     stage.start(heir).unwrap();
     stage.wait_for("the copy to be found", |it| it.role(first) == Role::Stranded);
     stage.run_for(ms(100));
-    stage.vouch(first);
+    stage.recover();
     stage.finish();
 }

@@ -59,7 +59,7 @@ fn a_ruined_majority_does_not_follow_a_laggard_even_after_another_restart() {
 }
 
 #[test]
-fn vouching_for_one_of_a_ruined_majority_goes_on_from_the_sound_replica() {
+fn a_recovery_of_a_ruined_majority_goes_on_from_the_sound_replica() {
     let (mut stage, [first, second, ..]) = (Stage::group(3), NODES);
     let writer = stage.writer(HOME);
     stage.save(writer, ORDERS);
@@ -68,7 +68,7 @@ fn vouching_for_one_of_a_ruined_majority_goes_on_from_the_sound_replica() {
     [first, second].into_iter().for_each(|node| ruin(stage.disk(node)));
     stage.nodes().for_each(|node| stage.start(node).unwrap());
     stage.wait_for("the shard to stop", |it| it.role(first) == Role::Stranded);
-    stage.vouch(first);
+    stage.recover();
     stage.finish();
 }
 

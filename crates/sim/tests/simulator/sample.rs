@@ -12,7 +12,7 @@ const LOG_BRANCHES: [&str; 24] = [
     "this node is sick",
     "membership changed",
     "deleting its replica",
-    "an operator has vouched",
+    "an operator has confirmed a recovery",
     "exited because its disk failed",
     "all nodes lose power",
     "disk wiped",
@@ -77,6 +77,21 @@ fn producers_that_are_forgotten_have_nothing_lost_doubled_or_reordered() {
 fn the_log_keeps_every_promise_when_a_disk_comes_back_from_a_history_that_a_restore_undid() {
     let branches = ["undone history is back", "log is of another history"];
     passes_and_reaches(Subject::Restore, 30, &branches);
+}
+
+#[test]
+fn a_recovery_loses_only_what_its_plan_warned_of_whatever_is_claimed_and_whatever_crashes() {
+    let branches = [
+        "a plan loses nothing",
+        "a plan may lose records",
+        "a lost node is running",
+        "a survivor's disk is old",
+        "a survivor crashes during the command",
+        "the command is killed",
+        "the partition ends during the command",
+        "a recovery gave up its disk",
+    ];
+    passes_and_reaches(Subject::Recovery, 40, &branches);
 }
 
 #[test]
@@ -160,7 +175,7 @@ fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
 
 /// Node 4 leaves Raft for a stop that never comes, and then finishes a copy from a leader that dies.
 #[test]
-fn a_vouch_counts_for_a_returning_replica_that_still_remembers_a_dead_leader() {
+fn a_recovery_frees_a_returning_replica_that_still_remembers_a_dead_leader() {
     let breaches = Trial::new(81014262).run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
 }

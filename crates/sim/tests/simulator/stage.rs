@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
+use tagline_log::recovery::Plan;
 use tagline_log::{NodeId, Position, ReadSpec, Role, ShardId, Stamp, Tag, WriterId, WriterSpec};
 use tagline_sim::{
     Breach, Bug, ClientId, Fate, InstanceId, Operator, ReadId, RecordId, Shape, SharedHistory,
@@ -157,6 +158,21 @@ impl Stage {
         self.operator.destroy(&mut self.world, node);
     }
 
+    /// Runs `tagline recover` once the cluster has settled, and confirms its plan.
+    #[track_caller]
+    pub fn recover(&mut self) -> Plan {
+        self.recover_without(&[])
+    }
+
+    /// The same for an operator who cannot reach these nodes.
+    #[track_caller]
+    pub fn recover_without(&mut self, unreachable: &[NodeId]) -> Plan {
+        self.run_for(ms(3000));
+        let plan = self.plan_recovery_without(unreachable);
+        assert!(!plan.shards.is_empty() && self.confirm(&plan), "{plan:?} was not carried out");
+        plan
+    }
+
     pub fn into_world(self) -> World {
         self.world
     }
@@ -172,6 +188,7 @@ impl Stage {
         self.wait_for("the cluster to recover", |it| it.operator.is_content(it));
         let ending = audit(&mut self.world, &self.history);
         self.history.borrow_mut().accepted_clocks = self.accepted_clocks();
+        self.history.borrow_mut().recoveries = self.recoveries().to_vec();
         judge(&self.history.borrow()).into_iter().chain(ending.err()).collect()
     }
 }

@@ -39,14 +39,14 @@ fn two_empty_replicas_do_not_follow_a_laggard() {
 }
 
 #[test]
-fn vouching_for_one_of_them_goes_on_from_the_disk_that_is_left() {
+fn a_recovery_goes_on_from_the_disk_that_is_left() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
     stage.save(writer, ORDERS);
     stage.run_for(ms(100));
     NODES[..2].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
     stage.wait_for("the shard to stop", |it| it.role(NODES[0]) == Role::Stranded);
-    stage.vouch(NODES[0]);
+    stage.recover();
     stage.finish();
 }
 

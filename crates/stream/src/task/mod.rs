@@ -79,7 +79,7 @@ pub(crate) enum Fault {
     Lost(Tag),
     #[error(
         "{name} is not the input that this task read: shard {shard} has lost records that the task \
-         has processed, as when it is restored from an older backup than the task's own shard. To \
+         has processed, as when `tagline recover` gave them up, or it was put back from an old copy. To \
          go on would skip or double events, so the task has stopped: {AFTER_A_BAD_RESTORE}"
     )]
     Diverged { name: String, shard: ShardId },

@@ -9,11 +9,11 @@ mod init;
 mod job;
 mod log;
 mod node;
+mod recover;
 mod remove;
 mod restore;
 mod settings;
 mod shard;
-mod silent_peers;
 mod skip;
 mod startup;
 mod status;
@@ -53,6 +53,12 @@ pub enum Command {
     Drain(drain::Args),
     /// Forget a log node or a worker that holds nothing and is switched off
     Remove(remove::Args),
+    /// Restart shards that have stopped because disks are lost, after showing what that may lose
+    ///
+    /// It surveys the nodes that answer, and prints a plan: for each stopped shard, the best log that is
+    /// left, and what may be lost. Nothing changes until you confirm that plan. The disks of the nodes
+    /// that do not answer are then banned, so bring those nodes back instead if you can.
+    Recover(recover::Args),
     /// Wait until all is up and has caught up, so that the next process can be restarted
     Wait(wait::Args),
     /// Copy the running cluster as of one position, or check such a copy
@@ -93,6 +99,7 @@ impl Command {
             Self::Shard(args) => shard::run(args).await,
             Self::Drain(args) => drain::run(args).await,
             Self::Remove(args) => remove::run(args).await,
+            Self::Recover(args) => recover::run(args).await,
             Self::Wait(args) => wait::run(args).await,
             Self::Backup(args) => backup::run(args).await,
             Self::Restore(args) => restore::run(&args),

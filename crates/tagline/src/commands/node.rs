@@ -6,7 +6,7 @@ use std::num::NonZero;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 use tagline_control::startup::Startup;
 use tagline_control::{
@@ -15,32 +15,20 @@ use tagline_control::{
 use tagline_kafka::{Door, Host};
 use tagline_log::store::{Identity, StoreConfig};
 use tagline_log::{
-    ClusterId, Command, Foreign, Membership, NodeConfig, NodeId, NodeStatus, Role, Server,
-    ServerConfig, Topology, Tuning,
+    ClusterId, Foreign, Membership, NodeConfig, NodeId, Server, ServerConfig, Topology, Tuning,
 };
 use tagline_monitor::Site;
 use tagline_security::{Gatekeeper, check_exposure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-use super::silent_peers::vouch;
 use super::startup::{Found, check_address, find_cluster};
-use crate::ClusterArg;
-use crate::output::line;
 
 const DEFAULT_NAME: &str = "tagline";
 
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, arg_required_else_help = true)]
+#[command(arg_required_else_help = true)]
 pub struct Args {
-    #[command(flatten)]
-    serve: Option<Serve>,
-    #[command(subcommand)]
-    action: Option<Action>,
-}
-
-#[derive(clap::Args)]
-struct Serve {
     /// This node's number, unique in its cluster
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..i64::from(WorkerId::FIRST.0)))]
     id: u32,
@@ -95,69 +83,7 @@ struct Serve {
     kafka_threads: Option<NonZero<usize>>,
 }
 
-#[derive(clap::Subcommand)]
-enum Action {
-    /// Let a restarted node vote although a peer that it waits for is gone for good
-    ///
-    /// You give your word that the node's disk was neither wiped nor restored from a backup. If
-    /// it was, records that were acknowledged can be lost. On a damaged disk, it accepts that loss.
-    /// Records of streams that every replica has lost are given up, and consumers pass over them.
-    Vouch {
-        /// The node that is waiting
-        id: u32,
-        /// Go ahead although the disk is known to be damaged, empty or rolled back, and one of the
-        /// node's shards waits for a peer that does not answer. Records that only that peer has are lost
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        cluster: ClusterArg,
-    },
-}
-
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    match (args.serve, args.action) {
-        (Some(args), _) => serve(args).await,
-        (None, Some(Action::Vouch { id, force, cluster })) => {
-            let admin = cluster.connect().await?;
-            let status = vouch(&admin, NodeId(id), force).await?;
-            for it in status.replicas.iter().filter(|it| it.leader.is_none()) {
-                ensure!(
-                    !it.awaits_only_copy
-                        && (it.conflicts_with.is_empty() || it.role != Role::Returning),
-                    "node {id} still waits for its peers on shard {}, because its copy is empty or of \
-                     another history than theirs. `tagline status` says what to do",
-                    it.shard
-                );
-            }
-            give_up_lost_records(&admin, &status).await?;
-            Ok(line(format_args!("node {id} no longer waits for its peers"))?)
-        }
-        (None, None) => bail!("a node needs --id and --dir"),
-    }
-}
-
-/// Gives up those records of streams that every replica of one of the node's shards has lost.
-async fn give_up_lost_records(admin: &Admin, status: &NodeStatus) -> anyhow::Result<()> {
-    for replica in status.replicas.iter().filter(|it| it.damaged > 0) {
-        let (shard, Some(leader)) = (replica.shard, replica.leader) else { continue };
-        let led = admin.client().status(leader).await?.replicas.into_iter();
-        let mut lost = Vec::from_iter(led.filter(|it| it.shard == shard).flat_map(|it| it.lost));
-        if !lost.is_empty() {
-            let catalog = admin.catalog().await?;
-            lost.retain(|it| catalog.stream_in(it.tag.space()).is_some());
-        }
-        if lost.is_empty() {
-            line(format_args!("shard {shard} is damaged, but nothing of it was given up"))?;
-        } else {
-            let count = lost.len();
-            admin.client().call(shard, Command::AcceptLoss(lost)).await?;
-            line(format_args!("shard {shard} has given up {count} ranges of lost records"))?;
-        }
-    }
-    Ok(())
-}
-
-async fn serve(args: Serve) -> anyhow::Result<()> {
     super::restore::check_complete(&args.dir)?;
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
@@ -274,7 +200,7 @@ async fn stay_enrolled(
     Ok(())
 }
 
-impl Serve {
+impl Args {
     fn describe(&self) -> anyhow::Result<Node> {
         let founder = self.create.iter().find(|it| it.id.0 == self.id);
         ensure!(self.create.is_empty() || founder.is_some(), "--create must list this node");

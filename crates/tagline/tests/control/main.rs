@@ -14,6 +14,7 @@ mod nodes;
 mod printing;
 mod races;
 mod raw_log;
+mod recoveries;
 mod replaced_peers;
 mod restores;
 mod retention;

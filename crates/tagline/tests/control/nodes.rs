@@ -9,7 +9,7 @@ use tagline_control::status::Status;
 use tagline_log::NodeId;
 use tagline_testbed::cluster::{Cli, Process, free_ports};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, status_when};
+use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, recover, status_when};
 
 fn words(text: &str) -> Vec<String> {
     text.split(' ').map(String::from).collect()
@@ -89,10 +89,10 @@ async fn status_names_the_command_that_frees_a_node_waiting_for_a_lost_peer() {
     let command = kill(second).await;
     cluster.spawn(&command).unwrap();
     let stuck = status_when(&admin, "status says what to do", |status| {
-        status.warnings.iter().any(|it| it.contains("`tagline node vouch 2`"))
+        status.warnings.iter().any(|it| it.contains("`tagline recover`"))
     });
     assert!(!stuck.await.nodes[2].up);
-    cluster.cli().run(&["node", "vouch", "2"]).unwrap();
+    cluster.cli().run(&["recover", "--lost", "3"]).unwrap();
     cluster.cli().run(&["log", "append", "--tag", "notes", "again"]).unwrap();
 }
 
@@ -112,9 +112,9 @@ async fn status_says_that_a_damaged_majority_has_stopped_and_how_to_go_on() {
     for command in commands {
         cluster.spawn(&command).unwrap();
     }
-    let is_advice = |it: &String| it.contains("has stopped") && it.contains("node vouch 2");
+    let is_advice = |it: &String| it.contains("has stopped") && it.contains("tagline recover");
     status_when(&admin, "status says what to do", |it| it.warnings.iter().any(is_advice)).await;
-    cluster.cli().run(&["node", "vouch", "2"]).unwrap();
+    assert_eq!(recover(cluster.cli())["may_lose_records"], true);
     status_when(&admin, "both have caught up", is_whole).await;
 }
 

@@ -11,7 +11,7 @@ use tagline_control::status::Status;
 use tagline_log::{ClusterId, NodeId, ShardId};
 use tagline_testbed::cluster::{Layout, LocalCluster, Node, Role};
 
-use crate::rig::{PATIENCE, TAGLINE, connect, eventually, kill, status_when};
+use crate::rig::{PATIENCE, TAGLINE, connect, eventually, kill, recover, status_when};
 
 struct Billing {
     cluster: LocalCluster,
@@ -78,14 +78,17 @@ impl Billing {
             .unwrap();
     }
 
-    /// Vouches as `status` advises, until the catalog has a milestone from each shard's present term.
+    /// Recovers shards as `status` advises, until the catalog has a milestone from each shard's present term.
     async fn accept_losses(&self) {
         let admin = connect(&self.cluster).await;
         eventually("every shard has gone on", async || {
             let (status, catalog) = (admin.status().await, admin.catalog().await.ok()?);
-            let stopped = status.warnings.iter().filter(|it| it.contains("rolled back"));
-            for advice in stopped.filter_map(|it| it.split('`').nth(1)?.strip_prefix("tagline ")) {
-                self.run(advice);
+            if status
+                .warnings
+                .iter()
+                .any(|it| it.contains("rolled back") && it.contains("`tagline recover`"))
+            {
+                assert_eq!(recover(self.cluster.cli())["may_lose_records"], true);
             }
             for shard in &status.shards[1..] {
                 let leader = admin.client().status(shard.leader?).await.ok()?;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tagline_control::status::Status;
 use tagline_control::{Access, Admin, Code, Plan, Priority, Release, StreamUse, TaskPlan};
 use tagline_log::{Client, Item, ShardId, Tag};
-use tagline_testbed::cluster::{Layout, LocalCluster, Process, Role};
+use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process, Role};
 
 pub const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 /// Generous, since nothing here tests speed.
@@ -32,6 +32,16 @@ pub async fn kill(process: Process) -> Vec<String> {
     process.kill().unwrap();
     eventually("a killed process ends", async || process.has_ended().then_some(())).await;
     command
+}
+
+/// Runs `tagline recover`, and confirms its plan if it has one. Returns the plan.
+pub fn recover(cli: &Cli) -> serde_json::Value {
+    let shown: serde_json::Value =
+        serde_json::from_str(&cli.run(&["recover", "--json"]).unwrap()).unwrap();
+    if let Some(plan) = shown["plan"].as_str() {
+        cli.run(&["recover", "--confirm", plan]).unwrap();
+    }
+    shown
 }
 
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {

@@ -124,6 +124,6 @@ fn up_says_why_it_waits_when_most_folders_are_gone_and_goes_on_if_told_to() {
         assert!(Instant::now() < deadline, "`up` waits in silence");
         std::thread::sleep(Duration::from_millis(100));
     }
-    up.1.run(&["node", "vouch", "1"]).unwrap();
+    crate::rig::recover(&up.1);
     up.1.wait_until("nothing is amiss", PATIENCE, |status| status.ailments().is_empty()).unwrap();
 }

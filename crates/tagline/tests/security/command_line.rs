@@ -39,7 +39,7 @@ fn a_user_can_do_what_was_granted_and_nothing_else() {
     assert_eq!(by("rob", "stream read ads.views").unwrap(), "hello\n");
     assert_eq!(by("root", "stream read payroll").unwrap(), "secret\n");
     assert!(by("rob", "status").unwrap().contains("SHARD"));
-    by("root", "node vouch 1").unwrap();
+    by("root", "recover").unwrap();
 
     assert!(!by("ann", "stream list").unwrap().contains("payroll"));
     assert!(!by("ann", "user list").unwrap().contains("root"));
@@ -50,7 +50,7 @@ fn a_user_can_do_what_was_granted_and_nothing_else() {
         ("ann", "stream create payroll2"),
         ("ann", "stream delete payroll"),
         ("ann", "job start billing"),
-        ("ann", "node vouch 1"),
+        ("ann", "recover"),
         ("ann", "shard add"),
         ("ann", "shard move --stream ads.clicks --partition 0 --to 2"),
         ("ann", "user grant ann --admin *"),

@@ -1,0 +1,295 @@
+//! Working out from the nodes' surveys which shards have stopped, which log each would go on from,
+//! and what that may lose. Equal surveys give equal plans.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use super::{LogSurvey, Order, PlanId, Recovery, Survey, Survivor, is_stopped};
+use crate::store::LogEnd;
+use crate::{DiskId, NodeId, Placement, ReplicaStatus, Role, ShardId, SliceRange, Topology};
+
+/// How far a recovery moves the term beyond every one that is known. The lost replicas may have held
+/// more elections, and Kafka clients ignore a leader whose term is below one that they have seen.
+const TERM_JUMP: u64 = 1000;
+
+/// What it would take to have every shard serve again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Plan {
+    /// The stopped shards that it restarts.
+    pub shards: Vec<ShardPlan>,
+    /// The shards in trouble that it leaves as they are.
+    pub unplanned: Vec<UnplannedShard>,
+    /// The slices that damage has taken from every replica of a running shard.
+    pub lost_slices: BTreeMap<ShardId, Vec<SliceRange>>,
+    #[serde(skip)]
+    at_ms: u64,
+}
+
+/// How one stopped shard would go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ShardPlan {
+    /// The shard.
+    pub shard: ShardId,
+    /// The replica with the best log, be it a voter or a learner.
+    pub source: Survivor,
+    /// The other replicas that answer.
+    pub others: Vec<Survivor>,
+    /// The shard's nodes that do not answer, each with its disk if the best log names one.
+    pub lost: Vec<(NodeId, Option<DiskId>)>,
+    /// Whether entries beyond the end of the best log may have been acknowledged. If not, that log has
+    /// them all, unless a survivor runs on an old copy of its disk, which no node can tell.
+    pub may_lose_tail: bool,
+    /// The entries of the best log that cannot be decoded, and would be skipped.
+    pub undecodable: Vec<u64>,
+    /// Whether the best log lacks older slices, which only the lost disks may have.
+    pub is_damaged: bool,
+    /// About when the best log's last entry was written, in Unix time.
+    #[serde(skip)]
+    pub end_ms: u64,
+    #[serde(skip)]
+    highest_term: u64,
+}
+
+/// A shard that a plan does not help.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct UnplannedShard {
+    /// The shard.
+    pub shard: ShardId,
+    /// Why not.
+    pub obstacle: Obstacle,
+    /// Its nodes that do not answer.
+    pub silent: Vec<NodeId>,
+}
+
+/// Why a plan does not help a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Obstacle {
+    /// No replica answers that it could go on from, not even an empty one.
+    NoReplica,
+    /// Its replicas are of different histories, or disagree about where it is. Only the operator can
+    /// say which are right, by stopping the others.
+    Disagreement,
+    /// It runs, but every replica that answers is damaged, and a silent one may not be.
+    Damage,
+}
+
+/// A replica that answered.
+#[derive(Clone, Copy)]
+struct Answer<'a> {
+    status: &'a ReplicaStatus,
+    log: &'a LogSurvey,
+}
+
+impl Plan {
+    /// Makes the plan. Every node that has no survey here is taken for lost.
+    pub fn new(surveys: &[Survey]) -> Self {
+        let Some(topology) = newest_topology(surveys) else { return Self::default() };
+        let answering = BTreeSet::from_iter(surveys.iter().map(|it| it.status.id));
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for survey in surveys {
+            for (status, log) in survey.status.replicas.iter().zip(&survey.logs) {
+                by_shard.entry(log.shard).or_default().push(Answer { status, log });
+            }
+        }
+
+        let mut plan = Self { at_ms: time_ms(surveys), ..Self::default() };
+        let mut stopped = Vec::new();
+        for (&shard, placement) in &topology.shards {
+            let mut answers = by_shard.remove(&shard).unwrap_or_default();
+            answers.sort_by_key(|it| (Reverse(it.rank()), it.log.survivor.node));
+            let silent = Vec::from_iter(placement.holders().filter(|it| !answering.contains(it)));
+            let statuses =
+                Vec::from_iter(answers.iter().map(|it| (it.log.survivor.node, it.status)));
+            let obstacle = if !is_stopped(&statuses, |node| answering.contains(&node)) {
+                plan.lost_slices.extend(lost_slices(&answers).map(|lost| (shard, lost)));
+                let is_damaged =
+                    !silent.is_empty() && statuses.iter().all(|(_, it)| it.damaged > 0);
+                is_damaged.then_some(Obstacle::Damage)
+            } else if let Some(obstacle) = find_obstacle(&answers, placement) {
+                Some(obstacle)
+            } else {
+                stopped.push((shard, answers, silent));
+                continue;
+            };
+            plan.unplanned.extend(obstacle.map(|obstacle| UnplannedShard {
+                shard,
+                obstacle,
+                silent,
+            }));
+        }
+
+        // A disk that one shard shows to be out of date is trusted in none.
+        let has_lost =
+            |it: &&Survey| it.was_rewound || it.status.replicas.iter().any(|it| it.has_lost);
+        let mut outdated =
+            BTreeSet::from_iter(surveys.iter().filter(has_lost).map(|it| it.status.id));
+        for (shard, answers, _) in &stopped {
+            // A node that is not a founder had entries when it got its vote.
+            let voters = answers[0].log.groups.last().into_iter().flatten();
+            let joined =
+                Vec::from_iter(voters.filter(|it| !topology.shards[shard].founders.contains(it)));
+            let empty = answers.iter().map(|it| it.log.survivor).filter(|it| it.end.index == 0);
+            outdated.extend(empty.map(|it| it.node).filter(|node| joined.contains(&node)));
+            if covers_every_majority(answers, &BTreeSet::new()) && lacks_commit_point(answers) {
+                outdated.extend(answers.iter().map(|it| it.log.survivor.node));
+            }
+        }
+        let plan_shard = |(shard, answers, silent): (_, Vec<_>, Vec<_>)| {
+            ShardPlan::new(shard, &answers, &silent, &outdated)
+        };
+        plan.shards = stopped.into_iter().map(plan_shard).collect();
+        plan
+    }
+
+    /// Whether there is nothing to confirm.
+    pub fn is_empty(&self) -> bool {
+        self.shards.is_empty() && self.lost_slices.is_empty()
+    }
+
+    /// Changes if any surviving replica restarts, or its log or its disk changes. Carrying the plan out
+    /// restarts them all, so no id is ever good twice.
+    pub fn id(&self) -> PlanId {
+        let bytes = crate::format::encode(self);
+        PlanId(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &bytes))
+    }
+
+    /// The nodes whose disks it bans.
+    pub fn lost_nodes(&self) -> BTreeSet<NodeId> {
+        self.shards.iter().flat_map(|it| &it.lost).map(|&(node, _)| node).collect()
+    }
+
+    /// Whether it may lose acknowledged records although every survivor's disk is current.
+    pub fn may_lose_records(&self) -> bool {
+        let banned = self.lost_nodes();
+        self.shards.iter().any(ShardPlan::may_lose_records)
+            || self.unplanned.iter().flat_map(|it| &it.silent).any(|node| banned.contains(node))
+            || !self.lost_slices.is_empty()
+    }
+
+    /// The steps that restart the shards. Each must wait until its shard's [holds](ShardPlan::holds)
+    /// are done.
+    pub fn rewrites(&self) -> impl Iterator<Item = (NodeId, Order)> {
+        let plan = self.id();
+        self.shards.iter().map(move |shard| {
+            let recovery = Recovery {
+                shard: shard.shard,
+                plan,
+                at_ms: self.at_ms,
+                term: shard.highest_term.saturating_add(TERM_JUMP),
+                source: shard.source,
+                others: shard.others.clone(),
+                lost: shard.lost.clone(),
+                accepts_loss: shard.may_lose_tail,
+            };
+            (shard.source.node, Order::Rewrite(recovery.into()))
+        })
+    }
+}
+
+impl ShardPlan {
+    /// `answers` begin with the best log.
+    fn new(
+        shard: ShardId,
+        answers: &[Answer],
+        silent: &[NodeId],
+        outdated: &BTreeSet<NodeId>,
+    ) -> Self {
+        let Answer { status, log: best } = answers[0];
+        let furthest_known =
+            answers.iter().map(|it| it.log.furthest_known).fold(best.survivor.end, LogEnd::max);
+        Self {
+            shard,
+            source: best.survivor,
+            others: answers[1..].iter().map(|it| it.log.survivor).collect(),
+            lost: silent.iter().map(|&node| (node, best.disks.of(node))).collect(),
+            may_lose_tail: !covers_every_majority(answers, outdated)
+                || lacks_commit_point(answers)
+                || furthest_known > best.survivor.end,
+            undecodable: best.undecodable.clone(),
+            is_damaged: status.damaged > 0,
+            end_ms: best.end_ms,
+            highest_term: answers
+                .iter()
+                .map(|it| it.status.term)
+                .fold(furthest_known.term, u64::max),
+        }
+    }
+
+    /// Whether it may lose acknowledged records although every survivor's disk is current.
+    pub fn may_lose_records(&self) -> bool {
+        self.may_lose_tail || self.is_damaged || !self.undecodable.is_empty()
+    }
+
+    /// The first steps. Each must be done before the next is sent: while the source is held, no other
+    /// survivor can finish a poll, so one that restarts after its own hold stays out of Raft.
+    pub fn holds(&self) -> impl Iterator<Item = (NodeId, Order)> {
+        let survivors = [&self.source].into_iter().chain(&self.others);
+        survivors.map(|&survivor| (survivor.node, Order::Hold(self.shard, survivor)))
+    }
+}
+
+impl Answer<'_> {
+    fn rank(&self) -> impl Ord + use<> {
+        let LogSurvey { is_usable, survivor, undecodable, furthest_known, .. } = self.log;
+        let flaws = (undecodable.len(), self.status.damaged > 0, *furthest_known > survivor.end);
+        (*is_usable, survivor.end, Reverse(flaws))
+    }
+}
+
+/// The newest topology of the history that most nodes are of.
+fn newest_topology(surveys: &[Survey]) -> Option<&Topology> {
+    let all = surveys.iter().map(|it| &it.topology);
+    let backers = |own: &Topology| all.clone().filter(|it| !it.conflicts_with(own)).count();
+    all.clone().max_by_key(|it| (backers(it), it.version))
+}
+
+fn time_ms(surveys: &[Survey]) -> u64 {
+    let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.wall_ms));
+    clocks.sort_unstable();
+    let earlier = surveys.iter().flat_map(|it| &it.recoveries);
+    earlier.map(|it| it.at_ms.saturating_add(1)).fold(clocks[clocks.len() / 2], u64::max)
+}
+
+fn lost_slices(answers: &[Answer]) -> Option<Vec<SliceRange>> {
+    let replicas = answers.iter().map(|it| it.status);
+    let leader = replicas.filter(|it| it.role == Role::Leader).max_by_key(|it| it.term)?;
+    (!leader.lost.is_empty()).then(|| leader.lost.clone())
+}
+
+fn find_obstacle(answers: &[Answer], placement: &Placement) -> Option<Obstacle> {
+    // A node that has yet to hear that the shard has left it would delete its replica when it does.
+    let disagrees = |it: &Answer| {
+        !it.status.conflicts_with.is_empty()
+            || placement.holders().all(|holder| holder != it.log.survivor.node)
+    };
+    if answers.first().is_none_or(|best| !best.log.is_usable) {
+        Some(Obstacle::NoReplica)
+    } else {
+        answers.iter().any(disagrees).then_some(Obstacle::Disagreement)
+    }
+}
+
+/// Whether each majority of the voters includes a survivor that knows of nothing that it has lost. The
+/// best log then has every committed entry, including any that changed the voters. An empty log proves
+/// nothing: its node may have left the shard, deleted its replica, and been asked back.
+fn covers_every_majority(answers: &[Answer], outdated: &BTreeSet<NodeId>) -> bool {
+    let best = answers[0].log;
+    let is_trusted = |node: &&NodeId| {
+        let answer = answers.iter().find(|it| it.log.survivor.node == **node);
+        answer.filter(|_| !outdated.contains(node)).is_some_and(|Answer { status, log }| {
+            log.is_usable
+                && log.survivor.end.index > 0
+                && !status.has_lost
+                && best.disks.counts(**node, log.survivor.disk)
+        })
+    };
+    best.groups.iter().all(|group| 2 * group.iter().filter(is_trusted).count() >= group.len())
+}
+
+fn lacks_commit_point(answers: &[Answer]) -> bool {
+    let best = answers[0].log;
+    let mut commit_points = answers.iter().filter_map(|it| it.status.milestone);
+    best.lacks_commit_point || commit_points.any(|it| it.end > best.survivor.end)
+}

@@ -1,0 +1,63 @@
+//! The facts that a plan is made from.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Recovery, Survivor};
+use crate::shard::Disks;
+use crate::store::LogEnd;
+use crate::{NodeId, NodeStatus, ReplicaStatus, Role, ShardId, Topology};
+
+/// What one node says when it is surveyed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// Its state.
+    pub status: NodeStatus,
+    /// Where it takes the shards to be.
+    pub topology: Topology,
+    /// Its clock, in Unix time.
+    pub wall_ms: u64,
+    /// Whether a peer has shown that its process went back in time, and so probably its disk too.
+    pub was_rewound: bool,
+    /// One for each of its replicas.
+    pub logs: Vec<LogSurvey>,
+    /// The recoveries that it knows of. Some may be named twice.
+    pub recoveries: Vec<Recovery>,
+}
+
+/// One replica's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSurvey {
+    pub(crate) shard: ShardId,
+    pub(crate) survivor: Survivor,
+    /// False if its state or its slices may be wrong.
+    pub(crate) is_usable: bool,
+    /// Every group of voters that its log names, from the last entry that it applied on.
+    pub(crate) groups: Vec<Vec<NodeId>>,
+    /// The disks that count as of the end of its log.
+    pub(crate) disks: Disks,
+    /// The furthest that it knows some log of the shard to have reached.
+    pub(crate) furthest_known: LogEnd,
+    /// Whether its log lacks an entry that the catalog says was committed.
+    pub(crate) lacks_commit_point: bool,
+    /// The indexes of the entries that it has not applied and cannot decode.
+    pub(crate) undecodable: Vec<u64>,
+    /// The stamp of its last entry, in Unix time.
+    pub(crate) end_ms: u64,
+}
+
+/// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas
+/// that answer, and whether each node does. An election that is merely under way does not count.
+pub fn is_stopped(replicas: &[(NodeId, &ReplicaStatus)], answers: impl Fn(NodeId) -> bool) -> bool {
+    let statuses = || replicas.iter().map(|&(_, status)| status);
+    // A replica that is out of Raft only remembers its leader.
+    let has_leader = statuses()
+        .any(|it| it.leader.is_some() && !matches!(it.role, Role::Returning | Role::Stranded));
+    let is_waiting = statuses()
+        .any(|it| it.role == Role::Stranded || !it.waiting_for.iter().copied().all(&answers));
+    let lacks_majority = |group: &Vec<NodeId>| {
+        2 * replicas.iter().filter(|(node, _)| group.contains(node)).count() <= group.len()
+    };
+    let newest = statuses().max_by_key(|it| it.last_applied.end);
+    let lacks_quorum = newest.is_none_or(|it| it.voter_groups.iter().any(lacks_majority));
+    statuses().any(|it| it.is_rolled_back) || !has_leader && (lacks_quorum || is_waiting)
+}

@@ -1,0 +1,52 @@
+//! What a [recovery](crate::recovery) does to a shard's state. Only the replica with the best log does
+//! this, outside Raft. The others get the result as a snapshot.
+
+use super::{Members, ShardState, SliceRange, TermStart};
+use crate::recovery::Recovery;
+use crate::{Spaces, Stamp, Tag, offset_floor};
+
+/// How many recoveries a shard remembers.
+const KEPT_RECOVERIES: usize = 64;
+
+impl ShardState {
+    /// Makes the survivors the voters, and records `recovery`. The state is then as of its end.
+    pub fn recover(&mut self, recovery: Recovery) {
+        self.begin_term();
+        let (term, index) = (recovery.term, recovery.source.end.index + 1);
+        self.lineage.push(TermStart { term, index, id: Some(recovery.source.incarnation as u32) });
+        let voters = Vec::from_iter(recovery.survivors().map(|it| it.node));
+        self.members = Members {
+            changes: self.members.changes + 1,
+            generation: self.members.generation + 1,
+            topology_version: self.members.topology_version,
+            ..Members::new(&voters)
+        };
+        recovery.survivors().for_each(|it| self.disks.declare(it.node, it.disk));
+        // Tasks and consumers may have read entries that are gone, even if the plan expected to lose
+        // none: its operator may have been wrong about a disk.
+        self.start_cold();
+        self.tags.skip_offsets(offset_floor(recovery.at_ms));
+        if self.recoveries.len() >= KEPT_RECOVERIES {
+            self.recoveries.remove(0);
+        }
+        self.recoveries.push(recovery);
+    }
+
+    /// Squares the state with a store that has acted on entries which the log lacks, as it has in the
+    /// middle of a copy or after damage. Their trims cannot be undone, so they stand. Their slices are
+    /// given up, since those may be only parts of records.
+    ///
+    /// `stored` has each tag's trim point and newest stamp.
+    pub fn give_up_unlogged(&mut self, stored: Vec<(Tag, Stamp, Stamp)>, retired: &Spaces) {
+        let mut unlogged = Vec::new();
+        for (tag, trimmed, newest) in stored {
+            self.last_stamp = self.last_stamp.max(trimmed).max(newest);
+            self.tags.trim_despite_holds(tag, trimmed);
+            let after = self.tags.last_stamp(tag);
+            unlogged.extend((newest > after).then_some(SliceRange { tag, after, through: newest }));
+        }
+        let stamp = self.next_stamp();
+        self.tags.retire(retired, stamp).expect("the shard had room to retire them before");
+        self.losses.add(unlogged, &self.tags);
+    }
+}

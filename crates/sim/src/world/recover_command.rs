@@ -1,0 +1,85 @@
+//! What `tagline recover` does, a step at a time, so that anything can happen between two steps.
+
+use std::collections::VecDeque;
+
+use tagline_log::NodeId;
+use tagline_log::recovery::{Order, Plan, Progress, Recovery};
+
+use super::World;
+use crate::ms;
+
+/// A run of the command whose plan has been confirmed. To drop it is to kill the command.
+pub struct RecoverCommand {
+    steps: VecDeque<(NodeId, Order)>,
+}
+
+impl RecoverCommand {
+    /// It has taken no step yet.
+    pub fn confirmed(plan: &Plan) -> Self {
+        let holds = plan.shards.iter().flat_map(|shard| shard.holds());
+        Self { steps: holds.chain(plan.rewrites()).collect() }
+    }
+
+    /// Sends the next order. Gives the command's outcome, or [`Progress::Pending`] if it goes on.
+    pub fn advance(&mut self, world: &mut World) -> Progress {
+        let Some((node, order)) = self.steps.front().cloned() else { return Progress::Done };
+        match world.send_order(node, order) {
+            Progress::Outdated => return Progress::Outdated,
+            Progress::Done => drop(self.steps.pop_front()),
+            Progress::Pending => {}
+        }
+        Progress::Pending
+    }
+}
+
+impl World {
+    /// The plan that an operator is shown who reaches every running node.
+    pub fn plan_recovery(&self) -> Plan {
+        self.plan_recovery_without(&[])
+    }
+
+    /// The plan that an operator is shown who cannot reach these nodes.
+    pub fn plan_recovery_without(&self, unreachable: &[NodeId]) -> Plan {
+        let answers =
+            |node: &NodeId| !unreachable.contains(node) && !self.paused.contains(&(*node).into());
+        let nodes = self.nodes().filter(answers).filter_map(|node| self.node(node));
+        Plan::new(&Vec::from_iter(nodes.map(|node| node.survey())))
+    }
+
+    /// Confirms `plan`, and lets time pass until the command has ended. False if it has failed.
+    #[must_use]
+    pub fn confirm(&mut self, plan: &Plan) -> bool {
+        let (mut command, deadline) = (RecoverCommand::confirmed(plan), self.now + ms(8000));
+        loop {
+            match command.advance(self) {
+                Progress::Pending if self.now < deadline => self.run_for(ms(1)),
+                outcome => return outcome == Progress::Done,
+            }
+        }
+    }
+
+    /// Every recovery that a node has been told to store, whether or not it has.
+    pub fn recoveries(&self) -> &[Recovery] {
+        &self.recoveries
+    }
+
+    /// Whether a node's last process exited because a recovery had given up its disk.
+    pub fn is_given_up(&self, node: NodeId) -> bool {
+        self.hosts[&node].is_given_up
+    }
+
+    fn send_order(&mut self, node: NodeId, order: Order) -> Progress {
+        if self.paused.contains(&node.into()) {
+            return Progress::Pending;
+        }
+        if let Order::Rewrite(recovery) = &order
+            && !self.recoveries.contains(recovery)
+        {
+            self.recoveries.push(Recovery::clone(recovery));
+        }
+        let progress = self.process(node).map(|it| it.node.handle_recovery_order(order));
+        self.trace.collect(self.now, node.into());
+        self.wake(node.into());
+        progress.unwrap_or(Progress::Outdated)
+    }
+}

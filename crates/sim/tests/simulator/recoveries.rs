@@ -1,0 +1,166 @@
+//! `tagline recover` restarts a shard from its best log, and loses nothing that a survivor has.
+
+mod interruptions;
+mod living_lost;
+mod warnings;
+
+use tagline_log::{NodeId, Position, ReadSpec, Role};
+use tagline_sim::{Shape, Stop, ms};
+
+use crate::full_disks::{bulk, pour};
+use crate::stage::{HOME, NODES, ORDERS, Stage};
+
+const KEEPER: NodeId = NODES[0];
+
+fn start(stage: &mut Stage, nodes: &[NodeId]) {
+    for &node in nodes {
+        stage.start(node).unwrap();
+        stage.offer_topology(node);
+    }
+    stage.run_for(ms(2000));
+}
+
+/// Saves a record through a client that is gone afterwards, so that nothing is sent again.
+fn save_once(stage: &mut Stage) -> Position {
+    let writer = stage.writer(HOME);
+    let position = stage.save(writer, ORDERS);
+    stage.kill(writer.user);
+    position
+}
+
+/// All that the first shard had before the record that this saves.
+fn orders(stage: &mut Stage) -> Vec<Position> {
+    let (last, read) = (save_once(stage), stage.read(ReadSpec::new([ORDERS])));
+    stage.wait_for("the last record", |it| it.seen(read).contains(&last));
+    stage.seen(read).into_iter().filter(|&it| it != last).collect()
+}
+
+/// A group whose first replica has the only copy of some records, and is slow to send it. The
+/// `laggards` are cut off from that replica, and all the others have just been wiped.
+fn one_copy_left(size: usize, laggards: &[NodeId]) -> Stage {
+    let mut stage = Stage::group(size as u32);
+    let user = stage.user();
+    stage.run_for(ms(100));
+    laggards.iter().for_each(|&node| stage.cut(KEEPER, node));
+    pour(&mut stage, user, &[bulk(0)], 300);
+    stage.kill(user);
+    stage.slow_reads(KEEPER, ms(10_000));
+    let wiped = Vec::from_iter(NODES[1..size].iter().filter(|it| !laggards.contains(it)));
+    wiped.iter().for_each(|&&node| stage.stop(node, Stop::PowerCut));
+    stage.run_for(ms(1000));
+    wiped.iter().for_each(|&&node| stage.restart(node, |disk| disk.wipe()));
+    stage
+}
+
+#[test]
+fn wiped_survivors_wait_for_the_log_that_they_are_copying_even_after_a_restart() {
+    for (size, laggards) in [(3, &NODES[..0]), (5, &NODES[4..])] {
+        let mut stage = one_copy_left(size, laggards);
+        assert_eq!(stage.recover().shards[0].source.node, KEEPER);
+        stage.run_for(ms(2000));
+        assert_eq!(stage.role(NODES[1]), Role::CatchingUp);
+        stage.isolate(KEEPER);
+        for _ in 0..2 {
+            stage.run_for(ms(3000));
+            let usurper = stage.leader(HOME).filter(|&it| it != KEEPER);
+            assert_eq!(usurper, None, "the shard goes on without acknowledged records");
+            NODES[1..size].iter().for_each(|&node| stage.restart(node, |_| {}));
+        }
+        stage.slow_reads(KEEPER, ms(0));
+        stage.finish();
+    }
+}
+
+#[test]
+fn a_shard_that_can_mend_itself_is_in_no_plan() {
+    let mut stage = one_copy_left(3, &[NODES[2]]);
+    for _ in 0..100 {
+        stage.run_for(ms(30));
+        assert_eq!(stage.plan_recovery().shards, []);
+    }
+    stage.slow_reads(KEEPER, ms(0));
+    stage.finish();
+}
+
+#[test]
+fn nor_is_one_that_is_electing_a_leader_or_whose_leader_the_operator_cannot_reach() {
+    let mut stage = Stage::group(3);
+    save_once(&mut stage);
+    assert_eq!(stage.plan_recovery_without(&NODES[..2]).shards, []);
+    stage.stop(NODES[0], Stop::Kill);
+    for _ in 0..500 {
+        stage.run_for(ms(2));
+        assert_eq!(stage.plan_recovery().shards, []);
+    }
+}
+
+#[test]
+fn a_learner_that_has_the_newest_log_is_the_source() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let [first, second, laggard, learner, _] = NODES;
+    stage.isolate(laggard);
+    // The learner's poll needs the laggard's answer.
+    stage.mend(laggard, learner);
+    stage.mend(learner, laggard);
+    save_once(&mut stage);
+    stage.begin_move(&[first, second, learner]);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.step_until(|it| it.replica(learner, HOME).is_some_and(|it| it.learners == [learner]));
+    [first, second].into_iter().for_each(|node| stage.restart(node, |disk| disk.wipe()));
+    stage.heal();
+    assert_eq!(stage.recover().shards[0].source.node, learner);
+    stage.finish();
+}
+
+#[test]
+fn a_shard_that_has_left_its_founders_and_lost_every_disk_starts_empty() {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+    save_once(&mut stage);
+    stage.move_to(&NODES[2..]);
+    NODES[2..].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    let plan = stage.recover();
+    assert!(plan.may_lose_records() && plan.shards[0].source.end.index == 0);
+    assert_eq!(orders(&mut stage), []);
+}
+
+#[test]
+fn two_wiped_replicas_whose_leader_was_in_office_ask_for_a_recovery() {
+    let mut stage = Stage::group(3);
+    save_once(&mut stage);
+    NODES[1..3].iter().for_each(|&node| stage.restart(node, |disk| disk.wipe()));
+    stage.recover();
+    stage.finish();
+}
+
+#[test]
+fn two_survivors_of_three_need_no_operator_after_the_next_power_cut() {
+    let mut stage = Stage::group(3);
+    let saved = save_once(&mut stage);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    start(&mut stage, &NODES[..2]);
+    assert!(!stage.recover().may_lose_records());
+    let later = save_once(&mut stage);
+    NODES[..2].iter().for_each(|&node| stage.restart(node, |_| {}));
+    assert_eq!(orders(&mut stage), [saved, later]);
+}
+
+/// The survivor has slices from its peers, but not the entries that they came in.
+#[test]
+fn a_source_that_was_in_the_middle_of_a_copy_serves_only_what_its_log_accounts_for() {
+    let mut stage = Stage::group(3);
+    let (survivor, kept, writer) = (NODES[2], save_once(&mut stage), stage.writer(HOME));
+    stage.run_for(ms(500));
+    stage.isolate(survivor);
+    (0..600).for_each(|_| _ = stage.save(writer, ORDERS));
+    stage.kill(writer.user);
+    NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(100)));
+    stage.heal();
+    stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 0);
+    let before = stage.node(survivor).unwrap().status().written_bytes;
+    stage.run_for(ms(350));
+    assert!(stage.node(survivor).unwrap().status().written_bytes > before, "it has copied nothing");
+    NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    assert!(stage.recover().may_lose_records());
+    assert_eq!(orders(&mut stage), [kept]);
+}
