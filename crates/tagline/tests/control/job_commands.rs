@@ -4,7 +4,7 @@ use tagline_control::Phase;
 use tagline_control::status::Status;
 use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process};
 
-use crate::rig::{TAGLINE, connect, status_when};
+use crate::rig::{PATIENCE, TAGLINE, connect, status_when};
 
 fn all_run(status: &Status) -> bool {
     status.tasks.len() == 6 && status.tasks.iter().all(|task| task.report.phase == Phase::Running)
@@ -110,4 +110,28 @@ fn a_repeated_rollback_does_not_bring_the_upgrade_back() {
     run("job upgrade billing --param lateness=30s");
     run("job rollback billing");
     assert!(is_at("1s"));
+}
+
+#[test]
+fn a_grace_that_would_fill_the_disks_is_refused_with_one_that_fits() {
+    let arguments = ["--disk-quota", "512MiB"].map(String::from).into();
+    let cluster = LocalCluster::start(TAGLINE, &Layout { arguments, ..Layout::default() }).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
+    run("job start billing --partitions 1").unwrap();
+    let impression = |id| format!(r#" {{"impression_id":{id},"advertiser":"a","cpc":1,"ts":1}}"#);
+    run(&format!("stream write impressions{}", String::from_iter((0..2000).map(impression))))
+        .unwrap();
+    run(r#"stream write clicks {"click_id":"c","impression_id":1999,"ts":1}"#).unwrap();
+    let is_charged = |_: &_| !run("stream read charges").unwrap().is_empty();
+    cluster.cli().wait_until("the click is charged", PATIENCE, is_charged).unwrap();
+
+    let refusal = run("job upgrade billing --param grace=1year").unwrap_err().to_string();
+    assert!(!run("job show billing").unwrap().contains("1year"));
+    let (_, advice) = refusal.split_once("would fit (").expect(&refusal);
+    // The rate is measured again, so the very limit might not hold.
+    let (days, _) = advice.trim_start_matches("--param grace=").split_once("day").expect(&refusal);
+    run(&format!("job upgrade billing --param grace={}h", 20 * days.parse::<u32>().unwrap()))
+        .unwrap();
+    run("job upgrade billing --param grace=1year --skip-disk-check").unwrap();
+    run("job upgrade billing --param grace=11months").unwrap();
 }
