@@ -15,6 +15,8 @@ use crate::flow::Graph;
 use crate::{Definition, Rollout};
 
 const POLL: Duration = Duration::from_millis(100);
+/// Workers that were started just before the command may not have joined yet.
+const WORKER_PATIENCE: Duration = Duration::from_secs(10);
 /// How often an upgrade is made afresh because another came first.
 const MAX_ATTEMPTS: usize = 32;
 
@@ -69,7 +71,7 @@ impl UpgradeArgs {
                 return Ok(format!("{code} fits the state of {name}") + &describe(&rollout, name));
             }
             params.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
-            match admin.edit(rollout.edit.clone()).await {
+            match submit(admin, &rollout).await {
                 Err(AdminError::Rejected(Rejection::Outdated(_))) => sleep(POLL).await,
                 version => {
                     let done = self.job.follow(admin, version?, &code, &params).await?;
@@ -101,6 +103,18 @@ async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
     match catalog.job(name) {
         Some(job) => Ok(Job::clone(job)),
         None => Err(admin.job_not_found(name).await.into()),
+    }
+}
+
+async fn submit(admin: &Admin, rollout: &Rollout) -> Result<u64, AdminError> {
+    let deadline = Instant::now() + WORKER_PATIENCE;
+    loop {
+        match admin.edit(rollout.edit.clone()).await {
+            Err(AdminError::Rejected(Rejection::NoWorker(_))) if Instant::now() < deadline => {
+                sleep(POLL).await;
+            }
+            outcome => return outcome,
+        }
     }
 }
 

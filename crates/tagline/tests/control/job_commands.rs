@@ -135,3 +135,16 @@ fn a_grace_that_would_fill_the_disks_is_refused_with_one_that_fits() {
     run("job upgrade billing --param grace=1year --skip-disk-check").unwrap();
     run("job upgrade billing --param grace=11months").unwrap();
 }
+
+#[test]
+fn an_upgrade_waits_for_a_worker_that_is_just_starting() {
+    let mut cluster = crate::rig::cluster(1, &[]);
+    assert!(cluster.cli().run(&["job", "start", "billing", "--wait", "1s"]).is_err());
+    let mut upgrade = cluster.cli().command();
+    let mut upgrade =
+        upgrade.args(["job", "upgrade", "billing", "--param", "grace=1m"]).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let worker = [TAGLINE, "worker", "--cluster", cluster.address()].map(String::from);
+    cluster.spawn(&worker).unwrap();
+    assert!(upgrade.wait().unwrap().success());
+}
