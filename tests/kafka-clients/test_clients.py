@@ -11,6 +11,7 @@ import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions, NewTopic
@@ -31,6 +32,19 @@ def setUpModule():
         cluster.wait_until_ready()
     bootstrap = KAFKA or cluster.addresses[0]
     admin = AdminClient({"bootstrap.servers": bootstrap, "logger": QUIET})
+
+
+@contextlib.contextmanager
+def own_cluster():
+    """For a test that restores, after which no topic begins at offset 0."""
+    own = Tagline(os.environ["TAGLINE"])
+    try:
+        own.wait_until_ready()
+        its_admin = AdminClient({"bootstrap.servers": own.addresses[0], "logger": QUIET})
+        with patch.multiple(__name__, cluster=own, bootstrap=own.addresses[0], admin=its_admin):
+            yield
+    finally:
+        own.stop()
 
 
 def new_topic(partitions=PARTITIONS, **options):
@@ -166,6 +180,7 @@ class Clients(unittest.TestCase):
         self.assert_nothing_is_lost_or_repeated(grow)
 
     @only_on_tagline
+    @own_cluster()
     def test_clients_follow_leaders_whose_terms_went_back_with_a_restore(self):
         # kcat knows no epochs, and exits when all nodes are down.
         clients, written, read = [PYTHON, JAVA, GO], new_topic(), new_topic()
@@ -203,6 +218,8 @@ class Clients(unittest.TestCase):
             pass_on("restored")
         cluster.settled_leader(0)
 
+    @only_on_tagline
+    @own_cluster()
     def test_consumers_that_sleep_through_a_restore_skip_nothing(self):
         topic = new_topic()
         consumers = [client.consume(bootstrap, topic, f"{topic}-{client.name}") for client in [PYTHON, PYTHON_AS_ADVISED, JAVA, GO]]
