@@ -23,6 +23,8 @@ pub struct Impression {
     pub advertiser: Id,
     pub cpc: u64,
     pub logged: Time,
+    /// Where it was logged, which need not be its own partition.
+    pub partition: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +63,7 @@ impl Impression {
                 advertiser,
                 cpc: cpc.number(MAX_PRICE)?,
                 logged: message.logged,
+                partition: message.partition,
             })
         })
     }

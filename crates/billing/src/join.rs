@@ -9,6 +9,7 @@ use tagline_stream::{
 };
 
 use crate::events::{Click, Id, Impression};
+use crate::moving::OldFloors;
 use crate::waiting::{Overdue, Waiting, WaitingClicks};
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
@@ -45,10 +46,10 @@ type Outcome = Either<Billable, Unbilled>;
 
 /// An impression. Its `ts` is its expiry less the attribution.
 #[derive(Serialize, Deserialize)]
-struct Held {
+pub struct Held {
     advertiser: Packed,
     cpc: u64,
-    charged: bool,
+    pub charged: bool,
 }
 
 /// The job's parameters of these names.
@@ -63,8 +64,9 @@ pub struct Join {
     grace: Time,
     skew: Time,
     /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution.
-    held: Expiring<Packed, Held>,
-    waiting: WaitingClicks,
+    pub held: Expiring<Packed, Held>,
+    pub old_floors: OldFloors,
+    pub waiting: WaitingClicks,
     /// One for each click that found no impression. These follow the watermark of `impressions` alone.
     deadlines: AgedTimers<Id>,
     /// The ids that may have more clicks to release.
@@ -81,6 +83,7 @@ impl Join {
             skew: millis(skew).min(Time::MAX / 2),
             // Every impression goes in here, and `Packed` has its own tests of being read back.
             held: state.expiring_once("impressions", attribution).without_read_back().on_demand(),
+            old_floors: OldFloors::new(state),
             waiting: WaitingClicks::new(state),
             deadlines: state.aged_timers("young clicks", deadlines),
             releases: state.chores("unfinished releases"),
@@ -88,21 +91,39 @@ impl Join {
     }
 
     fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
-        let Impression { advertiser, cpc, logged, .. } = impression;
         let (key, expiry) = (pack(id), out.time() + self.attribution);
         // Rule 6: one at or below the floor may have been charged and let go already.
-        if expiry <= self.held.floor() || self.held.get_held(&key).is_some() {
+        let is_old = expiry <= self.held.floor() || self.old_floors.cover(&impression, expiry);
+        if is_old || self.held.get_held(&key).is_some() {
             return;
         }
+        let Impression { advertiser, cpc, logged, .. } = impression;
         let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
-        if self.waiting.has_any(id)
-            && let Some(click) =
-                self.waiting.charge_first(id, self.click_times(expiry), self.overdue())
-        {
-            charge(id, &mut held, click, out);
-            self.release(id, out);
+        if self.waiting.has_any(id) {
+            self.match_waiting(id, &mut held, expiry, out);
         }
         self.held.insert_capped(&key, &held, expiry, logged + self.attribution);
+    }
+
+    /// Gives the waiting clicks that match this impression their outcomes.
+    pub fn match_waiting(
+        &mut self,
+        id: &Id,
+        held: &mut Held,
+        expiry: Time,
+        out: &mut Out<'_, Outcome>,
+    ) {
+        let (times, overdue) = (self.click_times(expiry), self.overdue());
+        if held.charged {
+            self.waiting.mark_duplicates(id, times, overdue);
+        } else if let Some(click) = self.waiting.charge_first(id, times, overdue) {
+            charge(id, held, click, out);
+            self.release(id, out);
+        }
+    }
+
+    pub fn set_deadline(&mut self, id: &Id, click: &Waiting) {
+        self.deadlines.set(id, click.ts + self.skew + 1);
     }
 
     fn on_click(
@@ -121,7 +142,7 @@ impl Join {
                 charge(id, &mut held, click, out);
                 return self.held.insert_capped(&key, &held, expiry, Time::MIN);
             }
-            None => self.deadlines.set(id, ts + self.skew + 1),
+            None => self.set_deadline(id, &click),
         }
         self.waiting.push(id, click);
         self.release(id, out);
@@ -140,7 +161,7 @@ impl Join {
 
     /// Writes the impression's `unbilled` rows, in order, up to the first click that is still held. The
     /// reason of any other is final, so it does not matter when this is finished.
-    fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+    pub fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         let overdue = self.overdue();
         for _ in 0..RELEASE_CLICKS {
             let Some(click) = self.waiting.pop_due(id, overdue) else { return };
@@ -157,12 +178,12 @@ impl Join {
         self.release(id, out);
         // A click from version 1 has no birth, and its deadline has not waited for the grace or the skew.
         if let Some(click) = self.waiting.first(id).filter(|it| it.birth == Birth::default()) {
-            self.deadlines.set(id, click.ts + self.skew + 1);
+            self.set_deadline(id, &click);
         }
     }
 }
 
-fn pack(id: &Id) -> Packed {
+pub fn pack(id: &Id) -> Packed {
     Packed::new(id).expect("an id has 1 to 512 bytes")
 }
 

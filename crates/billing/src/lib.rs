@@ -13,13 +13,14 @@ mod flat;
 mod join;
 mod json;
 mod ledger;
+mod moving;
 mod number;
 mod spend;
 mod waiting;
 
 use std::time::Duration;
 
-use tagline_stream::{Definition, Job, Priority, Sink, Source};
+use tagline_stream::{Definition, Job, Partitioner, Priority, Sink, Source};
 
 use events::{Bid, Budget, Click, Impression};
 use join::{Join, Limits, Unbilled};
@@ -39,6 +40,7 @@ fn billing(job: &mut Job) {
     let grace = job.duration("grace", 60 * MINUTE);
     let skew = job.duration("skew", Duration::from_secs(5));
     let lateness = job.duration("lateness", Duration::from_secs(5));
+    let partitioner = job.param("partitioner", Partitioner::Murmur2);
     job.adjustable("grace");
     job.adjustable("lateness");
     job.grace(grace);
@@ -54,13 +56,13 @@ fn billing(job: &mut Job) {
     let budgets = job.read(Source::new("budgets", Budget::decode));
     job.rejects().write(Sink::json("rejects"));
 
-    // Rules 1 and 2: every click has exactly one outcome.
+    // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (billable, unbilled) = impressions
         .key_by(|impression| impression.impression_id.clone())
-        .already_partitioned()
-        .connect(clicks.key_by(|click| click.impression_id.clone()).already_partitioned())
-        .process(|state| Join::new(state, Limits { attribution, grace, skew }))
+        .partitioned_by(partitioner)
+        .connect(clicks.key_by(|click| click.impression_id.clone()).partitioned_by(partitioner))
+        .process_movable(|state| Join::new(state, Limits { attribution, grace, skew }))
         .split();
     unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id.clone()));
 

@@ -7,7 +7,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Birth, Queues, State, Table, Time};
+use tagline_stream::{Birth, Keys, Queues, State, Table, Time};
 
 use crate::events::Id;
 use crate::join::Reason;
@@ -106,6 +106,10 @@ impl WaitingClicks {
         self.clicks.push(id, click);
     }
 
+    pub fn ids(&self) -> Keys<Id> {
+        self.clicks.keys()
+    }
+
     pub fn has_any(&mut self, id: &Id) -> bool {
         !self.clicks.numbers(id).is_empty()
     }
@@ -138,11 +142,16 @@ impl WaitingClicks {
             return None;
         };
         if number + 1 < end {
-            self.duplicates.push(id, Duplicates { end, times, overdue });
+            self.mark_duplicates(id, times, overdue);
         }
         let mut click = self.clicks.get_mut(id, number).expect("it was just found");
         click.reason = None;
         Some(click.clone())
+    }
+
+    /// Makes duplicates of the held clicks that have one of these times.
+    pub fn mark_duplicates(&mut self, id: &Id, times: RangeInclusive<Time>, overdue: Overdue) {
+        self.duplicates.push(id, Duplicates { end: self.clicks.numbers(id).end, times, overdue });
     }
 
     /// A node is searched in vain again only if one more of its clicks has been passed for good.
@@ -179,8 +188,13 @@ impl WaitingClicks {
 
     /// Takes the first click, with its final reason, unless it is still held.
     pub fn pop_due(&mut self, id: &Id, overdue: Overdue) -> Option<Waiting> {
+        self.pop_if(id, |click| !click.is_held(overdue))
+    }
+
+    /// Takes the first click, with its reason so far, if it passes the test.
+    pub fn pop_if(&mut self, id: &Id, test: impl FnOnce(&Waiting) -> bool) -> Option<Waiting> {
         let number = self.clicks.numbers(id).next()?;
-        let click = Some(self.get(id, number)).filter(|it| !it.is_held(overdue))?;
+        let click = Some(self.get(id, number)).filter(test)?;
         self.clicks.pop_if(id, |_| true);
         let end = number + 1;
         while self.duplicates.pop_if(id, |it| it.end <= end).is_some() {}

@@ -1,0 +1,100 @@
+//! Rule 8 at the upgrade from version 1, which kept each event in whichever partition it had been sent to.
+
+use serde::{Deserialize, Serialize};
+use tagline_stream::{Keys, Movable, Out, Packed, State, Table, Time};
+
+use crate::events::{Id, Impression};
+use crate::join::{Held, Join, Reason, pack};
+use crate::waiting::Waiting;
+
+/// A piece of the join's state, on its way to another partition.
+#[derive(Serialize, Deserialize)]
+pub enum Entry {
+    Impression { key: Packed, held: Held, expiry: Time },
+    Click { id: Id, click: Waiting },
+    Floor { partition: u32, floor: Time },
+}
+
+/// The greatest expiry that each partition had let go before the move. `None` has the greatest of all.
+pub struct OldFloors(Table<Option<u32>, Time>);
+
+impl OldFloors {
+    pub fn new(state: &mut State<Id>) -> Self {
+        Self(state.table("floors before the move"))
+    }
+
+    /// Whether the impression may have been charged and let go before the move.
+    ///
+    /// One that was logged after its expiry may be old input that is sent again, to any partition. Any
+    /// other may be in the backlog of a partition that was far behind the rest, and is judged by that alone.
+    pub fn cover(&mut self, impression: &Impression, expiry: Time) -> bool {
+        let partition = (impression.logged <= expiry).then_some(impression.partition);
+        self.0.get(&partition).is_some_and(|floor| expiry <= *floor)
+    }
+
+    fn raise(&mut self, partition: Option<u32>, floor: Time) {
+        if self.0.get(&partition).is_none_or(|known| *known < floor) {
+            self.0.insert(&partition, floor);
+        }
+    }
+}
+
+impl Movable for Join {
+    type Entry = Entry;
+
+    fn keys(&self) -> Keys<Id> {
+        Box::new(self.held.keys().map(|key| key.text()).chain(self.waiting.ids()))
+    }
+
+    fn take_entry(&mut self, id: &Id) -> Option<Entry> {
+        let key = pack(id);
+        if let Some((held, expiry)) = self.held.get_held(&key) {
+            self.held.remove(&key);
+            return Some(Entry::Impression { key, held, expiry });
+        }
+        Some(Entry::Click { id: id.clone(), click: self.waiting.pop_if(id, |_| true)? })
+    }
+
+    fn take_entry_for_all(&mut self, partition: u32) -> Option<Entry> {
+        let floor = self.held.take_floor();
+        (floor > Time::MIN).then_some(Entry::Floor { partition, floor })
+    }
+
+    fn on_entry(&mut self, entry: Entry) {
+        match entry {
+            // Rule 6: of two with one id, one that was charged stays, and the later if both were.
+            Entry::Impression { key, held, expiry } => {
+                let other = self.held.get_held(&key).map(|(other, expiry)| (other.charged, expiry));
+                if other < Some((held.charged, expiry)) {
+                    self.held.insert_capped(&key, &held, expiry, Time::MIN);
+                }
+            }
+            Entry::Click { id, click } => {
+                if click.reason == Some(Reason::NoImpression) {
+                    self.set_deadline(&id, &click);
+                }
+                self.waiting.push(&id, click);
+            }
+            Entry::Floor { partition, floor } => {
+                self.old_floors.raise(Some(partition), floor);
+                self.old_floors.raise(None, floor);
+            }
+        }
+    }
+
+    /// A click may only now be in the same partition as its impression.
+    fn on_moved(&mut self, id: &Id, out: &mut Out<'_, Self::Out>) {
+        if !self.waiting.has_any(id) {
+            return;
+        }
+        let key = pack(id);
+        if let Some((mut held, expiry)) = self.held.get_held(&key) {
+            self.match_waiting(id, &mut held, expiry, out);
+            self.held.insert_capped(&key, &held, expiry, Time::MIN);
+        }
+        self.release(id, out);
+    }
+}
+
+#[cfg(test)]
+mod tests;
