@@ -1,0 +1,62 @@
+# Forwarding misplaced events
+
+**Decision.** A job names a partitioner, each task checks each event, and only a misplaced one goes through the log to another task of the same stage.
+Task 0 gathers how far all tasks have come. With 200 tasks that takes 400 slices a round, where telling each other would take 40,000.
+
+## The problem
+
+Billing joined partition *n* of `impressions` with partition *n* of `clicks`, and trusted producers to have placed each id alike. librdkafka hashes keys by CRC32,
+Java by murmur2 and Sarama by FNV-1a, and log shippers send no key. With two libraries and four partitions, three quarters of all valid clicks went unbilled, and nothing said so.
+
+## Where events go
+
+| option | cost | |
+| --- | --- | --- |
+| Shuffle every impression and click | One more commit for every click. The join's timers follow one side, which holds every stage before a shuffle to one task. | Not built |
+| Reject misplaced events | None, but ordinary producers would still lose money. | Not built |
+| Check each event, and forward it only if it is misplaced | A hash for each event. See the figures below. | Chosen |
+
+Forwarded events have a read of their own, which runs ahead. In the task's ordered read they would have made every event wait for every shard's frontier.
+Their tags are shared tags in the space of the job's changelogs, which are local. So the plan of a running job did not have to change.
+
+## Knowing that nothing is on its way
+
+A timer or an expiry must wait until no task can still send an earlier event.
+
+| option | slices delivered in a round, with 200 tasks; with 2,000 | |
+| --- | --- | --- |
+| Each task writes to a tag that all read, as for a shuffle's watermarks | 40,000; 4,000,000 | Not built. Such broadcasts were already a large part of the workers' time. |
+| Each reports to task 0, which sends each the least | 400; 4,000 | Chosen. A test counts the 400. |
+
+The second takes two commits, and stops while task 0 is down. The first would stop while any task is down, so that is no loss.
+
+A summary comes from one shard, and the events that it covers from any. The log's order puts it after them, since they caused it. So the read keeps that order
+from each summary until all shards have reached it, with the code that already served moves between shards. Without that, 2 of 150 seeds of `simulate forwarding` closed a window
+too early. That is rare enough that `tests/simulator/barriers.rs` plays the scene out.
+
+The first design bounded only how far age may count. That is half of it. A receiver that is an hour behind its sender would date a forwarded impression an hour too early,
+and let it go before its click. So each item carries its sender's age. The price is that such a receiver holds its own backlog longer too. Taking out either half fails
+the test of age in `tests/jobs/forwarding.rs`.
+
+Events do not wait for summaries, so the order of a timer and of the events after its time now depends on timing. A shuffle's sorter would fix that order, at the price of 0.4 s for every event.
+
+## Moving state at the upgrade
+
+The first plan was to move entries as bytes, store by store, with no code from the job. That is wrong in the very case that this cures. One id can have state in several partitions:
+a charged and an uncharged copy of an impression, two queues of clicks that are both numbered from zero, or a click here and its impression there. Only the job can merge those,
+so the join implements `Movable`, and an upgrade that would leave any other keyed state behind is refused.
+
+Entries are only merged as they arrive, and clicks are matched in a second pass. Otherwise an uncharged copy that came first would be charged again. Tasks then wait for each other once more,
+because a forwarded event from one shard could overtake an entry from another.
+
+Each partition also has a floor, at or below which an impression may have been charged and let go. Ids change partitions, so:
+
+| option | fault |
+| --- | --- |
+| Leave each floor where it is | Old input is charged again in a partition with a lower floor, and a backlog is lost in one with a higher floor. |
+| Give every partition the greatest | The backlog of a partition that was over `attribution` behind is lost. |
+| Keep every old floor. Judge an impression by the floor of the partition that it was logged in, or by the greatest if it was logged after its expiry | Chosen. It costs a lookup in a table that is nearly always empty. |
+
+## Mechanisms that were deleted
+
+None. `already_partitioned()` stays, for released programs and for keys that a job has itself brought together.
