@@ -58,6 +58,8 @@ enum Subject {
     All,
     /// That of one task, by its reports. Only task 0 has these.
     Task(u32),
+    LastReport,
+    LastSummary,
 }
 
 pub(super) struct Forwarding {
@@ -116,7 +118,10 @@ impl Forwarding {
             Some(phase) => self.phase = phase,
             None => self.enter(self.phase, lanes),
         }
-        self.summary.is_outdated = self.number == 0;
+        self.report.last = self.known.get(&Subject::LastReport).map(|it| it.clone());
+        self.summary.last = self.known.get(&Subject::LastSummary).map(|it| it.clone());
+        self.summary.is_outdated =
+            least(&self.known, self.tasks).is_some_and(|it| self.summary.is_news(&it));
         self.show_summary(lanes, step);
     }
 
@@ -189,12 +194,14 @@ impl Forwarding {
         let own = || Some(Progress::of(self.phase, self.age, &lanes[..self.lanes]));
         if let Some(report) = self.report.poll(now, period(0), own) {
             outputs.push(report.to_part(wiring.progress_reports(), self.number));
+            self.known.insert(&Subject::LastReport, report.clone());
         }
         if let Some(least) =
             self.summary.poll(now, period(self.senders.len()), || least(&self.known, self.tasks))
         {
             outputs
                 .extend((0..self.tasks).map(|it| least.to_part(wiring.progress_summaries(it), 0)));
+            self.known.insert(&Subject::LastSummary, least.clone());
         }
     }
 

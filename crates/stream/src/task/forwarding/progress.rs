@@ -75,10 +75,10 @@ impl Progress {
     }
 }
 
-/// What was last sent in reports or in summaries. It is not saved: a new instance just says it again.
+/// What was last sent in reports or in summaries.
 #[derive(Default)]
 pub(super) struct Announcement {
-    last: Option<Progress>,
+    pub last: Option<Progress>,
     /// Whether there may be news.
     pub is_outdated: bool,
     not_before: Duration,
