@@ -10,13 +10,9 @@ use humantime::parse_duration;
 use super::setup::{Setup, follow, fresh_seed, settle_disk, watch};
 use crate::cluster::Process;
 use crate::kafka::Directory;
-use crate::load::{Load, Mess};
+use crate::load::{Load, Mess, Params};
 use crate::stream::Stream;
 use crate::trial::{Lingers, Plan, Share, Trial, thousands};
-
-/// The attribution of a job that is started here: short enough for a short run to outlast.
-const EVERYDAY_ATTRIBUTION: Duration = Duration::from_secs(60);
-const CONTRACT_ATTRIBUTION: Duration = Duration::from_secs(600);
 
 /// Drives the billing job through Kafka clients, times it, and checks every output.
 #[derive(Debug, clap::Args)]
@@ -51,6 +47,12 @@ pub struct BenchBilling {
     /// The job's attribution [default: 1m if the job is started here, and otherwise 10m]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     attribution: Option<Duration>,
+    /// The job's grace [default: 10s if the job is started here, and otherwise 1h]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    grace: Option<Duration>,
+    /// The job's skew
+    #[arg(long, default_value = "5s", value_parser = parse_duration, value_name = "TIME")]
+    skew: Duration,
     /// The job's lateness
     #[arg(long, default_value = "5s", value_parser = parse_duration, value_name = "TIME")]
     lateness: Duration,
@@ -71,11 +73,12 @@ pub struct BenchBilling {
     /// [default: one producer for each partition]
     // The order of a partition's records is then unknown, and these options depend on it.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
-    #[arg(conflicts_with_all = ["late", "garbage", "audit", "share"])]
+    #[arg(conflicts_with_all = ["late", "garbage", "audit", "share", "mixed_producers"])]
     producers: Option<u32>,
     /// Spread the run over N + 1 processes with equal options: 0/N judges all of it, and 1/N to N/N
     /// send. Start the job first. Latency is only as exact as their clocks agree
     #[arg(long, value_name = "I/N", requires_all = ["cluster", "seed", "start_at"])]
+    #[arg(conflicts_with = "mixed_producers")]
     share: Option<Share>,
     /// When the processes of a spread run start, in seconds since the Unix epoch
     #[arg(long, value_name = "SECONDS", requires = "share")]
@@ -105,13 +108,17 @@ impl BenchBilling {
             || Directory::open_as(login.clone(), cli.address(), [bids].into_iter())?
                 .partitions(bids)
                 .is_some();
-        let usual = if has_job { CONTRACT_ATTRIBUTION } else { EVERYDAY_ATTRIBUTION };
+        let usual = if has_job { Params::DEFAULT } else { Params::BENCHMARK };
         let load = Load {
             rate: self.rate,
             duration: Duration::from_secs(self.seconds + if self.until_eof { 3600 } else { 0 }),
             seed: self.seed.unwrap_or_else(fresh_seed),
-            attribution: self.attribution.unwrap_or(usual),
-            lateness: self.lateness,
+            params: Params {
+                attribution: self.attribution.unwrap_or(usual.attribution),
+                grace: self.grace.unwrap_or(usual.grace),
+                skew: self.skew,
+                lateness: self.lateness,
+            },
             mess: self.mess,
         };
         if !has_job {

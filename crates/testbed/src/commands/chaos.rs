@@ -11,7 +11,7 @@ use indicatif::HumanBytes;
 use super::setup::{Setup, cores, fresh_seed, group};
 use crate::chaos::{Schedule, Stage, Step};
 use crate::cluster::{Role, Status};
-use crate::load::{Load, Mess};
+use crate::load::{Load, Mess, Params};
 use crate::oracle::Rule;
 use crate::stream::Stream;
 use crate::trial::{Plan, Report, Trial};
@@ -104,9 +104,14 @@ impl Chaos {
             rate: self.rate.unwrap_or((2_500 * cores()).min(20_000)),
             duration,
             seed,
-            attribution: Duration::from_secs(15),
-            lateness: Duration::from_secs(2),
-            mess: Mess::SOME,
+            // The producers' delays and clocks go well beyond what the watermarks allow for.
+            params: Params {
+                attribution: Duration::from_secs(15),
+                skew: Duration::from_secs(1),
+                lateness: Duration::from_secs(2),
+                ..Params::BENCHMARK
+            },
+            mess: Mess { mixed_producers: true, ..Mess::SOME },
         };
         println!(
             "Seed {seed}, {} events/s, {standbys} standbys. The schedule:\n{schedule}",

@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 
 use super::setup::{Setup, cores, fresh_seed, progress, watch};
 use crate::cluster::{Cli, LocalCluster, Role, Status};
-use crate::load::{Load, Mess};
+use crate::load::{Load, Mess, Params};
 use crate::trial::{Plan, Trial, thousands};
 
 const FRAME: Duration = Duration::from_millis(250);
@@ -37,8 +37,11 @@ impl Demo {
             rate: self.rate.unwrap_or((5_000 * cores()).min(100_000)),
             duration: Duration::from_secs(self.seconds),
             seed: fresh_seed(),
-            attribution: Duration::from_secs(10),
-            lateness: Duration::from_secs(2),
+            params: Params {
+                attribution: Duration::from_secs(10),
+                lateness: Duration::from_secs(2),
+                ..Params::BENCHMARK
+            },
             mess: Mess::SOME,
         };
         let setup = Setup::small();
@@ -58,7 +61,10 @@ impl Demo {
 
         let mut trial = Trial::start(cluster.address(), Plan::new(load.clone()))?;
         show(&trial, cluster.cli(), load.duration)?;
-        println!("\nWaiting for the last window to close...\n");
+        let grace = load.params.grace.as_secs();
+        println!(
+            "\nThe last unmatched clicks are held for {grace} s, in case their impressions come...\n"
+        );
         let report = trial.finish();
         println!(
             "charges   p50 {:.1} ms, and {:.0} ms at worst",

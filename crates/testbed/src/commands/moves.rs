@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::setup::{Setup, follow, fresh_seed};
 use crate::cluster::{Cli, Layout, LocalCluster, Node, Process, Role, free_ports};
-use crate::load::{Load, Mess};
+use crate::load::{Load, Mess, Params};
 use crate::trial::{Plan, Report, Trial};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -29,7 +29,7 @@ pub struct BenchMoves {
     /// How long to send at least. The load goes on until the last change is over
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
-    /// The job's attribution. The first change comes after it, when state is at full size
+    /// The job's attribution. The first change comes after it and 10s of grace, when state is at full size
     #[arg(long, default_value = "20s", value_parser = parse_duration, value_name = "TIME")]
     attribution: Duration,
     /// The changes to make, with commas between [default: all]
@@ -91,15 +91,14 @@ impl BenchMoves {
             rate: self.rate,
             duration: OPEN_END,
             seed: fresh_seed(),
-            attribution: self.attribution,
-            lateness: Duration::from_secs(5),
+            params: Params { attribution: self.attribution, ..Params::BENCHMARK },
             mess: Mess::default(),
         };
         let mut operator = Operator::new(tagline, &self.setup)?;
         self.setup.start_billing(&operator.cli, &load)?;
         operator.wait()?;
-        let mut trial = Trial::start(operator.cli.address(), Plan::new(load))?;
-        follow(&trial, self.attribution);
+        let mut trial = Trial::start(operator.cli.address(), Plan::new(load.clone()))?;
+        follow(&trial, load.params.holding_time());
 
         let changes =
             if self.changes.is_empty() { Change::value_variants() } else { &self.changes };
@@ -123,7 +122,7 @@ impl BenchMoves {
             Cost { change, at_seconds, took_seconds, p99_ms, longest_wait_ms }
         };
         let changes: Vec<_> = spans.into_iter().map(cost).collect();
-        let calm = self.attribution.as_secs();
+        let calm = load.params.holding_time().as_secs();
         let outcome = Outcome {
             undisturbed_wait_ms: oracle.timings.charges.summary(calm / 4..calm).max_ms,
             longest_wait_ms: changes.iter().map(|it| it.longest_wait_ms).fold(0.0, f64::max),

@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::cluster::{Cli, Layout, LocalCluster, Role, Status, free_ports};
 use crate::kafka::Login;
-use crate::load::Load;
+use crate::load::{Load, Params};
 use crate::trial::{Trial, thousands};
 
 /// More workers than `tagline up` starts of its own accord.
@@ -118,7 +118,13 @@ impl Setup {
 
     /// Starts the billing job, and returns once its tasks run.
     pub fn start_billing(&self, cli: &Cli, load: &Load) -> Result<()> {
-        let params = [("attribution", load.attribution), ("lateness", load.lateness)];
+        let Params { attribution, grace, skew, lateness } = load.params;
+        let params = [
+            ("attribution", attribution),
+            ("grace", grace),
+            ("skew", skew),
+            ("lateness", lateness),
+        ];
         self.start(cli, "billing", &params.map(|(name, it)| format!("{name}={}ms", it.as_millis())))
     }
 

@@ -5,6 +5,7 @@
 //! with another one proves a lost or doubled record. One of a fleet knows only that offsets rise.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -45,6 +46,8 @@ pub(crate) struct Producer {
     links: Vec<Link>,
     queued_bytes: usize,
     acknowledged: u64,
+    /// The partition and offsets of each batch that was acknowledged, if somebody wants them.
+    receipts: Option<Vec<(u32, Range<u64>)>>,
     last_trouble: anyhow::Error,
 }
 
@@ -116,6 +119,7 @@ impl Producer {
             links: Vec::new(),
             queued_bytes: 0,
             acknowledged: 0,
+            receipts: None,
             last_trouble: anyhow!("it has no leader"),
         })
     }
@@ -123,6 +127,16 @@ impl Producer {
     /// Lets other producers write to the same partitions.
     pub fn in_a_fleet(self) -> Self {
         Self { is_only_writer: false, ..self }
+    }
+
+    /// The same, and keeps [receipts](Self::take_receipts).
+    pub fn with_receipts(self) -> Self {
+        Self { receipts: Some(Vec::new()), ..self.in_a_fleet() }
+    }
+
+    /// The partition and offsets of each batch that was acknowledged since the last call.
+    pub fn take_receipts(&mut self) -> Vec<(u32, Range<u64>)> {
+        self.receipts.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     /// Whether more may be pushed. If not, the cluster is far behind.
@@ -277,6 +291,12 @@ impl Producer {
                         outcome.is_err() || given == owed + partition.others,
                         "record {owed} of {topic}/{index} was acknowledged at offset {given}"
                     );
+                    if let Some(receipts) = &mut self.receipts {
+                        // Brokers remember where as many batches went as can be in flight.
+                        ensure!(outcome.is_ok(), "record {owed} of {topic}/{index} got no offset");
+                        let first = given as u64;
+                        receipts.push((index as u32, first..first + u64::from(batch.count)));
+                    }
                 }
                 Err(refusal) => {
                     partition.start_over(now + RETRY_GAP);

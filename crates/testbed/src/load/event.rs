@@ -1,6 +1,7 @@
 //! Input events, and their form on the wire.
 
 use std::fmt;
+use std::io::Write;
 use std::time::Duration;
 
 use rand::Rng;
@@ -9,6 +10,7 @@ use rand_distr::weighted::WeightedAliasIndex;
 use rustc_hash::FxHashMap;
 
 use super::garbage::Garbage;
+use super::habits::{Habits, Numbers, Placement};
 
 /// The id of a bid, an impression or a click: sixteen hex digits that look random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -91,6 +93,8 @@ pub(crate) struct Click {
     pub id: Id,
     pub impression_id: Id,
     pub ts: i64,
+    /// When it is sent, from the start of the run.
+    pub due: Duration,
     /// The impression with that id, if the run has one, before the click or after. It is not sent.
     pub impression: Option<Impression>,
 }
@@ -106,14 +110,29 @@ pub(crate) enum Event {
     Garbage(Garbage),
 }
 
-/// Writes events as Kafka records, without allocating.
-#[derive(Default)]
+impl Event {
+    /// The time by which it moves its partition's watermark.
+    pub fn ts(&self) -> Option<i64> {
+        match *self {
+            Self::Bid { ts, .. } | Self::Heartbeat { ts } => Some(ts),
+            Self::Impression(Impression { ts, .. }) | Self::Click(Click { ts, .. }) => Some(ts),
+            Self::Budget { .. } | Self::Garbage(_) => None,
+        }
+    }
+}
+
+/// Writes events as one producer's Kafka records, without allocating.
 pub(crate) struct Encoder {
+    habits: &'static Habits,
     key: Vec<u8>,
     value: Vec<u8>,
 }
 
 impl Encoder {
+    pub fn new(habits: &'static Habits) -> Self {
+        Self { habits, key: Vec::new(), value: Vec::new() }
+    }
+
     /// The record's key and value.
     pub fn encode(
         &mut self,
@@ -122,6 +141,7 @@ impl Encoder {
     ) -> (Option<&[u8]>, Option<&[u8]>) {
         self.key.clear();
         self.value.clear();
+        self.value.extend_from_slice(self.habits.framing.before);
         match *event {
             Event::Bid { id, advertiser, price, ts } => {
                 self.text(r#"{"bid_id":"#, id.digits());
@@ -153,11 +173,16 @@ impl Encoder {
                 self.end(ts);
             }
             Event::Garbage(garbage) => match garbage.value(advertisers) {
-                Some(value) => self.value = value,
+                Some(value) => {
+                    self.value = value;
+                    return (None, Some(&self.value));
+                }
                 None => return (None, None),
             },
         }
-        ((!self.key.is_empty()).then_some(&self.key[..]), Some(&self.value))
+        self.value.extend_from_slice(self.habits.framing.after);
+        let has_key = !self.key.is_empty() && self.habits.placement != Placement::Keyless;
+        (has_key.then_some(&self.key[..]), Some(&self.value))
     }
 
     fn text(&mut self, label: &str, text: impl AsRef<[u8]>) {
@@ -167,13 +192,20 @@ impl Encoder {
         self.value.push(b'"');
     }
 
-    fn number(&mut self, label: &str, number: impl itoa::Integer) {
+    fn number(&mut self, label: &str, number: u64) {
         self.value.extend_from_slice(label.as_bytes());
-        self.value.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+        let value = &mut self.value;
+        match self.habits.numbers {
+            Numbers::Plain => value.write_all(itoa::Buffer::new().format(number).as_bytes()),
+            Numbers::Decimal => write!(value, "{number}.0"),
+            Numbers::Exponent => write!(value, "{number:E}"),
+            Numbers::Quoted => write!(value, "\"{number}\""),
+        }
+        .expect("a vector takes any write");
     }
 
     fn end(&mut self, ts: i64) {
-        self.number(r#","ts":"#, ts);
+        self.number(r#","ts":"#, ts as u64);
         self.value.push(b'}');
     }
 }

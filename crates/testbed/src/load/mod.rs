@@ -2,15 +2,18 @@
 //!
 //! Every record of a run, with its partition, offset and due time, follows from a [`Script`]. So
 //! senders on any number of machines and the oracle agree without a word between them, and nobody
-//! has to remember the 336 million impressions that the job does.
+//! has to remember the 336 million impressions that the job does. The exception is a run with mixed
+//! producers, whose offsets only the log can tell.
 
 mod event;
 mod garbage;
+mod habits;
 mod script;
 
 use std::time::Duration;
 
 pub(crate) use event::{Advertiser, Advertisers, Click, Encoder, Event, Id, Impression};
+pub(crate) use habits::Habits;
 pub(crate) use script::Script;
 
 /// The length of a `spend` window.
@@ -23,9 +26,49 @@ pub(crate) struct Load {
     pub rate: u64,
     pub duration: Duration,
     pub seed: u64,
-    pub attribution: Duration,
-    pub lateness: Duration,
+    pub params: Params,
     pub mess: Mess,
+}
+
+/// The job's parameters of these names. Its `partitioner` must be `murmur2`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Params {
+    pub attribution: Duration,
+    pub grace: Duration,
+    pub skew: Duration,
+    pub lateness: Duration,
+}
+
+impl Params {
+    /// What a job has unless it is told otherwise.
+    pub const DEFAULT: Self = Self {
+        attribution: Duration::from_secs(600),
+        grace: Duration::from_secs(3600),
+        skew: Duration::from_secs(5),
+        lateness: Duration::from_secs(5),
+    };
+    /// Short enough for a short run to outlast.
+    pub const BENCHMARK: Self = Self {
+        attribution: Duration::from_secs(60),
+        grace: Duration::from_secs(10),
+        ..Self::DEFAULT
+    };
+
+    /// The least age at which an impression is let go.
+    pub fn holding_time(&self) -> Duration {
+        self.attribution + self.grace
+    }
+
+    /// How long after an unmatched click a job that keeps up must have written its row.
+    pub fn settling_time(&self) -> Duration {
+        self.grace + self.grace / 20 + Duration::from_secs(30)
+    }
+
+    /// The impression that a click matches by rule 1.
+    pub fn partner(&self, click: &Click) -> Option<Impression> {
+        let reach = -(self.skew.as_millis() as i64)..=self.attribution.as_millis() as i64;
+        click.impression.filter(|impression| reach.contains(&(click.ts - impression.ts)))
+    }
 }
 
 /// Departures from the standard load.
@@ -44,11 +87,25 @@ pub(crate) struct Mess {
     /// Malformed records for each click
     #[arg(long, default_value_t = 0.0, value_parser = share, value_name = "SHARE")]
     pub garbage: f64,
+    /// Send every impression and click to another partition than the job expects
+    #[arg(long)]
+    pub misplace: bool,
+    /// Send each stream of events through six producers with different partitioners, clocks,
+    /// delays and ways of writing JSON. Each writes to every partition
+    #[arg(long, conflicts_with = "misplace")]
+    pub mixed_producers: bool,
 }
 
 impl Mess {
     /// Enough of everything for each rule of the contract to be at work.
-    pub const SOME: Self = Self { late: 0.02, duplicates: 0.03, orphans: 0.01, garbage: 0.02 };
+    pub const SOME: Self = Self {
+        late: 0.02,
+        duplicates: 0.03,
+        orphans: 0.01,
+        garbage: 0.02,
+        misplace: false,
+        mixed_producers: false,
+    };
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {

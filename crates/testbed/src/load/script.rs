@@ -11,7 +11,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::garbage::{Flaw, Garbage};
-use super::{Advertisers, Click, Event, Id, Impression, Load, WINDOW_MS};
+use super::habits::Placement;
+use super::{Advertisers, Click, Event, Habits, Id, Impression, Load, WINDOW_MS};
 use crate::kafka::partition_of;
 use crate::stream::Stream;
 
@@ -23,6 +24,13 @@ const BUDGETS_PER_SECOND: f64 = 100.0;
 const STICKY_BEATS: u64 = 16;
 const CPC_MICROS: Range<u64> = 10_000..2_000_000;
 const QUICKEST_CLICK: Duration = Duration::from_millis(250);
+/// The script holds an event back by at most this share of `grace`, or else by far more than
+/// `grace`. So with a producer's own delay, no pair is so near the limit that timing decides.
+const WITHIN_GRACE: f64 = 0.4;
+/// With twice `grace`, this is far more.
+const FAR_BEYOND: Duration = Duration::from_secs(4);
+/// How far ahead one of the mixed producers stamps its heartbeats to the first partition.
+const WILD_HEARTBEAT_MS: i64 = 30 * 60_000;
 
 /// Beats take turns among this many lanes, each with its own distance from click to impression.
 /// Distances are multiples of this, so no two clicks pick one impression by accident.
@@ -49,6 +57,7 @@ enum Purpose {
     ClickId,
     Budget,
     Garbage,
+    Heartbeat,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,19 +99,23 @@ impl Script {
         let in_beats = |seconds: f64| ((seconds * beats_per_second) as u64).next_multiple_of(LANES);
         let place = |lane: usize| lane as f64 / (LANES - 1) as f64;
         let quickest = QUICKEST_CLICK.as_secs_f64();
-        let spread = 0.9 * load.attribution.as_secs_f64() / quickest;
-        let longest_delay = 2.0 * load.lateness.as_secs_f64();
+        let spread = 0.9 * load.params.attribution.as_secs_f64() / quickest;
+        let grace = load.params.grace;
+        let delay = |lane| match place(lane) {
+            1.0 => (2 * grace + FAR_BEYOND).as_secs_f64(),
+            share => share * WITHIN_GRACE * grace.as_secs_f64(),
+        };
         let last_beat = (load.duration.as_secs_f64() * beats_per_second) as u64;
         Self {
             start_ms,
             partitions,
-            producers: 1,
+            producers: if load.mess.mixed_producers { Habits::MIXED.len() as u64 } else { 1 },
             advertisers: Arc::new(Advertisers::new(draw(load.seed, Purpose::Names, 0) as u32)),
             beats_per_second,
             last_beat,
             latest_beat: last_beat,
             ages: std::array::from_fn(|lane| in_beats(quickest * spread.powf(place(lane)))),
-            delays: std::array::from_fn(|lane| in_beats(longest_delay * place(lane)) + LANES),
+            delays: std::array::from_fn(|lane| in_beats(delay(lane)) + LANES),
             accounts: vec![(0, 0); Advertisers::COUNT],
             load,
         }
@@ -114,14 +127,46 @@ impl Script {
     }
 
     /// Which of the fleet sends an event. The clicks of one impression share a producer, so that
-    /// they keep their order.
+    /// they keep their order, unless the producers are mixed.
     pub fn producer_of(&self, beat: u64, event: &Event) -> u32 {
         let turn = match event {
             Event::Impression(impression) => impression.id.0,
+            Event::Click(click) if self.load.mess.mixed_producers => click.id.0,
             Event::Click(click) => click.impression_id.0,
+            // A partition's heartbeats are evenly spaced, and so might all fall to one producer.
+            Event::Heartbeat { .. } => draw(self.load.seed, Purpose::Heartbeat, beat),
             _ => beat,
         };
         (turn % self.producers) as u32
+    }
+
+    /// When a producer sends its events of this beat, from the start of the run.
+    pub fn sent_at(&self, beat: u64, producer: u32) -> Duration {
+        self.habits(producer.into()).sends_at(self.due(beat), self.load.params.grace)
+    }
+
+    /// The partition in which the job expects the events of an impression id.
+    pub fn own_partition(&self, impression_id: Id) -> u32 {
+        Placement::Murmur2.partition(impression_id, impression_id, self.partitions(Stream::Clicks))
+    }
+
+    /// The partition to which the impression with this id is sent.
+    pub fn impression_partition(&self, id: Id) -> u32 {
+        self.habits(id.0).placement.partition(id, id, self.partitions(Stream::Impressions))
+    }
+
+    /// Those of the producer whose `turn` it is.
+    fn habits(&self, turn: u64) -> &'static Habits {
+        match self.load.mess {
+            mess if mess.mixed_producers => &Habits::MIXED[(turn % self.producers) as usize],
+            mess if mess.misplace => &Habits::MISPLACING,
+            _ => &Habits::PLAIN,
+        }
+    }
+
+    /// What that producer's clock shows at a beat.
+    fn clock(&self, beat: u64, turn: u64) -> i64 {
+        self.ts(beat) + self.habits(turn).clock_ms(self.load.params.grace)
     }
 
     pub fn load(&self) -> &Load {
@@ -136,7 +181,7 @@ impl Script {
         self.partitions[stream as usize]
     }
 
-    /// The last beat has only heartbeats, far enough ahead to close every window.
+    /// The last beat has only heartbeats, far enough ahead to close every window and pass every click.
     pub fn last_beat(&self) -> u64 {
         self.last_beat
     }
@@ -168,7 +213,9 @@ impl Script {
     pub fn play(&mut self, beat: u64, stream: Stream, mut emit: impl FnMut(u32, &Event)) {
         let (ts, partitions) = (self.ts(beat), self.partitions(stream));
         if beat == self.last_beat {
-            let ts = (ts / WINDOW_MS + 1) * WINDOW_MS + self.load.lateness.as_millis() as i64;
+            let latest = (0..self.producers).map(|it| self.clock(beat, it)).fold(ts, i64::max);
+            let margin = self.load.params.skew + self.load.params.lateness;
+            let ts = (latest / WINDOW_MS + 1) * WINDOW_MS + margin.as_millis() as i64;
             if stream != Stream::Budgets {
                 (0..partitions).for_each(|partition| emit(partition, &Event::Heartbeat { ts }));
             }
@@ -179,20 +226,24 @@ impl Script {
             Stream::Impressions => {
                 for number in beat * IMPRESSIONS_PER_BEAT..(beat + 1) * IMPRESSIONS_PER_BEAT {
                     let impression = self.impression(number);
-                    let partition = partition_of(&impression.id.digits(), partitions);
-                    emit(partition, &Event::Impression(impression));
+                    emit(self.impression_partition(impression.id), &Event::Impression(impression));
                 }
             }
             Stream::Clicks => {
                 let click = self.click(beat);
-                emit(partition_of(&click.impression_id.digits(), partitions), &Event::Click(click));
+                let placement = self.habits(click.id.0).placement;
+                let partition = placement.partition(click.impression_id, click.id, partitions);
+                emit(partition, &Event::Click(click));
             }
             _ => self.budgets(beat, &mut emit),
         }
         if stream != Stream::Budgets {
             // One a second on each partition, since a quiet one would hold every window open.
             for turn in self.turns(beat, partitions.into()) {
-                emit((turn % u64::from(partitions)) as u32, &Event::Heartbeat { ts });
+                let own = self.clock(beat, draw(self.load.seed, Purpose::Heartbeat, beat));
+                let partition = turn % u64::from(partitions);
+                let ts = if partition == 0 && own > ts { ts + WILD_HEARTBEAT_MS } else { own };
+                emit(partition as u32, &Event::Heartbeat { ts });
             }
         }
         let mut dice = self.dice(Purpose::Garbage, beat);
@@ -208,7 +259,7 @@ impl Script {
         let partitions = u64::from(self.partitions(Stream::Bids));
         let first = beat % self.producers * partitions / self.producers;
         let partition = ((first + beat / self.producers / STICKY_BEATS) % partitions) as u32;
-        let (now, has_late) = (self.ts(beat), self.kind(beat) == ClickKind::Late);
+        let (now, has_late) = (self.clock(beat, beat), self.kind(beat) == ClickKind::Late);
         let mut dice = self.dice(Purpose::Bids, beat);
         for index in 0..BIDS_PER_BEAT {
             let delay =
@@ -229,13 +280,14 @@ impl Script {
             shown = clicked;
         }
         let mut dice = self.dice(Purpose::Impression, number);
+        let id = Id(draw(self.load.seed, Purpose::ImpressionId, number));
         Impression {
             number,
-            id: Id(draw(self.load.seed, Purpose::ImpressionId, number)),
+            id,
             advertiser: self.advertisers.pick(&mut dice),
             cpc: dice.random_range(CPC_MICROS),
-            ts: self.ts(shown),
-            due: self.due(beat),
+            ts: self.clock(shown, id.0),
+            due: self.habits(id.0).sends_at(self.due(beat), self.load.params.grace),
         }
     }
 
@@ -256,7 +308,8 @@ impl Script {
     }
 
     fn click(&self, beat: u64) -> Click {
-        let (kind, now) = (self.kind(beat), self.ts(beat));
+        let (id, params) = (Id(draw(self.load.seed, Purpose::ClickId, beat)), &self.load.params);
+        let (kind, now) = (self.kind(beat), self.clock(beat, id.0));
         let mut dice = self.dice(Purpose::Click, beat);
         let number = match kind {
             ClickKind::Duplicate => {
@@ -269,17 +322,19 @@ impl Script {
             (number < self.last_beat * IMPRESSIONS_PER_BEAT).then(|| self.impression(number));
         let ts = match impression {
             Some(Impression { ts: shown, .. }) if kind == ClickKind::Late => {
-                let expiry = shown + self.load.attribution.as_millis() as i64;
-                let edges = [shown - 1, shown, expiry.min(now), (expiry + 1).min(now)];
-                let anytime = dice.random_range(shown..=now);
+                let expiry = shown + params.attribution.as_millis() as i64;
+                let earliest = shown - params.skew.as_millis() as i64;
+                let edges = [earliest - 1, earliest, expiry, expiry + 1].map(|it| it.min(now));
+                let anytime = dice.random_range(shown.min(now)..=now);
                 edges.get(dice.random_range(0..2 * edges.len())).copied().unwrap_or(anytime)
             }
             _ => now,
         };
         Click {
-            id: Id(draw(self.load.seed, Purpose::ClickId, beat)),
+            id,
             impression_id: Id(draw(self.load.seed, Purpose::ImpressionId, number)),
             ts,
+            due: self.habits(id.0).sends_at(self.due(beat), params.grace),
             impression,
         }
     }
@@ -287,11 +342,7 @@ impl Script {
     /// The number of the impression that a beat's click is on. It may lie beyond the run's end.
     fn clicked(&self, beat: u64) -> u64 {
         let (shown, slot) = match self.kind(beat) {
-            ClickKind::Late => {
-                let oldest = 1.5 * (self.load.attribution + self.load.lateness).as_secs_f64();
-                let ages = beat.min((oldest * self.beats_per_second) as u64) + 1;
-                (beat - draw(self.load.seed, Purpose::Click, beat) % ages, slot::FOR_LATE_CLICK)
-            }
+            ClickKind::Late => (beat - self.lateness_of_click(beat), slot::FOR_LATE_CLICK),
             ClickKind::Early => (beat + self.delays[lane(beat)], slot::HELD_BACK),
             ClickKind::Orphan => (self.latest_beat + beat, slot::USUAL),
             ClickKind::Usual | ClickKind::Duplicate => {
@@ -302,6 +353,15 @@ impl Script {
             }
         };
         shown * IMPRESSIONS_PER_BEAT + slot
+    }
+
+    /// How many beats a late click follows its impression. For one in eight, that has been let go.
+    fn lateness_of_click(&self, beat: u64) -> u64 {
+        let (params, roll) = (&self.load.params, draw(self.load.seed, Purpose::Click, beat));
+        let in_beats = |time: Duration| (time.as_secs_f64() * self.beats_per_second) as u64;
+        let hopeless = in_beats(params.holding_time() + params.grace + FAR_BEYOND);
+        let oldest = in_beats(params.attribution + params.grace.mul_f64(WITHIN_GRACE));
+        if roll >> 61 == 0 && hopeless <= beat { hopeless } else { roll % (beat.min(oldest) + 1) }
     }
 
     /// Budgets lie a little ahead of spending, so that most are crossed before they are replaced.

@@ -1,11 +1,13 @@
 //! Judges every output of a billing job against `docs/billing.md`.
 //!
 //! The oracle does not compute one expected answer, because the contract allows many: charges may
-//! interleave, budgets race with clicks, and a late click may or may not find its impression. It
+//! interleave, budgets race with clicks, and a click beyond `grace` may still be charged. It
 //! is told what was sent and what was read, and objects to whatever no lawful job could have
 //! written by then. It does no I/O, and forgets an event once its outcome is settled.
 
+mod arrivals;
 mod clicks;
+mod holding;
 mod ledger;
 mod rows;
 #[cfg(test)]
@@ -15,21 +17,27 @@ mod watermarks;
 mod windows;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
 
-use self::clicks::Clicks;
+use self::arrivals::Arrivals;
+pub(crate) use self::arrivals::Receipt;
+use self::clicks::{Clicks, Sent};
+use self::holding::{Holding, Unmatched};
 use self::ledger::Ledgers;
-use self::rows::{Charge, Cutoff, Reject, Spend, Unbilled, parse};
+use self::rows::{Charge, Cutoff, Reason, Reject, Spend, Unbilled, parse};
 pub(crate) use self::timings::{Latencies, Struck, Summary, Timings};
 use self::watermarks::Watermarks;
 use self::windows::{Counts, Windows};
-use crate::load::{Advertiser, Advertisers, Event, Script};
+use crate::load::{Advertiser, Advertisers, Click, Event, Script};
 use crate::stream::Stream;
+
+/// How far the clocks of senders, of the log and of the judge may differ.
+pub(crate) const CLOCK_ERROR: Duration = Duration::from_millis(250);
 
 /// The part of the contract, or the promise, that was broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -98,6 +106,12 @@ impl Findings {
         }
     }
 
+    fn note(&mut self, verdict: Result<(), Violation>) {
+        if let Err(Violation { rule, what }) = verdict {
+            self.add(rule, what);
+        }
+    }
+
     pub fn of(&self, rule: Rule) -> impl Iterator<Item = &Violation> {
         self.examples.iter().filter(move |it| it.rule == rule)
     }
@@ -119,12 +133,26 @@ impl Rows {
     }
 }
 
+/// What is left to judge of a row until it is known where the input before it was logged.
+enum Review {
+    Charge { sent: Sent, advertiser: Advertiser, amount: u64 },
+    Duplicate(Sent),
+    NoImpression(Unmatched),
+    Reject(Stream, u32, u64),
+}
+
 pub(crate) struct Oracle {
     advertisers: Arc<Advertisers>,
-    /// The next offset of each input partition.
-    offsets: [Vec<u64>; 4],
+    /// The last beat that was played.
+    beat: u64,
+    arrivals: Arrivals,
+    /// Each with the last beat that its row can depend on.
+    reviews: VecDeque<(u64, Review)>,
     watermarks: Watermarks,
     clicks: Clicks,
+    holding: Holding,
+    /// Unmatched clicks that were due from this time on need not have their rows by the end.
+    pub held_from: Duration,
     ledgers: Ledgers,
     windows: Windows,
     /// The stream, partition and offset of each bad record that has no `rejects` row yet.
@@ -141,11 +169,16 @@ pub(crate) struct Oracle {
 impl Oracle {
     pub fn new(script: &Script) -> Self {
         let partitions = Stream::INPUTS.map(|stream| script.partitions(stream) as usize);
+        let params = script.load().params;
         Self {
             advertisers: script.advertisers().clone(),
-            offsets: partitions.map(|count| vec![0; count]),
-            watermarks: Watermarks::new(partitions, script.load().lateness),
-            clicks: Clicks::new(script.load().attribution),
+            beat: 0,
+            arrivals: Arrivals::new(partitions, params.lateness),
+            reviews: VecDeque::new(),
+            watermarks: Watermarks::new(partitions, params.lateness),
+            clicks: Clicks::new(params),
+            holding: Holding::new(params, script.ts(0)),
+            held_from: Duration::MAX,
             ledgers: Ledgers::new(),
             windows: Windows::default(),
             garbage: BTreeSet::new(),
@@ -161,41 +194,76 @@ impl Oracle {
     /// Takes note of the next beat. All that are due by the time of a [`Self::read`] must precede
     /// it.
     pub fn play(&mut self, script: &mut Script, beat: u64) {
-        let due = script.due(beat);
+        let (due, is_mixed) = (script.due(beat), script.load().mess.mixed_producers);
+        let mut clicked = None;
         for stream in Stream::INPUTS {
-            script.play(beat, stream, |partition, event| self.sent(due, stream, partition, event));
+            script.play(beat, stream, |partition, event| {
+                if let Event::Click(click) = event {
+                    clicked = Some((*click, partition));
+                }
+                self.sent(due, stream, partition, event);
+                match is_mixed && stream != Stream::Budgets {
+                    true => self.arrivals.expect(beat),
+                    false => self.logged(stream, partition, event),
+                }
+            });
         }
-        self.has_all_input = beat == script.last_beat();
+        if let Some((click, partition)) = clicked {
+            self.clicks.click_sent(Sent {
+                click,
+                producer: script.producer_of(beat, &Event::Click(click)),
+                partition,
+                own_partition: script.own_partition(click.impression_id),
+                impression_partition: script.impression_partition(click.impression_id),
+            });
+        }
+        (self.beat, self.has_all_input) = (beat, beat == script.last_beat());
     }
 
     fn sent(&mut self, due: Duration, stream: Stream, partition: u32, event: &Event) {
-        let offset = self.offsets[stream as usize][partition as usize];
-        self.offsets[stream as usize][partition as usize] += 1;
-        let watermark = || self.watermarks.of(stream, partition);
-        let ts = match *event {
+        match *event {
+            Event::Bid { advertiser, ts, .. } => self.windows.count(advertiser, ts, Counts::BID),
+            Event::Impression(it) => {
+                self.windows.count(it.advertiser, it.ts, Counts::IMPRESSION);
+                self.clicks.impression_sent(&it);
+            }
+            Event::Click(click) => self.windows.open(click.ts),
+            Event::Budget { advertiser, amount, .. } => {
+                self.ledgers.budget_sent(due, advertiser, amount);
+            }
+            Event::Heartbeat { .. } | Event::Garbage(_) => {}
+        }
+        event.ts().into_iter().for_each(|ts| self.watermarks.advance(due, stream, partition, ts));
+    }
+
+    /// Takes note of where a mixed producer's record was logged.
+    pub fn acknowledged(&mut self, receipt: Receipt) {
+        let (Receipt { stream, partition, .. }, verdict) = (receipt, self.arrivals.take(receipt));
+        self.findings.note(verdict);
+        if let Event::Click(click) = &receipt.event {
+            self.holding.click_acknowledged(click, receipt.at);
+        }
+        while let Some(next) = self.arrivals.poll(stream, partition) {
+            self.logged(stream, partition, &next.event);
+        }
+        self.review();
+    }
+
+    /// Takes note of a partition's next record.
+    fn logged(&mut self, stream: Stream, partition: u32, event: &Event) {
+        let (offset, met) = self.arrivals.append(stream, partition, event);
+        match *event {
             Event::Bid { advertiser, ts, .. } => {
-                self.windows.count(advertiser, ts, Counts::BID, watermark());
-                ts
+                self.windows.note_met(advertiser, ts, Counts::BID, met);
             }
             Event::Impression(it) => {
-                self.windows.count(it.advertiser, it.ts, Counts::IMPRESSION, watermark());
-                self.clicks.impression_sent(&it, watermark());
-                it.ts
+                self.windows.note_met(it.advertiser, it.ts, Counts::IMPRESSION, met);
+                self.holding.impression_logged(&it, met);
             }
-            Event::Click(click) => {
-                self.clicks.click_sent(due, partition, click, watermark());
-                click.ts
-            }
-            Event::Heartbeat { ts } => ts,
-            Event::Budget { advertiser, amount, .. } => {
-                return self.ledgers.budget_sent(due, advertiser, amount);
-            }
-            Event::Garbage(_) => {
-                self.garbage.insert((stream, partition, offset));
-                return;
-            }
-        };
-        self.watermarks.advance(due, stream, partition, ts);
+            Event::Click(click) => self.holding.click_logged(&click, met),
+            Event::Garbage(_) => drop(self.garbage.insert((stream, partition, offset))),
+            Event::Budget { .. } | Event::Heartbeat { .. } => {}
+        }
     }
 
     /// Judges the next record of an output partition, which a consumer held `at` that time.
@@ -204,13 +272,52 @@ impl Oracle {
             Stream::Charges => self.charge(at, partition, key, value),
             Stream::Cutoffs => self.cutoff(at, key, value),
             Stream::Spend => self.spend(at, key, value),
-            Stream::Unbilled => self.unbilled(key, value),
+            Stream::Unbilled => self.unbilled(at, key, value),
             _ => self.reject(value),
         };
         if let Err(Violation { rule, what }) = verdict {
             let (row, seconds) = (String::from_utf8_lossy(value), at.as_secs_f64());
             self.findings.add(rule, format!("{what}, on reading {stream} {row} at {seconds:.3} s"));
         }
+        self.review();
+    }
+
+    fn review(&mut self) {
+        while let Some((_, review)) =
+            self.reviews.pop_front_if(|it| self.arrivals.is_known_to(it.0))
+        {
+            let verdict = self.conclude(review);
+            self.findings.note(verdict);
+        }
+    }
+
+    fn conclude(&mut self, review: Review) -> Result<(), Violation> {
+        let (sent, verdict) = match review {
+            Review::Charge { sent, advertiser, amount } => {
+                let met = self.holding.watermark_met(&sent.click);
+                self.windows.note_met(advertiser, sent.click.ts, Counts::charge(amount), met);
+                self.time_spend(advertiser, sent.click.ts);
+                (sent, Ok(()))
+            }
+            Review::Duplicate(sent) => (sent, Ok(())),
+            Review::NoImpression(it) => (it.sent, self.holding.check_unmatched(&it)),
+            Review::Reject(stream, partition, offset) => {
+                let was_owed = self.garbage.remove(&(stream, partition, offset));
+                require!(
+                    was_owed,
+                    Reject,
+                    "{stream}/{partition}@{offset} is good, or has two rows"
+                );
+                return Ok(());
+            }
+        };
+        self.holding.forget(&sent.click);
+        verdict
+    }
+
+    /// How many clicks have no outcome.
+    pub fn undecided_clicks(&self) -> u64 {
+        self.clicks.undecided() as u64
     }
 
     /// Whether the script has ended, and the job owes nothing more.
@@ -223,7 +330,8 @@ impl Oracle {
             rule: Rule::Reject,
             what: format!("the bad record at {stream}/{partition}@{offset} was not rejected"),
         });
-        (self.clicks.missing())
+        let may_hold = |it: &Click| it.due >= self.held_from && self.holding.may_stay_unmatched(it);
+        (self.clicks.missing(may_hold))
             .chain(self.ledgers.missing(&self.advertisers))
             .chain(self.windows.missing(&self.advertisers))
             .chain(rejects)
@@ -237,6 +345,7 @@ impl Oracle {
         {
             findings.add(rule, what);
         }
+        findings.note(self.arrivals.gap());
         (self.findings, self.is_closed) = (findings, true);
     }
 
@@ -266,16 +375,16 @@ impl Oracle {
         let row: Charge = parse(value)?;
         let advertiser = self.advertiser(key, &row.advertiser)?;
         // The ledger goes on from a wrong charge, so that one mistake is not found in every row.
-        let click = self.clicks.charged(&row, advertiser);
-        let due = click.as_ref().map_or(at, |click| click.due);
+        let pair = self.clicks.charged(&row, advertiser);
+        let due = pair.as_ref().map_or(at, |(sent, impression)| sent.click.due.max(impression.due));
         let entered = self.ledgers.charged(&row, advertiser, due, &mut self.timings);
-        let click = click?;
-        self.windows.count(advertiser, row.ts, Counts::charge(row.amount), click.watermark);
-        self.time_spend(advertiser, row.ts);
-        if click.followed_impression {
-            self.timings.charges.record(click.due, at);
-            if self.struck.as_ref().is_some_and(|it| it.spares(click.partition, partition)) {
-                self.timings.bystanders.record(click.due, at);
+        let ((sent, impression), amount) = (pair?, row.amount);
+        self.windows.count(advertiser, row.ts, Counts::charge(amount));
+        self.reviews.push_back((self.beat, Review::Charge { sent, advertiser, amount }));
+        if impression.due <= sent.click.due {
+            self.timings.charges.record(due, at);
+            if self.struck.as_ref().is_some_and(|it| it.spares(sent.partition, partition)) {
+                self.timings.bystanders.record(due, at);
             }
         }
         entered
@@ -303,20 +412,28 @@ impl Oracle {
         *slowest = slowest.iter().copied().chain(lag).max_by_key(|lag| lag.duration());
     }
 
-    fn unbilled(&mut self, key: &[u8], value: &[u8]) -> Result<(), Violation> {
+    fn unbilled(&mut self, at: Duration, key: &[u8], value: &[u8]) -> Result<(), Violation> {
         self.rows.unbilled += 1;
         let row: Unbilled = parse(value)?;
         require!(key == row.impression_id.as_bytes(), Format, "the key is not the impression");
-        self.clicks.unbilled(&row, &self.watermarks)
+        let sent = self.clicks.unbilled(&row)?;
+        if row.reason == Reason::Duplicate {
+            self.reviews.push_back((self.beat, Review::Duplicate(sent)));
+            return Ok(());
+        }
+        let preceded_impression = self.clicks.played_match(&sent.click).is_none();
+        let unmatched = Unmatched { sent, is_marked_late: row.late, preceded_impression };
+        self.reviews.push_back((self.beat, Review::NoImpression(unmatched)));
+        self.holding.check_wait(&sent, at, &self.watermarks)
     }
 
     fn reject(&mut self, value: &[u8]) -> Result<(), Violation> {
         self.rows.rejects += 1;
         let row: Reject = parse(value)?;
         let stream = Stream::INPUTS.into_iter().find(|stream| stream.name() == row.stream);
-        let was_owed =
-            stream.is_some_and(|it| self.garbage.remove(&(it, row.partition, row.offset)));
-        require!(was_owed, Reject, "that record is good, or was rejected before");
+        require!(stream.is_some(), Reject, "there is no such input");
+        let review = stream.map(|stream| Review::Reject(stream, row.partition, row.offset));
+        self.reviews.extend(review.map(|review| (self.beat, review)));
         require!(!row.error.is_empty(), Reject, "no error is given");
         Ok(())
     }

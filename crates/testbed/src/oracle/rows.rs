@@ -43,6 +43,8 @@ pub(super) struct Unbilled {
     pub click_id: String,
     pub impression_id: String,
     pub reason: Reason,
+    #[serde(default)]
+    pub late: bool,
     pub ts: i64,
 }
 

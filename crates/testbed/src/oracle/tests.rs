@@ -1,181 +1,71 @@
 //! The oracle is shown a plain sequential job's output, first whole and then with a mistake.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod model;
+
 use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 
+use self::model::{Conduct, Job, Row};
 use super::*;
-use crate::load::{Click, Impression, Load, Mess, WINDOW_MS};
+use crate::load::{Load, Mess, Params};
 
-const ATTRIBUTION_MS: i64 = 10_000;
-const LATENESS_MS: i64 = 2_000;
+const BEATS_PER_SECOND: u64 = 40;
+const MESS: Mess = Mess { late: 0.1, duplicates: 0.1, orphans: 0.05, garbage: 0.05, ..Mess::SOME };
+
+fn script_of(seed: u64, mess: Mess, partitions: u32) -> Script {
+    let [attribution, grace, skew, lateness] = [6000, 10_000, 500, 1000].map(Duration::from_millis);
+    let params = Params { attribution, grace, skew, lateness };
+    let load =
+        Load { rate: 50 * BEATS_PER_SECOND, duration: Duration::from_secs(70), seed, params, mess };
+    Script::new(load, [partitions; 4], 1_800_000_030_000)
+}
 
 fn script(seed: u64) -> Script {
-    let [attribution, lateness] =
-        [ATTRIBUTION_MS, LATENESS_MS].map(|ms| Duration::from_millis(ms as u64));
-    let mess = Mess { late: 0.1, duplicates: 0.1, orphans: 0.05, garbage: 0.05 };
-    let load =
-        Load { rate: 2_000, duration: Duration::from_secs(70), seed, attribution, lateness, mess };
-    Script::new(load, [1; 4], 1_800_000_030_000)
+    script_of(seed, MESS, 1)
 }
 
-#[derive(Clone)]
-struct Row {
-    beat: u64,
-    stream: Stream,
-    value: Value,
+fn mixed_script(seed: u64) -> Script {
+    script_of(seed, Mess { mixed_producers: true, ..MESS }, 3)
 }
 
-/// The contract for one partition of each stream, with no delay.
-#[derive(Default)]
-struct Job {
-    /// Whether to drop an impression as early as is allowed. If not, it is held for ever.
-    forgets: bool,
-    /// Whether to report late events at once. If not, they wait for the next window to close.
-    is_prompt: bool,
-    offsets: [u64; 4],
-    watermarks: [i64; 3],
-    impressions: BTreeMap<u64, Impression>,
-    charged: BTreeSet<u64>,
-    waiting: BTreeMap<u64, VecDeque<Click>>,
-    ledgers: BTreeMap<Advertiser, (u64, u64, Option<u64>)>,
-    windows: BTreeMap<(i64, Advertiser), [u64; 4]>,
-    closed: i64,
-    out: Vec<(Stream, Value)>,
+fn judge(script: Script, rows: Vec<Row>) -> Oracle {
+    judge_with(script, rows, |_| {})
 }
 
-impl Job {
-    fn run(mut self, mut script: Script) -> Vec<Row> {
-        let (mut rows, names) = (Vec::new(), script.advertisers().clone());
-        for beat in 0..=script.last_beat() {
-            for stream in Stream::INPUTS {
-                script.play(beat, stream, |_, event| self.take(stream, event, &names));
-            }
-            self.join(&names);
-            self.close_windows(&names);
-            rows.extend(self.out.drain(..).map(|(stream, value)| Row { beat, stream, value }));
-        }
-        rows
-    }
-
-    fn take(&mut self, stream: Stream, event: &Event, names: &Advertisers) {
-        let offset = self.offsets[stream as usize];
-        self.offsets[stream as usize] += 1;
-        let ts = match *event {
-            Event::Bid { advertiser, ts, .. } => {
-                self.counts(advertiser, ts)[0] += 1;
-                ts
-            }
-            Event::Impression(it) => {
-                self.impressions.insert(it.id.0, it);
-                self.counts(it.advertiser, it.ts)[1] += 1;
-                it.ts
-            }
-            Event::Click(click) => {
-                let expiry =
-                    self.impressions.get(&click.impression_id.0).map(|it| it.ts + ATTRIBUTION_MS);
-                if self.forgets && expiry.is_some_and(|expiry| self.watermarks[2] > expiry) {
-                    self.impressions.remove(&click.impression_id.0);
-                }
-                self.waiting.entry(click.impression_id.0).or_default().push_back(click);
-                click.ts
-            }
-            Event::Heartbeat { ts } => ts,
-            Event::Budget { advertiser, amount, .. } => {
-                self.ledgers.entry(advertiser).or_default().2 = Some(amount);
-                return self.fire(advertiser, names);
-            }
-            Event::Garbage(_) => {
-                let row = json!({"stream": stream.name(), "partition": 0, "offset": offset, "error": "bad"});
-                return self.out.push((Stream::Rejects, row));
-            }
-        };
-        self.watermarks[stream as usize] = self.watermarks[stream as usize].max(ts - LATENESS_MS);
-    }
-
-    fn join(&mut self, names: &Advertisers) {
-        for (id, mut clicks) in std::mem::take(&mut self.waiting) {
-            while let Some(&click) = clicks.front() {
-                let matches =
-                    |it: &Impression| (it.ts..=it.ts + ATTRIBUTION_MS).contains(&click.ts);
-                let mut row = json!({
-                    "click_id": click.id.to_string(),
-                    "impression_id": click.impression_id.to_string(),
-                    "ts": click.ts,
-                });
-                match self.impressions.get(&id).copied().filter(matches) {
-                    Some(it) if self.charged.insert(id) => self.charge(row, it, click.ts, names),
-                    None if self.watermarks[1] <= click.ts => break,
-                    found => {
-                        row["reason"] = json!(found.map_or("no_impression", |_| "duplicate"));
-                        self.out.push((Stream::Unbilled, row));
-                    }
-                }
-                clicks.pop_front();
-            }
-            self.waiting.extend((!clicks.is_empty()).then_some((id, clicks)));
-        }
-    }
-
-    fn charge(&mut self, mut row: Value, impression: Impression, ts: i64, names: &Advertisers) {
-        let Impression { advertiser, cpc, .. } = impression;
-        let (seq, total, _) = self.ledgers.entry(advertiser).or_default();
-        (*seq, *total) = (*seq + 1, *total + cpc);
-        row["advertiser"] = json!(names.name(advertiser));
-        (row["amount"], row["seq"], row["total"]) = (json!(cpc), json!(seq), json!(total));
-        self.out.push((Stream::Charges, row));
-        self.counts(advertiser, ts)[2] += 1;
-        self.counts(advertiser, ts)[3] += cpc;
-        self.fire(advertiser, names);
-    }
-
-    fn fire(&mut self, advertiser: Advertiser, names: &Advertisers) {
-        let (seq, total, armed) = self.ledgers.entry(advertiser).or_default();
-        if let Some(budget) = armed.take_if(|budget| total >= budget) {
-            let name = names.name(advertiser);
-            let row = json!({"advertiser": name, "budget": budget, "seq": seq, "total": total});
-            self.out.push((Stream::Cutoffs, row));
-        }
-    }
-
-    fn counts(&mut self, advertiser: Advertiser, ts: i64) -> &mut [u64; 4] {
-        self.windows.entry((ts / WINDOW_MS * WINDOW_MS, advertiser)).or_default()
-    }
-
-    fn close_windows(&mut self, names: &Advertisers) {
-        let closed = self.watermarks.iter().min().unwrap() / WINDOW_MS * WINDOW_MS;
-        if std::mem::replace(&mut self.closed, closed) == closed && !self.is_prompt {
-            return;
-        }
-        for ((start, advertiser), counts) in self.windows.extract_if(..(closed, 0), |_, _| true) {
-            let [bids, impressions, clicks, spend] = counts;
-            let row = json!({
-                "advertiser": names.name(advertiser), "window_start": start,
-                "bids": bids, "impressions": impressions, "clicks": clicks, "spend": spend,
-            });
-            self.out.push((Stream::Spend, row));
-        }
-    }
-}
-
-fn judge(mut script: Script, mut rows: Vec<Row>) -> Oracle {
+/// Mixed producers get their receipts a second after the rows that they explain.
+fn judge_with(
+    mut script: Script,
+    mut rows: Vec<Row>,
+    forge_receipts: impl FnOnce(&mut VecDeque<Receipt>),
+) -> Oracle {
     rows.sort_by_key(|row| row.beat);
-    let (mut oracle, mut beat) = (Oracle::new(&script), 0);
+    let is_mixed = script.load().mess.mixed_producers;
+    let mut receipts = if is_mixed { model::log(&script) } else { VecDeque::new() };
+    receipts.retain(|receipt| receipt.stream != Stream::Budgets);
+    receipts.iter_mut().for_each(|receipt| receipt.at += Duration::from_secs(1));
+    forge_receipts(&mut receipts);
+    let (mut oracle, mut beats) = (Oracle::new(&script), (0..=script.last_beat()).peekable());
     for row in rows {
-        while beat <= row.beat.min(script.last_beat()) {
+        while let Some(beat) = beats.next_if(|&beat| beat <= row.beat) {
             oracle.play(&mut script, beat);
-            beat += 1;
+        }
+        while let Some(receipt) = receipts.pop_front_if(|it| it.at <= script.due(row.beat)) {
+            oracle.acknowledged(receipt);
         }
         let key = if row.stream == Stream::Unbilled { "impression_id" } else { "advertiser" };
         let key = row.value[key].as_str().unwrap_or_default().as_bytes();
         oracle.read(script.due(row.beat), row.stream, 0, key, row.value.to_string().as_bytes());
     }
+    beats.for_each(|beat| oracle.play(&mut script, beat));
+    receipts.into_iter().for_each(|receipt| oracle.acknowledged(receipt));
     oracle.close();
     oracle
 }
 
-static RIGHT: LazyLock<Vec<Row>> = LazyLock::new(|| Job::default().run(script(1)));
+static RIGHT: LazyLock<Vec<Row>> = LazyLock::new(|| Job::run(&script(1), Conduct::Keeps));
+static RIGHT_IF_MIXED: LazyLock<Vec<Row>> =
+    LazyLock::new(|| Job::run(&mixed_script(1), Conduct::Keeps));
 
 /// Makes a mistake at a row of `stream` that `suits`, and expects `rule` to be invoked.
 #[track_caller]
@@ -183,14 +73,28 @@ fn caught(
     rule: Rule,
     stream: Stream,
     suits: impl Fn(&Value) -> bool,
-    mistake: impl FnOnce(&mut Vec<Row>, usize),
+    mistake: impl Fn(&mut Vec<Row>, usize),
 ) {
-    let mut rows = RIGHT.clone();
+    caught_in(script(1), &RIGHT, rule, stream, &suits, &mistake);
+    caught_in(mixed_script(1), &RIGHT_IF_MIXED, rule, stream, suits, mistake);
+}
+
+/// The same for one script, whose `right` rows are given.
+#[track_caller]
+fn caught_in(
+    script: Script,
+    right: &[Row],
+    rule: Rule,
+    stream: Stream,
+    suits: impl Fn(&Value) -> bool,
+    mistake: impl Fn(&mut Vec<Row>, usize),
+) {
+    let mut rows = right.to_vec();
     let suitable: Vec<_> =
         (0..rows.len()).filter(|&at| rows[at].stream == stream && suits(&rows[at].value)).collect();
     mistake(&mut rows, suitable[suitable.len() / 2]);
-    let findings = judge(script(1), rows).findings;
-    assert!(findings.of(rule).count() > 0, "{rule:?} was not invoked: {findings:#?}");
+    let (mess, findings) = (script.load().mess, judge(script, rows).findings);
+    assert!(findings.of(rule).count() > 0, "{rule:?} was not invoked with {mess:?}: {findings:#?}");
 }
 
 fn any(_: &Value) -> bool {
@@ -205,7 +109,7 @@ fn double(rows: &mut Vec<Row>, at: usize) {
     rows.insert(at, rows[at].clone());
 }
 
-fn add_one(field: &str) -> impl FnOnce(&mut Vec<Row>, usize) {
+fn add_one(field: &str) -> impl Fn(&mut Vec<Row>, usize) {
     move |rows, at| rows[at].value[field] = json!(rows[at].value[field].as_u64().unwrap() + 1)
 }
 
@@ -220,9 +124,10 @@ fn swap_with_next(rows: &mut [Row], at: usize, field: &str) {
 
 #[test]
 fn a_right_job_passes_whether_it_forgets_impressions_early_or_never() {
-    for seed in 1..=3 {
-        let [keeps, forgets] = [false, true].map(|forgets| {
-            let oracle = judge(script(seed), Job { forgets, ..Job::default() }.run(script(seed)));
+    let misplacing = script_of(1, Mess { misplace: true, ..MESS }, 3);
+    for script in (1..=3).flat_map(|seed| [script(seed), mixed_script(seed)]).chain([misplacing]) {
+        let [keeps, forgets] = [Conduct::Keeps, Conduct::Forgets].map(|conduct| {
+            let oracle = judge(script.clone(), Job::run(&script, conduct));
             assert_eq!(oracle.findings.count, 0, "{:#?}", oracle.findings);
             oracle.rows
         });
@@ -256,7 +161,7 @@ fn latency_counts_from_when_the_click_was_due() {
 
 #[test]
 fn a_row_of_late_charges_is_punctual_even_if_it_is_read_before_them() {
-    let mut rows = Job { is_prompt: true, ..Job::default() }.run(script(1));
+    let mut rows = Job::run(&script(1), Conduct::Prompt);
     rows.iter_mut().filter(|row| row.stream == Stream::Charges).for_each(|row| row.beat += 1);
     let oracle = judge(script(1), rows);
     assert_eq!(oracle.findings.count, 0, "{:#?}", oracle.findings);
@@ -296,7 +201,7 @@ fn a_punctual_click_that_goes_unbilled_is_caught() {
     for reason in ["duplicate", "no_impression"] {
         caught(Rule::Outcome, Stream::Charges, any, |rows, at| {
             (rows[at].stream, rows[at].value["reason"]) = (Stream::Unbilled, json!(reason));
-            rows[at].beat += 200;
+            rows[at].beat += 12 * BEATS_PER_SECOND;
         });
     }
 }
@@ -318,16 +223,62 @@ fn an_impression_that_is_charged_twice_is_caught() {
 fn unbilled_rows_that_are_lost_doubled_or_hasty_are_caught() {
     caught(Rule::Outcome, Stream::Unbilled, any, lose);
     caught(Rule::Outcome, Stream::Unbilled, any, double);
-    let has_waited = |row: &Value| {
-        let beat = RIGHT.iter().find(|it| it.value == *row).unwrap().beat;
-        (LATENESS_MS..LATENESS_MS + 50).contains(&(script_time(beat) - row["ts"].as_i64().unwrap()))
-    };
-    caught(Rule::Outcome, Stream::Unbilled, has_waited, |rows, at| rows[at].beat -= 3);
+    let is_unmatched = |row: &Value| row["reason"] == "no_impression";
+    let hasten = |rows: &mut Vec<Row>, at: usize| rows[at].beat -= BEATS_PER_SECOND / 2;
+    caught(Rule::Outcome, Stream::Unbilled, is_unmatched, hasten);
 }
 
-fn script_time(beat: u64) -> i64 {
-    static SCRIPT: LazyLock<Script> = LazyLock::new(|| script(1));
-    SCRIPT.ts(beat)
+#[test]
+fn a_click_that_is_given_up_by_its_age_alone_is_caught() {
+    let mut load = script(1).load().clone();
+    load.params.lateness = 2 * load.params.grace;
+    let findings = judge(Script::new(load, [1; 4], script(1).ts(0)), RIGHT.clone()).findings;
+    assert!(
+        findings.of(Rule::Outcome).any(|it| it.what.contains("has not passed")),
+        "{findings:#?}"
+    );
+}
+
+#[test]
+fn a_job_that_trusts_its_producers_times_or_partitions_is_caught() {
+    use Conduct::*;
+    for conduct in [IgnoresAgeOfImpressions, IgnoresAgeOfClicks, TrustsPlacement] {
+        let findings = judge(mixed_script(1), Job::run(&mixed_script(1), conduct)).findings;
+        let is_caught = findings.of(Rule::Outcome).any(|it| it.what.contains("had to hold"));
+        assert!(is_caught, "{conduct:?}: {findings:#?}");
+    }
+}
+
+#[test]
+fn a_click_that_is_wrongly_called_late_or_not_is_caught() {
+    let mark = |late| move |rows: &mut Vec<Row>, at: usize| rows[at].value["late"] = json!(late);
+    caught(Rule::Outcome, Stream::Unbilled, |row| row["late"] == true, mark(false));
+    let is_prompt = |row: &Value| row["reason"] == "no_impression" && row["late"].is_null();
+    let (script, rows) = (mixed_script(1), &RIGHT_IF_MIXED);
+    caught_in(script, rows, Rule::Outcome, Stream::Unbilled, is_prompt, mark(true));
+}
+
+#[test]
+fn only_unmatched_clicks_may_be_left_undecided_when_grace_outlasts_the_run() {
+    let is_settled_without = |is_left_out: fn(&Row) -> bool| {
+        let mut oracle =
+            judge(script(1), RIGHT.iter().filter(|it| !is_left_out(it)).cloned().collect());
+        assert!(!oracle.is_settled());
+        oracle.held_from = Duration::ZERO;
+        oracle.is_settled()
+    };
+    assert!(is_settled_without(|row| row.value["reason"] == "no_impression"));
+    assert!(!is_settled_without(|row| row.stream == Stream::Unbilled));
+}
+
+#[test]
+fn an_offset_that_is_given_twice_or_to_nobody_is_caught() {
+    let forgeries: [fn(&mut VecDeque<Receipt>); 2] =
+        [|receipts| receipts.insert(500, receipts[500]), |receipts| _ = receipts.remove(500)];
+    for forge in forgeries {
+        let findings = judge_with(mixed_script(1), RIGHT_IF_MIXED.clone(), forge).findings;
+        assert!(findings.of(Rule::Durability).count() > 0, "{findings:#?}");
+    }
 }
 
 #[test]
@@ -337,7 +288,7 @@ fn reordered_unbilled_rows_are_caught() {
         let last = unbilled.rev().find(|it| it.value["impression_id"] == row["impression_id"]);
         last.unwrap().value != *row
     };
-    caught(Rule::Order, Stream::Unbilled, has_later, |rows, at| {
+    caught_in(script(1), &RIGHT, Rule::Order, Stream::Unbilled, has_later, |rows, at| {
         swap_with_next(rows, at, "impression_id")
     });
 }
@@ -361,7 +312,7 @@ fn spend_rows_that_are_lost_doubled_wrong_or_early_are_caught() {
     for field in ["bids", "impressions", "clicks", "spend", "window_start"] {
         caught(Rule::Window, Stream::Spend, any, add_one(field));
     }
-    caught(Rule::Window, Stream::Spend, any, |rows, at| rows[at].beat -= 1);
+    caught_in(script(1), &RIGHT, Rule::Window, Stream::Spend, any, |rows, at| rows[at].beat -= 1);
 }
 
 #[test]

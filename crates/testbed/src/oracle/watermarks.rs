@@ -9,7 +9,7 @@ use super::windows::window_of;
 use crate::stream::Stream;
 
 /// The watermark of an empty partition, which is above nothing.
-const NONE: i64 = -1 << 62;
+pub(super) const NONE: i64 = -1 << 62;
 
 pub(super) struct Watermarks {
     lateness_ms: i64,

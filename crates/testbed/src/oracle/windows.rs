@@ -72,14 +72,22 @@ impl Lag {
 pub(super) struct Windows(BTreeMap<i64, Vec<Cell>>);
 
 impl Windows {
-    /// Counts an event, which met `watermark` in its partition.
-    pub fn count(&mut self, advertiser: Advertiser, ts: i64, counts: Counts, watermark: i64) {
-        let cell = self.cell(window_of(ts), advertiser);
-        cell.expected.add(counts);
-        if watermark >= window_of(ts) + WINDOW_MS {
+    pub fn count(&mut self, advertiser: Advertiser, ts: i64, counts: Counts) {
+        self.cell(window_of(ts), advertiser).expected.add(counts);
+    }
+
+    /// Notes that an event which is counted met `watermark` in its partition.
+    pub fn note_met(&mut self, advertiser: Advertiser, ts: i64, counts: Counts, watermark: i64) {
+        if watermark > ts && watermark >= window_of(ts) + WINDOW_MS {
+            let cell = self.cell(window_of(ts), advertiser);
             cell.late.add(counts);
             cell.late_deadline = cell.late_deadline.max(window_of(watermark) + WINDOW_MS);
         }
+    }
+
+    /// Allows rows for the window of a click, whose charge may be read after them.
+    pub fn open(&mut self, ts: i64) {
+        self.cell(window_of(ts), 0);
     }
 
     pub fn reported(

@@ -16,7 +16,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::Shared;
 use crate::kafka::{self, Consumer, Delivery, Directory, Edge, Record};
-use crate::load::{Encoder, Script};
+use crate::load::{Encoder, Habits, Script};
 use crate::oracle::{Findings, Rule};
 use crate::stream::Stream;
 
@@ -40,7 +40,7 @@ impl std::fmt::Display for Overtaken {
 /// An offset for each partition of each output.
 type Offsets = BTreeMap<Stream, Vec<i64>>;
 
-/// The outputs that were read.
+/// The outputs that were read, and the inputs whose offsets do not follow from the script.
 #[derive(Default)]
 pub(super) struct History {
     prints: BTreeMap<Stream, Prints>,
@@ -57,14 +57,24 @@ impl History {
         self.prints.entry(stream).or_default().note(delivery, 0);
     }
 
+    pub fn note_input(&mut self, stream: Stream, partition: u32, offset: u64, print: u32) {
+        let prints = self.prints.entry(stream).or_default().0.entry(partition).or_default();
+        prints.resize(prints.len().max(offset as usize + 1), 0);
+        prints[offset as usize] = print;
+    }
+
     /// Returns how many records were read again. Inputs past their retention are left out.
     pub fn audit(&self, script: &Script, directory: &Directory, findings: &mut Findings) -> u64 {
         let mut count = 0;
         for stream in Stream::all() {
+            let noted = self.prints.get(&stream).cloned();
             let (rule, before) = if Stream::INPUTS.contains(&stream) {
-                (Rule::Durability, Prints::of_input(script.clone(), stream))
+                (
+                    Rule::Durability,
+                    noted.unwrap_or_else(|| Prints::of_input(script.clone(), stream)),
+                )
             } else {
-                (Rule::Permanence, self.prints.get(&stream).cloned().unwrap_or_default())
+                (Rule::Permanence, noted.unwrap_or_default())
             };
             let (starts, after) = match retry_if_overtaken(|| read_all(directory, stream)) {
                 Ok(found) => found,
@@ -94,7 +104,7 @@ impl History {
             let partitions = 0..directory.partitions(stream.name()).unwrap_or(0);
             (stream, partitions.map(|it| prints.of(it).len() as i64).collect())
         };
-        self.prints.iter().map(of_stream).collect()
+        self.prints.iter().filter(|it| Stream::OUTPUTS.contains(it.0)).map(of_stream).collect()
     }
 }
 
@@ -141,7 +151,7 @@ fn difference(before: &[u32], start: i64, after: &[u32]) -> Option<String> {
 
 impl Prints {
     fn of_input(mut script: Script, stream: Stream) -> Self {
-        let (mut prints, mut encoder) = (Self::default(), Encoder::default());
+        let (mut prints, mut encoder) = (Self::default(), Encoder::new(&Habits::PLAIN));
         let advertisers = script.advertisers().clone();
         for beat in 0..=script.last_beat() {
             script.play(beat, stream, |partition, event| {
@@ -166,7 +176,7 @@ impl Prints {
     }
 }
 
-fn fingerprint(record: (Option<&[u8]>, Option<&[u8]>)) -> u32 {
+pub(super) fn fingerprint(record: (Option<&[u8]>, Option<&[u8]>)) -> u32 {
     (FxBuildHasher.hash_one(record) as u32).max(1)
 }
 

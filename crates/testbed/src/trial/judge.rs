@@ -5,20 +5,19 @@ use std::time::Duration;
 
 use super::Shared;
 use crate::kafka::Delivery;
+use crate::oracle::CLOCK_ERROR;
 use crate::stream::Stream;
 
 /// While nothing is read, the script is played this far behind the clock, so that a delivery on
 /// its way here is still judged by the input of its own time.
 const IDLE_LAG: Duration = Duration::from_millis(100);
-/// How far the clocks of senders on other machines may be ahead of the judge's.
-const CLOCK_SKEW: Duration = Duration::from_millis(250);
 
 /// How many deliveries may wait for the judge.
 pub(super) const INBOX_LIMIT: usize = 1 << 14;
 
 /// Runs until the consumers have stopped.
 pub(super) fn run(shared: &Shared, inbox: &Receiver<(Stream, Delivery)>) {
-    let skew = if shared.plan.spread.is_some() { CLOCK_SKEW } else { Duration::ZERO };
+    let skew = if shared.plan.spread.is_some() { CLOCK_ERROR } else { Duration::ZERO };
     let (mut script, mut beat) = (shared.script.clone(), 0);
     loop {
         let (at, delivery) = match inbox.recv_timeout(IDLE_LAG / 4) {

@@ -5,6 +5,7 @@
 mod history;
 mod judge;
 mod meter;
+mod mixed_sender;
 mod readers;
 mod report;
 mod sender;
@@ -20,6 +21,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::history::History;
 use self::meter::Meter;
+use self::mixed_sender::MixedSender;
 pub(crate) use self::report::{Report, thousands};
 use self::sender::Sender;
 pub(crate) use self::sender::{Lingers, Share};
@@ -32,9 +34,11 @@ use crate::stream::Stream;
 /// Time for connections to open before the first event is due.
 const RUN_UP: Duration = Duration::from_millis(300);
 /// How long the oracle goes on listening once it has all that it is owed.
-const GRACE: Duration = Duration::from_secs(1);
+const EPILOGUE: Duration = Duration::from_secs(1);
 /// How long it waits for the rest, when nothing at all is coming.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long after the load it waits at most for unmatched clicks to outlive `grace`.
+const LONGEST_SETTLING: Duration = Duration::from_secs(100);
 
 /// What a trial is to do.
 #[derive(Clone, Debug)]
@@ -71,6 +75,11 @@ impl Plan {
             audits: false,
             output_retention: None,
         }
+    }
+
+    /// Whether a stream is sent by mixed producers.
+    fn mixes(&self, stream: Stream) -> bool {
+        self.load.mess.mixed_producers && stream != Stream::Budgets
     }
 
     fn judges(&self) -> bool {
@@ -114,6 +123,10 @@ impl Shared {
         self.start.elapsed()
     }
 
+    fn sleep_until(&self, time: Duration) {
+        thread::sleep((self.start + time).saturating_duration_since(Instant::now()));
+    }
+
     fn end(&self) -> Duration {
         *self.end.lock()
     }
@@ -143,14 +156,17 @@ impl Trial {
             "impressions and clicks must have the same number of partitions"
         );
         let senders = Sender::all(&plan, &directory)?;
+        let open = |it| Ok((it, MixedSender::open(&directory, it, plan.lingers.of(it))?));
+        let mixed = Stream::INPUTS.into_iter().filter(|&stream| plan.mixes(stream)).map(open);
+        let mixed = mixed.collect::<Result<Vec<_>>>()?;
 
         let wanted = plan.spread.map_or(SystemTime::now() + RUN_UP, |(_, start)| start);
         let start_ms = wanted.duration_since(UNIX_EPOCH)?.as_millis() as u64;
         let wait = (UNIX_EPOCH + Duration::from_millis(start_ms)).duration_since(SystemTime::now());
         let start = Instant::now() + wait.context("the time to start at has passed")?;
         let script =
-            Script::new(plan.load.clone(), Stream::INPUTS.map(partitions), start_ms as i64)
-                .with_producers(plan.producers.unwrap_or(1));
+            Script::new(plan.load.clone(), Stream::INPUTS.map(partitions), start_ms as i64);
+        let script = plan.producers.into_iter().fold(script, Script::with_producers);
         let shared = Arc::new(Shared {
             oracle: Mutex::new(Oracle::new(&script)),
             history: Mutex::default(),
@@ -193,6 +209,9 @@ impl Trial {
         for sender in senders {
             trial.senders.push(trial.spawn(sender.stream().name(), move |it| sender.run(it))?);
         }
+        for (stream, sender) in mixed {
+            trial.senders.push(trial.spawn(stream.name(), move |it| sender.run(it))?);
+        }
         Ok(trial)
     }
 
@@ -207,7 +226,7 @@ impl Trial {
     }
 
     pub fn sleep_until(&self, time: Duration) {
-        thread::sleep((self.shared.start + time).saturating_duration_since(Instant::now()));
+        self.shared.sleep_until(time);
     }
 
     /// Whether events are still falling due, and no sender has given up.
@@ -268,18 +287,26 @@ impl Trial {
     fn wait_for_outputs(&self) -> bool {
         self.sleep_until(self.shared.end());
         let (mut rows, mut heard_at) = (0, self.now());
+        // With a long `grace`, the last unmatched clicks are rightly still held when the run ends.
+        let settling = self.shared.plan.load.params.settling_time();
+        let owed_at =
+            heard_at + if settling > LONGEST_SETTLING { Duration::ZERO } else { settling };
+        self.oracle().held_from = owed_at.saturating_sub(settling);
         while !self.oracle().is_settled() {
             let now_rows = self.oracle().rows.sum();
             // After a wrong answer, the accounts may never balance.
-            let patience = if self.oracle().findings.count == 0 { PATIENCE } else { GRACE };
+            let deadline = match self.oracle().findings.count {
+                0 => owed_at.max(heard_at + PATIENCE),
+                _ => heard_at + EPILOGUE,
+            };
             if now_rows > rows {
                 (rows, heard_at) = (now_rows, self.now());
-            } else if self.now() > heard_at + patience {
+            } else if self.now() > deadline {
                 return false;
             }
             thread::sleep(Duration::from_millis(100));
         }
-        thread::sleep(GRACE);
+        thread::sleep(EPILOGUE);
         true
     }
 

@@ -34,6 +34,7 @@ pub(crate) struct Report {
     pub seconds: u64,
     pub warmup_seconds: u64,
     pub attribution_seconds: f64,
+    pub grace_seconds: f64,
     pub charges: Summary,
     pub cutoffs: Summary,
     /// The second with the highest p99 of charges.
@@ -46,6 +47,8 @@ pub(crate) struct Report {
     /// Mean cores and peak memory after the warm-up.
     pub resources: BTreeMap<String, Resources>,
     pub rows: Rows,
+    /// Clicks that had no outcome at the end. In a right run, they had yet to outlive `grace`.
+    pub undecided_clicks: u64,
     /// How many records were read again at the end, if the run had an audit.
     pub audited: u64,
     pub violations: Findings,
@@ -106,7 +109,10 @@ impl Report {
                 window_lag_ms > MAX_WINDOW_LAG_MS,
                 "a spend row came over 5 s after its window closed",
             ),
-            (load.duration <= load.attribution, "the run did not outlast attribution"),
+            (
+                load.duration <= load.params.holding_time(),
+                "the run did not outlast attribution and grace",
+            ),
             (load.duration.as_millis() < WINDOW_MS as u128, "the run did not outlast a window"),
         ];
         let not_held = reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason));
@@ -123,7 +129,8 @@ impl Report {
             rate: load.rate,
             seconds,
             warmup_seconds: warmup,
-            attribution_seconds: load.attribution.as_secs_f64(),
+            attribution_seconds: load.params.attribution.as_secs_f64(),
+            grace_seconds: load.params.grace.as_secs_f64(),
             charges,
             cutoffs: timings.cutoffs.summary(warmup..seconds),
             worst_second: worst.map_or(0, |worst| worst.second),
@@ -132,6 +139,7 @@ impl Report {
             slowest_window,
             resources,
             rows: oracle.rows,
+            undecided_clicks: oracle.undecided_clicks(),
             audited,
             violations: oracle.findings.clone(),
             troubles,
@@ -169,6 +177,10 @@ impl Report {
             if self.audited > 0 {
                 writeln!(f, "audited   {} records, read again", thousands(self.audited))?;
             }
+            if self.correct && self.undecided_clicks > 0 {
+                let clicks = thousands(self.undecided_clicks);
+                writeln!(f, "unchecked {clicks} unmatched clicks, which are still within grace")?;
+            }
             if self.correct {
                 return write!(f, "verdict   every answer was right");
             }
@@ -181,9 +193,9 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seconds, attribution_seconds, seed, worst_second, .. } = self;
+        let Self { seconds, attribution_seconds, grace_seconds, seed, worst_second, .. } = self;
         write!(f, "load      {} events/s for {seconds} s, ", thousands(self.rate))?;
-        writeln!(f, "attribution {attribution_seconds} s, seed {seed}")?;
+        writeln!(f, "attribution {attribution_seconds} s, grace {grace_seconds} s, seed {seed}")?;
         for (name, summary) in [("charges", self.charges), ("cutoffs", self.cutoffs)] {
             let Summary { p50_ms, p99_ms, p999_ms, max_ms, .. } = summary;
             write!(f, "{name}   p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, ")?;

@@ -18,7 +18,7 @@ use humantime::parse_duration;
 
 use super::{Plan, Shared};
 use crate::kafka::{Directory, Producer};
-use crate::load::Encoder;
+use crate::load::{Encoder, Habits};
 use crate::stream::Stream;
 
 /// Well under what a thread can encode and compress.
@@ -43,6 +43,16 @@ pub(crate) struct Lingers {
     #[arg(long = "linger-clicks", id = "linger-clicks", value_name = "TIME")]
     #[arg(default_value = "5ms", value_parser = parse_duration)]
     clicks: Duration,
+}
+
+impl Lingers {
+    pub(super) fn of(&self, stream: Stream) -> Duration {
+        match stream {
+            Stream::Bids => self.bids,
+            Stream::Impressions => self.impressions,
+            _ => self.clicks,
+        }
+    }
 }
 
 /// For trials that are about faults and changes, and not about the cost of small batches.
@@ -95,12 +105,13 @@ impl Sender {
     pub fn all(plan: &Plan, directory: &Directory) -> Result<Vec<Self>> {
         let share = plan.spread.map_or(Share { index: 1, senders: 1 }, |(share, _)| share);
         let mut senders = Vec::new();
-        for stream in Stream::INPUTS.into_iter().filter(|_| !share.judges()) {
-            let (percent, linger) = match stream {
-                Stream::Bids => (70, plan.lingers.bids),
-                Stream::Impressions => (28, plan.lingers.impressions),
-                Stream::Clicks => (2, plan.lingers.clicks),
-                _ => (0, plan.lingers.clicks),
+        for stream in Stream::INPUTS.into_iter().filter(|&it| !share.judges() && !plan.mixes(it)) {
+            let linger = plan.lingers.of(stream);
+            let percent = match stream {
+                Stream::Bids => 70,
+                Stream::Impressions => 28,
+                Stream::Clicks => 2,
+                _ => 0,
             };
             let rate = plan.load.rate * percent / 100 / u64::from(share.senders);
             let mut threads = (rate / EVENTS_PER_THREAD + 1) as u32;
@@ -142,7 +153,7 @@ impl Sender {
 
     fn send(&mut self, shared: &Shared) -> Result<()> {
         let (mut script, advertisers) = (shared.script.clone(), shared.script.advertisers());
-        let (mut encoder, mut beat, mut has_finished) = (Encoder::default(), 0, false);
+        let (mut encoder, mut beat, mut has_finished) = (Encoder::new(&Habits::PLAIN), 0, false);
         while !shared.is_stopped() && (beat <= script.last_beat() || !self.is_idle()) {
             let (now, turn_end) = (Instant::now(), beat + BEATS_PER_TURN);
             script.end_at(shared.end());

@@ -13,7 +13,7 @@ use serde::Serialize;
 use self::census::{Census, Costs};
 use super::recovery::{Crash, Recovery, when_ready};
 use super::setup::{Setup, follow, fresh_seed};
-use crate::load::{Load, Mess};
+use crate::load::{Load, Mess, Params};
 use crate::trial::{Plan, Report, Trial};
 
 /// The load runs this long before anything is counted. Lateness is over by then.
@@ -99,8 +99,11 @@ impl BenchCrowd {
             rate: self.rate_each * u64::from(workers),
             duration: crash_at + AFTERMATH,
             seed: fresh_seed(),
-            attribution: Duration::from_secs(20),
-            lateness: RUN_IN,
+            params: Params {
+                attribution: Duration::from_secs(20),
+                lateness: RUN_IN,
+                ..Params::BENCHMARK
+            },
             mess: Mess::default(),
         };
         let (cli, _own) = setup.cluster(tagline, None)?;

@@ -9,11 +9,11 @@ use serde::Serialize;
 use super::{Crash, Recovery, when_ready};
 use crate::cluster::{Cli, Status, Task};
 use crate::commands::setup::{Setup, follow, fresh_seed, watch};
-use crate::load::{Load, Mess};
+use crate::load::{Load, Mess, Params};
 use crate::oracle::{Struck, Summary};
 use crate::trial::{Plan, Report, Trial};
 
-/// How long after the attribution the first impressions have expired, so that state is at full size.
+/// How long after attribution and grace the first impressions have expired, so that state is at full size.
 const FIRST_EXPIRIES: Duration = Duration::from_secs(10);
 /// How long the load goes on after the crash.
 const AFTERMATH: Duration = Duration::from_secs(15);
@@ -25,7 +25,7 @@ pub(super) struct Options {
     /// What to kill
     #[arg(long, value_enum, default_value_t = Victim::Rack)]
     kill: Victim,
-    /// How long the job runs first, which is how much history it has [default: the attribution and 10s]
+    /// How long the job runs first, which is how much history it has [default: the attribution and 20s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     after: Option<Duration>,
     /// Events a second
@@ -63,13 +63,13 @@ struct Outcome {
 
 impl Options {
     pub fn run(&self, cli: &Cli, setup: &Setup, json: bool) -> Result<bool> {
-        let after = self.after.unwrap_or(self.attribution + FIRST_EXPIRIES);
+        let after =
+            self.after.unwrap_or(self.attribution + Params::BENCHMARK.grace + FIRST_EXPIRIES);
         let load = Load {
             rate: self.rate,
             duration: after + AFTERMATH,
             seed: fresh_seed(),
-            attribution: self.attribution,
-            lateness: Duration::from_secs(5),
+            params: Params { attribution: self.attribution, ..Params::BENCHMARK },
             mess: Mess::default(),
         };
         setup.start_billing(cli, &load)?;

@@ -1,11 +1,12 @@
 use rustc_hash::FxHashSet;
 
 use super::*;
-use crate::load::{Encoder, Mess};
+use crate::load::{Encoder, Mess, Params};
 
 fn script(seed: u64, mess: Mess) -> Script {
-    let [duration, attribution, lateness] = [20, 10, 5].map(Duration::from_secs);
-    let load = Load { rate: 10_000, duration, seed, attribution, lateness, mess };
+    let [duration, attribution, grace] = [20, 10, 3].map(Duration::from_secs);
+    let params = Params { attribution, grace, ..Params::DEFAULT };
+    let load = Load { rate: 10_000, duration, seed, params, mess };
     Script::new(load, [3, 4, 4, 2], 1_800_000_000_000)
 }
 
@@ -45,7 +46,7 @@ fn each_standard_click_matches_an_impression_of_its_own() {
 fn a_seed_decides_every_byte() {
     let bytes = |seed| {
         let (script, mut encoder, mut bytes) =
-            (script(seed, Mess::SOME), Encoder::default(), vec![]);
+            (script(seed, Mess::SOME), Encoder::new(&Habits::PLAIN), vec![]);
         for event in Stream::INPUTS.into_iter().flat_map(|it| events(script.clone(), it)) {
             bytes.extend(encoder.encode(&event, script.advertisers()).1.unwrap_or_default());
         }
@@ -63,5 +64,17 @@ fn an_earlier_end_changes_no_click_that_was_sent_before_it_was_decided() {
         let [before, after] = [&planned, &shortened].map(|script| script.click(beat));
         let facts = |it: Click| (it.impression_id.0, it.ts, it.impression.is_some());
         assert_eq!(facts(before), facts(after));
+    }
+}
+
+#[test]
+fn a_misplacing_load_puts_no_event_in_its_own_partition() {
+    let script = script(6, Mess { misplace: true, ..Mess::default() });
+    for (beat, stream) in (0..500).zip([Stream::Impressions, Stream::Clicks].into_iter().cycle()) {
+        script.clone().play(beat, stream, |partition, event| match event {
+            Event::Impression(it) => assert_ne!(partition, script.own_partition(it.id)),
+            Event::Click(it) => assert_ne!(partition, script.own_partition(it.impression_id)),
+            _ => {}
+        });
     }
 }
