@@ -71,7 +71,7 @@ def arguments():
     add("--clock-error-ms", type=int, default=5, help="how far its clocks may be from this machine's")
     add("--log-nodes", type=int, default=3)
     add("--up", default="", help="more options for `tagline up`, as one string")
-    add("--job", default="", help="options for `tagline job start billing`, as one string")
+    add("--job", default="", help="options for `tagline job start billing`, as one string; `grace` is 10s unless it is given")
     add("--faults", type=some_of(KINDS + CUTS, *BEYOND_ALL), default="all",
         help=f"all, none, or some of {KINDS + CUTS} and, beyond all, {BEYOND_ALL}")
     add("--must-meet", type=some_of(MECHANISMS), default="none", help=f"fail unless these were seen at work: some of {MECHANISMS}")
@@ -114,15 +114,17 @@ def prepare(cluster, options):
     """Returns an empty history, and what is to be done once traffic flows."""
     if options.secure:
         log_in(cluster)
-    times = {"attribution": 600_000, "lateness": 5000}
-    for name, number, unit in re.findall(r"(attribution|lateness)=(\d+)(ms|s|m|h)", options.job):
+    job = options.job if "grace=" in options.job else f"{options.job} --param grace=10s"
+    times = {"attribution": 600_000, "lateness": 5000, "skew": 5000}
+    for name, number, unit in re.findall(r"(attribution|lateness|grace|skew)=(\d+)(ms|s|m|h)", job):
         times[name] = int(number) * {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}[unit]
     if options.speed == 1 and times["lateness"] > 20 * 60_000:
         sys.exit("in real time, no heartbeat can be far enough ahead to end a run with over 20m of lateness")
-    history = History({}, times["attribution"], times["lateness"], options.clock_error_ms)
+    partitioner = re.findall(r"partitioner=(\w+)", job)
+    history = History({}, times["attribution"], times["lateness"], options.clock_error_ms, times["grace"], times["skew"], *partitioner)
     if options.past:
         live_through(cluster, history, options.seed, options.past)
-    words = ["job", "start", "billing", *shlex.split(options.job)]
+    words = ["job", "start", "billing", *shlex.split(job)]
 
     def start_job():
         answer = cluster.command(*words)

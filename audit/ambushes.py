@@ -83,7 +83,7 @@ class Ambushes:
 
     def ambush_upgrade(self):
         """An upgrade, with a move and perhaps a rollback."""
-        upgrade = ["job", "upgrade", "billing", "--param", f"pace-above={self.random.randrange(10**6)}", "--wait", "60s"]
+        upgrade = ["job", "upgrade", "billing", "--param", f"history={self.random.randrange(60_000, 70_000)}ms", "--wait", "60s"]
         commands = [upgrade, [*self._some_move()[0], "--to", self.random.choice(self._data_shards())], ["job", "rollback", "billing", "--wait", "60s"]]
         self._ambush(commands[: self.random.randint(1, 3)], self._data_shards()[:2])
         self.cluster.signal([self.random.choice(self.workers)], signal.SIGKILL)

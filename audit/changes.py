@@ -64,9 +64,9 @@ class Changes:
         self.cluster.insist("shard", "rebalance")
 
     def upgrade(self):
-        """`pace-above` changes no outcome, so the judges need not know when each task took the new value."""
-        pace = self.random.choice([0, 0, 1000, 64 << 20]) + len(self.history.changes)
-        self.cluster.insist("job", "upgrade", "billing", "--param", f"pace-above={pace}", "--wait", "30s")
+        """`history` changes no outcome, so the judges need not know when each task took the new value."""
+        kept_ms = self.random.choice([0, 0, 1000, 60_000]) + 1 + len(self.history.changes)
+        self.cluster.insist("job", "upgrade", "billing", "--param", f"history={kept_ms}ms", "--wait", "30s")
         self.cluster.insist("job", "upgrade", "billing", "--param", "attribution=77s", unless=["is not adjustable"])
 
     def rollback(self):

@@ -29,7 +29,7 @@ def settings(address):
 
 
 class Writers:
-    """Idempotent producers of every compression. In a stream, a key always takes the same one.
+    """Idempotent producers of every compression and partitioner. An advertiser's budgets all take the same one, and events any.
 
     A `crowd` of further producers all wait for as long as it takes.
     With `bids_apart`, half of all producers send only bids, which lets a node hold those back.
@@ -51,7 +51,7 @@ class Writers:
             self.history.troubles.append(("idempotence", f"{statistics['name']} was driven to a new epoch"))
 
     def send(self, stream, partition, key, value):
-        which = zlib.crc32(b"producer" + key) % len(self.producers) if key else 0
+        which = zlib.crc32(b"producer" + (key if stream == "budgets" else value or b"")) % len(self.producers) if key or partition is None else 0
         if self.bids_apart:
             which = (which - which % 2 + (stream == "bids")) % (len(self.producers) // 2 * 2)
         if which in self.broken:

@@ -1,7 +1,7 @@
 """Forgeries of a right history, each of which the judges must catch under the right promise."""
 
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import replace
 
 from . import judge_billing, judge_log
@@ -108,6 +108,17 @@ def _wrong_state(history):
     history.accounts = [(charge["advertiser"], charge["seq"], charge["total"] + 1)]
 
 
+def _charge_left_unbilled(history):
+    """The first charge for an id that has no other row becomes a `no_impression` row that is read long afterwards."""
+    rows = [json.loads(row.value) for stream in ("charges", "unbilled") for _, row in history.rows(stream)]
+    counts = Counter(row["impression_id"] for row in rows)
+    _, row = min(((p, row) for p, row in history.rows("charges") if counts[json.loads(row.value)["impression_id"]] == 1), key=lambda it: it[1].read)
+    charge, unbilled = json.loads(row.value), history.live["unbilled", 0]
+    _rewrite("charges", _lose, lambda fields: fields == charge)(history)
+    value = json.dumps({name: charge[name] for name in ("click_id", "impression_id", "ts")} | {"reason": "no_impression"}).encode()
+    history.live["unbilled", 0] = unbilled + [Row(len(unbilled), charge["impression_id"].encode(), value, None, row.read + 10**6)]
+
+
 def _lose(row):
     return []
 
@@ -142,10 +153,13 @@ FORGERIES = [
     ("forgotten commit", "group offsets", _forgotten_commit),
     ("lost charge", "rule 2 outcomes", _rewrite("charges", _lose)),
     ("doubled charge", "rule 2 outcomes", _rewrite("charges", _double)),
+    ("valid click left unbilled", "rule 2 outcomes", _charge_left_unbilled),
     ("wrong total", "rule 3 ledger", _rewrite("charges", _edit(total=lambda n: n + 1))),
     ("state that the charges never had", "rule 3 state", _wrong_state),
     ("wrong reason", "rule 2 outcomes", _rewrite("unbilled", _edit(reason=lambda _: "duplicate"), lambda f: f["ts"] == 0 and f["reason"] != "duplicate")),
     ("hasty no_impression", "rule 2 too early", _rewrite("unbilled", _hasten, lambda f: f["reason"] == "no_impression")),
+    ("lost no_impression", "rule 2 outcomes", _rewrite("unbilled", _lose, lambda f: f["reason"] == "no_impression")),
+    ("late click not marked", "rule 6 late", _rewrite("unbilled", _edit(late=lambda _: False), lambda f: f["ts"] == 0 and f.get("late"))),
     ("lost cutoff", "rule 4 cutoffs", _rewrite("cutoffs", _lose, lambda f: f["budget"] == 0)),
     ("cutoff at a wrong total", "rule 4 cutoffs", _rewrite("cutoffs", _edit(total=lambda n: n + 1))),
     ("doubled window", "rule 5 sums", _rewrite("spend", _double)),

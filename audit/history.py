@@ -58,6 +58,10 @@ class History:
     attribution_ms: int
     lateness_ms: int
     clock_error_ms: int  # how far the log's clock may be from ours
+    grace_ms: int = 3_600_000
+    skew_ms: int = 5000
+    partitioner: str = "murmur2"
+    held_from: float = float("inf")  # unmatched clicks that were logged after this may still be held when the run ends
     sends: list = field(default_factory=list)
     early: list = field(default_factory=list)  # the same, to outputs, around the job's start
     job_started: float = float("inf")
@@ -77,6 +81,10 @@ class History:
     outages: list = field(default_factory=list)  # (from, to, why): no shard could rightly save anything
     met: dict = field(default_factory=dict)  # mechanism: how much of it was seen at work
     troubles: list = field(default_factory=list)  # (promise, what): hangs, crashes and clients' fatal errors
+
+    def blank(self):
+        """An empty history of the same job."""
+        return History(self.widths, self.attribution_ms, self.lateness_ms, self.clock_error_ms, self.grace_ms, self.skew_ms, self.partitioner)
 
     def places(self, *streams):
         """Every (stream, partition) of these."""

@@ -5,12 +5,17 @@ watermark here is the highest that the job may rightly have had.
 """
 
 import json
+import re
 from bisect import bisect_left
 from dataclasses import dataclass
+from decimal import Decimal
+from itertools import accumulate
 
 from .history import INPUTS
 
 HOUR_MS = 3_600_000
+TEN_YEARS_MS = 87_660 * HOUR_MS
+BYTE_ORDER_MARK = b"\xef\xbb\xbf"
 NONE = float("-inf")
 IDS = {
     "bids": ("bid_id", "advertiser"),
@@ -27,28 +32,54 @@ class Event:
     ts: int
     watermark: float  # of its partition, at its offset
     sent: float
+    partition: int
+    offset: int
+    earliest: float  # it was logged between these two times
+    latest: float
 
 
 def _no_constant(name):
     raise ValueError(f"{name} is not JSON")
 
 
-_decode = json.JSONDecoder(parse_constant=_no_constant).decode
+_decode = json.JSONDecoder(parse_constant=_no_constant, parse_float=Decimal).decode
+
+
+def _whole(number, most):
+    if type(number) is str and re.fullmatch("[0-9]+", number):
+        number = int(number)
+    if type(number) not in (int, Decimal) or not 0 <= number <= most or number != int(number):
+        raise ValueError(f"{number} is not a whole number up to {most}")
+    return int(number)
+
+
+def _id(name):
+    if type(name) is int and name >= 0:
+        name = str(name)
+    if type(name) is not str or not 1 <= len(name.encode()) <= 512:
+        raise ValueError(f"{name!r} is not an id")
+    return name
 
 
 def parse(stream, value):
-    """The fields of a well-formed event or heartbeat, or else None."""
+    """The fields of a well-formed event or heartbeat, as strings and integers, or else None."""
+    value = value or b""
     try:
-        fields = _decode((value or b"").decode())
-        if type(fields) is not dict or type(fields["ts"]) is not int or fields["ts"] < 0:
+        fields = _decode((value[5:] if value.startswith(b"\0") else value).removeprefix(BYTE_ORDER_MARK).decode())
+        if type(fields) is dict and fields.keys() == {"schema", "payload"}:
+            fields = fields["payload"]
+        if type(fields) is not dict:
             return None
+        ts = {"ts": _whole(fields["ts"], 2**63 - 1)}
         if fields.get("heartbeat") is True:
-            return None if stream == "budgets" else fields
-        ids = all(type(fields[f]) is str and 1 <= len(fields[f].encode()) <= 64 for f in IDS[stream])
-        money = all(type(fields[f]) is int and 0 <= fields[f] <= most for f, most in MONEY[stream].items())
-        return fields if ids and money else None
+            return None if stream == "budgets" else ts | {"heartbeat": True}
+        return ts | {f: _id(fields[f]) for f in IDS[stream]} | {f: _whole(fields[f], most) for f, most in MONEY[stream].items()}
     except (ValueError, KeyError, RecursionError):
         return None
+
+
+def is_in_seconds(ts, logged_ms):
+    return abs(ts * 1000 - logged_ms) <= TEN_YEARS_MS
 
 
 class Inputs:
@@ -65,12 +96,16 @@ class Inputs:
         events = self.events[stream, partition] = []
         rises = self._rises[stream, partition] = []
         watermark = NONE
-        for row in history.final[stream, partition]:
-            send, place = history.sends[row.send], (stream, partition, row.offset)
-            earliest = send.sent * 1000 - history.clock_error_ms
-            latest = (send.answered if send.outcome == "ok" else row.read) * 1000 + history.clock_error_ms
+        rows = history.final[stream, partition]
+        sends = [history.sends[row.send] for row in rows]
+        # A record was logged after all before it were sent, and before any after it was answered.
+        answers = [send.answered if send.outcome == "ok" else row.read for row, send in zip(rows, sends)]
+        spans = zip(accumulate((send.sent for send in sends), max), reversed(list(accumulate(reversed(answers), min))))
+        for row, send, span in zip(rows, sends, spans):
+            place = (stream, partition, row.offset)
+            earliest, latest = span[0] * 1000 - history.clock_error_ms, span[1] * 1000 + history.clock_error_ms
             fields = parse(stream, row.value)
-            if fields is None or fields["ts"] > (earliest if place in rejected else latest) + HOUR_MS:
+            if fields is None or fields["ts"] > (earliest if place in rejected else latest) + HOUR_MS or is_in_seconds(fields["ts"], latest):
                 self.bad.add(place)
                 continue
             ts, heartbeat = fields["ts"], fields.get("heartbeat") is True
@@ -79,7 +114,7 @@ class Inputs:
                 watermark = reached
                 rises.append((watermark, send.sent))
             if not heartbeat:
-                events.append(Event(fields, ts, watermark, send.sent))
+                events.append(Event(fields, ts, watermark, send.sent, partition, row.offset, *span))
 
     def reached(self, stream, partition, watermark):
         """The time before which this partition's watermark was certainly lower than the given one."""

@@ -4,6 +4,7 @@ import json
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
+from . import judge_join
 from .history import EVENTS
 from .inputs import Inputs
 
@@ -30,7 +31,7 @@ def judge(history):
         if rejects[place] != (place in inputs.bad):
             value = [row.value for row in history.final[place[:2]][place[2] :][:1]]
             yield "rule 7 rejects", f"{rejects[place]} rows for {place}: {value!r:.300}"
-    charged = yield from _join(history, inputs, out)
+    charged = yield from judge_join.judge(history, inputs, out)
     yield from _ledgers(history, inputs, out)
     for advertiser, seq, total in history.accounts:
         if [row["total"] for row in out["charges"][advertiser][seq - 1 : seq]] != [total]:
@@ -52,59 +53,6 @@ def _by_key(history, stream):
             yield "P3 keys", f"{stream}/{partition}: a wrong key, or a key in two partitions: {row}"
         rows[fields[key]].append(fields | {"read": row.read})
     return rows
-
-
-def _join(history, inputs, out):
-    """Rules 1, 2 and 6. Returns each charged (click, impression)."""
-    charges, unbilled, charged = defaultdict(list), dict(out["unbilled"]), []
-    for rows in out["charges"].values():
-        for row in rows:
-            charges[row["impression_id"]].append(row)
-    for partition in range(history.widths["clicks"]):
-        impressions, clicks = defaultdict(list), defaultdict(list)
-        for stream, by_id in (("impressions", impressions), ("clicks", clicks)):
-            for event in inputs.events[stream, partition]:
-                by_id[event.fields["impression_id"]].append(event)
-        for id_, its_clicks in clicks.items():
-            billed, others = charges.pop(id_, []), unbilled.pop(id_, [])
-            pairs = _explain(history.attribution_ms, impressions[id_], its_clicks, billed, others, [])
-            if pairs is None:
-                yield "rule 2 outcomes", f"{impressions[id_]} and {its_clicks} gave {billed} and {others}"
-            charged += pairs or []
-            for row in others:
-                if row["reason"] == "no_impression" and row["read"] < inputs.reached("impressions", partition, row["ts"] + 1):
-                    yield "rule 2 too early", f"{row}"
-    for rows in (*charges.values(), *unbilled.values()):
-        yield "rule 2 outcomes", f"no click made {rows}"
-    return charged
-
-
-def _explain(attribution, impressions, clicks, charges, unbilled, pairs):
-    """Gives each click of one id one of the rows, as the rules allow. Returns the charged pairs, or None."""
-    if not clicks:
-        return None if charges or unbilled else pairs
-    click = clicks[0]
-    matches = [i for i in impressions if i.ts <= click.ts <= i.ts + attribution]
-    first = matches[0] if matches and matches[0] is impressions[0] else None
-    # A repeated id is another impression only if the first may have gone, and then it may as well have been ignored.
-    certain = first and click.watermark <= first.ts + attribution and first.watermark <= click.ts
-    matches = [first] if certain else [i for i in matches if i is first or i.ts != impressions[0].ts]
-    fresh = [i for i in matches if all(i is not used for _, used in pairs)]
-
-    def is_its(row):
-        return (row["click_id"], row["ts"]) == (click.fields["click_id"], click.ts)
-
-    ways = []
-    for row in filter(is_its, charges):
-        for impression in fresh:
-            if (row["advertiser"], row["amount"]) == (impression.fields["advertiser"], impression.fields["cpc"]):
-                ways.append(([c for c in charges if c is not row], unbilled, pairs + [(click, impression)]))
-    if unbilled and is_its(unbilled[0]):
-        if {"duplicate": len(fresh) < len(matches), "no_impression": not certain}.get(unbilled[0]["reason"]):
-            ways.append((charges, unbilled[1:], pairs))
-    # Of identical clicks, the last that can be the charged one is taken: the windows may only assume that it was the latest.
-    found = (_explain(attribution, impressions, clicks[1:], *way) for way in reversed(ways))
-    return next((way for way in found if way is not None), None)
 
 
 def _ledgers(history, inputs, out):
@@ -162,9 +110,8 @@ def _windows(history, inputs, charged, spend):
     for (stream, _), events in inputs.events.items():
         for event in events if stream in ("bids", "impressions") else ():
             count(event.fields["advertiser"], event.ts, event.watermark, **{stream: 1})
-    for click, impression in charged:
-        watermark = max(click.watermark, impression.watermark)
-        count(impression.fields["advertiser"], click.ts, watermark, clicks=1, spend=impression.fields["cpc"])
+    for row, watermark in charged:
+        count(row["advertiser"], row["ts"], watermark, clicks=1, spend=row["amount"])
     for advertiser, its_rows in spend.items():
         for row in its_rows:
             rows[advertiser, row["window_start"]].append(row)

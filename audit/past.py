@@ -26,7 +26,7 @@ def _some_command(chance, shards):
         *[["job", "start", "billing", "--name", job, "--wait", "3s", *shape]] * 4,
         ["job", "stop", job],
         *[["job", "remove", job]] * 2,
-        ["job", "upgrade", job, "--param", f"pace-above={chance.randrange(999)}", "--wait", "1s"],
+        ["job", "upgrade", job, "--param", f"history={chance.randrange(999)}ms", "--wait", "1s"],
         ["job", "rollback", job, "--wait", "1s"],
         ["job", "state", job],
         ["stream", "create", stream, "--partitions", pick([1, 2, 5])],

@@ -8,7 +8,7 @@ import time
 
 from .clients import Reader, Writers
 from .cluster import Hang, wait_for
-from .history import OUTPUTS, History
+from .history import OUTPUTS
 from .probes import in_background
 from .workload import Workload
 
@@ -111,7 +111,7 @@ class Restores:
             self._back_up("undone")
             time.sleep(3)
 
-        undone = History(self.history.widths, self.history.attribution_ms, self.history.lateness_ms, self.history.clock_error_ms)
+        undone = self.history.blank()
         others = Writers(self.cluster.address, undone)
         _send(others, Workload(options.seed + 1, undone, options.speed, options.seconds), options.rate, wander_off)
         others.flush(120)

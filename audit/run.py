@@ -13,6 +13,7 @@ from .probes import Probes, in_background, read_tag
 from .workload import Lulls, Workload
 
 PATIENCE_S = 120
+LONGEST_SETTLING_S = 100
 
 
 def verdict(history):
@@ -57,6 +58,8 @@ def record(cluster, history, options, start_job, make_faults, prelude=None):
             writers.send(*item)
         writers.flush(PATIENCE_S)
     _settle(cluster, history)
+    _await_outcomes(history)
+    _settle(cluster, history)
     for consumer in (reader, *survivors):
         consumer.finish(PATIENCE_S)
 
@@ -67,6 +70,21 @@ def reread(cluster, history):
     Reader(cluster.address, history, INPUTS + OUTPUTS, history.final).finish(PATIENCE_S)
     history.batches = read_batches(cluster.address, history, {place: len(history.final[place]) for place in history.places(*INPUTS)})
     history.tag_readings += [read_tag(cluster, tag) for tag in ("left", "right")]
+
+
+def _await_outcomes(history):
+    """Waits until every click has a row, or until the time that rule 6 allows is up. A long `grace` is not waited for."""
+    settling_s = history.grace_ms / 1000 * 1.05 + 30
+    if settling_s > LONGEST_SETTLING_S:
+        history.held_from = time.time() - settling_s - sum(end - start for start, end, _ in history.outages)
+        return
+    rejected = sum(json.loads(row.value)["stream"] == "clicks" for _, row in history.rows("rejects"))
+    clicks, deadline = sum(len(history.live[place]) for place in history.places("clicks")) - rejected, time.time() + settling_s
+    while len(history.rows("charges")) + len(history.rows("unbilled")) < clicks:
+        if time.time() > deadline:
+            history.troubles.append(("rule 6 promptness", f"some clicks have no outcome {settling_s:.0f} s after the last heartbeats"))
+            return
+        time.sleep(0.5)
 
 
 def _settle(cluster, history):
