@@ -21,6 +21,7 @@ from .probes import in_background
 from .test_commands import PROGRAM
 
 T = 1_700_000_040_000  # the start of a window
+AGING_S = 20  # after which a job whose grace is a second holds clicks only for the watermark
 FAULTS = ["kill_worker", "kill_leader", "kill_worker", "pause_leader", "kill_all", "wipe"]
 
 
@@ -94,9 +95,10 @@ class Avalanches(Billing):
         self.assertGreater(deaths, 0)
 
     def test_one_impression_frees_a_host_of_clicks_each_with_one_outcome_and_in_order(self):
-        self.start("--standbys", 1)
+        self.start("--standbys", 1, "--param", "skew=0s", "--param", "grace=1s")
         count = 200_000
         self.send("clicks", ({"click_id": wide(n), "impression_id": wide(0), "ts": T + 5 - n % 7} for n in range(count)))
+        time.sleep(AGING_S)
         with self.crumbling("unbilled"):
             self.send("impressions", [{"impression_id": wide(0), "advertiser": "a", "cpc": 7, "ts": T}])
             self.advance(T + 5000, ["impressions"])

@@ -5,6 +5,7 @@ import gzip
 import json
 import random
 import struct
+from time import sleep
 
 import cramjam
 import lz4.frame
@@ -13,7 +14,7 @@ from confluent_kafka import Consumer, TopicPartition
 
 from .clients import settings
 from .cluster import wait_for
-from .test_avalanches import Billing, T
+from .test_avalanches import AGING_S, Billing, T
 from .wire import Connection, batch, blob, record
 
 GZIP, SNAPPY, LZ4, ZSTD = 1, 2, 3, 4
@@ -107,12 +108,13 @@ class Edges(Billing):
         self.expect(cutoffs=len(fields), rejects=3)
 
     def test_rows_are_out_when_the_watermark_reaches_the_millisecond_and_not_before(self):
-        self.start("--tasks", 5, "--param", "lateness=7ms")
+        self.start("--tasks", 5, "--param", "lateness=7ms", "--param", "skew=3ms", "--param", "grace=1s")
         self.send("impressions", [{"impression_id": "i", "advertiser": "a", "cpc": 0, "ts": T}])
         self.send("clicks", [{"click_id": "c", "impression_id": "orphan", "ts": T + 100}], 1)
-        self.advance(T + 107)
+        self.advance(T + 110)
+        sleep(AGING_S)
         self.expect()
-        self.advance(T + 108)
+        self.advance(T + 111)
         self.advance(T + 60_006)
         self.expect(unbilled=1)
         self.advance(T + 60_007)

@@ -19,7 +19,7 @@ from .mechanisms import Mechanisms
 from .test_commands import PROGRAM
 
 RATE, PRODUCERS, SECONDS = 200_000, 50, 40
-LATENESS = "30s"  # longer than any outage, so that no click has an excuse for losing its charge
+GRACE = "30s"  # longer than any outage, so that no click has an excuse for losing its charge
 RIGHT_BUT_RATE_NOT_HELD = 3
 
 
@@ -29,8 +29,8 @@ class Fleet(unittest.TestCase):
         subprocess.run(["go", "build", "-buildvcs=false", "-o", folder / "fleet"], cwd=Path(__file__).parent.parent / "bench/fleet", check=True)
         cluster = LocalCluster(PROGRAM, folder / "cluster", ["--shards", "3", "--workers", "3", "--worker-threads", "2", *up])
         self.addCleanup(cluster.stop, signal.SIGKILL)
-        cluster.insist("job", "start", "billing", "--partitions", 24, "--param", "attribution=60s", "--param", f"lateness={LATENESS}", *job)
-        line = [folder / "fleet", "--brokers", cluster.address, "--rate", RATE, "--producers", PRODUCERS, "--seconds", SECONDS, "--warmup", 2, "--lateness", LATENESS, *load]
+        cluster.insist("job", "start", "billing", "--partitions", 24, "--param", "attribution=60s", "--param", f"grace={GRACE}", *job)
+        line = [folder / "fleet", "--brokers", cluster.address, "--rate", RATE, "--producers", PRODUCERS, "--seconds", SECONDS, "--warmup", 2, "--grace", GRACE, *load]
         fleet, mechanisms = self.enterContext(subprocess.Popen(list(map(str, line)), stdout=subprocess.PIPE, text=True)), Mechanisms(cluster, history)
         self.addCleanup(fleet.kill)
         time.sleep(6)

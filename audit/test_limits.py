@@ -19,7 +19,7 @@ MOST_TAGS = 250_000
 class Limits(unittest.TestCase):
     def setUp(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="audit-")))
-        self.cluster = LocalCluster(PROGRAM, folder / "cluster", ["--shards", "1", "--workers", "1"])
+        self.cluster = LocalCluster(PROGRAM, folder / "cluster", ["--shards", "1", "--workers", "1", "--worker-memory", "1MiB"])
         self.addCleanup(self.cluster.stop, signal.SIGKILL)
 
     def store(self, records):
@@ -41,8 +41,8 @@ class Limits(unittest.TestCase):
             if life % 10 == 5:
                 self.cluster.signal(["node-1", "node-2", "node-3"], signal.SIGKILL)
 
-    def test_impressions_wait_in_the_log_while_clicks_are_silent_and_then_all_are_charged(self):
-        self.cluster.insist("job", "start", "billing", "--partitions", 1, "--param", "attribution=10s", "--param", "pace-above=1MiB")
+    def test_impressions_take_little_memory_while_clicks_are_silent_and_then_all_are_charged(self):
+        self.cluster.insist("job", "start", "billing", "--partitions", 1, "--param", "attribution=10s", "--param", "grace=1s")
         count, origin = 300_000, int(time.time() * 1000) - 10_000_000
 
         def events(stream, **fields):
@@ -54,8 +54,7 @@ class Limits(unittest.TestCase):
         self.store(events("impressions", advertiser="a", cpc=1))
         for _ in range(2):
             time.sleep(4)
-            self.assertLess(max(task["state_bytes"] for task in self.cluster.status()["tasks"]), 4 << 20)
-            self.assertGreater(self.cluster.status()["jobs"][0]["lag"], count // 2)
+            self.assertLess(max(task["memory_bytes"] for task in self.cluster.status()["tasks"]), 4 << 20)
             self.cluster.signal(["worker-1"], signal.SIGKILL)
         self.store(events("clicks", click_id="c"))
         wait_for("every click to be charged", lambda: charges() >= count)

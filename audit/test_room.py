@@ -101,7 +101,7 @@ class Room(Billing):
         self.assertEqual(sum(row["impressions"] for row in self.expect(spend=sent // 60_000 + 1)["spend"]), sent)
 
     def test_disks_that_a_job_has_filled_to_the_brim_have_room_to_rewrite_what_is_kept(self):
-        self.start("--input-retention", "1s", "--param", "pace-above=1GiB", up=QUOTA)
+        self.start("--input-retention", "1s", up=QUOTA)
         self.cluster.insist("job", "stop", "billing")
         count = 1_300_000
         for first in range(0, count, 10_000):

@@ -17,8 +17,8 @@ sleep 2 && "$tagline" wait
 worker one && one=$!
 worker two && two=$!
 sleep 1
-"$tagline" job start billing --tasks 15 --partitions 12 --input-retention 10s --param "attribution=${attribution}s"
-"$tagline" bench billing --cluster "$TAGLINE_CLUSTER" --rate 500000 --attribution "${attribution}s" \
+"$tagline" job start billing --tasks 15 --partitions 12 --input-retention 10s --param "attribution=${attribution}s" --param grace=10s
+"$tagline" bench billing --cluster "$TAGLINE_CLUSTER" --rate 500000 --attribution "${attribution}s" --grace 10s \
     --seconds $((attribution + 50)) &
 load=$!
 

@@ -33,7 +33,7 @@ def measure_idle(log, workers, seconds=10):
 
 
 def measure_catching_up(workers):
-    load = ["--rate", "1000000", "--seconds", str(SECONDS), "--attribution", "60s", "--json"]
+    load = ["--rate", "1000000", "--seconds", str(SECONDS), "--attribution", "60s", "--grace", "10s", "--json"]
     load += "--linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms".split()
     bench = subprocess.Popen([TAGLINE, "bench", "billing", *load, *CLUSTER], stdout=subprocess.PIPE)
     for wait, what in ((STOP_AT, signal.SIGSTOP), (RESUME_AT - STOP_AT, signal.SIGCONT)):
@@ -51,7 +51,7 @@ def main():
         with subprocess.Popen([TAGLINE, "up", "--dir", folder, *shape], stdout=subprocess.PIPE) as up:
             try:
                 next(line for line in up.stdout if line.startswith(b"ready"))
-                tagline(*"job start billing --tasks 400 --input-retention 10s --param attribution=60s".split())
+                tagline(*"job start billing --tasks 400 --input-retention 10s --param attribution=60s --param grace=10s".split())
                 nodes = json.loads(tagline("status", "--json"))["nodes"]
                 log, workers = ([it["pid"] for it in nodes if it["role"] == role] for role in ("log", "worker"))
                 measure_idle(log, workers)

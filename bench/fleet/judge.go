@@ -9,7 +9,11 @@ import (
 	"time"
 )
 
-const problemsShown = 10
+const (
+	problemsShown = 10
+	// After the load, the run waits no longer than this for unmatched clicks to outlive grace.
+	longestSettling = 100 * time.Second
+)
 
 // A judge does no I/O and reads no clock. Its times count from the start of the load.
 type judge struct {
@@ -18,11 +22,12 @@ type judge struct {
 	recipe  *recipe
 
 	outcomes []outcome
-	answered int64
-	// Clicks with an impression that have no outcome yet. The others must wait for a watermark.
+	// Clicks with an impression that have no outcome yet. The others must outlive grace.
 	matchedPending int64
-	accounts       [advertisers]account
-	windows        []window
+	// From this click on, those with no impression may still be held at the end. The count is of the earlier ones.
+	heldFrom, unmatchedPending int64
+	accounts                   [advertisers]account
+	windows                    []window
 	// Whether heartbeats have begun to run ahead of the clock.
 	ending    bool
 	lastHeard time.Duration
@@ -31,6 +36,7 @@ type judge struct {
 	cutoffWaits histogram
 	// When the click of the last charge was due.
 	lastChargeDue time.Duration
+	stillHeld     int64
 	wrong         int64
 	problems      []string
 }
@@ -43,12 +49,25 @@ type account struct {
 func newJudge(o *options, r *recipe) *judge {
 	j := &judge{options: o, recipe: r, outcomes: make([]outcome, r.count[clicks]), windows: expectWindows(r),
 		chargeWaits: make([]histogram, o.seconds), problems: []string{}}
+	j.heldFrom = r.count[clicks]
+	if o.settling() > longestSettling {
+		j.heldFrom = r.dueBefore(clicks, max(0, time.Duration(o.seconds)*time.Second-o.settling()))
+	}
 	for n := range r.count[clicks] {
-		if _, expected := r.click(n); expected != noImpression {
-			j.matchedPending++
-		}
+		j.countPending(n, 1)
 	}
 	return j
+}
+
+// settling is how long after an unmatched click a job that keeps up must have written its row (rule 6).
+func (o *options) settling() time.Duration { return o.grace + o.grace/20 + 30*time.Second }
+
+func (j *judge) countPending(click, change int64) {
+	if _, expected := j.recipe.click(click); expected != noImpression {
+		j.matchedPending += change
+	} else if click < j.heldFrom {
+		j.unmatchedPending += change
+	}
 }
 
 func (j *judge) fault(format string, values ...any) {
@@ -91,11 +110,8 @@ func (j *judge) answer(r *row, got outcome) (n int64, impression uint64, problem
 		return 0, 0, "the click has an outcome already"
 	}
 	j.outcomes[n] = got
-	j.answered++
-	impression, expected := j.recipe.click(n)
-	if expected != noImpression {
-		j.matchedPending--
-	}
+	j.countPending(n, -1)
+	impression, _ = j.recipe.click(n)
 	if named, parsed := parseID(r.impressionID); !parsed || named != impression || r.ts != j.recipe.ts(clicks, n) {
 		return 0, 0, "the impression or the ts is not the click's"
 	}
@@ -141,7 +157,9 @@ func (j *judge) readUnbilled(key []byte, r *row, now time.Duration) string {
 	case string(key) != string(r.impressionID):
 		return "the impression is not the key"
 	// A second is allowed for clocks that differ between machines.
-	case got == noImpression && !j.ending && now+time.Second < j.sinceStart(r.ts)+j.options.lateness:
+	case got == noImpression && now+time.Second < j.sinceStart(r.ts)+j.options.grace:
+		return "the click was not held for grace"
+	case got == noImpression && !j.ending && now+time.Second < j.sinceStart(r.ts)+j.options.skew+j.options.lateness:
 		return "the watermark cannot have passed the click yet"
 	}
 	return ""
@@ -151,9 +169,9 @@ func (j *judge) sinceStart(ts int64) time.Duration {
 	return time.Duration(ts-j.recipe.startMs) * time.Millisecond
 }
 
-// complete reports whether every answer that is owed has come.
-func (j *judge) complete() bool {
-	return j.answered == j.recipe.count[clicks] && j.cutoffsOwed() == 0 && j.sumsAmiss() == 0
+// balanced reports whether every answer has come that does not wait for grace.
+func (j *judge) balanced() bool {
+	return j.matchedPending == 0 && j.cutoffsOwed() == 0 && j.sumsAmiss() == 0
 }
 
 // finish makes the checks that need all rows, and counts the clicks that lateness cost their charge (rule 6).
@@ -167,6 +185,8 @@ func (j *judge) finish(provedLate map[int64]bool) (late int64) {
 		}
 		switch {
 		case got == expected:
+		case got == unanswered && expected == noImpression && n >= j.heldFrom:
+			j.stillHeld++
 		case got == noImpression && provedLate[n]:
 			late++
 		default:

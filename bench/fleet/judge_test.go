@@ -16,7 +16,8 @@ type output struct{ topic, key, value string }
 
 // rightRun plays a job that sees only the events' JSON, and gives its rows and a judge that has read none of them.
 func rightRun() (*judge, []output) {
-	o := &options{rate: 2000, producers: 3, seconds: 20, lateness: 5 * time.Second, seed: 7, startMs: 1_800_000_050_000}
+	o := &options{rate: 2000, producers: 3, seconds: 20, lateness: 5 * time.Second, grace: 10 * time.Second,
+		skew: 2 * time.Second, seed: 7, startMs: 1_800_000_050_000}
 	r := newRecipe(o)
 	j := newJudge(o, r)
 	type cell struct{ window, advertiser int64 }
@@ -131,6 +132,29 @@ func TestAMatchedClickCannotBeUnmatchedWhenNothingWasLate(t *testing.T) {
 		return []output{{row.topic, row.key, strings.Replace(row.value, "duplicate", "no_impression", 1)}}
 	}) == 0 {
 		t.Error("it passed")
+	}
+}
+
+func TestAnUnmatchedClickMustOutliveGraceWhateverTheWatermark(t *testing.T) {
+	j, rows := rightRun()
+	j.ending = true
+	row := rows[slices.IndexFunc(rows, func(row output) bool { return strings.Contains(row.value, "no_impression") })]
+	j.read(row.topic, []byte(row.key), []byte(row.value), j.sinceStart(parseRow([]byte(row.value)).ts)+8*time.Second)
+	if j.wrong == 0 {
+		t.Error("it passed")
+	}
+}
+
+func TestOnlyUnmatchedClicksMayBeUndecidedWhenGraceOutlastsTheRun(t *testing.T) {
+	for missing, isRight := range map[string]bool{"no_impression": true, "duplicate": false} {
+		j, rows := rightRun()
+		j.heldFrom = 0
+		for _, row := range slices.DeleteFunc(rows, func(row output) bool { return strings.Contains(row.value, missing) }) {
+			j.read(row.topic, []byte(row.key), []byte(row.value), 2*time.Minute)
+		}
+		if j.finish(nil); (j.wrong == 0) != isRight {
+			t.Errorf("without the %s rows, %d faults were found", missing, j.wrong)
+		}
 	}
 }
 

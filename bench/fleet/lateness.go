@@ -1,10 +1,10 @@
-// Rule 6: a click may lose its charge only if it or its impression was late. That depends on the order in which a
-// partition got the events of all producers, which no sender knows. So it is proved from the input partitions themselves.
+// Rule 6: a click may lose its charge only if it or its impression was overdue, and behind the watermark as well. That
+// depends on the order in which a partition got the events of all producers, which no sender knows.
+// So it is proved from the input partitions themselves.
 
 package main
 
 import (
-	"bytes"
 	"context"
 	"log"
 	"math"
@@ -16,6 +16,7 @@ import (
 type lateness struct {
 	options *options
 	recipe  *recipe
+	overdue *overdue
 	// The clicks that have no proof yet, by the id of their impression.
 	unproved map[uint64][]int64
 	proved   map[int64]bool
@@ -29,8 +30,8 @@ type inputPartition struct {
 }
 
 // newLateness finds the clicks that are no_impression although their impression was sent.
-func (j *judge) newLateness() *lateness {
-	l := &lateness{j.options, j.recipe, map[uint64][]int64{}, map[int64]bool{}, map[inputPartition]int64{}}
+func (j *judge) newLateness(late *overdue) *lateness {
+	l := &lateness{j.options, j.recipe, late, map[uint64][]int64{}, map[int64]bool{}, map[inputPartition]int64{}}
 	for n, got := range j.outcomes {
 		if got != noImpression {
 			continue
@@ -56,10 +57,11 @@ func (l *lateness) read(partition inputPartition, value []byte) {
 		expiry := l.recipe.ts(impressions, shown) + l.options.attribution.Milliseconds()
 		var rest []int64
 		for _, n := range l.unproved[impression] {
-			impressionWasLate := partition.stream == impressions && watermark > l.recipe.ts(clicks, n)
-			clickWasLate := partition.stream == clicks && watermark > expiry &&
-				bytes.Equal(event.clickID, appendID(nil, l.recipe.id(clicks, n)))
-			if impressionWasLate || clickWasLate {
+			impressionWasLate := partition.stream == impressions && watermark > l.recipe.ts(clicks, n)+l.options.skew.Milliseconds()
+			clickWasLate := partition.stream == clicks && watermark > expiry && l.recipe.isClick(&event, n)
+			// With no grace, a job goes by the watermark alone.
+			wasOverdue := l.options.grace == 0 || l.overdue.has(partition.stream, n)
+			if wasOverdue && (impressionWasLate || clickWasLate) {
 				l.proved[n] = true
 			} else {
 				rest = append(rest, n)
@@ -73,7 +75,7 @@ func (l *lateness) read(partition inputPartition, value []byte) {
 
 // proveLateness reads the inputs until each lost charge has its proof, or there is no more input. Usually none is lost.
 func (t *trial) proveLateness() map[int64]bool {
-	l := t.judge.newLateness()
+	l := t.judge.newLateness(&t.overdue)
 	for _, s := range []stream{impressions, clicks} {
 		if len(l.unproved) > 0 {
 			log.Printf("reading %s, to see whether the clicks of %d impressions were rightly unbilled", topics[s], len(l.unproved))

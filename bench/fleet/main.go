@@ -24,7 +24,8 @@ type options struct {
 	rate, producers                         int64
 	seconds, warmup                         int
 	linger, clickLinger, lateness           time.Duration
-	attribution                             time.Duration
+	attribution, grace, skew                time.Duration
+	misplace                                bool
 	separateClicks, separateBids, keyedBids bool
 	seed                                    uint64
 	startMs                                 int64
@@ -53,6 +54,9 @@ func parseOptions() *options {
 	flag.BoolVar(&o.keyedBids, "keyed-bids", false, "key bids by their id, which spreads them into smaller batches")
 	flag.DurationVar(&o.lateness, "lateness", 5*time.Second, "the job's parameter of that name")
 	flag.DurationVar(&o.attribution, "attribution", 10*time.Minute, "the job's parameter of that name")
+	flag.DurationVar(&o.grace, "grace", time.Hour, "the job's parameter of that name")
+	flag.DurationVar(&o.skew, "skew", 5*time.Second, "the job's parameter of that name")
+	flag.BoolVar(&o.misplace, "misplace", false, "send every impression and click to another partition than murmur2 gives it")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides every event")
 	flag.Int64Var(&o.startMs, "start", 0, "when the load starts, in milliseconds since the epoch (default: in 3 s)")
 	flag.BoolVar(&o.quickFailover, "quick-failover", false, "give franz-go the timeouts that docs/kafka.md advises")
@@ -78,6 +82,7 @@ func parseOptions() *options {
 	require(o.rate >= 1000, "--rate must be 1000 or more")
 	require(0 <= o.warmup && o.warmup < o.seconds, "--warmup must be less than --seconds")
 	require(0 <= o.share && o.share < o.shares && o.shares <= o.producers, "--share I/N needs I < N <= --producers")
+	require(!o.misplace || o.sender == "", "--misplace works only with franz-go")
 	require(o.shares == 1 || o.startMs != 0, "--share needs --start")
 	require(0 <= o.spellFrom && o.spellFrom <= o.spellTo && o.spellTo <= o.seconds, "--spell must lie within --seconds")
 	if o.clickLinger >= 0 {
@@ -101,7 +106,7 @@ func main() {
 
 	t := &trial{options: o, recipe: newRecipe(o)}
 	if o.sender == "" {
-		t.fleet = newFranzFleet(o, t.recipe)
+		t.fleet = newFranzFleet(o, t.recipe, &t.overdue)
 	} else {
 		t.fleet = newExternalFleet(o, t.recipe)
 	}

@@ -138,6 +138,22 @@ func (r *recipe) click(n int64) (impression uint64, expected outcome) {
 	return r.id(neverSent, n), noImpression
 }
 
+// clicksOn is the inverse of click: it gives the click on an impression and its duplicate, as far as there are any.
+func (r *recipe) clicksOn(shown int64) (all []int64) {
+	first := shown/14 + r.clickLags[shown%14]
+	for _, n := range [...]int64{first, first + r.duplicateLag} {
+		if impression, _ := r.click(n); n < r.count[clicks] && impression == r.id(impressions, shown) {
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
+func (r *recipe) isClick(event *row, n int64) bool {
+	id, parsed := parseID(event.clickID)
+	return parsed && id == r.id(clicks, n)
+}
+
 // appendEvent appends an event's JSON to an empty buffer. The key is a part of the value.
 func (r *recipe) appendEvent(value []byte, s stream, n, ts int64) (key, _ []byte) {
 	id := r.id(s, n)

@@ -40,6 +40,7 @@ type report struct {
 	Cutoffs          waits    `json:"cutoffs"`
 	WindowLagMs      float64  `json:"window_lag_ms"`
 	LateClicks       int64    `json:"late_clicks"`
+	UndecidedClicks  int64    `json:"undecided_clicks"`
 	Right            bool     `json:"right"`
 	Wrong            int64    `json:"wrong"`
 	Problems         []string `json:"problems"`
@@ -97,7 +98,7 @@ func (t *trial) report(samples []progress) report {
 	late := j.finish(t.proveLateness())
 	r := report{sending: t.reportSending(samples), waits: summarize(merged(j.chargeWaits[o.warmup:])),
 		Cutoffs: summarize(&j.cutoffWaits), WindowLagMs: milliseconds(j.windowLag()), LateClicks: late,
-		Right: j.wrong == 0, Wrong: j.wrong, Problems: j.problems}
+		UndecidedClicks: j.stillHeld, Right: j.wrong == 0, Wrong: j.wrong, Problems: j.problems}
 	r.Held = r.Held && late == 0 && j.windowLag() <= mostWindowLag
 	for at := range o.seconds {
 		p99 := j.chargeWaits[at].quantileMs(0.99)

@@ -105,10 +105,14 @@ type producer struct {
 
 var spareRecords = sync.Pool{New: func() any { return &kgo.Record{Value: make([]byte, 0, 112)} }}
 
-func newProducer(o *options, kind role, index int64) *producer {
+func newProducer(o *options, r *recipe, late *overdue, kind role, index int64) *producer {
 	p := &producer{streams: kind.streams}
-	p.client = connect(o, kgo.ProducerLinger(kind.linger), kgo.WithHooks(p),
-		kgo.MaxBufferedRecords(int(max(10_000, bufferedRecords/o.producers))))
+	settings := []kgo.Opt{kgo.ProducerLinger(kind.linger), kgo.WithHooks(p),
+		kgo.MaxBufferedRecords(int(max(10_000, bufferedRecords/o.producers)))}
+	if o.misplace {
+		settings = append(settings, misplacing())
+	}
+	p.client = connect(o, settings...)
 	for _, s := range kind.streams {
 		p.next[s] = index
 		// The client makes these calls one at a time.
@@ -116,9 +120,13 @@ func newProducer(o *options, kind role, index int64) *producer {
 			if err != nil {
 				log.Fatalf("a record for %s was refused: %v", topics[s], err)
 			}
-			if s == impressions {
-				if wait := int64(time.Since(record.Timestamp)); wait > p.slowestImpression.Load() {
-					p.slowestImpression.Store(wait)
+			if s != bids {
+				wait := time.Since(record.Timestamp)
+				if s == impressions && int64(wait) > p.slowestImpression.Load() {
+					p.slowestImpression.Store(int64(wait))
+				}
+				if wait > o.grace && o.grace > 0 {
+					late.note(o, r, s, record.Value, wait)
 				}
 			}
 			p.acked[s].Add(1)
@@ -141,12 +149,12 @@ type franzFleet struct {
 	groups  [][]*producer
 }
 
-func newFranzFleet(o *options, r *recipe) *franzFleet {
+func newFranzFleet(o *options, r *recipe, late *overdue) *franzFleet {
 	f := &franzFleet{options: o, recipe: r}
 	for _, g := range groups(o) {
 		var producers []*producer
 		for _, index := range g.indexes {
-			producers = append(producers, newProducer(o, g.role, index))
+			producers = append(producers, newProducer(o, r, late, g.role, index))
 		}
 		f.groups = append(f.groups, producers)
 	}

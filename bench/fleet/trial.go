@@ -26,6 +26,7 @@ type trial struct {
 	recipe  *recipe
 	fleet   fleet
 	judge   *judge
+	overdue overdue
 	// The client for budgets and heartbeats, which do not linger.
 	control    *kgo.Client
 	partitions map[string]int32
@@ -80,15 +81,17 @@ func (t *trial) run() []progress {
 	t.judge.Lock()
 	t.judge.ending = true
 	t.judge.Unlock()
+	settledAt := t.now() + min(t.options.settling(), longestSettling)
 	// Each round closes one more window, which also brings out the rows for events that were late.
-	ts := t.recipe.start.Add(t.length() + t.options.lateness).UnixMilli()
+	ts := t.recipe.start.Add(t.length() + t.options.skew + t.options.lateness).UnixMilli()
 	for range mostFinalHeartbeats {
 		ts += windowMs
 		t.sendHeartbeats(ts, t.now())
-		if t.await(2*time.Second, t.judge.complete) || t.silentFor(patience) {
+		if t.await(2*time.Second, t.judge.balanced) || t.silentFor(patience) {
 			break
 		}
 	}
+	t.await(t.options.settling(), func() bool { return t.judge.matchedPending+t.judge.unmatchedPending == 0 || t.now() > settledAt })
 	// A row that should not exist may still be on its way.
 	time.Sleep(time.Second)
 	t.judge.Lock()

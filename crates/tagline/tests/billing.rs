@@ -11,9 +11,10 @@ use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Node, Role, Status, fr
 
 const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 const MESSY_LOAD: &str = "bench billing --json --rate 3000 --seconds 4 --attribution 1s --lateness 500ms \
-                          --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
+                          --grace 2s --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
                           --shards 3 --input-retention 10s \
                           --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
+const MESSY_PARAMS: &str = "--param attribution=1s --param lateness=500ms --param grace=2s";
 
 fn words(line: &str) -> Vec<&str> {
     line.split_whitespace().collect()
@@ -88,6 +89,16 @@ fn every_answer_is_right_when_a_fleet_writes_to_every_partition() {
 }
 
 #[test]
+fn every_valid_click_is_charged_once_however_producers_place_stamp_and_delay_it() {
+    for producers in ["--mixed-producers", "--misplace"] {
+        let mut command = Command::new(TAGLINE);
+        command.args(words(MESSY_LOAD)).args(words("--workers 2 --tasks 8 --skew 100ms --audit"));
+        let (report, success) = report(command.arg(producers));
+        assert!(success, "{producers}: {:#}", report["violations"]);
+    }
+}
+
+#[test]
 fn a_marker_storm_that_cannot_be_held_fails_and_reports_the_rate_reached_for_both_orders() {
     let line = "bench markers --json --writers 4 --interval 1us --tags 2 --readers 4 --threads 1 \
                 --seconds 2";
@@ -143,7 +154,7 @@ fn every_answer_is_right_on_a_secured_cluster_too() {
 
 #[test]
 fn the_benchmark_fails_a_job_that_keeps_other_rules() {
-    let cluster = with_job("job start billing --param attribution=1m --param lateness=500ms");
+    let cluster = with_job(&format!("job start billing {}", MESSY_PARAMS.replace("=1s", "=1m")));
     let (report, success) = report(bench(&cluster, MESSY_LOAD).args(["--seed", "1"]));
 
     assert!(!success);
@@ -173,7 +184,7 @@ fn spread_over_three(options: &str) {
 }
 
 fn run_three_shares(options: &str, lead_s: u64) -> [Output; 3] {
-    let job = "job start billing --partitions 3 --param attribution=1s --param lateness=500ms";
+    let job = &format!("job start billing --partitions 3 {MESSY_PARAMS}");
     let cluster = with_job(job);
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + lead_s;
     let share = |index| {
@@ -190,7 +201,7 @@ fn run_three_shares(options: &str, lead_s: u64) -> [Output; 3] {
 fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
     let layout = Layout { log_nodes: 4, restart: false, ..Layout::default() };
     let cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
-    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+    let job = &format!("job start billing --tasks 6 {MESSY_PARAMS}");
     cluster.cli().run(&words(job)).unwrap();
     let status = cluster.cli().status().unwrap();
     let leaving = [status.node(Role::Log, 2), status.nodes_of(Role::Worker).next()];
@@ -207,7 +218,7 @@ fn a_log_node_and_a_worker_are_drained_and_switched_off_under_load() {
 
 #[test]
 fn shards_are_added_and_the_job_is_spread_over_them_under_load() {
-    let job = "job start billing --tasks 12 --param attribution=1s --param lateness=500ms";
+    let job = &format!("job start billing --tasks 12 {MESSY_PARAMS}");
     let cluster = with_job(job);
     let json = |line| serde_json::from_str::<Value>(&cluster.cli().run(&words(line)).unwrap());
 
@@ -235,8 +246,10 @@ fn every_answer_is_right_with_no_memory_for_state_when_caches_are_deleted_and_da
         cluster.spawn(&Vec::from_iter(line)).unwrap();
     }
     let cli = cluster.cli().clone();
-    cli.run(&words("job start billing --tasks 4 --param attribution=12s")).unwrap();
-    let line = "bench billing --json --rate 60000 --seconds 16 --attribution 12s --duplicates 0.1";
+    cli.run(&words("job start billing --tasks 4 --param attribution=12s --param grace=2s"))
+        .unwrap();
+    let line = "bench billing --json --rate 60000 --seconds 16 --attribution 12s --grace 2s \
+                --duplicates 0.1";
     let mut command = bench(&cluster, line);
     let run = std::thread::spawn(move || report(&mut command));
     let workers = || Vec::from_iter(cli.status().unwrap().nodes_of(Role::Worker).cloned());
@@ -275,7 +288,7 @@ fn every_process_is_restarted_in_turn_and_every_answer_is_right() {
     let layout = Layout { restart: false, ..Layout::default() };
     let mut cluster = LocalCluster::start(TAGLINE, &layout).unwrap();
     let cli = cluster.cli().clone();
-    let job = "job start billing --tasks 6 --param attribution=1s --param lateness=500ms";
+    let job = &format!("job start billing --tasks 6 {MESSY_PARAMS}");
     cli.run(&words(job)).unwrap();
     let load = OpenEndedLoad::start(&cluster, 15);
     std::thread::sleep(Duration::from_secs(2));

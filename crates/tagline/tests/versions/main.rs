@@ -82,10 +82,10 @@ impl Fleet {
 
 fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
     let mut fleet = Fleet::new(2);
-    let times = "attribution=1s --param lateness=500ms";
+    let times = "attribution=1s --param lateness=500ms --param grace=2s";
     fleet.tagline(&format!("job start billing --tasks 24 --standbys 1 --param {times}"));
     let new = [(); 2].map(|()| fleet.add_worker("billing-3"));
-    let load = "bench billing --json --audit --rate 3000 --seconds 10 --attribution 1s \
+    let load = "bench billing --json --audit --rate 3000 --seconds 10 --attribution 1s --grace 2s \
                 --lateness 500ms --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
                 --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
     thread::scope(|scope| {
