@@ -16,6 +16,8 @@ pub struct InputReport {
     pub earliest_event_ms: Option<i64>,
     /// The records that could not be decoded.
     pub rejects: Incidents,
+    /// The events that were logged over the job's grace after they happened.
+    pub late_events: Incidents,
     /// Where producers have lately placed its events, if the job checks that.
     pub placement: KeyPlacement,
     /// Whether any window or timer waits for its watermarks.
@@ -89,6 +91,7 @@ impl InputReport {
         self.events = self.events.saturating_add(other.events);
         self.earliest_event_ms = least(self.earliest_event_ms, other.earliest_event_ms);
         self.rejects.merge(other.rejects);
+        self.late_events.merge(other.late_events);
         self.placement = [self.placement, other.placement].into_iter().sum();
         self.is_awaited |= other.is_awaited;
         self.slowest = least(self.slowest, other.slowest);
@@ -112,9 +115,10 @@ fn least<T: Ord>(one: Option<T>, other: Option<T>) -> Option<T> {
 /// stays small when all of a worker's tasks have bad input.
 pub(crate) fn abridge<'a>(inputs: impl Iterator<Item = (crate::JobId, &'a mut InputReport)>) {
     let mut incidents = Vec::new();
-    for (job, InputReport { stream, rejects, .. }) in inputs {
+    for (job, InputReport { stream, rejects, late_events, .. }) in inputs {
         let stream = stream.as_str();
         incidents.extend(rejects.last.as_mut().map(|it| ((job, stream, "rejects"), it)));
+        incidents.extend(late_events.last.as_mut().map(|it| ((job, stream, "late events"), it)));
     }
     incidents.sort_by_key(|(kind, incident)| (*kind, incident.ago_ms));
     for alike in incidents.chunk_by_mut(|one, other| one.0 == other.0) {

@@ -41,6 +41,7 @@ impl Status {
             let has_backlog = |partition| tasks.clone().any(|task| task.is_behind_in(partition));
             let is_whole = job.tasks_running == job.tasks;
             let mut warnings = Vec::from_iter(job.inputs.iter().filter_map(rejects));
+            warnings.extend(job.inputs.iter().filter_map(late_events));
             if let Some(now_ms) = now_ms {
                 let lead = Lead::of(&job.inputs, now_ms);
                 let delay = Delay::of(&job.inputs, now_ms);
@@ -71,6 +72,15 @@ fn rejects(input: &InputReport) -> Option<String> {
     let InputReport { stream, events, rejects, .. } = input;
     let (last, all) = (recent(rejects)?, events.saturating_add(rejects.count));
     Some(format!("has rejected {} of {all} records of {stream}. {last}", rejects.count))
+}
+
+fn late_events(input: &InputReport) -> Option<String> {
+    let InputReport { stream, events, late_events, .. } = input;
+    let (count, last) = (late_events.count, recent(late_events)?);
+    Some(format!(
+        "has had {count} of {events} events of {stream} later than its grace, so their partners may \
+         have been dropped. {last}. Check the producers' backlogs and clocks, or raise the grace"
+    ))
 }
 
 /// A sentence about the last incident, unless that was long ago.

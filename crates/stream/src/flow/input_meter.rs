@@ -6,6 +6,7 @@ use std::time::Duration;
 use tagline_control::{Incident, Incidents, InputReport, KeyPlacement, PartitionWatermark};
 
 use super::graph::Inlet;
+use crate::state::Grace;
 use crate::{Message, Time};
 
 /// A warning quotes no more of a decoder's error than this.
@@ -18,6 +19,9 @@ pub(crate) struct InputMeter {
     events: Cell<u64>,
     earliest_event: Cell<Time>,
     rejects: RefCell<Counter<String>>,
+    grace: Grace,
+    /// Each with how long after its time it was logged.
+    late_events: RefCell<Counter<Time>>,
 }
 
 /// Records with one kind of fault, and what is known of the last.
@@ -30,18 +34,24 @@ struct Counter<T> {
 }
 
 impl InputMeter {
-    pub fn new() -> Self {
+    pub fn new(grace: Grace) -> Self {
         Self {
             events: Cell::new(0),
             earliest_event: Cell::new(Time::MAX),
             rejects: RefCell::default(),
+            grace,
+            late_events: RefCell::default(),
         }
     }
 
     #[inline]
-    pub fn note_event(&self, time: Time) {
+    pub fn note_event(&self, now: Duration, message: &Message<'_>, time: Time) {
         self.events.set(self.events.get() + 1);
         self.earliest_event.set(self.earliest_event.get().min(time));
+        let delay = message.logged.saturating_sub(time);
+        if delay > self.grace.get() {
+            self.late_events.borrow_mut().note(now, message, delay);
+        }
     }
 
     pub fn note_reject(&self, now: Duration, message: &Message<'_>, error: &str) {
@@ -78,9 +88,19 @@ impl Inlet {
             earliest_event_ms: (meter.events.get() > 0).then(|| meter.earliest_event.get()),
             rejects: meter.rejects.borrow().report(now, partition, String::clone),
             placement,
+            // A late event does no harm where nothing goes by event time.
+            late_events: match self.clock.grain() {
+                Some(_) => meter.late_events.borrow().report(now, partition, describe_delay),
+                None => Incidents::default(),
+            },
             is_awaited: self.clock.is_awaited(),
             slowest: own,
             fastest: own,
         }
     }
+}
+
+fn describe_delay(delay_ms: &Time) -> String {
+    let delay = humantime::format_duration(Duration::from_secs(delay_ms.unsigned_abs() / 1000));
+    format!("it was logged {delay} after it happened")
 }

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::graph::{Graph, Outlet};
+use super::input_meter::InputMeter;
 use super::sink::align_sinks;
 use crate::time::Clock;
 use crate::{Params, PlanError, Reject, Source, Stream, millis};
@@ -113,7 +114,8 @@ impl Job {
         let events =
             Stream::new(self.graph.clone(), Clock::behind(vec![clock.clone()]), vec![inlet]);
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
-        let inlet = source.into_inlet(clock, events.outlet.clone(), self.rejects.clone());
+        let meter = Rc::new(InputMeter::new(self.graph.borrow().grace.clone()));
+        let inlet = source.into_inlet(clock, meter, events.outlet.clone(), self.rejects.clone());
         self.graph.borrow_mut().inlets.push(inlet);
         events
     }

@@ -224,6 +224,7 @@ impl<T: 'static> Source<T> {
     pub(super) fn into_inlet(
         self,
         clock: Clock,
+        meter: Rc<InputMeter>,
         events: Outlet<T>,
         rejects: Outlet<Reject>,
     ) -> Inlet {
@@ -239,7 +240,6 @@ impl<T: 'static> Source<T> {
         };
         let uncapped = Clock::behind(Vec::new());
         let (name, watermark, full) = (stream.clone(), clock.clone(), uncapped.clone());
-        let meter = Rc::new(InputMeter::new());
         let counts = meter.clone();
         let push = move |step: &mut Step, message: &Message<'_>, cap| {
             let decoded = match decode.borrow_mut()(message) {
@@ -259,7 +259,7 @@ impl<T: 'static> Source<T> {
                         full.raise(decoded.watermark(Cap::plain(message.logged), lateness));
                     }
                     if let Decoded::Event(event, time) = decoded {
-                        counts.note_event(time);
+                        counts.note_event(step.now, message, time);
                         events.push_at(step, time, event);
                     }
                     watermark.raise(reached);

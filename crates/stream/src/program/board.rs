@@ -154,6 +154,8 @@ async fn metrics(State(board): State<Board>) -> Metrics {
     };
     page.counter("task_events", "Input records that were events", inputs(|it| it.events));
     page.counter("task_rejects", "Input records that were rejected", inputs(|it| it.rejects.count));
+    let late = inputs(|it| it.late_events.count);
+    page.counter("task_late_events", "Events logged over the grace after they happened", late);
     page.histogram(
         "task_latency_seconds",
         "From an input's place in the log to that of the marker with its output",

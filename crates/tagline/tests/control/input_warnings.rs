@@ -49,6 +49,19 @@ async fn rejects_are_warned_of_and_do_not_hold_up_a_rolling_restart() {
 }
 
 #[tokio::test]
+async fn an_event_that_is_later_than_grace_is_warned_of_where_its_time_matters() {
+    let cluster = billing();
+    write(&cluster, "budgets", 0, &json!({"advertiser": "a", "budget": 1, "ts": 0}));
+    for minutes in [50, 61] {
+        let ts = now_ms() - minutes * MINUTE_MS;
+        write(&cluster, "clicks", 0, &json!({"click_id": "c", "impression_id": "i", "ts": ts}));
+    }
+    let warning = "has had 1 of 2 events of clicks later than its grace";
+    expect_warning(&cluster, warning, "tagline_task_late_events_total", 1.0).await;
+    assert!(!tagline(&cluster, "status").contains("of budgets"));
+}
+
+#[tokio::test]
 async fn a_heartbeat_from_a_fast_clock_is_warned_of() {
     let cluster = billing();
     write(&cluster, "clicks", 1, &json!({"heartbeat": true, "ts": now_ms() + 50 * MINUTE_MS}));
