@@ -8,6 +8,7 @@ from .batches import read_batches
 from .changes import Changes
 from .clients import Reader, Writers
 from .history import INPUTS, OUTPUTS
+from .inputs import parse
 from .neighbours import Neighbours
 from .probes import Probes, in_background, read_tag
 from .workload import Lulls, Workload
@@ -78,8 +79,10 @@ def _await_outcomes(history):
     if settling_s > LONGEST_SETTLING_S:
         history.held_from = time.time() - settling_s - sum(end - start for start, end, _ in history.outages)
         return
-    rejected = sum(json.loads(row.value)["stream"] == "clicks" for _, row in history.rows("rejects"))
-    clicks, deadline = sum(len(history.live[place]) for place in history.places("clicks")) - rejected, time.time() + settling_s
+    rejects = [json.loads(row.value) for _, row in history.rows("rejects")]
+    rejected = {(it["partition"], it["offset"]) for it in rejects if it["stream"] == "clicks"}
+    taken = (row for place in history.places("clicks") for row in history.live[place] if (place[1], row.offset) not in rejected)
+    clicks, deadline = sum("click_id" in (parse("clicks", row.value) or ()) for row in taken), time.time() + settling_s
     while len(history.rows("charges")) + len(history.rows("unbilled")) < clicks:
         if time.time() > deadline:
             history.troubles.append(("rule 6 promptness", f"some clicks have no outcome {settling_s:.0f} s after the last heartbeats"))

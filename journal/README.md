@@ -102,5 +102,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
 - [chaos.md](chaos.md): faults for real processes, without root
 - [oracle.md](oracle.md): checking every answer at two million events a second
+- [oracles-by-age.md](oracles-by-age.md): no watermark excuses a lost click, and producers that differ
+- [input-warnings.md](input-warnings.md): status says when a job's input puts its results at risk
 - [fleet-load.md](fleet-load.md): measuring with the clients and settings that a user has
 - [audit.md](audit.md): every promise, checked from outside
