@@ -302,6 +302,8 @@ impl Trial {
             if now_rows > rows {
                 (rows, heard_at) = (now_rows, self.now());
             } else if self.now() > deadline {
+                // If a wrong answer has cut the wait short, clicks that are still held are not missing.
+                self.oracle().held_from = self.now().min(owed_at).saturating_sub(settling);
                 return false;
             }
             thread::sleep(Duration::from_millis(100));
