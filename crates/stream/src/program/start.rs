@@ -110,7 +110,7 @@ impl StartArgs {
         let version = Some(earlier.release.code.version);
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let (keeps_standbys, standbys) = (standbys.is_none(), standbys.unwrap_or(earlier.standbys));
-        let params = earlier.release.params.into_iter().chain(params).collect();
+        let params = definition.inherit(&earlier.release.params, params);
         let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         if !reprocess {
             // The controller checks this too, but only after the outputs have been grown or moved.
