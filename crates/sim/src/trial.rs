@@ -37,6 +37,8 @@ pub enum Subject {
     Forwarding,
     /// A job whose watermark is far ahead, so that only age holds its expiring state and its join's.
     Grace,
+    /// A job with timers that wait for age, whose ticker is replaced now and then. Some seeds grow.
+    Age,
     /// A job whose upgrades change what it stores, and are rolled back or finalized at any moment.
     Releases,
     /// Idempotent producers, on shards that soon forget them.
@@ -101,6 +103,7 @@ impl Trial {
                     | Subject::Releases
                     | Subject::Forwarding
                     | Subject::Grace
+                    | Subject::Age
                     | Subject::Retention
                     | Subject::Backup
             ));
@@ -116,6 +119,7 @@ impl Trial {
             Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
             Subject::Producers => forgetting::play(&mut world, &history).map(|()| Vec::new()),
+            Subject::Age => tasks::age::play(&mut world),
             Subject::Retention => retention::play(&mut world),
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),

@@ -11,6 +11,7 @@ mod rollouts;
 mod shards;
 mod size;
 mod tasks;
+mod ticks;
 mod users;
 mod weights;
 mod world;

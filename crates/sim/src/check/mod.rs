@@ -63,6 +63,8 @@ pub enum Promise {
     InputOrder,
     /// P4: nothing that a replaced instance of a task made becomes visible.
     NoZombies,
+    /// No aged timer fires before all that was logged within its grace is seen, and a replay fires alike.
+    Age,
     /// A record is kept for as long as the limits that were confirmed for its stream say.
     Retention,
     /// Nothing is written to what has been confirmed as deleted, removed, or a job's output.

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use tagline_control::controller::{self, Asker, Controller};
 use tagline_control::protocol::{NodeBeat, Reply, Request, decode, encode};
+use tagline_control::ticker::{self, Ticker};
 use tagline_control::{CATALOG_TAG, Catalog, Edit, Node, Settings};
 use tagline_log::protocol::{self as log, RequestId, Response};
 use tagline_log::{
-    ConnectionId, Event, NodeId, ReadKey, ReadSpec, Record, Session, ShardId, Topology, WriterId,
-    WriterKey, WriterSpec,
+    CallId, ConnectionId, Event, NodeId, ReadKey, ReadSpec, Record, Session, ShardId, Topology,
+    WriterId, WriterKey, WriterSpec,
 };
 
 use crate::{Program, Visit};
@@ -40,6 +41,9 @@ struct Office {
     controller: Controller,
     writer: WriterKey,
     next_tick: Duration,
+    ticker: Ticker,
+    ticker_calls: BTreeMap<CallId, ticker::Call>,
+    next_round: Duration,
 }
 
 impl Agent {
@@ -56,7 +60,14 @@ impl Agent {
                 reserved: true,
             };
             let writer = session.open_writer(spec);
-            Office { controller: Controller::new(now, catalog.clone()), writer, next_tick: now }
+            Office {
+                controller: Controller::new(now, catalog.clone()),
+                writer,
+                next_tick: now,
+                ticker: Ticker::default(),
+                ticker_calls: BTreeMap::new(),
+                next_round: now,
+            }
         });
         Self {
             id,
@@ -106,8 +117,16 @@ impl Program for Agent {
 
     fn advance(&mut self, now: Duration, _: bool) -> bool {
         while let Some(event) = self.session.poll_event() {
-            if let (Event::Saved { numbers, .. }, Some(office)) = (event, &mut self.office) {
-                numbers.for_each(|_| office.controller.handle_saved());
+            let Some(office) = &mut self.office else { continue };
+            match event {
+                Event::Saved { numbers, .. } => {
+                    numbers.for_each(|_| office.controller.handle_saved())
+                }
+                Event::Answered { call, result } => {
+                    let call = office.ticker_calls.remove(&call).expect("only the ticker calls");
+                    office.ticker.handle_answer(call, result);
+                }
+                _ => {}
             }
         }
         let news = self.session.take(self.read).expect("nobody trims the catalog");
@@ -118,7 +137,15 @@ impl Program for Agent {
             self.next_beat = now + NodeBeat::interval(self.session.topology().nodes.len());
             self.beat();
         }
-        let Some(Office { controller, writer, next_tick }) = &mut self.office else { return false };
+        let Some(office) = &mut self.office else { return false };
+        if now >= office.next_round {
+            office.next_round = now + ticker::PERIOD;
+            office.ticker.handle_tick(&self.catalog);
+        }
+        while let Some((call, command)) = office.ticker.poll_call() {
+            office.ticker_calls.insert(self.session.call(call.shard, command), call);
+        }
+        let Office { controller, writer, next_tick, .. } = office;
         if now >= *next_tick {
             *next_tick += controller::TICK;
             controller.handle_tick(now);

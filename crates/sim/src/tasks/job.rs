@@ -18,6 +18,7 @@ use tagline_stream::{
     Definition, Expiring, Job, Out, Partitioner, Process, Sink, Source, Table, Time, Timers, Window,
 };
 
+use super::age::with_deadlines;
 use super::grace::{late_payments, paired};
 
 pub(super) const TALLY: Definition = Definition::new("tally", tally);
@@ -147,6 +148,8 @@ fn tally(job: &mut Job) {
 
     let payer = |noted: &Noted| noted.payment.account.unwrap_or_default();
     let payments = if is_late { late_payments(job) } else { payments };
+    let payments =
+        if job.param("deadlines", false) { with_deadlines(job, payments) } else { payments };
     let noted =
         payments.key_by(|payment| payment.partition).already_partitioned().process(|state| Clerk {
             seen: state.table("seen"),

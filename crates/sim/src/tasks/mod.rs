@@ -3,6 +3,7 @@
 //! A [`Deployment`] stands in for the controller, and is as careless as a controller may be: it
 //! moves tasks at any moment, and tells the workers late or never.
 
+pub(crate) mod age;
 mod agent;
 mod backup;
 mod cache;

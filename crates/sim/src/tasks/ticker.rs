@@ -12,7 +12,7 @@ use crate::{ClientId, Program, World};
 
 pub(super) struct TickerProcess {
     session: Session,
-    catalog: Catalog,
+    pub catalog: Catalog,
     ticker: Ticker,
     calls: BTreeMap<CallId, Call>,
     next_round: Duration,
@@ -21,7 +21,7 @@ pub(super) struct TickerProcess {
 }
 
 impl Deployment {
-    /// Lets the job's state age. Its partitions must stay where they are.
+    /// Lets the job's state age. If its partitions move, the ticker needs the new catalog.
     pub(super) fn start_ticker(&self, world: &mut World) -> ClientId<TickerProcess> {
         world.launch(|topology, seed| TickerProcess {
             session: Session::new(topology, seed),

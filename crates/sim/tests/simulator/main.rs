@@ -40,5 +40,6 @@ mod stalls;
 mod state;
 mod swapped_disks;
 mod tasks;
+mod ticks;
 mod twins;
 mod unmounted;

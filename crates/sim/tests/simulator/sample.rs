@@ -161,6 +161,12 @@ fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
 }
 
 #[test]
+fn timers_wait_for_their_grace_while_tasks_tickers_and_partitions_change_places() {
+    let branches = ["timers fired among faults", "ticker replaced", "move made"];
+    passes_and_reaches(Subject::Age, 6, &branches);
+}
+
+#[test]
 fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
     let fingerprints = || {
         let subjects = [Subject::Log, Subject::Job].into_iter().cycle();

@@ -1,5 +1,6 @@
 //! The job API and the engine under it, in memory.
 
+mod aged_timers;
 mod clock_leaps;
 mod deferred_timers;
 mod evolving_state;

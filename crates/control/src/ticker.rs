@@ -34,6 +34,8 @@ const MAX_DELAY_MS: u64 = 500;
 const ROUNDS_TO_COUNT: u64 = 3;
 /// Ticks that all tasks have read are trimmed once in so many rounds.
 const TRIM_ROUNDS: u64 = 256;
+/// This is early, since a ticker may not last long.
+const FIRST_TRIM_ROUND: u64 = 4;
 
 /// What a tick says, in milliseconds since the job started. Neither figure is a time of day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,7 +148,7 @@ impl Clock {
         for shard in shards {
             let call = |purpose| Call { shard, job: job.id, purpose };
             calls.push_back((call(Purpose::Tick), Command::Tick(self.tick(job, shard))));
-            if self.rounds.is_multiple_of(TRIM_ROUNDS) {
+            if self.rounds % TRIM_ROUNDS == FIRST_TRIM_ROUND {
                 let purpose = Purpose::Hold(job.ticks(), self.stamp);
                 calls.push_back((call(purpose), holds(job, shard, catalog)));
             }
