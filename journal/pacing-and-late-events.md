@@ -1,5 +1,7 @@
 # Pacing keeps the log's order between events that could match
 
+Pacing has since been removed: see [age.md](age.md).
+
 A task goes on reading a paced partition in the log's order, and notes the times of its late events. A record of the other partition
 overtakes the waiting ones only if it can have no late partner among them.
 

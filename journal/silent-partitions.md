@@ -1,5 +1,7 @@
 # A partition that says nothing
 
+Pacing has since been removed: see [age.md](age.md).
+
 The contract holds an impression until the watermark of `clicks` has passed it, and has no idleness timeout. So while a `clicks`
 partition was silent its task grew without bound, and at 4 GiB it panicked, again after every restart.
 

@@ -17,5 +17,5 @@ never above that of rule 6.
 second. When a held-back watermark rises is not in the log, so a replay may see it rise at another moment, within what rule 6 allows.
 
 **What remains.** A last heartbeat that shows the present time has its rows only after up to the length of the outage, unless an operator accepts the clocks.
-Producers that share wrong clocks, and put their heartbeats over 20 s ahead of those, are believed, and later clicks can go unbilled
-(`known_issue_heartbeats_that_are_set_ahead_of_clocks_that_leapt_are_believed`). Until the clocks go back, the log is the same as after a real outage, when such a heartbeat must count.
+Producers that share wrong clocks, and put their heartbeats over 20 s ahead of those, are believed, and windows close early.
+Since records are [held by age](../age.md), that costs charges only if the leap is by more than `attribution + grace`. Until the clocks go back, the log is the same as after a real outage, when such a heartbeat must count.
