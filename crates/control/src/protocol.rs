@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tagline_log::store::Committed;
-use tagline_log::{Failure, NodeId, Policy, ShardId, Symptom, Topology};
+use tagline_log::{Answer, Command, Failure, NodeId, Policy, ShardId, Symptom, Tick, Topology};
 
 use crate::retention::SizeReport;
 use crate::{Account, Catalog, Duties, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker};
@@ -50,7 +50,7 @@ pub enum Request {
     CatalogAfter(u64),
     /// For any node. Gives [`Reply::Budgets`].
     Sizes(SizeReport),
-    /// For any node, which passes it on to the shard's leader. Gives [`Reply::Enforced`].
+    /// For any node, which passes it on to the shard's leader. Gives [`Reply::Relayed`].
     Enforce(ShardId, Policy),
     /// For any node. Gives [`Reply::Catalog`] with the copy that it keeps on its disk.
     SavedCatalog {
@@ -68,6 +68,8 @@ pub enum Request {
         /// Its branch. A catalog that has this is one of its own making.
         branch: u64,
     },
+    /// For any node, which passes it on to the shard's leader. Gives [`Reply::Relayed`].
+    Tick(ShardId, Tick<Bytes>),
 }
 
 /// A node's answer to a [`Request`].
@@ -104,8 +106,19 @@ pub enum Reply {
     Unconfirmed(ShardId),
     /// How many bytes the shard may keep of each stream in its report, in order.
     Budgets(Vec<u64>),
-    /// What the shard said to the policy.
-    Enforced(Result<(), Failure>),
+    /// What the shard said to the command that was passed on.
+    Relayed(Result<Answer, Failure>),
+}
+
+impl Request {
+    /// The command that it asks a node to pass on, if it does.
+    pub(crate) fn shard_command(&self) -> Option<(ShardId, Command)> {
+        match self {
+            Self::Enforce(shard, policy) => Some((*shard, Command::Enforce(policy.clone().into()))),
+            Self::Tick(shard, tick) => Some((*shard, Command::Tick(tick.clone()))),
+            _ => None,
+        }
+    }
 }
 
 /// A worker's sign of life.

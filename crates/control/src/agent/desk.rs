@@ -16,7 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use super::following::Gap;
 use super::office::Office;
-use super::{Leading, offer, policies, recall};
+use super::{Leading, offer, recall};
 use crate::controller::{Asker, TICK};
 use crate::protocol::{MAX_REQUEST_BYTES, Sightings, decode, encode};
 use crate::retention::Sizes;
@@ -203,11 +203,11 @@ impl Desk {
             self.lines.insert(connection, (asker, presence.clone()));
         }
         let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
-        if let Some(Request::Enforce(shard, policy)) = request {
+        if let Some((shard, command)) = request.as_ref().and_then(Request::shard_command) {
             let client = self.client.clone();
             return drop(tokio::spawn(async move {
-                let outcome = policies::enforce(&client, shard, policy).await;
-                drop(reply.send(encode(&Reply::Enforced(outcome))));
+                let outcome = client.call(shard, command).await;
+                drop(reply.send(encode(&Reply::Relayed(outcome))));
             }));
         }
         if let Some(Request::Topology(topology)) = request {
@@ -240,7 +240,7 @@ impl Desk {
         let is_controller = controller.is_some();
         let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
-            (None | Some(Request::Enforce(..) | Request::Topology(_)), _) => {
+            (None | Some(Request::Enforce(..) | Request::Tick(..) | Request::Topology(_)), _) => {
                 return Some(Reply::Unreadable);
             }
             (Some(Request::CatalogAfter(known)), _) => {

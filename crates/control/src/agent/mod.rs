@@ -5,13 +5,13 @@
 //! node leads the control shard. With that shard down, it goes on with the catalog that it has.
 
 mod desk;
+mod detour;
 mod following;
 mod later_catalogs;
 mod milestones;
 mod mover;
 mod new_shards;
 mod office;
-mod policies;
 mod recall;
 mod retention;
 mod saved_catalog;

@@ -6,10 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tagline_log::{Client, Failure, Move, Policy};
+use tagline_log::{Client, Command, Failure, Move, Policy};
 use tokio::task::JoinSet;
 
-use super::policies;
 use crate::Catalog;
 
 /// How long the first attempt at a move may take, and how long any may.
@@ -47,7 +46,8 @@ impl Mover {
 async fn see_through(client: &Client, what: Move, policy: Policy) -> bool {
     let (from, to) = (what.from, what.to);
     // The new home must know first who may write what comes. If it refuses, it has a later policy.
-    while policies::enforce(client, to, policy.clone()).await == Err(Failure::Unknown) {
+    let enforce = Command::Enforce(policy.into());
+    while client.call(to, enforce.clone()).await == Err(Failure::Unknown) {
         tracing::warn!(%from, %to, "a move waits for a shard");
     }
     let attempt = |patience| {

@@ -17,10 +17,10 @@ use tokio::time::{Instant, sleep};
 use super::later_catalogs::{self, LaterCatalogs};
 use super::mover::Mover;
 use super::recall::Recall;
-use super::{RETRY_PAUSE, policies};
+use super::{RETRY_PAUSE, detour};
 use crate::controller::Controller;
 use crate::protocol::decode;
-use crate::{CATALOG_TAG, Catalog, Entry, Settings};
+use crate::{CATALOG_TAG, Catalog, Entry, Request, Settings};
 
 /// A catalog that cannot be decoded will hardly be better soon, and each attempt costs a fence.
 const UNDECODABLE_PAUSE: Duration = Duration::from_secs(5);
@@ -96,8 +96,9 @@ impl Office {
         while let Some((shard, policy)) = self.controller.poll_policy() {
             let placement = self.controller.catalog().shards.get(&shard);
             let replicas = placement.into_iter().flat_map(|it| it.holders()).collect();
-            let outcome = policies::deliver(self.client.clone(), shard, policy, replicas);
-            self.policies.spawn(async move { (shard, outcome.await) });
+            let outcome =
+                detour::deliver(self.client.clone(), Request::Enforce(shard, policy), replicas);
+            self.policies.spawn(async move { (shard, outcome.await.map(drop)) });
         }
         while let Some(draft) = self.controller.poll_draft() {
             let appended = self.writer.append(Record::new().with(CATALOG_TAG, draft.data)).await;
