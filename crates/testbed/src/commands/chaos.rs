@@ -185,6 +185,8 @@ impl Run<'_> {
                 thread::sleep(Duration::from_millis(200));
             }
         });
+        // The last step may have been a restart, whose process has yet to be started again.
+        self.or_object(self.tend());
         self.or_object(self.stage.wait_for_everything());
         self.or_object(self.tend());
     }
