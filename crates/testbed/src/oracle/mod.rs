@@ -138,6 +138,7 @@ enum Review {
     Charge { sent: Sent, advertiser: Advertiser, amount: u64 },
     Duplicate(Sent),
     NoImpression(Unmatched),
+    Spend { advertiser: Advertiser, window_start: i64 },
     Reject(Stream, u32, u64),
 }
 
@@ -301,6 +302,10 @@ impl Oracle {
             }
             Review::Duplicate(sent) => (sent, Ok(())),
             Review::NoImpression(it) => (it.sent, self.holding.check_unmatched(&it)),
+            Review::Spend { advertiser, window_start } => {
+                self.time_spend(advertiser, window_start);
+                return Ok(());
+            }
             Review::Reject(stream, partition, offset) => {
                 let was_owed = self.garbage.remove(&(stream, partition, offset));
                 require!(
@@ -402,7 +407,8 @@ impl Oracle {
         let row: Spend = parse(value)?;
         let advertiser = self.advertiser(key, &row.advertiser)?;
         self.windows.reported(at, &row, advertiser, &self.watermarks)?;
-        self.time_spend(advertiser, row.window_start);
+        let window_start = row.window_start;
+        self.reviews.push_back((self.beat, Review::Spend { advertiser, window_start }));
         Ok(())
     }
 
