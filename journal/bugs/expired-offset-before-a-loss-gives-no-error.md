@@ -27,7 +27,12 @@ And no offset was recorded if a hold came during the round and kept part of the 
 The tests are `a_trim_waits_until_its_offsets_can_be_looked_up`, the model, which no longer excuses a round in which a call has failed, and those in `log/tests/cluster/expiries.rs`.
 This costs a trim up to 60 rounds, so `a_search_that_runs_into_damage_keeps_nothing_from_expiring` now runs that many for the damaged partition. It still demands that the other is trimmed in the first.
 
-**What remains.** It takes damage at the trim point itself. If the search fails for 60 rounds in a row, the trim is made without an offset. To wait for ever would close this gap, but a damaged index
+**What remained after that.** It takes damage at the trim point itself. If the search fails for 60 rounds in a row, the trim is made without an offset. To wait for ever would close this gap, but a damaged index
 could then keep records from expiring until the disk is full, which is the greater harm. `known_issue_a_trim_whose_searches_fail_for_a_minute_names_the_offsets_that_it_removes` is expected to fail.
 The search also passes over records that damage has taken from the leader, so it names too low an offset if those are the last that the trim removes. If every replica has lost them, no node knows which of their offsets had expired.
 In both cases, if no later trim names an offset before a loss follows, a consumer at an offset that only this trim removed gets no error. One at an earlier offset does.
+
+**The last fix: retention makes no trim without its offset.** We had taken the choice to be between trimming blind and waiting for ever. But the shard's state has the offset of each partition's last slice,
+with no disk involved. When a search fails, the round remembers that slice, and trims through it once it is due. Records behind lasting damage are so kept for up to twice their limit, and for longer if the leader changes meanwhile.
+That let the search become strict: it fails if damage may hide a later slice than it found. The count of 60 rounds is gone. `damage_that_lasts_delays_a_trim_by_at_most_the_retention_and_it_names_its_offsets`
+replaces both the expected failure and `a_search_that_runs_into_damage_keeps_nothing_from_expiring`.

@@ -337,7 +337,7 @@ pub enum Query {
     /// Gives [`Answer::Uptime`].
     Uptime,
     /// Gives [`Answer::Found`] with the tag's last retained slice on this shard that is at or below
-    /// the stamp. It passes over slices that damage has taken, and does not wait for their repair.
+    /// the stamp. It is refused while damage may hide a later one, but not for damage beyond the stamp.
     LastThrough(Tag, Stamp),
     /// Gives [`Answer::Clocks`].
     Clocks,

@@ -24,12 +24,10 @@ const SEEKS_AT_ONCE: usize = 128;
 /// [`Partition::ends`].
 const REMEMBERED_ROUNDS: u32 = 64;
 
-/// For how many rounds in a row a trim is put off because its offset cannot be looked up. It is then
-/// made without one, or an index that stays damaged would keep records from ever expiring.
-const UNNAMED_ROUNDS: u32 = 60;
-
-/// For each tag whose trim had no offset in the last round, for how many rounds that has been so.
-pub(super) type Delays = BTreeMap<Tag, u32>;
+/// For each tag whose trim is put off because its offset cannot be looked up: its last slice when that
+/// began. The shard's state gave that one's offset, so the tag is trimmed through it once it is due.
+/// An index that stays damaged therefore delays expiry, but does not stop it.
+pub(super) type Delays = BTreeMap<Tag, Mark>;
 
 /// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can
 /// tell from it that there is nothing to search for. With it go the [`Partition::ends`].
@@ -120,12 +118,17 @@ impl<C: Cluster> Round<'_, C> {
         for some in unnamed.chunks_mut(SEEKS_AT_ONCE) {
             let named = join_all(some.iter_mut().map(|trim| self.name_offset(trim))).await;
             outcome = outcome.and(self.first_failure(&named).await?);
-            for ((tag, ..), _) in some.iter().zip(named).filter(|(_, named)| named.is_err()) {
-                failed.insert(*tag, delays.get(tag).map_or(1, |it| it.saturating_add(1)));
+            for ((tag, end, offset), _) in some.iter_mut().zip(named).filter(|it| it.1.is_err()) {
+                let last = tags.iter().find(|it| it.tag == *tag).and_then(|it| it.last);
+                let known = [last, delays.get(tag).copied()].into_iter().flatten();
+                match known.clone().find(|it| it.stamp <= *end) {
+                    Some(due) => (*end, *offset) = (due.stamp, due.end_offset()),
+                    None => failed.extend(known.last().map(|it| (*tag, it))),
+                }
             }
         }
         *delays = failed;
-        trims.retain(|(tag, ..)| delays.get(tag).is_none_or(|&rounds| rounds > UNNAMED_ROUNDS));
+        trims.retain(|(tag, ..)| !delays.contains_key(tag));
         trims.extend(remnants);
         for some in trims.chunks(MAX_OPERATION_TAGS) {
             let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };

@@ -173,8 +173,8 @@ impl Store {
         self.ask(shard, Question::Seek(tag, seek))
     }
 
-    /// Looks for the last retained slice of a tag that the index has at or below `through`, whatever
-    /// is damaged around it. Ends in [`Event::Found`].
+    /// Looks for the last retained slice of a tag at or below `through`. It fails only if damage may
+    /// hide a later one than it finds. Ends in [`Event::Found`].
     pub fn last_through(&mut self, shard: ShardId, tag: Tag, through: Stamp) -> Ticket {
         self.ask(shard, Question::LastThrough(tag, through))
     }
@@ -292,7 +292,10 @@ impl Store {
                 Event::Found { ticket, result }
             }
             (Reply::Found(found), Question::LastThrough(..)) => {
-                Event::Found { ticket, result: Ok(found) }
+                let hides = |gap: &Gap| found.is_none_or(|mark| mark.stamp < gap.through);
+                let is_doubtful = query.gaps.iter().any(hides);
+                let result = if is_doubtful { Err(ReadFailure::Damaged) } else { Ok(found) };
+                Event::Found { ticket, result }
             }
             _ => unreachable!("a reply is of its question's kind"),
         };

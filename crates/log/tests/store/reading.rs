@@ -90,13 +90,15 @@ fn the_last_slice_through_a_stamp_is_found_by_reading_little_although_damage_fol
     for through in 0..2010 {
         let last = Some(through.min(2000) / 3 * 3).filter(|&it| it > 30);
         rig.take_read_bytes();
-        assert_eq!(rig.last_through(tag(0), through), last);
+        assert_eq!(rig.last_through(tag(0), through), Ok(last));
         assert!(rig.take_read_bytes() < 8000);
     }
     rig.store.condemn(SHARD, tag(0), Stamp(1200), Stamp(1300));
     assert_eq!(rig.seek(tag(0), Seek::Stamp(Stamp(1202))), Err(ReadFailure::Damaged));
-    assert_eq!(rig.last_through(tag(0), 1201), Some(1200));
-    assert_eq!(rig.last_through(tag(2), 1201), None);
+    assert_eq!(rig.last_through(tag(0), 1200), Ok(Some(1200)));
+    assert_eq!(rig.last_through(tag(0), 1201), Err(ReadFailure::Damaged));
+    assert_eq!(rig.last_through(tag(0), 1303), Ok(Some(1302)));
+    assert_eq!(rig.last_through(tag(2), 1201), Ok(None));
 }
 
 #[test]

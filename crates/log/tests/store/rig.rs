@@ -210,10 +210,10 @@ impl Rig {
         result
     }
 
-    pub fn last_through(&mut self, tag: Tag, through: u64) -> Option<u64> {
+    pub fn last_through(&mut self, tag: Tag, through: u64) -> Result<Option<u64>, ReadFailure> {
         let ticket = self.store.last_through(SHARD, tag, Stamp(through));
         let Event::Found { result, .. } = self.answer(ticket) else { panic!("not a seek") };
-        result.unwrap().map(|mark| mark.stamp.0)
+        Ok(result?.map(|mark| mark.stamp.0))
     }
 }
 

@@ -115,15 +115,25 @@ fn rounds(tags: &[TagInfo], count: u32, sound: impl Fn(u32) -> Option<Stamp>) ->
     (0..count).map(round).collect()
 }
 
+/// Ten records are written in each round, and ten expire.
 #[test]
-fn a_search_that_runs_into_damage_keeps_nothing_from_expiring() {
-    let tags = orders(Retention::DEFAULT).0;
+fn damage_that_lasts_delays_a_trim_by_at_most_the_retention_and_it_names_its_offsets() {
     for sound in [None, Some(Stamp(10))] {
-        let rounds = rounds(&tags, 61, |_| sound);
-        let other = (tags[1].tag, Stamp(50), 50);
-        assert!(rounds.iter().all(|it| it.contains(&other)), "another partition has to wait");
-        let trims = Vec::from_iter(rounds.last().unwrap().iter().map(|it| (it.0, it.1)));
-        assert_eq!(trims, [0, 1].map(|at| (tags[at].tag, Stamp(50))));
+        let (mut tags, catalog) = orders(Retention::DEFAULT);
+        let (mut floors, mut usage, mut delays) = Default::default();
+        let mut of_damaged = Vec::new();
+        for expired in (20..=90).step_by(10) {
+            tags[0].last = Some(mark(Stamp(expired + 30)));
+            let cluster = DamagedShard { sound, missing: Vec::new(), trims: RefCell::default() };
+            let ages = [(Retention::DEFAULT.ms.unwrap(), Stamp(expired))].into();
+            let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired: ages };
+            round.run(&tags, &mut floors, &mut usage, &mut delays).now_or_never();
+            let (own, others): (Vec<_>, Vec<_>) =
+                cluster.trims.take().into_iter().partition(|it| it.0 == tags[0].tag);
+            assert_eq!(others, [(tags[1].tag, Stamp(expired), expired)], "another has to wait");
+            of_damaged.extend(own.iter().map(|&(_, end, offset)| (expired, end.0, offset)));
+        }
+        assert_eq!(of_damaged, [(50, 50, 50), (90, 90, 90)]);
     }
 }
 
@@ -138,7 +148,7 @@ fn trim_beside_damage(sound: u64, hold: Option<u64>) -> (u64, u64) {
 #[test]
 fn a_trim_waits_until_its_offsets_can_be_looked_up() {
     let tags = orders(Retention::DEFAULT).0;
-    for failures in [1, UNNAMED_ROUNDS] {
+    for failures in [1, 1000] {
         let sound = |round| (round >= failures).then_some(Stamp::MAX);
         let trims = rounds(&tags[..1], failures + 1, sound).concat();
         assert_eq!(trims, [(tags[0].tag, Stamp(50), 50)], "a consumer would get no error");
@@ -150,14 +160,6 @@ fn a_trim_waits_until_its_offsets_can_be_looked_up() {
 fn a_trim_whose_search_runs_into_damage_names_the_offsets_that_it_removes() {
     assert_eq!(trim_beside_damage(50, None), (50, 50));
     assert_eq!(trim_beside_damage(30, Some(30)), (30, 30), "a job has stopped at the damage");
-}
-
-#[test]
-#[should_panic(expected = "a consumer at one of these would get no error")]
-fn known_issue_a_trim_whose_searches_fail_for_a_minute_names_the_offsets_that_it_removes() {
-    let (end, offset) = trim_beside_damage(10, None);
-    assert_eq!(end, 50);
-    assert_eq!(offset, 50, "a consumer at one of these would get no error");
 }
 
 /// On a later home, a trim would end all that the earlier homes have.
