@@ -34,6 +34,7 @@ A review names tests as they were then, and some have since been renamed or repl
 
 - [job-api.md](job-api.md): owned events, and one graph a task
 - [markers.md](markers.md): what goes in a marker, and when
+- [forwarding.md](forwarding.md): each key's placement is checked, and misplaced events and state go to their own partitions
 - [state.md](state.md): why there is no snapshot
 - [state-on-demand.md](state-on-demand.md): taking over from sealed indexes, and state beyond memory
 - [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
