@@ -55,7 +55,8 @@ Each partition also has a floor, at or below which an impression may have been c
 | --- | --- |
 | Leave each floor where it is | Old input is charged again in a partition with a lower floor, and a backlog is lost in one with a higher floor. |
 | Give every partition the greatest | The backlog of a partition that was over `attribution` behind is lost. |
-| Keep every old floor. Judge an impression by the floor of the partition that it was logged in, or by the greatest if it was logged after its expiry | Chosen. It costs a lookup in a table that is nearly always empty. |
+| Keep every old floor. Judge an impression by the floor of the partition that it was logged in, or by the greatest if it was logged after its expiry | A backfill that was still unread is lost: 1,596 of 6,000 clicks in `tests/cases/billing-is-upgraded-from-the-last-release`. |
+| The same, but by the greatest only if it was also logged after the move | Chosen. It costs a lookup in a table that is nearly always empty. |
 
 ## Mechanisms that were deleted
 

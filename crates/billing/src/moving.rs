@@ -15,8 +15,9 @@ pub enum Entry {
     Floor { partition: u32, floor: Time },
 }
 
-/// The greatest expiry that each partition had let go before the move. `None` has the greatest of all.
-pub struct OldFloors(Table<Option<u32>, Time>);
+/// The greatest expiry that each partition had let go before the move, and when it said so. `None` has the
+/// greatest of all.
+pub struct OldFloors(Table<Option<u32>, (Time, Time)>);
 
 impl OldFloors {
     pub fn new(state: &mut State<Id>) -> Self {
@@ -25,16 +26,20 @@ impl OldFloors {
 
     /// Whether the impression may have been charged and let go before the move.
     ///
-    /// One that was logged after its expiry may be old input that is sent again, to any partition. Any
-    /// other may be in the backlog of a partition that was far behind the rest, and is judged by that alone.
+    /// One that was logged after the move and after its expiry may be old input that is sent again, to any
+    /// partition. Any other may be in the backlog of a partition that was far behind the rest, and is judged
+    /// by that partition alone.
     pub fn cover(&mut self, impression: &Impression, expiry: Time) -> bool {
-        let partition = (impression.logged <= expiry).then_some(impression.partition);
-        self.0.get(&partition).is_some_and(|floor| expiry <= *floor)
+        let mut covering = |key| self.0.get(&key).filter(|it| expiry <= it.0).map(|it| it.1);
+        let Some(moved) = covering(None) else { return false };
+        impression.logged > expiry.max(moved) || covering(Some(impression.partition)).is_some()
     }
 
-    fn raise(&mut self, partition: Option<u32>, floor: Time) {
-        if self.0.get(&partition).is_none_or(|known| *known < floor) {
-            self.0.insert(&partition, floor);
+    fn raise(&mut self, partition: u32, floor: Time, logged: Time) {
+        for key in [Some(partition), None] {
+            if self.0.get(&key).is_none_or(|known| known.0 < floor) {
+                self.0.insert(&key, (floor, logged));
+            }
         }
     }
 }
@@ -60,7 +65,7 @@ impl Movable for Join {
         (floor > Time::MIN).then_some(Entry::Floor { partition, floor })
     }
 
-    fn on_entry(&mut self, entry: Entry) {
+    fn on_entry(&mut self, entry: Entry, logged: Time) {
         match entry {
             // Rule 6: of two with one id, one that was charged stays, and the later if both were.
             Entry::Impression { key, held, expiry } => {
@@ -75,10 +80,7 @@ impl Movable for Join {
                 }
                 self.waiting.push(&id, click);
             }
-            Entry::Floor { partition, floor } => {
-                self.old_floors.raise(Some(partition), floor);
-                self.old_floors.raise(None, floor);
-            }
+            Entry::Floor { partition, floor } => self.old_floors.raise(partition, floor, logged),
         }
     }
 

@@ -145,10 +145,10 @@ fn what_one_partition_had_let_go_is_not_charged_again_and_the_backlog_of_another
     move_on(&mut job, 0..1);
     assert_eq!(charged(&mut job), names(&["gone"]));
 
-    job.set_log_time(START);
     ids("unread").for_each(|(_, id)| pair(&mut job, 1, &id));
     upgrade(&mut job);
-    job.set_log_time(START + HOUR_MS);
+    job.run();
+    job.set_log_time(START + HOUR_MS + 1);
     ids("gone").for_each(|(at, id)| pair(&mut job, at, &id));
     assert_eq!(charged(&mut job), names(&["unread"]));
 }

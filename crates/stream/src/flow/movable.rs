@@ -15,7 +15,7 @@ use super::shuffle::Receiver;
 use super::stored_type::StoredType;
 use crate::encoding::spell;
 use crate::schema::Codec;
-use crate::{Data, Key, Keyed, Keys, Out, Process, Pulse, State, Stream};
+use crate::{Data, Key, Keyed, Keys, Out, Process, Pulse, State, Stream, Time};
 
 /// A [`Process`] whose state can move between partitions. It is run by [`Keyed::process_movable`].
 ///
@@ -39,7 +39,8 @@ pub trait Movable: Process {
     }
 
     /// Merges an entry into what this partition has. Those from one partition keep their order.
-    fn on_entry(&mut self, entry: Self::Entry);
+    /// `logged` is when the entry was sent, by the clock of [`Message::logged`](crate::Message::logged).
+    fn on_entry(&mut self, entry: Self::Entry, logged: Time);
 
     /// Is called for each key once all entries have arrived, so that those that have met can be acted on.
     /// It may be called again for the same key.
@@ -92,7 +93,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let receive = Box::new(move |step: Option<&mut Step>, input: &mut &[u8]| {
             let entry = decoder.take_with_form(input)?;
             if let Some(step) = step {
-                running.borrow_mut().call(step, |process, _| process.on_entry(entry));
+                let logged = step.time;
+                running.borrow_mut().call(step, |process, _| process.on_entry(entry, logged));
             }
             Ok(())
         });

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
     Budget, Definition, Job, Keys, Memory, Movable, Out, Partitioner, Process, Queues, Rehearsal,
-    Scheduler, Sink, Sizes, Source, State, Table,
+    Scheduler, Sink, Sizes, Source, State, Table, Time,
 };
 
 use crate::rehearse;
@@ -69,7 +69,7 @@ impl Movable for Collector {
         count.or_else(|| Some(Entry::Item(*key, self.items.pop_if(key, |_| true)?)))
     }
 
-    fn on_entry(&mut self, entry: Entry) {
+    fn on_entry(&mut self, entry: Entry, _: Time) {
         match entry {
             Entry::Count(key, count) => *self.counts.entry(&key) += count,
             Entry::Item(key, item) => self.items.push(&key, item),

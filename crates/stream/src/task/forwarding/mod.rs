@@ -274,6 +274,8 @@ fn receive_items(
             return Ok(offset - start);
         }
         step.origin = Some(Origin { tag, shard, offset, record: None, stamp: None });
+        // An event brings its own time.
+        step.time = slice.mark.logged_ms as Time;
         receive(Some(step), &mut items)?;
         // The event may have set a timer that is overdue, and the next may be for another lane.
         settle(&lane.graph, step);
