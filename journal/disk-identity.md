@@ -75,7 +75,7 @@ Only the last was built. The others were weighed by reasoning.
 
 - **That the poll alone could keep a superseded disk out.** It cannot if its peers are on empty folders when it asks. It would later vote for a laggard. That is why candidates check too.
 - **That a candidate could ignore such a vote in silence.** Seed 28 then had three replicas that each took itself for a sound follower, and no leader. The candidate now tells the voter, which polls again.
-- **That a new shard should be created on whatever disks its nodes run on.** Two of 40 seeds created one on the mount points of an unmounted majority, and it stopped when the disks came back.
+- **That a new shard should be created on whatever disks its nodes run on.** Two seeds of the simulator's fixed sample created one on the mount points of an unmounted majority, and it stopped when the disks came back.
   A node now reports its disk only once all its shards have enrolled it, and `shard add` passes over nodes whose report is out of date.
 - **That only the leader need be asked.** A new disk that could reach every replica but the leader never joined. Followers now pass the request on.
 - **That two copies make a first manifest safe to overwrite.** In one of 1,000 seeds a power cut tore one copy and took the other's name with it, and the founder lost the id that the cluster had named.
@@ -94,6 +94,7 @@ Only the last was built. The others were weighed by reasoning.
 ## What it costs
 
 - A leader that stays in office can no longer refill a majority of empty replicas. The shard stops, since the leader cannot commit their enrolment alone.
+- If most of the disks on which a shard is being created are lost at that moment, the empty shard needs `tagline recover`.
 - A new disk in a group of three needs both of its peers to write one entry, where it used to need only their answers.
 
 ## What no node can tell

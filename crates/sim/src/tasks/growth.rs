@@ -91,7 +91,9 @@ impl Grower {
         if shards.len() < MAX_SHARDS && world.rng.random_bool(0.01) {
             // As their agents would have, unless they have only just started.
             nodes.iter().for_each(|&node| world.tell_of_unmade_shards(node));
-            deployment.add_shard(world, nodes);
+            if let Some(nodes) = world.fit_for_a_new_shard(nodes) {
+                deployment.add_shard(world, nodes);
+            }
         } else if world.rng.random_bool(0.05) {
             let what = deployment.movables().choose(&mut world.rng).cloned();
             let to = *shards.choose(&mut world.rng).expect("there are shards");

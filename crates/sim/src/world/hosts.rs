@@ -212,6 +212,13 @@ impl World {
         &self.hosts[&id].disk
     }
 
+    /// Those of `nodes` that `tagline shard add` would choose from, unless it would refuse. It passes over
+    /// a node that has started on another disk than the catalog lists.
+    pub(crate) fn fit_for_a_new_shard(&self, mut nodes: Vec<NodeId>) -> Option<Vec<NodeId>> {
+        nodes.retain(|node| self.hosts[node].disk_id == self.hosts[node].listed_disk_id());
+        (nodes.len() >= self.shape.replicas as usize).then_some(nodes)
+    }
+
     /// The id of the disk on which a node last started.
     pub(crate) fn disk_id(&self, id: NodeId) -> DiskId {
         self.hosts[&id].disk_id

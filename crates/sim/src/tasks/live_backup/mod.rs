@@ -156,8 +156,10 @@ impl Controller {
         let shards = deployment.catalog.data_shards();
         if shards.len() < MAX_SHARDS && world.rng.random_bool(0.005) {
             nodes.iter().for_each(|&node| world.tell_of_unmade_shards(node));
-            deployment.add_shard(world, nodes);
-            self.save(world, deployment);
+            if let Some(nodes) = world.fit_for_a_new_shard(nodes) {
+                deployment.add_shard(world, nodes);
+                self.save(world, deployment);
+            }
         } else if world.rng.random_bool(0.1) {
             let what = deployment.movables().choose(&mut world.rng).cloned();
             let to = *shards.choose(&mut world.rng).expect("there are shards");
