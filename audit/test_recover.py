@@ -209,7 +209,11 @@ class Recover(unittest.TestCase):
         nodes = self.up(nodes=4, shards=4, workers=2)
         self.cluster.insist("job", "start", "billing", "--partitions", 4, "--tasks", 8)
         self.cluster.insist("wait")
-        laggard, *gone = self.random.choice(self.cluster.status()["shards"][1:])["replicas"]
+        status = self.cluster.status()
+        # A ledger task keeps its own shard, and has read from one that goes back.
+        kept = next(status["shards"][task["shard"]]["replicas"] for task in status["tasks"] if "ledger" in task["name"])
+        harmed = next(shard["replicas"] for shard in status["shards"][1:] if set(shard["replicas"]) != set(kept))
+        laggard, *gone = self.random.sample(harmed, len(harmed))
         self.cluster.insist("settings", "--heal-after", "1h")
         self.kill(laggard)
         now, ids = int(time.time() * 1000), [f"id-{number}" for number in range(200)]

@@ -19,6 +19,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
 - [clean-stops.md](clean-stops.md): a replica that was stopped cleanly returns beside a dead peer
 - [cluster-identity.md](cluster-identity.md): a random id, agreed before any node runs, and checked before a folder is written
+- [recovery.md](recovery.md): `tagline recover`, a plan that is shown and confirmed, in place of vouching
 - [disk-identity.md](disk-identity.md): `tagline init`, and an id for each disk in each shard's log, in place of guesses about empty folders
 - [catching-up.md](catching-up.md): a replica that is far behind copies by tag
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster

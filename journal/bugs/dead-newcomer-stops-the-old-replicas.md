@@ -1,5 +1,7 @@
 # After a power cut, all three replicas waited for a dead node that had never had a vote
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. It ends the wait that remains.*
+
 **How it showed.** In `dead-newcomer-stops-the-old-replicas`, a node joins and dies before it has become a replica. The three others then lose power. They came back, and elected no leader.
 
 **Cause.** A [returning replica](../returning-replicas.md) waited for every node that the topology wants, since its disk might have forgotten that the newcomer was given a vote.

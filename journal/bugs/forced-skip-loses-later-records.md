@@ -31,7 +31,7 @@ The peers' logs count, so this also covers a replica on an empty or old disk tha
 **Cost.** The status of a replica has one more field, in format 18. Once a replica of a halted shard has been restarted, the skip needs `--force` even if nothing was acknowledged, since no node can tell.
 The audit's `spoil_entries` therefore forces a skip at which all replicas have halted, where it used to run it without `--force`.
 
-## With `--force` (open)
+## With `--force` (a loss that the operator confirms)
 
 **How it shows.** A halted follower goes on acknowledging entries, so the leader commits and answers later ones. After the skip these are applied to a state that lacks the skipped entry.
 An idempotent producer or a writer that had a record in it now has a gap, and all its later records are refused, although they were acknowledged. The command and the guide spoke only of the one entry. They now say this.
@@ -59,5 +59,5 @@ If the only follower's copy goes bad in that time and the leader is then lost, n
 
 [A later review](../reviews/drains-and-vouches.md#two-open-bugs) saw no small and safe fix, and tried none.
 
-**Tests.** In `crates/log/tests/cluster/skips.rs`, `known_issue_a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` damages the entry on the way,
-and `known_issue_it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk` after that. `an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped` fails with the first form.
+**Tests.** In `crates/log/tests/cluster/skips.rs`, `a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` damages the entry on the way,
+and `it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk` after that. `an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped` fails with the first form.

@@ -1,5 +1,7 @@
 # After a power cut, one missing replica of the control shard stopped every stream
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. It restarts the control shard.*
+
 **How it showed.** In `full-stop-without-one-control-node`, seven nodes lose power and six return. The seventh held nothing of the stream, and yet no client could read or write it.
 
 **Cause.** After a stop of all its replicas, the control shard waits for all five. The data shard had a leader, but nodes kept the catalog only in memory, so none knew where the stream was.

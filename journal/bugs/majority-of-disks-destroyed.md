@@ -1,5 +1,7 @@
 # A record is lost with the majority of disks that had it
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. Its plan warns of this loss.*
+
 **How it shows.** Two replicas of three acknowledge a record while the third lags, and both of their disks are then destroyed or wiped. The shard
 [stops and says so](unmounted-disks-of-one-shard.md). After `tagline node vouch` it goes on from the disk that is left, without the record.
 

@@ -1,5 +1,7 @@
 # A group of three stops if one replica is gone and another crashes
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. The shard still waits, and the plan names the condition that no disk is old.*
+
 **How it shows.** Replica A is destroyed. B loses power before the shard has healed, and starts again with a sound disk. B and C are a majority, but B waits for A,
 and the shard has no leader until an operator runs `tagline node vouch`. `status` names the node and the command.
 

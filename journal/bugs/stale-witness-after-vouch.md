@@ -1,5 +1,7 @@
 # A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. The witness still watches the third replica. What remained is now a loss that every plan warns of.*
+
 **How it showed.** In `stale-witness-after-vouch`, the witness of a [clean stop](../clean-stops.md) is paused, and an operator vouches for the stopped node, which
 commits with the third replica. The node is then restored from a copy made at the stop. The witness let it in, and the two overwrote those records.
 

@@ -1,5 +1,7 @@
 # A vouch does not always restart a shard that has moved
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. It restarts both of these shards.*
+
 The guide says that after most of a shard's disks are lost, a vouch goes on with what is left. In two cases the shard stays without a leader, although the command succeeds. Neither loses anything more.
 Both were found in [a review](../reviews/drains-and-vouches.md), in the simulator.
 

@@ -1,5 +1,7 @@
 # A replica that had never received its shard elected itself on an operator's word
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. This fix was deleted with it.*
+
 **How it showed.** In `vouch-during-a-drain-empties-a-shard`, a shard with one copy is moving back to the node that founded it, when the other node crashes.
 `status` advised vouching for the founder, which then led with an empty log, and the records were lost.
 

@@ -1,5 +1,7 @@
 # A vouch for one shard cost another its records
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. Its plan names each shard's loss, also after a restart.*
+
 **How it showed.** It was found by reading, and then shown on five real nodes. Node 5 was paused while records were written. The others were killed, and nodes 1 and 2 came back on empty folders. Node 3 was slow to start.
 `status` said that the shard on nodes 5, 1 and 2 had stopped, and advised `tagline node vouch 1`. After that command, the shard on nodes 3, 5 and 1 went on without its 105 acknowledged records.
 It had lost only one disk, and node 3 came back with its own a few seconds later. Nothing warned of the loss afterwards.

@@ -1,5 +1,7 @@
 # A returning replica that still remembered a dead leader ignored every vouch
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. This fix was deleted with it.*
+
 **How it showed.** Seed 81014262 of `simulate log` waited in vain for the cluster to recover. It was the only one of 78,000 fresh seeds to fail. No record was lost. The bug came with `daf8b12`, and is not in `76aff74`. It has no case.
 
 **Cause.** Node 4 left Raft for a clean stop, and then finished a copy, which told Raft who the leader was. The stop never came, so the replica began a new life, and waited for both peers. That leader had been destroyed meanwhile.

@@ -1,5 +1,7 @@
 # A vouch gave up the only copy later, when its node was silent for a second
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. This fix was deleted with it.*
+
 **How it showed.** It was found by reading, in [a review](../reviews/drains-and-vouches.md), and then shown in the simulator. Two of a shard's three disks are lost, and `status` advises a vouch for each of their nodes.
 The operator gives both while the third node is up. That node is cut off for a moment while the others are still copying from it. The two empty replicas then elect a leader, and the shard goes on without any of its records.
 

@@ -1,5 +1,7 @@
 # A vouch got past its check if a returning replica remembered a leader
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. This fix was deleted with it.*
+
 **How it shows.** [A review](../reviews/last-fixes.md) made this scene in the simulator. A node has lost its copy of one shard, and is copying a snapshot of another. Its machine is saved with its memory.
 It catches up, and acknowledges a record that only it and the leader have. The leader dies, and the machine is restored. A peer tells it so, and its replica rightly waits for the dead leader.
 An operator vouches for the sake of the lost shard, without `--force`. That should be refused, since the node knows of a loss and a peer is silent. It was taken, and the other shard went on without the record.

@@ -1,5 +1,7 @@
 # A node that was drained and asked back elected a laggard on an operator's word
 
+*Vouching has been replaced by [`tagline recover`](../recovery.md), whose page names the present tests. This fix was deleted with it.*
+
 **How it showed.** In [a review](../reviews/drains-and-vouches.md), the simulator was made to vouch for sound disks at random. Three runs of 7,500 ended with two histories, all in this way.
 A node leaves a shard and deletes its copy, while another voter lags and never hears of that. The drain is undone. The two voters that are up to date then stop, and `status` advises a vouch for the node.
 Its disk was neither wiped nor restored, and they are not running, which is all that the guide asks. The shard went on without the records that had been acknowledged since the voter began to lag.

@@ -73,5 +73,5 @@ fn only_copy(
 
 fn names(nodes: impl Iterator<Item = NodeId>) -> Option<String> {
     let names = Vec::from_iter(BTreeSet::from_iter(nodes).iter().map(NodeId::to_string));
-    (!names.is_empty()).then(|| names.join(" and "))
+    (!names.is_empty()).then(|| names.join(" and node "))
 }

@@ -73,6 +73,8 @@ pub enum Obstacle {
     Disagreement,
     /// It runs, but every replica that answers is damaged, and a silent one may not be.
     Damage,
+    /// It runs on nodes that do not answer, and those that do may lack some of its entries.
+    SilentMajority,
 }
 
 /// A replica that answered.
@@ -104,9 +106,7 @@ impl Plan {
                 Vec::from_iter(answers.iter().map(|it| (it.log.survivor.node, it.status)));
             let obstacle = if !is_stopped(&statuses, |node| answering.contains(&node)) {
                 plan.lost_slices.extend(lost_slices(&answers).map(|lost| (shard, lost)));
-                let is_damaged =
-                    !silent.is_empty() && statuses.iter().all(|(_, it)| it.damaged > 0);
-                is_damaged.then_some(Obstacle::Damage)
+                find_dependence(&answers).filter(|_| !silent.is_empty())
             } else if let Some(obstacle) = find_obstacle(&answers, placement) {
                 Some(obstacle)
             } else {
@@ -245,11 +245,13 @@ fn newest_topology(surveys: &[Survey]) -> Option<&Topology> {
     all.clone().max_by_key(|it| (backers(it), it.version))
 }
 
+/// Offsets jump by this time, so it must rise even if a power cut has set every clock back.
 fn time_ms(surveys: &[Survey]) -> u64 {
     let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.wall_ms));
     clocks.sort_unstable();
-    let earlier = surveys.iter().flat_map(|it| &it.recoveries);
-    earlier.map(|it| it.at_ms.saturating_add(1)).fold(clocks[clocks.len() / 2], u64::max)
+    let earlier = surveys.iter().flat_map(|it| &it.recoveries).map(|it| it.at_ms);
+    let logged = surveys.iter().flat_map(|it| &it.logs).map(|it| it.logged_ms);
+    earlier.chain(logged).map(|ms| ms.saturating_add(1)).fold(clocks[clocks.len() / 2], u64::max)
 }
 
 fn lost_slices(answers: &[Answer]) -> Option<Vec<SliceRange>> {
@@ -268,6 +270,16 @@ fn find_obstacle(answers: &[Answer], placement: &Placement) -> Option<Obstacle> 
         Some(Obstacle::NoReplica)
     } else {
         answers.iter().any(disagrees).then_some(Obstacle::Disagreement)
+    }
+}
+
+/// Why a shard that has not stopped would lose records with its silent nodes, if it would.
+fn find_dependence(answers: &[Answer]) -> Option<Obstacle> {
+    let has_leader = answers.iter().any(|it| it.status.role == Role::Leader);
+    if !has_leader && !covers_every_majority(answers, &BTreeSet::new()) {
+        Some(Obstacle::SilentMajority)
+    } else {
+        answers.iter().all(|it| it.status.damaged > 0).then_some(Obstacle::Damage)
     }
 }
 

@@ -43,6 +43,8 @@ pub struct LogSurvey {
     pub(crate) undecodable: Vec<u64>,
     /// The stamp of its last entry, in Unix time.
     pub(crate) end_ms: u64,
+    /// The shard's time, as of the last entry that it applied.
+    pub(crate) logged_ms: u64,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

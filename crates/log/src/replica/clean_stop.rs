@@ -10,9 +10,13 @@
 //! That holds only while the group stays the same, so the record is void once the witness has stored
 //! an entry that replaces the group. Until then, neither a learner nor a joint group lets anything
 //! be decided without two of the three.
-//! A recovery without the witness gives up the witness's disk, and its record with it.
+//!
+//! A recovery lets a life in without the witness, though, and a witness that is still running halts only
+//! once it hears of that. So it also watches the third replica, and gives the record up whenever the
+//! other two may have been together out of its sight: see [`Stop::may_have_missed_a_life`].
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::RngExt;
 
@@ -24,6 +28,13 @@ use crate::node::Context;
 
 /// If the process is still running after so long, the replica comes back as a new life.
 const STOP_TICKS: u64 = 500;
+/// How often a witness asks the third replica whether it has heard of another life.
+const WATCH_TICKS: u64 = 10;
+/// No node is started, vouched for, stopped and restored from a backup within this time.
+const LONGEST_LAPSE: Duration = Duration::from_secs(2);
+/// A connection that closes this soon after an answer shows that the process has ended. A later one
+/// may only have been given up.
+const PROMPT_CLOSE: Duration = Duration::from_millis(500);
 
 /// The state of a replica that has left Raft, and is about to stop.
 pub(super) struct Stopping {
@@ -48,6 +59,21 @@ struct Stop {
     life: Life,
     /// The first other life of that peer that was heard afterwards.
     successor: Option<Life>,
+    third: NodeId,
+    /// When the third replica last answered, or else when the record was made.
+    answered_at: Duration,
+    /// Whether it has answered at all, and has not been seen to end since.
+    is_third_running: bool,
+    /// When the witness itself last ran.
+    ticked_at: Duration,
+}
+
+impl Stop {
+    /// Whether the witness has been frozen, or has lost touch with a third replica that was running.
+    fn may_have_missed_a_life(&self, now: Duration) -> bool {
+        let since = if self.is_third_running { self.answered_at } else { self.ticked_at };
+        self.successor.is_none() && now.saturating_sub(since) > LONGEST_LAPSE
+    }
 }
 
 impl Stopping {
@@ -58,15 +84,42 @@ impl Stopping {
 }
 
 impl Witness {
-    pub fn note_life(&mut self, peer: NodeId, life: Life) {
+    pub fn note_life(&mut self, peer: NodeId, life: Life, now: Duration) {
         self.token += 1;
-        if let Some(stop) = self.stops.get_mut(&peer).filter(|stop| stop.life != life) {
-            stop.successor.get_or_insert(life);
+        self.bind(peer, life, now);
+    }
+
+    /// Takes in the third replica's answer about `peer`.
+    pub fn note_third(&mut self, peer: NodeId, life: Option<Life>, now: Duration) {
+        if let Some(stop) = self.stops.get_mut(&peer) {
+            // If it was away for long, nobody knows what it has done meanwhile.
+            stop.is_third_running = true;
+            if !stop.may_have_missed_a_life(now) {
+                stop.answered_at = now;
+            }
+        }
+        life.into_iter().for_each(|life| self.bind(peer, life, now));
+    }
+
+    pub fn note_closed(&mut self, peer: NodeId, now: Duration) {
+        for stop in self.stops.values_mut().filter(|stop| stop.third == peer) {
+            stop.is_third_running &= now.saturating_sub(stop.answered_at) > PROMPT_CLOSE;
         }
     }
 
     pub fn forget_stops(&mut self) {
         self.stops.clear();
+    }
+
+    fn drop_doubtful(&mut self, now: Duration) {
+        self.stops.retain(|_, stop| !stop.may_have_missed_a_life(now));
+    }
+
+    fn bind(&mut self, peer: NodeId, life: Life, now: Duration) {
+        self.drop_doubtful(now);
+        if let Some(stop) = self.stops.get_mut(&peer).filter(|stop| stop.life != life) {
+            stop.successor.get_or_insert(life);
+        }
     }
 }
 
@@ -111,6 +164,17 @@ impl Replica {
         self.send_stop_record(cx);
     }
 
+    pub(super) fn tick_witness(&mut self, cx: &mut Context) {
+        self.witness.drop_doubtful(cx.time());
+        self.witness.stops.values_mut().for_each(|stop| stop.ticked_at = cx.time());
+        for (&peer, stop) in &self.witness.stops {
+            let is_current = self.state.members.generation == stop.record.generation;
+            if stop.successor.is_none() && is_current && cx.ticks.is_multiple_of(WATCH_TICKS) {
+                self.send(stop.third, Message::WhichLife(peer), cx);
+            }
+        }
+    }
+
     fn send_stop_record(&mut self, cx: &mut Context) {
         let Some(Stopping { witness, token, is_recorded: false, .. }) = self.stopping else {
             return;
@@ -152,8 +216,19 @@ impl Replica {
         if token != Some(self.witness.token) {
             self.send(peer, Message::StopToken(self.witness.token), cx);
         } else if self.is_current(record, cx.me) {
-            let stop = Stop { record, life: self.lives[&peer], successor: None };
+            let mut voters = self.state.members.old_group().iter().copied();
+            let third = voters.find(|&it| it != peer && it != cx.me).expect("there are three");
+            let stop = Stop {
+                record,
+                life: self.lives[&peer],
+                successor: None,
+                third,
+                answered_at: cx.time(),
+                is_third_running: false,
+                ticked_at: cx.time(),
+            };
             self.witness.stops.insert(peer, stop);
+            self.send(third, Message::WhichLife(peer), cx);
             self.send(peer, Message::StopRecorded, cx);
         }
     }

@@ -199,6 +199,7 @@ impl Replica {
     /// pre-vote fails and nothing is disturbed.
     pub fn handle_peer_lost(&mut self, peer: NodeId, cx: &Context) {
         self.raft.report_unreachable(peer.0.into());
+        self.witness.note_closed(peer, cx.time());
         if self.leader().is_some_and(|leader| leader == peer || leader == cx.me)
             && self.state.members.voters.contains(&peer)
         {
@@ -330,7 +331,10 @@ impl Replica {
     /// Leaves Raft and returns in a new life, since another process may have acted in its name.
     pub fn poll_afresh(&mut self, cx: &mut Context) {
         self.standing.is_first_life = false;
-        if self.peers(cx).is_empty() {
+        // A recovery may have left it no peer that could answer, and the lost nodes name its old processes.
+        let is_lone_survivor =
+            self.recovery.is_first(self.life) && self.state.members.voters == [cx.me];
+        if self.peers(cx).is_empty() || is_lone_survivor {
             return;
         }
         // A witness shows its record to one life only, so one that is still polling goes on.

@@ -13,7 +13,7 @@ impl Replica {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
             self.wholeness.forget(from);
-            self.witness.note_life(from, letter.from);
+            self.witness.note_life(from, letter.from, cx.time());
             self.patience.note_restart(from, cx.me);
             self.comparison.is_due = true;
         }
@@ -59,6 +59,10 @@ impl Replica {
             }
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             Message::Lacks { id, through } => self.copier.handle_lack(from, id, through),
+            Message::WhichLife(node) => {
+                self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)
+            }
+            Message::LifeOf(node, life) => self.witness.note_third(node, life, cx.time()),
             Message::WantTrims { past } if !self.confirms_past(from, past, cx) => {}
             Message::WantTrims { .. } => self.serve_trims(from, cx),
             Message::RuledOut(entry) => self.handle_ruled_out(entry, cx),

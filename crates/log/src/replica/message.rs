@@ -106,6 +106,10 @@ pub(crate) enum Message {
     StopRecorded,
     /// In place of a report, to a replica whose log is of another [history](super::history).
     Conflict,
+    /// From the witness of this node's clean stop, to the third replica.
+    WhichLife(NodeId),
+    /// The life in which the third replica last heard that node.
+    LifeOf(NodeId, Option<Life>),
     /// To a follower that is short of [room](super::room): commits wait for it to catch up.
     Needed,
     /// To a replica that asked for slices or trims: the shard has gone on without this entry.
@@ -145,6 +149,7 @@ impl Letter {
                     | Message::Digest { .. }
                     | Message::Conflict
                     | Message::Enrol(..)
+                    | Message::LifeOf(..)
             ),
         }
     }

@@ -234,6 +234,7 @@ impl Replica {
         self.release_held(|_| true, cx);
         self.fit_windows();
         self.tick_stopping(cx);
+        self.tick_witness(cx);
         self.tick_hold(cx);
         self.tick_standing(cx);
         if self.standing.is_cleared() {

@@ -6,7 +6,6 @@ use rand::RngExt;
 use super::Replica;
 use super::entry::{self, Decoded, Payload};
 use super::message::Life;
-use crate::Stamp;
 use crate::node::Context;
 use crate::recovery::{LogSurvey, Progress, Recovery, Survivor};
 use crate::store::{LogEnd, WriteMark};
@@ -88,7 +87,8 @@ impl Replica {
             furthest_known: known.chain(floor).max().unwrap_or_default(),
             lacks_commit_point: commit_point.is_some_and(|it| !self.has_entry(it)),
             undecodable,
-            end_ms: unix_ms(last_stamp),
+            end_ms: last_stamp.0 / 1_000_000,
+            logged_ms: self.logged_ms(),
         }
     }
 
@@ -140,6 +140,8 @@ impl Replica {
         self.trim_store(cx);
         self.forget_loss(cx);
         self.raft = super::start_raft(self.applied, self.ballot.0, &self.state, Vec::new(), cx);
+        // No other replica may campaign, so it must not wait as long as failed elections have taught it to.
+        self.patience = Default::default();
         self.recovery.hold = Some(Hold::UntilSaved(cx.store.written()));
         Progress::Pending
     }
@@ -226,8 +228,4 @@ impl Replica {
     pub(super) fn is_kept_out_by_recovery(&self, cx: &Context) -> bool {
         self.recovery.is_held() || self.missing_recovery(cx).is_some()
     }
-}
-
-fn unix_ms(stamp: Stamp) -> u64 {
-    stamp.0 / 1_000_000
 }

@@ -1,4 +1,4 @@
-//! What a forced skip does to the entries after the one that it gives up.
+//! What a forced skip does to the entries after the one that it gives up. The command warns of it.
 
 use tagline_log::protocol::Inquiry;
 use tagline_log::store::Entry;
@@ -8,8 +8,7 @@ use crate::halts::{flip, halted_at, is_a, poisoning};
 use crate::trio::{NODES, SHARD, TAG, Trio};
 
 #[test]
-#[should_panic(expected = "a record of a later entry is lost")]
-fn known_issue_a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry() {
+fn a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry() {
     let (mut trio, [leader, second, third]) = (Trio::new(), NODES);
     trio.network = poisoning(&[NODES[1], NODES[2]], false);
     for (first, text) in (0..).zip(["before", "poison", "after"]) {
@@ -26,8 +25,7 @@ fn known_issue_a_forced_skip_loses_records_that_were_numbered_after_those_of_its
     trio.call(Command::Advance(Stamp::ZERO));
     trio.run(100);
     let kept = trio.read(second).unwrap();
-    assert_eq!(kept.last().unwrap(), "unnumbered");
-    assert!(kept.contains(&"after".into()), "a record of a later entry is lost");
+    assert_eq!(kept, ["before", "unnumbered"]);
 }
 
 fn publish_numbered(trio: &mut Trio, texts: [&'static str; 3]) {
@@ -52,8 +50,7 @@ fn spoil_on_disk(trio: &mut Trio, node: NodeId) {
 
 /// No check of an entry as it arrives can prevent this.
 #[test]
-#[should_panic(expected = "a record of a later entry is lost")]
-fn known_issue_it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk() {
+fn it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk() {
     let (mut trio, [leader, second, third]) = (Trio::new(), NODES);
     trio.run(300);
     publish_numbered(&mut trio, ["before", "poison", "after"]);
@@ -70,8 +67,7 @@ fn known_issue_it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_t
     [second, third].into_iter().for_each(|node| trio.inquire(node, Inquiry::Skip(SHARD, index)));
     trio.publish("unnumbered");
     let kept = trio.read(trio.leader().unwrap()).unwrap();
-    assert_eq!((&*kept[0], &**kept.last().unwrap()), ("before", "unnumbered"));
-    assert!(kept.contains(&"after".into()), "a record of a later entry is lost");
+    assert_eq!(kept, ["before", "unnumbered"]);
 }
 
 /// Followers that refused every bad entry would leave this shard stuck, with nothing to skip.
@@ -144,4 +140,20 @@ fn replicas_that_halt_at_an_entry_from_after_their_restart_do_not() {
     trio.publish("poison");
     trio.wait_for("both to halt", |it| followers.iter().all(|&node| halted_at(it, node).is_some()));
     assert!(NODES.iter().all(|&node| !trio.replica(node).may_have_applied_more));
+}
+
+#[test]
+fn a_recovery_prefers_a_log_that_can_be_decoded_and_otherwise_names_the_entry_that_it_skips() {
+    for (spoilt, kept) in [(1, &["before", "poison", "after"][..]), (2, &["before"])] {
+        let mut trio = Trio::new();
+        trio.run(300);
+        publish_numbered(&mut trio, ["before", "poison", "after"]);
+        NODES.into_iter().for_each(|node| trio.cut_power(node));
+        NODES[1..=spoilt].iter().for_each(|&node| spoil_on_disk(&mut trio, node));
+        NODES[1..].iter().for_each(|&node| trio.start(node));
+        trio.run(100);
+        assert_eq!(trio.recover().shards[0].undecodable.len(), spoilt - 1);
+        trio.call(Command::Advance(Stamp::ZERO));
+        assert_eq!(trio.read(trio.leader().unwrap()).unwrap(), kept);
+    }
 }

@@ -179,6 +179,15 @@ impl Trio {
         self.request(node, |id| Request::Inquire(id, inquiry));
     }
 
+    /// Makes a plan from the running nodes, and carries it out.
+    pub fn recover(&mut self) -> recovery::Plan {
+        let plan = recovery::Plan::new(&Vec::from_iter(self.nodes.values().map(Node::survey)));
+        for (node, order) in plan.shards[0].holds().chain(plan.rewrites()) {
+            self.inquire(node, Inquiry::Recover(order));
+        }
+        plan
+    }
+
     /// Waits for a leader, and then until it has carried out `command`.
     #[track_caller]
     pub fn call(&mut self, command: Command) {

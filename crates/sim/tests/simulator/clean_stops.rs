@@ -234,6 +234,10 @@ fn a_witness_that_a_recovery_has_given_up_cannot_undo_what_the_recovered_shard_s
         stage.resume(WITNESS);
         stage.restart(STOPPED, |disk| disk.restore(&copy));
         stage.run_for(ms(3000));
+        // Otherwise this is, to the witness, a restart beside a dead peer. The plan warns of that.
+        if is_frozen || !was_third_dead {
+            assert_eq!(stage.role(STOPPED), Role::Returning, "a stale record was believed");
+        }
         stage.heal();
         stage.run_for(ms(1100));
         assert!(stage.is_given_up(WITNESS));

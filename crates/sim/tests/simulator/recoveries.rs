@@ -164,3 +164,17 @@ fn a_source_that_was_in_the_middle_of_a_copy_serves_only_what_its_log_accounts_f
     assert!(stage.recover().may_lose_records());
     assert_eq!(orders(&mut stage), [kept]);
 }
+
+#[test]
+fn offsets_jump_even_if_the_power_cut_has_set_every_clock_back_by_decades() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    (0..300).for_each(|_| _ = stage.save(writer, ORDERS));
+    for node in stage.nodes() {
+        stage.stop(node, Stop::PowerCut);
+        stage.set_clock(node, -50 * 365 * 86_400_000);
+    }
+    start(&mut stage, &NODES[..2]);
+    stage.recover();
+    assert!(tagline_log::offset_floor(stage.recoveries()[0].at_ms) > 1 << 40);
+}

@@ -147,6 +147,25 @@ fn a_running_task_stops_too_when_its_stream_is_rolled_back() {
     }
 }
 
+/// The task's offset is then inside the gap that the recovery leaves.
+#[test]
+fn nor_does_it_cross_over_to_the_records_that_follow_a_recovery() {
+    let (mut scene, shard) = (Scene::new(Deployment::with_remote_input), tagline_log::ShardId(1));
+    scene.pay_rounds(2);
+    scene.world.run_for(ms(10_000));
+    let milestone = scene.world.replica(RESTORED, shard).unwrap().last_applied;
+    scene.world.pause(scene.worker);
+    scene.restore(&[RESTORED]);
+    scene.world.tell_milestone(RESTORED, shard, milestone);
+    scene.world.run_for(ms(3000));
+    let plan = scene.world.plan_recovery();
+    assert!(plan.may_lose_records() && scene.world.confirm(&plan));
+    scene.pay_rounds(1);
+    scene.world.resume(scene.worker);
+    let error = scene.expect_stop(OTHER_READER);
+    assert!(error.starts_with("payments partition 1 is not the input"), "{error}");
+}
+
 #[test]
 fn a_ledger_stops_when_an_older_shard_sends_its_events_again() {
     // The sender's input is on the newer shard, so it reads the same payments a second time.

@@ -94,6 +94,13 @@ impl Inputs {
         self.gaps.get(&tag).map_or(offset, |gaps| gaps.skip(offset))
     }
 
+    /// Whether a cursor at `offset`, which `next` follows, has read records that are now part of a gap,
+    /// because a recovery has lost them.
+    #[inline]
+    pub fn is_inside_gap(&self, tag: Tag, offset: u64, next: &tagline_log::Mark) -> bool {
+        (1..next.offset).contains(&offset) && self.skip_gap(tag, offset - 1) > offset
+    }
+
     /// How many records a tag has at these offsets.
     #[inline]
     pub fn count(&self, tag: Tag, offsets: std::ops::Range<u64>) -> u64 {

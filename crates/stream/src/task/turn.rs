@@ -120,7 +120,12 @@ impl Task {
         let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
         let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
         let start = match reached {
-            Some(reached) if reached.fits(&mark) => self.inputs.skip_gap(tag, reached.offset),
+            Some(reached)
+                if reached.fits(&mark)
+                    && !self.inputs.is_inside_gap(tag, reached.offset, &mark) =>
+            {
+                self.inputs.skip_gap(tag, reached.offset)
+            }
             Some(_) => return Err(self.diverged(tag, shard)),
             // A stream may have been trimmed before the job started. Nothing else may lack records.
             None if is_source => mark.offset,

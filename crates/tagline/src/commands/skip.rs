@@ -15,6 +15,7 @@ const NODE_PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than a node keeps the order.
 const PATIENCE: Duration = Duration::from_secs(15);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
+const AT_RISK: &str = "the entry's records, and all later records of the same producers and tasks";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +24,8 @@ pub struct Args {
     /// The entry's index, as `tagline status` gives it
     index: u64,
     /// Go ahead although a replica does not answer, has not stopped at the entry, or has restarted
-    /// since it was written. If that one had applied it, what it acknowledged from there on can be lost
+    /// since it was written. If that one had applied it, the entry's records are lost, and so are the
+    /// later ones of their producers
     #[arg(long)]
     force: bool,
 }
@@ -41,7 +43,7 @@ pub async fn run(client: &Client, Args { shard, index, force }: Args) -> anyhow:
         bail!(
             "node {node} may have applied entry {index} before a restart. If it had another build or \
              disk then, go back to that. Otherwise add --force to risk whatever was acknowledged \
-             from that entry on"
+             from that entry on: {AT_RISK}"
         );
     }
 
@@ -88,14 +90,14 @@ fn halted_nodes(
     ensure!(
         silent.is_empty() || force,
         "node {} does not answer, and may be able to decode entry {index}. Bring it back, or add \
-         --force to risk whatever it acknowledged from that entry on",
+         --force to risk whatever it acknowledged from that entry on: {AT_RISK}",
         list(silent)
     );
     ensure!(
         behind.is_empty() || force,
         "node {} has not come as far as entry {index}. If its disk is empty or old, it may have \
          applied that entry before. Put its latest disk back, or add --force to risk whatever it \
-         acknowledged from that entry on",
+         acknowledged from that entry on: {AT_RISK}",
         list(behind)
     );
     Ok(halted)

@@ -43,6 +43,18 @@ fn a_running_majority_halts_at_its_first_contact_and_none_of_its_history_gets_in
 }
 
 #[test]
+fn a_lone_survivor_is_not_stopped_by_lost_nodes_that_name_its_earlier_process() {
+    let (mut stage, shared) = partitioned();
+    stage.stop(BYSTANDER, Stop::Kill);
+    stage.restart(SURVIVOR, |_| {});
+    stage.recover_without(&LOST);
+    stage.run_for(ms(1000));
+    stage.heal();
+    stage.run_for(ms(3000));
+    assert_eq!(orders(&mut stage), [shared]);
+}
+
+#[test]
 fn one_message_from_a_node_that_holds_no_replica_is_enough() {
     let (mut stage, _) = partitioned();
     stage.recover_without(&LOST);

@@ -1,5 +1,6 @@
 //! A plan warns of every loss that the nodes can know of, and to look at one changes nothing.
 
+use tagline_log::recovery::Obstacle;
 use tagline_log::store::MemoryDisk;
 use tagline_log::{NodeId, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, ms};
@@ -158,4 +159,15 @@ fn a_machine_that_knows_that_it_was_restored_with_its_memory_is_not_trusted() {
     stage.run_for(ms(20_000));
     assert_eq!(stage.role(restored), Role::Returning, "it knows that it has gone back in time");
     assert_warns(&stage, HOME, &[leader]);
+}
+
+/// Only the operator cannot reach nodes 2 and 3, which lead shard 1 while node 4 follows.
+#[test]
+fn a_plan_names_a_running_shard_whose_majority_it_would_ban() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 2, replicas: 3 }, None);
+    stage.isolate(NODES[0]);
+    stage.run_for(ms(5000));
+    let plan = stage.plan_recovery_without(&NODES[1..3]);
+    let named = Vec::from_iter(plan.unplanned.iter().map(|it| (it.shard, it.obstacle)));
+    assert_eq!(named, [(OTHER, Obstacle::SilentMajority)]);
 }

@@ -16,7 +16,7 @@ pub(super) fn as_text(findings: &Findings) -> String {
         paragraphs.push(Vec::from_iter(past.iter().map(past_recovery)).join("\n"));
     }
     if !silent.is_empty() {
-        paragraphs.push(format!("Node {} does not answer.", list(silent)));
+        paragraphs.push(format!("Nodes that do not answer: {}.", list(silent)));
     }
     paragraphs.extend(plan.shards.iter().map(|shard| stopped_shard(shard, findings)));
     paragraphs.extend(plan.unplanned.iter().map(|shard| unplanned_shard(shard, plan)));
@@ -102,6 +102,9 @@ fn unplanned_shard(
             "has stopped, and its replicas are of different histories, or disagree about where it is. \
              See `tagline status`, and stop the nodes whose disks you want to give up"
         }
+        Obstacle::SilentMajority => {
+            "runs on nodes that this command cannot reach, but other nodes can"
+        }
         Obstacle::Damage => {
             "runs, but every replica that answers is damaged. Bring the others back"
         }
@@ -121,7 +124,7 @@ fn consequences(plan: &Plan) -> String {
     let mut text = "If this plan is carried out:".to_owned();
     if !plan.lost_nodes().is_empty() {
         text += &format!(
-            "\n- The disk of node {} is banned. The node can return only on an empty folder.\n\
+            "\n- These nodes' disks are banned: {}. The nodes can return only on empty folders.\n\
              - If such a node is still running, it halts at its first contact with the recovered \
              cluster. Whatever it acknowledges before then is lost too, so make sure that it is off.",
             list(plan.lost_nodes())
@@ -131,7 +134,8 @@ fn consequences(plan: &Plan) -> String {
              new record.\n- A job that has read a record which is lost stops, and says so.";
     if plan.shards.iter().any(|shard| shard.may_lose_tail) {
         text += "\n- A best log may end in records that were never acknowledged. They are kept, but a \
-                 consumer that has read lost records at their offsets does not see them.";
+                 consumer that has read lost records at their offsets does not see them.\n- A partition \
+                 or task that was moved to or from such a shard after its best log ended may be LOST.";
     }
     text
 }
