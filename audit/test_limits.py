@@ -11,6 +11,7 @@ from confluent_kafka import Producer
 
 from .clients import settings
 from .cluster import LocalCluster, wait_for
+from .mechanisms import caches
 from .test_commands import PROGRAM
 
 MOST_TAGS = 250_000
@@ -52,10 +53,13 @@ class Limits(unittest.TestCase):
             return json.loads(self.cluster.insist("stream", "describe", "charges", "--json").stdout)["offsets"][0]["end"]
 
         self.store(events("impressions", advertiser="a", cpc=1))
+        time.sleep(4)
+        on_disk = sum(cache.stat().st_size for cache in caches(self.cluster.children()["worker-1"]))
+        state_bytes = max(task["state_bytes"] for task in self.cluster.status()["tasks"])
+        self.assertTrue(state_bytes - on_disk < 4 << 20 < state_bytes, f"{on_disk} of {state_bytes} bytes are on disk")
         for _ in range(2):
-            time.sleep(4)
-            self.assertLess(max(task["memory_bytes"] for task in self.cluster.status()["tasks"]), 4 << 20)
             self.cluster.signal(["worker-1"], signal.SIGKILL)
+            time.sleep(4)
         self.store(events("clicks", click_id="c"))
         wait_for("every click to be charged", lambda: charges() >= count)
         self.assertEqual(charges(), count)
