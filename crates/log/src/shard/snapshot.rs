@@ -115,6 +115,11 @@ impl ShardSnapshot {
         self.0.tags.describe(tag, self.shard()).last.map_or(0, |last| last.end_offset())
     }
 
+    /// The same without the offsets that were skipped.
+    pub fn total_count(&self, tag: Tag) -> u64 {
+        self.0.tags.describe(tag, self.shard()).total_count()
+    }
+
     /// The highest offset that the shard has [skipped](crate::Command::SkipOffsets) to.
     pub fn offset_floor(&self) -> u64 {
         self.0.tags.offset_floor

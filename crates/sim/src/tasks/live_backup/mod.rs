@@ -112,9 +112,10 @@ fn copy_disks(
     };
     world.mark(reader, "backup: cold copy taken", "");
     restored::check_offsets(&copy)?;
-    let mut ends = world.client(reader).output.end_offsets();
-    ends.extend(world.client(deployment.producer).acknowledged());
-    match ends.into_iter().find(|&(tag, end)| copy.end_offset(tag) < end) {
+    let mut read = world.client(reader).output.end_offsets().into_iter();
+    let mut acknowledged = world.client(deployment.producer).acknowledged();
+    let short = read.find(|&(tag, end)| copy.end_offset(tag) < end);
+    match short.or(acknowledged.find(|&(tag, count)| restored::total_count(&copy, tag) < count)) {
         Some((tag, end)) => Err(broken(format!("a cold copy of {tag} ends before {end}"))),
         None => Ok(Some(copy)),
     }

@@ -16,9 +16,15 @@ use crate::audit::expect;
 use crate::tasks::consumer::Consumer;
 use crate::tasks::producer::Producer;
 use crate::tasks::{Deployment, job, tags};
+use crate::world::EPOCH;
 use crate::{Breach, ClientId, Promise, World};
 
 const MONTH_MS: u64 = 30 * 86_400_000;
+
+/// How many records a tag has had. A recovery may have skipped some of its offsets.
+pub(super) fn total_count(backup: &dyn RestoreSource, tag: Tag) -> u64 {
+    backup.snapshots().values().map(|snapshot| snapshot.total_count(tag)).max().unwrap_or(0)
+}
 
 /// A consumer whose committed offset were beyond the end would skip the rows that are made again.
 pub(super) fn check_offsets(backup: &dyn RestoreSource) -> Result<(), Breach> {
@@ -56,17 +62,19 @@ pub(super) fn check(
 
     let replicas = *[1, 3, 3, 5].choose(&mut old.rng).expect("there are choices");
     let (nodes, seed) = (replicas + old.rng.random_range(0..3), old.rng.random());
-    let later_ms = if old.rng.random() { 0 } else { MONTH_MS };
+    // A restore comes after the history that it undoes.
+    let until_now_ms = ((EPOCH + old.now()).as_millis() as u64).saturating_sub(backup.time_ms());
+    let later_ms = until_now_ms + if old.rng.random() { 0 } else { MONTH_MS };
     let world = &mut World::restored(backup, (nodes, replicas), later_ms, seed).map_err(broken)?;
     world.narrate(old.trace.verbosity);
 
     let catalog = backup.catalog().map_err(broken)?;
     let job = &catalog.job(&original.job.plan.name).expect("it is never removed").clone();
     let consumer = world.launch(|it, seed| Consumer::new(it, seed, job, Source::Leader));
-    let rows: u64 = tags(job, job::ENTRIES).into_iter().map(|tag| backup.end_offset(tag)).sum();
+    let rows: u64 = tags(job, job::ENTRIES).into_iter().map(|tag| total_count(backup, tag)).sum();
     let [inputs, copies] = [job::PAYMENTS, job::COPIES].map(|stream| tags(job, stream));
     let producer = world.launch(|it, seed| Producer::new(it, seed, inputs, copies));
-    world.client(producer).resume(sent, |tag| backup.end_offset(tag));
+    world.client(producer).resume(sent, |tag| total_count(backup, tag));
     let duties = BTreeMap::new();
     let mut deployment =
         Deployment { catalog, job: job.clone(), producer, consumer, duties, ..original.clone() };
