@@ -80,7 +80,7 @@ def _await_outcomes(history):
         history.held_from = time.time() - settling_s - sum(end - start for start, end, _ in history.outages)
         return
     rejects = [json.loads(row.value) for _, row in history.rows("rejects")]
-    rejected = {(it["partition"], it["offset"]) for it in rejects if it["stream"] == "clicks"}
+    rejected = {(it["partition"], history.dense(("clicks", it["partition"]), it["offset"])) for it in rejects if it["stream"] == "clicks"}
     taken = (row for place in history.places("clicks") for row in history.live[place] if (place[1], row.offset) not in rejected)
     clicks, deadline = sum("click_id" in (parse("clicks", row.value) or ()) for row in taken), time.time() + settling_s
     while len(history.rows("charges")) + len(history.rows("unbilled")) < clicks:
