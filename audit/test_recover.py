@@ -217,7 +217,7 @@ class Recover(unittest.TestCase):
         self.cluster.insist("settings", "--heal-after", "1h")
         self.kill(laggard)
         now, ids = int(time.time() * 1000), [f"id-{number}" for number in range(200)]
-        shown = [f"{it}={json.dumps({'impression_id': it, 'advertiser': it, 'cpc': 5, 'ts': now})}" for it in ids]
+        shown = [f"{it}={json.dumps({'impression_id': it, 'advertiser': it.upper(), 'cpc': 5, 'ts': now})}" for it in ids]
         clicked = [f"{it}={json.dumps({'click_id': it, 'impression_id': it, 'ts': now})}" for it in ids]
         self.cluster.insist("stream", "write", "impressions", "-K", "=", *shown)
         self.cluster.insist("stream", "write", "clicks", "-K", "=", *clicked)
@@ -225,4 +225,8 @@ class Recover(unittest.TestCase):
         self.kill(*gone)
         self.start(laggard)
         self.recover([node for node in nodes if node not in gone], may_lose=True)
-        wait_for("a task to say why it has stopped", lambda: any("tagline recover" in (it["error"] or "") for it in self.cluster.status()["tasks"]))
+
+        def has_stopped() -> bool:
+            return any("ledger" in it["name"] and "tagline recover" in (it["error"] or "") for it in self.cluster.status()["tasks"])
+
+        wait_for("a ledger task to say why it has stopped", has_stopped)
