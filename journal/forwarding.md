@@ -14,7 +14,7 @@ Java by murmur2 and Sarama by FNV-1a, and log shippers send no key. With two lib
 | --- | --- | --- |
 | Shuffle every impression and click | One more commit for every click. The join's timers follow one side, which holds every stage before a shuffle to one task. | Not built |
 | Reject misplaced events | None, but ordinary producers would still lose money. | Not built |
-| Check each event, and forward it only if it is misplaced | A hash for each event. See the figures below. | Chosen |
+| Check each event, and forward it only if it is misplaced | A hash for each event. | Chosen |
 
 Forwarded events have a read of their own, which runs ahead. In the task's ordered read they would have made every event wait for every shard's frontier.
 Their tags are shared tags in the space of the job's changelogs, which are local. So the plan of a running job did not have to change.
@@ -39,6 +39,10 @@ and let it go before its click. So each item carries its sender's age. The price
 the test of age in `tests/jobs/forwarding.rs`.
 
 Events do not wait for summaries, so the order of a timer and of the events after its time now depends on timing. A shuffle's sorter would fix that order, at the price of 0.4 s for every event.
+For billing, an event that comes after its partner's least hold may now match or not, depending on how far behind the slowest task is. A test that compared such bills under two schedules failed,
+and now compares them on one partition, and on two whose tasks catch up after each step.
+
+At first a new instance repeated its last report, as it does its watermarks. A job that crashed every four turns then never came to rest, so the last report is now saved.
 
 ## Moving state at the upgrade
 
@@ -57,6 +61,18 @@ Each partition also has a floor, at or below which an impression may have been c
 | Give every partition the greatest | The backlog of a partition that was over `attribution` behind is lost. |
 | Keep every old floor. Judge an impression by the floor of the partition that it was logged in, or by the greatest if it was logged after its expiry | A backfill that was still unread is lost: 1,596 of 6,000 clicks in `tests/cases/billing-is-upgraded-from-the-last-release`. |
 | The same, but by the greatest only if it was also logged after the move | Chosen. It costs a lookup in a table that is nearly always empty. |
+
+## Figures
+
+These are from a 32-core machine that was busy with other work, so they show that it works and not what it costs.
+
+| run | result |
+| --- | --- |
+| 2,000,000 events/s for 25 s, 200 join tasks, 99.5% misplaced, with the join that had no age yet | Every answer right. p50 55 ms and p99 332 ms, on 7.3 cores of workers and 4.5 of nodes. |
+| The same for 75 s with the present join, twice, and once with nothing misplaced. The load average was over 100, and each run got under 5 cores. | All three were abandoned when their producers were 90 s behind. |
+| An upgrade with 2,000,000 held impressions in four partitions, on two threads | Charges went on 12 s after the command. |
+| The same on a debug build, with a worker killed six times meanwhile | 20,000 charges for 20,000 ids, and 10,000 duplicates for 10,000 repeats. |
+| `simulate forwarding --seed 0 --count 1000` | No seed failed. |
 
 ## Mechanisms that were deleted
 
