@@ -27,5 +27,6 @@ taken for dead just when its input was bad. So a heartbeat carries the text of o
 - **One reject is enough for a warning.** A share would need a window of counts, and one rejected click is still money. The warning gives both counts, and the alert on the metric uses a share.
 - **A partition is blamed only against the others.** Comparing the lowest watermark with the present would warn of every backfill and every idle job.
 - **An empty partition is blamed once an event has waited two minutes,** in event time. Waiting two minutes of real time would miss a backfill, and warning at once would greet every new job's first event.
+- **Late events count only where a window, a timer or expiring state goes by their time.** The first rule was "wherever anything can read the watermark", and it warned of `budgets`, whose `ts` means nothing.
 
 `tagline wait` takes every warning as a reason to wait, so one bad record would have stopped a rolling restart for five minutes. These warnings are therefore also listed under their job, and `wait` leaves them out.

@@ -20,7 +20,7 @@ pub struct InputReport {
     pub late_events: Incidents,
     /// Where producers have lately placed its events, if the job checks that.
     pub placement: KeyPlacement,
-    /// Whether any window or timer waits for its watermarks.
+    /// Whether any window, timer or expiring state waits for its watermarks.
     pub is_awaited: bool,
     /// The partition with the lowest watermark, of those that have not been ended.
     pub slowest: Option<PartitionWatermark>,

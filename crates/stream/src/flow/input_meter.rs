@@ -89,9 +89,9 @@ impl Inlet {
             rejects: meter.rejects.borrow().report(now, partition, String::clone),
             placement,
             // A late event does no harm where nothing goes by event time.
-            late_events: match self.clock.grain() {
-                Some(_) => meter.late_events.borrow().report(now, partition, describe_delay),
-                None => Incidents::default(),
+            late_events: match self.clock.is_awaited() {
+                true => meter.late_events.borrow().report(now, partition, describe_delay),
+                false => Incidents::default(),
             },
             is_awaited: self.clock.is_awaited(),
             slowest: own,

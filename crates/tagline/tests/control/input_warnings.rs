@@ -58,7 +58,8 @@ async fn an_event_that_is_later_than_grace_is_warned_of_where_its_time_matters()
     }
     let warning = "has had 1 of 2 events of clicks later than its grace";
     expect_warning(&cluster, warning, "tagline_task_late_events_total", 1.0).await;
-    assert!(!tagline(&cluster, "status").contains("of budgets"));
+    let printed = tagline(&cluster, "status");
+    assert!(!printed.contains("of budgets"), "{printed}");
 }
 
 #[tokio::test]
