@@ -38,6 +38,8 @@ A review names tests as they were then, and some have since been renamed or repl
 - [forwarding.md](forwarding.md): each key's placement is checked, and misplaced events and state go to their own partitions
 - [state.md](state.md): why there is no snapshot
 - [state-on-demand.md](state-on-demand.md): taking over from sealed indexes, and state beyond memory
+- [expiring-by-age.md](expiring-by-age.md): when an entry goes, and how old input is told from new
+- [cold-state.md](cold-state.md): what is held only for the grace costs disk, and little memory
 - [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
 - [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input
 - [age.md](age.md): no producer's time settles another's events
