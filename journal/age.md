@@ -54,6 +54,9 @@ An idle billing job of 400 tasks on three shards, in cores, with one run of 24 s
 | before | 0.053 | 0.016 |
 | with age and forwarding | 0.127 | 0.057 |
 
+That was with forwarding tasks reporting their age every five seconds. Those markers and their trims kept the shards from going quiescent, which `audit/test_idle.py` showed.
+Reports now come once in a sixtieth of the grace. The cores were not measured again.
+
 With a grace of 20 s and no further input, a `no_impression` row came after 30 s, and after 43 s once billing forwarded events. The contract allows 51 s.
 
 A disk that fills with state younger than the grace stays full, since age stops with the producers. A shorter `grace` frees it (`tests/cases/shorter-grace-frees-a-full-disk`).

@@ -90,7 +90,7 @@ fn a_click_waits_the_whole_grace_for_a_slow_shipper_and_little_longer() {
     site.job.crash();
     site.impression("slow", then);
     assert_eq!(site.outcomes(), [1, 0]);
-    site.wait(30 * SECOND);
+    site.wait(30 * SECOND + HOUR / 20);
     assert_eq!(site.outcomes(), [0, 1]);
 }
 

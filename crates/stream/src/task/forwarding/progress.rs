@@ -14,6 +14,8 @@ use crate::time::floor;
 
 /// Age alone is news only when it passes a multiple of this, since that costs each idle task two commits.
 const AGE_GRAIN_MS: Time = 5_000;
+/// It is also rounded down to one such part of the grace, so that an idle job lets its shards rest.
+const AGES_PER_GRACE: Time = 60;
 
 /// How far a task is with [moving state](crate::Movable). A new job starts at the end.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,7 +49,8 @@ impl Progress {
             Some(floor(least, grain))
         };
         let watermarks = (0..graph.forwards.len()).map(|it| watermark(it).unwrap_or(Time::MIN));
-        let age = if is_running && graph.reads_age { age } else { 0 };
+        let step = (graph.grace.get() / AGES_PER_GRACE).max(1);
+        let age = if is_running && graph.reads_age { floor(age, step) } else { 0 };
         Self { phase, age, watermarks: watermarks.collect() }
     }
 
