@@ -182,6 +182,8 @@ class Restore(Billing):
         self.start()
         count = send_clicks(self.cluster, range(5000))
         backup, target = Path(self.back_up(self.cluster)["backup"]), self.path("restored")
+        local_time = time.strftime("%FT%TZ", time.gmtime(time.time() + 3600))
+        self.assertIn("in the future", tagline("restore", "--from", backup, "--dir", target, "--time", local_time).stderr)
         seconds, refusals = 0.002, 0
         while not (target / "cluster.json").exists() or (target / "restore.incomplete").exists():
             if target.exists() and any(target.iterdir()):

@@ -208,8 +208,13 @@ impl Origin {
     /// Beyond all that a cluster which went on from here can have reached by `time_ms`. Stamps or a
     /// floor that were ahead of the clock stay ahead by as much.
     fn advanced_to(self, time_ms: u64) -> Result<Self, BackupError> {
-        if time_ms.saturating_add(MAX_CLOCK_ERROR_MS) < self.time_ms {
-            return Err(BackupError::ClockBehind((self.time_ms - time_ms) / 60_000));
+        // If the clock has yet to reach the floor, an allowance for its error would put this restore
+        // ahead of one that is made once it has.
+        let is_ahead = self.floor >= offset_floor(time_ms);
+        if time_ms.saturating_add(MAX_CLOCK_ERROR_MS) < self.time_ms
+            || is_ahead && time_ms <= self.time_ms
+        {
+            return Err(BackupError::ClockBehind((self.time_ms - time_ms).div_ceil(60_000)));
         }
         let elapsed_ms = time_ms.saturating_sub(self.time_ms);
         let by_clock = Stamp(time_ms.saturating_add(STAMP_LEAD_MS).saturating_mul(MILLISECOND_NS));
@@ -217,7 +222,6 @@ impl Origin {
         // The clock that measures the time since the backup may be behind.
         let longest_ms = time_ms.saturating_add(MAX_CLOCK_ERROR_MS) - self.time_ms;
         let by_floor = self.floor.saturating_add(longest_ms.saturating_mul(OFFSET_FLOOR_PER_MS));
-        let is_ahead = self.floor >= offset_floor(time_ms);
         let floor = if is_ahead { by_floor } else { offset_floor(time_ms) };
         Ok(Self { time_ms, stamp, floor: floor.min(MAX_OFFSET_FLOOR) })
     }
@@ -240,6 +244,16 @@ mod tests {
                 assert!(later.stamp >= earlier.stamp.plus(1000 * MILLISECOND_NS));
             }
         }
+    }
+
+    /// The cluster had been restored or recovered by a clock that was five minutes ahead of this one.
+    #[test]
+    fn offsets_do_not_fall_when_the_clock_passes_the_backups_floor() {
+        let time_ms = NOW_MS + 300_000;
+        let backup = Origin { time_ms, stamp: Stamp::ZERO, floor: offset_floor(time_ms) };
+        let restores = (0..60).filter_map(|it| backup.advanced_to(NOW_MS + it * 60_000).ok());
+        let floors = Vec::from_iter([backup].into_iter().chain(restores).map(|it| it.floor));
+        assert!(floors.len() > 50 && floors.is_sorted_by(|a, b| a < b), "{floors:?}");
     }
 
     #[test]

@@ -19,9 +19,11 @@ pub(super) use self::target::{check_complete, finish_pending};
 use super::backup::report::{self, Report};
 use super::up::shape::{self, Shape};
 
-/// A given time must be this close to the clock, unless the backup's is later. An older one is
-/// probably left over from another restore.
-const MAX_TIME_DISTANCE: Duration = Duration::from_secs(12 * 3600);
+/// A given time that is older than this is probably left over from another restore.
+const MAX_TIME_AGE: Duration = Duration::from_secs(12 * 3600);
+/// How far a given time may be ahead of both the clock and the backup. The next restore would give
+/// lower offsets for that long.
+const MAX_TIME_LEAD: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -113,8 +115,12 @@ impl Args {
         let time = self.time.map_or(now, SystemTime::from);
         let latest = now.max(UNIX_EPOCH + Duration::from_millis(source.time_ms()));
         ensure!(
-            (now - MAX_TIME_DISTANCE..latest + MAX_TIME_DISTANCE).contains(&time),
-            "--time is more than 12 hours from this machine's clock; give the time of this restore"
+            time >= now - MAX_TIME_AGE,
+            "--time is over 12 hours before this machine's clock; give the time of this restore"
+        );
+        ensure!(
+            time <= latest + MAX_TIME_LEAD,
+            "--time is in the future; give the time at which you began this restore, in UTC"
         );
         Ok(time.duration_since(UNIX_EPOCH)?.as_millis() as u64)
     }
