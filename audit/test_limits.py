@@ -56,7 +56,7 @@ class Limits(unittest.TestCase):
         time.sleep(4)
         on_disk = sum(cache.stat().st_size for cache in caches(self.cluster.children()["worker-1"]))
         state_bytes = max(task["state_bytes"] for task in self.cluster.status()["tasks"])
-        self.assertTrue(state_bytes - on_disk < 4 << 20 < state_bytes, f"{on_disk} of {state_bytes} bytes are on disk")
+        self.assertTrue(state_bytes - on_disk < 1 << 20 and state_bytes > 4 << 20, f"{on_disk} of {state_bytes} bytes are on disk")
         for _ in range(2):
             self.cluster.signal(["worker-1"], signal.SIGKILL)
             time.sleep(4)

@@ -234,10 +234,9 @@ fn a_witness_that_a_recovery_has_given_up_cannot_undo_what_the_recovered_shard_s
         stage.resume(WITNESS);
         stage.restart(STOPPED, |disk| disk.restore(&copy));
         stage.run_for(ms(3000));
-        // Otherwise this is, to the witness, a restart beside a dead peer. The plan warns of that.
-        if is_frozen || !was_third_dead {
-            assert_eq!(stage.role(STOPPED), Role::Returning, "a stale record was believed");
-        }
+        // In one scene this is, to the witness, a restart beside a dead peer. The plan warns of that.
+        let is_believed = stage.role(STOPPED) != Role::Returning;
+        assert_eq!(is_believed, was_third_dead && !is_frozen, "the stale record");
         stage.heal();
         stage.run_for(ms(1100));
         assert!(stage.is_given_up(WITNESS));
