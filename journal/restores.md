@@ -51,4 +51,5 @@ With 1.2 GiB in 200 partitions, a backup took 33 MB of memory, a restore from it
 ## What is left
 
 - A shard that is added after a restore has no floor. A topic that the restore undid, and that is first made again on such a shard, starts at offset 0, as any topic that is deleted and made again does.
+- With `--node`, the cluster's id and its offsets follow from the arguments, so that all machines agree. The same command line therefore makes the same cluster again, until its `--time` is 12 hours old.
 - Cold copies that were made seconds apart can pass for one moment. A task that has read what they lack then stops and says so.
