@@ -1,6 +1,6 @@
 # Entries expire by age as well as by the watermark
 
-**Decision.** Each entry of an `Expiring` stores its birth on the job's [age clock](../crates/control/src/ticker/mod.rs), which takes one or two bytes beside about 22.
+**Decision.** Each entry of an `Expiring` stores its birth on the job's [age clock](../crates/control/src/ticker.rs), which takes one or two bytes beside about 22.
 It is gone once its expiry and its birth are both below a cutoff that never goes back. `interval_join` keeps its events in the same way.
 
 ## The problem

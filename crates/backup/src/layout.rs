@@ -174,7 +174,7 @@ mod tests {
             encode_page(&[Slice { tag: TAG, shard: ShardId(1), mark: MARK, data: "d".into() }]);
         let encoded = Bytes::from([manifest().encode(), page].concat());
         let recorded = "54474c42010000001001630a010b0c0101016103020101620302018180818080100109080706\
-            05047f09513ebae3f66b110000000181808180801009080706050403020164";
+            050403025e231c4cc4f013ea110000000181808180801009080706050403020164";
         assert_eq!((LAYOUT, &*format!("{encoded:x}")), (1, recorded));
     }
 

@@ -153,7 +153,7 @@ fn a_backup_that_falls_silent_holds_nothing_after_its_lease() {
 #[test]
 fn a_replica_that_has_restarted_since_the_cut_agrees_with_one_that_has_not() {
     let mut shard = Shard::being_copied();
-    let checkpoint = postcard::to_stdvec(&shard.state).unwrap();
+    let checkpoint = crate::format::encode(&shard.state);
     let mut restarted = ShardState::decode(&checkpoint, HERE).unwrap();
     assert_eq!(restarted.next_digest(), shard.state.next_digest());
 }
