@@ -78,6 +78,9 @@ pub struct Placement {
     /// records any that replace them. Empty for a shard of format 18.
     #[serde(with = "FieldSince::<19>")]
     pub disks: BTreeMap<NodeId, DiskId>,
+    /// Whether a move has ever ended, so that some node has deleted its copy. Format 18 did not say.
+    #[serde(with = "FieldSince::<19>")]
+    pub has_moved: bool,
 }
 
 impl Placement {
@@ -90,6 +93,17 @@ impl Placement {
     pub fn on_disks(self, disk_of: impl Fn(NodeId) -> Option<DiskId>) -> Self {
         let disks = self.founders.iter().filter_map(|&node| Some((node, disk_of(node)?))).collect();
         Self { disks, ..self }
+    }
+
+    /// The same shard once its move has ended. The nodes that were leaving then delete their copies.
+    pub fn after_move(&self) -> Self {
+        Self { leaving: Vec::new(), has_moved: true, ..self.clone() }
+    }
+
+    /// Whether some node may have left the shard, and deleted its copy. In a shard of format 18 that
+    /// matters from its next move on, which may ask such a node back.
+    pub(crate) fn may_have_moved(&self) -> bool {
+        self.has_moved || self.disks.is_empty() && !self.leaving.is_empty()
     }
 
     /// Every node that has or should have a copy.

@@ -53,13 +53,13 @@ impl Operator {
     /// One round of looking after the cluster. Nodes hear of its decisions late and out of step.
     pub fn tend(&mut self, world: &mut World) {
         for (shard, placement) in world.topology().shards.clone() {
-            let mut replicas = placement.replicas;
+            let mut replicas = placement.replicas.clone();
             if let Some(dead) = replicas.iter().position(|it| self.destroyed.contains(it)) {
                 replicas[dead] = self.spare(world, &replicas).expect("there was a spare");
                 self.move_shard(world, shard, replicas);
             } else if !placement.leaving.is_empty() && has_moved(world, shard) {
                 let mut topology = world.topology().clone();
-                topology.shards.get_mut(&shard).expect("the shard exists").leaving.clear();
+                topology.shards.insert(shard, placement.after_move());
                 world.announce(topology);
             }
         }

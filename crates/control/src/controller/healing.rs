@@ -77,7 +77,7 @@ impl Healer {
             let has_arrived = BTreeSet::from_iter(voters) == BTreeSet::from_iter(&place.replicas);
             (is_informed && has_arrived).then(|| {
                 self.moves.remove(shard);
-                Change::Shard(*shard, Placement { leaving: vec![], ..place.clone() })
+                Change::Shard(*shard, place.after_move())
             })
         };
         beat.voters.iter().filter_map(settled).collect()

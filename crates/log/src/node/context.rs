@@ -102,6 +102,7 @@ impl Context {
             founders: Vec::new(),
             replicas: Vec::new(),
             leaving: Vec::new(),
+            has_moved: false,
             disks: BTreeMap::new(),
         };
         self.topology.shards.get(&shard).unwrap_or(&NOWHERE)

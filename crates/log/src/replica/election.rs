@@ -308,6 +308,7 @@ impl Replica {
     pub(super) fn conclude_poll(&mut self, cx: &mut Context) {
         if !self.standing.is_polling()
             || !self.judge_disks(cx.me)
+            || self.may_have_left(cx)
             || self.is_kept_out_by_recovery(cx)
         {
             return;

@@ -11,6 +11,9 @@
 //! lacks a committed entry needs the vote of one of those disks, and is refused. If most of them are
 //! absent, nobody is elected who could enrol others, and the shard stops until they are back.
 //!
+//! That takes disks which keep their entries, and a node that leaves a shard deletes its replica. So
+//! an empty replica [waits for a leader](Replica::may_have_left) if its node may have been asked back.
+//!
 //! An old copy of the right disk has the right id. The [poll](super::standing) deals with that.
 
 use raft::eraftpb::{self, MessageType};
@@ -91,6 +94,27 @@ impl Replica {
             None => DiskStanding::Stranded,
         };
         self.is_enrolled()
+    }
+
+    /// Whether its poll must stay open because it may be empty for having left the shard. The voters that
+    /// it knows of could then be a group of the past, whose successors are on the wrong disks.
+    pub(super) fn may_have_left(&self, cx: &Context) -> bool {
+        self.is_empty()
+            && cx.placement(self.shard).may_have_moved()
+            && !self.recovery.is_first(self.life)
+            && !self.standing.reports().any(|(_, it)| it.is_leader)
+    }
+
+    /// Whether it waits for a leader for that reason, and all have answered, but too few with a log.
+    pub(super) fn awaits_leader_in_vain(&self, cx: &Context) -> bool {
+        let members = self.standing.newest(&self.state.members);
+        let has_log = |node| {
+            self.standing.reports().any(|(of, it)| of == node && it.end.index > 0 && !it.has_lost)
+        };
+        self.standing.is_polling()
+            && self.may_have_left(cx)
+            && self.standing.waiting_for(members, cx.placement(self.shard)).is_empty()
+            && !members.is_quorum(has_log)
     }
 
     /// Has a directory of format 18, which counts without being named, named.

@@ -345,7 +345,7 @@ impl Replica {
         let members = &self.state.members;
         let role = match self.raft.raft.state {
             _ if self.standing.disk == DiskStanding::Stranded => Role::Stranded,
-            _ if self.awaits_recovery(cx) => Role::Stranded,
+            _ if self.awaits_recovery(cx) || self.awaits_leader_in_vain(cx) => Role::Stranded,
             _ if !self.standing.is_cleared() => Role::Returning,
             _ if self.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,

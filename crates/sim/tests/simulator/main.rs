@@ -1,5 +1,6 @@
 //! The simulator's tests: a fixed sample of seeds, the planted bugs, and the scripted scenarios.
 
+mod asked_back;
 mod awaited_input;
 mod backups;
 mod barriers;

@@ -101,3 +101,38 @@ fn no_order_of_missed_and_late_mounts_loses_a_record_or_needs_an_operators_word(
     }
     assert!(coverage.count("enrolling a disk") > 0, "{coverage}");
 }
+
+/// Moves the shard among two more nodes than it needs, while disks are swapped. It may stay stopped, so
+/// this checks only that no leader has fewer records than one before it.
+fn run_with_moves(replicas: u32, seed: u64) -> u64 {
+    let shape = Shape { nodes: replicas + 2, shards: 1, replicas };
+    let stage = Stage::around(World::new(shape, seed));
+    let mut site = Site { stage, rng: SmallRng::seed_from_u64(seed), shelves: BTreeMap::new() };
+    let mut committed = 0;
+    for _ in 0..30 {
+        let node = site.any_node();
+        let mut wanted = site.stage.topology().shards[&HOME].replicas.clone();
+        if !wanted.contains(&node) && site.rng.random() {
+            wanted[site.rng.random_range(0..replicas as usize)] = node;
+            site.stage.begin_move(&wanted);
+        } else {
+            site.swap_disk(node, true);
+        }
+        let (producer, until) = (site.stage.user(), site.stage.now() + ms(2000));
+        site.stage.client(producer).publish(&[((ORDERS, 1, 20), None)]);
+        site.stage.wait_for("two seconds to pass", |it| it.now() >= until);
+        site.stage.kill(producer);
+        let leader = site.stage.leader(HOME).and_then(|it| site.stage.replica(it, HOME));
+        if let Some(leader) = leader.filter(|it| it.last_applied.end.term == it.term) {
+            assert!(leader.counters.records >= committed, "{replicas} replicas, seed {seed}");
+            committed = leader.counters.records;
+        }
+    }
+    committed
+}
+
+#[test]
+fn nor_does_one_lose_a_record_while_replicas_leave_and_are_asked_back() {
+    let runs = (0..60).map(|seed| run_with_moves(if seed % 2 == 0 { 1 } else { 3 }, seed));
+    assert!(runs.sum::<u64>() > 600, "the shard has hardly served");
+}
