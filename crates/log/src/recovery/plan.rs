@@ -245,13 +245,17 @@ fn newest_topology(surveys: &[Survey]) -> Option<&Topology> {
     all.clone().max_by_key(|it| (backers(it), it.version))
 }
 
-/// Offsets jump by this time, so it must rise even if a power cut has set every clock back.
+/// Offsets jump by this time, so it must rise even if a power cut has set every clock back. It goes
+/// by a clock that is ahead only if most are, or a later restore would give out lower offsets.
 fn time_ms(surveys: &[Survey]) -> u64 {
     let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.wall_ms));
     clocks.sort_unstable();
     let earlier = surveys.iter().flat_map(|it| &it.recoveries).map(|it| it.at_ms);
     let logged = surveys.iter().flat_map(|it| &it.logs).map(|it| it.logged_ms);
-    earlier.chain(logged).map(|ms| ms.saturating_add(1)).fold(clocks[clocks.len() / 2], u64::max)
+    earlier
+        .chain(logged)
+        .map(|ms| ms.saturating_add(1))
+        .fold(clocks[(clocks.len() - 1) / 2], u64::max)
 }
 
 fn lost_slices(answers: &[Answer]) -> Option<Vec<SliceRange>> {

@@ -178,3 +178,15 @@ fn offsets_jump_even_if_the_power_cut_has_set_every_clock_back_by_decades() {
     stage.recover();
     assert!(tagline_log::offset_floor(stage.recoveries()[0].at_ms) > 1 << 40);
 }
+
+/// A later restore jumps by the right time, and would otherwise go back to offsets that consumers are past.
+#[test]
+fn offsets_do_not_jump_by_a_clock_that_only_one_of_two_survivors_has_ahead() {
+    let mut stage = Stage::group(3);
+    save_once(&mut stage);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.set_clock(NODES[1], 8 * 3_600_000);
+    start(&mut stage, &NODES[..2]);
+    stage.recover();
+    assert!(stage.recoveries()[0].at_ms <= stage.node(KEEPER).unwrap().survey().wall_ms);
+}
