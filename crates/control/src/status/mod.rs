@@ -5,6 +5,7 @@ mod disks;
 mod halts;
 mod inputs;
 mod losses;
+mod lost_moves;
 mod stalls;
 mod stops;
 mod survey;

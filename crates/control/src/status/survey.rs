@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::{join, join3};
 use futures::stream::FuturesUnordered;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId, Topology};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
     JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, certificates, halts, losses,
-    stops,
+    lost_moves, stops,
 };
 use crate::protocol::Sightings;
 use crate::{
@@ -51,7 +51,9 @@ impl Admin {
         // If the time runs out, the tasks' own word stands.
         let now_ms = timeout_at(deadline, status.log_time_ms(&client));
         let lags = timeout_at(deadline, status.judge_by_log(&client, &catalog));
-        let (now_ms, _) = join(now_ms, lags).await;
+        let lost_moves = timeout_at(deadline, lost_moves::warnings(&client, &catalog));
+        let (now_ms, _, lost_moves) = join3(now_ms, lags, lost_moves).await;
+        status.warnings.extend(lost_moves.unwrap_or_default());
         status.judge_inputs(now_ms.ok().flatten());
         status
     }
