@@ -35,6 +35,8 @@ majority of those same disks, or of disks whose enrolment is in its uncommitted 
 has the entry, and refuses. That holds for any choice of present and absent disks. If most of the named disks are absent, nobody is elected, nobody
 is enrolled, and the shard stops until they are back.
 
+That takes disks which keep their entries, and a node that leaves a shard deletes them. So once a shard has moved, an empty replica [waits for a leader](reviews/disk-identity-and-recovery.md).
+
 A leader proposes one enrolment at a time. So after a power cut, when nobody remembers what had committed, at most one disk is in doubt, and the others can decide.
 
 ## Is its history current?

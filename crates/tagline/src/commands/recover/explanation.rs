@@ -126,7 +126,8 @@ fn consequences(plan: &Plan) -> String {
         text += &format!(
             "\n- These nodes' disks are banned: {}. The nodes can return only on empty folders.\n\
              - If such a node is still running, it halts at its first contact with the recovered \
-             cluster. Whatever it acknowledges before then is lost too, so make sure that it is off.",
+             cluster. Whatever it acknowledges before then is lost too, so make sure that it is off, \
+             and empty its folder before it starts again.",
             list(plan.lost_nodes())
         );
     }
