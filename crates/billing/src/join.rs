@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    AgedTimers, Birth, Chores, Either, Expiring, Out, Packed, Process, Side, State, Time, millis,
+    AgedTimers, Chores, Either, Expiring, Out, Packed, Process, Side, State, Time, millis,
 };
 
 use crate::events::{Click, Id, Impression};
@@ -118,7 +118,7 @@ impl Join {
             self.waiting.mark_duplicates(id, times, overdue);
         } else if let Some(click) = self.waiting.charge_first(id, times, overdue) {
             charge(id, held, click, out);
-            self.release(id, out);
+            self.release_and_rearm(id, out);
         }
     }
 
@@ -174,11 +174,12 @@ impl Join {
         self.releases.add(id, Time::MIN);
     }
 
-    fn release_overdue(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+    /// The same, and sets the deadline of the click that is then first, since that may have fired already:
+    /// under a shorter grace, or for version 1, which had no grace and no skew.
+    fn release_and_rearm(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         self.release(id, out);
-        // A click from version 1 has no birth, and its deadline has not waited for the grace or the skew.
-        if let Some(click) = self.waiting.first(id).filter(|it| it.birth == Birth::default()) {
-            self.set_deadline(id, &click);
+        if let Some(click) = self.waiting.first(id) {
+            self.deadlines.set_from(id, click.ts + self.skew + 1, click.birth);
         }
     }
 }
@@ -214,10 +215,10 @@ impl Process for Join {
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        self.release_overdue(id, out);
+        self.release_and_rearm(id, out);
     }
 
     fn on_chore(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        self.release_overdue(id, out);
+        self.release_and_rearm(id, out);
     }
 }

@@ -216,3 +216,48 @@ fn a_new_grace_applies_to_what_is_already_held() {
     set_grace(&mut site, "1m");
     assert_eq!(site.outcomes(), [0, 1]);
 }
+
+/// The grace ends while every producer is silent, and an operator then makes it three hours.
+fn lengthen_grace_in_silence(site: &mut Site) {
+    site.job.pass_age(Duration::from_hours(2));
+    site.job.run();
+    site.now += 2 * HOUR;
+    site.job.upgrade_with(BILLING, &[("grace", "3h")]).unwrap();
+    site.wait(MINUTE);
+}
+
+#[test]
+fn a_click_that_had_outlived_a_shorter_grace_gets_its_row_when_the_longer_one_ends() {
+    let mut site = Site::new();
+    site.click("lost", site.now);
+    lengthen_grace_in_silence(&mut site);
+    assert_eq!(site.outcomes(), [0, 0]);
+    site.job.crash();
+    site.wait(59 * MINUTE + 30 * SECOND);
+    assert_eq!(site.outcomes(), [0, 1]);
+}
+
+#[test]
+fn a_click_that_was_only_behind_another_gets_its_row_when_a_longer_grace_ends() {
+    for is_first_charged in [false, true] {
+        let mut site = Site::new();
+        site.click("i", START + HOUR);
+        site.wait(10 * MINUTE);
+        site.click("i", START);
+        lengthen_grace_in_silence(&mut site);
+        if is_first_charged {
+            site.impression("i", START + HOUR);
+        }
+        (0..60).for_each(|_| site.wait(MINUTE));
+        assert_eq!(site.outcomes(), if is_first_charged { [1, 1] } else { [0, 2] });
+    }
+}
+
+#[test]
+fn an_impression_that_had_outlived_a_shorter_grace_is_held_for_the_longer_one() {
+    let mut site = Site::new();
+    site.impression("shown", START);
+    lengthen_grace_in_silence(&mut site);
+    site.click("shown", START);
+    assert_eq!(site.outcomes(), [1, 0]);
+}

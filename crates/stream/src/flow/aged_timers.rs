@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Grace, Moment};
+use crate::state::{Agenda, Grace, Moment};
 use crate::{Key, Queues, Time, Timers};
 
 /// The key of the only queue.
@@ -38,6 +38,15 @@ impl<K: Key> AgedTimers<K> {
         young.next_birth = young.next_birth.min(birth);
     }
 
+    /// The same for something that was born earlier. Such a timer stays in memory, and setting it twice
+    /// is the same as once.
+    ///
+    /// A timer that is old enough does not wait again if an upgrade then lengthens the grace. Use this
+    /// when a timer has fired for something that is not before [`AgedTimers::grace_start`].
+    pub fn set_from(&mut self, key: &K, time: Time, birth: Birth) {
+        self.0.borrow().backdated.borrow_mut().entry(birth.0, &(key.clone(), time));
+    }
+
     /// The watermark that these timers follow.
     pub fn watermark(&self) -> Time {
         self.0.borrow().timers.watermark()
@@ -52,6 +61,8 @@ impl<K: Key> AgedTimers<K> {
 /// The aged timers that are not old enough yet.
 pub(super) struct YoungTimers<K> {
     queue: Queues<u8, (Birth, K, Time)>,
+    /// Those that were not set in the order of their births, each under its birth.
+    pub backdated: Rc<RefCell<Agenda<(K, Time), ()>>>,
     timers: Timers<K>,
     grace: Grace,
     moment: Rc<Cell<Moment>>,
@@ -68,7 +79,8 @@ impl<K: Key> YoungTimers<K> {
         moment: Rc<Cell<Moment>>,
     ) -> Self {
         let [grace_start, next_birth] = [Birth(Time::MIN); 2];
-        Self { queue, timers, grace, moment, grace_start, next_birth }
+        let backdated = Rc::new(RefCell::new(Agenda::new()));
+        Self { queue, backdated, timers, grace, moment, grace_start, next_birth }
     }
 
     /// Takes the lane's settled age, and says whether the first timer is old enough at that.
@@ -79,12 +91,20 @@ impl<K: Key> YoungTimers<K> {
             let front = self.queue.numbers(&ONLY).start;
             self.next_birth = self.queue.get(&ONLY, front).map_or(Birth(Time::MAX), |it| it.0);
         }
-        self.next_birth < self.grace_start
+        self.next_birth < self.grace_start || self.has_old_backdated()
+    }
+
+    #[inline]
+    fn has_old_backdated(&self) -> bool {
+        self.backdated.borrow().due_by(self.grace_start.0.saturating_sub(1)).is_some()
     }
 
     /// Leaves the first timer to the watermark, if it is old enough. Says whether it was.
     pub fn promote(&mut self) -> bool {
         let old = self.queue.pop_if(&ONLY, |(birth, ..)| *birth < self.grace_start);
-        old.map(|(_, key, time)| self.timers.set(&key, time)).is_some()
+        old.map(|(_, key, time)| (key, time))
+            .or_else(|| self.has_old_backdated().then(|| self.backdated.borrow_mut().pop().0))
+            .map(|(key, time)| self.timers.set(&key, time))
+            .is_some()
     }
 }

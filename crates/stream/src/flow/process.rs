@@ -226,6 +226,8 @@ impl<K: Key> State<K> {
         self.graph.borrow_mut().read_age(self.stage);
         let grace = self.graph.borrow().grace.clone();
         let young = YoungTimers::new(self.queues(name), timers, grace, self.moment.clone());
+        let (name, agenda) = (format!("{name} backdated"), young.backdated.clone());
+        self.keep::<(K, Time), ()>("timers", &name, agenda.clone(), Agenda::view(agenda));
         let young = Rc::new(RefCell::new(young));
         self.young_timers.push(young.clone());
         AgedTimers(young)

@@ -68,6 +68,13 @@ impl Arena {
         self.clocks.least_age()
     }
 
+    /// The least birth of an entry that is too young to go. It is below the cutoff's for a while after
+    /// the grace has been lengthened.
+    #[inline]
+    pub fn young_from(&self) -> Time {
+        self.clocks.age.saturating_sub(self.least_age())
+    }
+
     /// The birth to give an entry whose event was logged at this age.
     #[inline]
     pub fn birth(&self, logged: Time) -> Time {
