@@ -35,7 +35,7 @@ from each summary until all shards have reached it, with the code that already s
 too early. That is rare enough that `tests/simulator/barriers.rs` plays the scene out.
 
 The first design bounded only how far age may count. That is half of it. A receiver that is an hour behind its sender would date a forwarded impression an hour too early,
-and let it go before its click. So each item carries its sender's age. The price is that such a receiver holds its own backlog longer too. Taking out either half fails
+and let it go before its click. So each item carries its sender's age. The price is that such a receiver holds the impressions of its own backlog longer too, though [not its clicks](reviews/billing-by-age.md). Taking out either half fails
 the test of age in `tests/jobs/forwarding.rs`.
 
 Events do not wait for summaries, so the order of a timer and of the events after its time now depends on timing. A shuffle's sorter would fix that order, at the price of 0.4 s for every event.

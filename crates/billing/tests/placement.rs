@@ -108,3 +108,24 @@ fn a_misplaced_click_gets_its_row_in_its_own_partition_after_the_grace_and_withi
         assert_eq!(rows_after(30), [partitioner.partition(b"lost", PARTITIONS)]);
     }
 }
+
+/// Tasks read a backlog at different speeds, and so forward events from far ahead to each other.
+#[test]
+fn a_job_that_has_caught_up_has_settled_every_click_whose_grace_ended_while_it_was_stopped() {
+    for seed in 0..10 {
+        let mut cluster = Scheduler::new(start(Partitioner::Murmur2, 7), seed, 20);
+        let job = cluster.job();
+        heartbeats(job, START + 60_000);
+        for number in 0..100 * PARTITIONS {
+            let click = json!({"impression_id": number, "click_id": "c", "ts": START});
+            send(job, "clicks", number % PARTITIONS, &click);
+            if number % PARTITIONS == PARTITIONS - 1 {
+                job.pass_age(Duration::from_secs(1));
+            }
+        }
+        cluster.run(300 * seed as u32);
+        let rows = cluster.drained().take::<Value>("unbilled").len() as u32;
+        // The clicks of 90 s are past their grace. Rule 6 allows a row 30 s, and this allows it 5 s.
+        assert!((85 * PARTITIONS..=90 * PARTITIONS).contains(&rows), "seed {seed}: {rows} rows");
+    }
+}

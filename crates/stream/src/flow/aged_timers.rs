@@ -1,7 +1,7 @@
 //! Timers that wait for age as well as for the watermark.
 //!
-//! Births only rise, so such timers first wait in a queue, which can overflow to disk. Each becomes a
-//! plain timer once it is old enough.
+//! Such timers first wait in queues, which can overflow to disk. Each becomes a plain timer once it is
+//! old enough. Forwarded events do not come in the order of their births, so each period of age has a queue.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::state::{Agenda, Grace, Moment};
 use crate::{Key, Queues, Time, Timers};
 
-/// The key of the only queue.
-const ONLY: u8 = 0;
+/// The length of a period. A timer may wait up to this long behind one that was born after it.
+const PERIOD_MS: Time = 4_000;
 
-/// When a record was logged, by the clock that measures its age. Later records have no lesser birth.
+/// When a record was logged, by the clock that measures its age.
 ///
 /// The default is the start of the job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,8 +33,12 @@ impl<K: Key> AgedTimers<K> {
     /// [`AgedTimers::grace_start`]. A timer that is set twice may fire twice.
     pub fn set(&mut self, key: &K, time: Time) {
         let young = &mut *self.0.borrow_mut();
-        let birth = Birth(young.moment.get().logged);
-        young.queue.push(&ONLY, (birth, key.clone(), time));
+        let birth = Birth(young.moment.get().birth);
+        let period = birth.0 / PERIOD_MS;
+        if young.queues.numbers(&period).is_empty() {
+            young.periods.borrow_mut().entry(period, &());
+        }
+        young.queues.push(&period, (birth, key.clone(), time));
         young.next_birth = young.next_birth.min(birth);
     }
 
@@ -60,8 +64,10 @@ impl<K: Key> AgedTimers<K> {
 
 /// The aged timers that are not old enough yet.
 pub(super) struct YoungTimers<K> {
-    queue: Queues<u8, (Birth, K, Time)>,
-    /// Those that were not set in the order of their births, each under its birth.
+    queues: Queues<Time, (Birth, K, Time)>,
+    /// The periods whose queues are not empty.
+    pub periods: Rc<RefCell<Agenda<(), ()>>>,
+    /// Those of [`AgedTimers::set_from`], each under its birth.
     pub backdated: Rc<RefCell<Agenda<(K, Time), ()>>>,
     timers: Timers<K>,
     grace: Grace,
@@ -73,14 +79,15 @@ pub(super) struct YoungTimers<K> {
 
 impl<K: Key> YoungTimers<K> {
     pub fn new(
-        queue: Queues<u8, (Birth, K, Time)>,
+        queues: Queues<Time, (Birth, K, Time)>,
         timers: Timers<K>,
         grace: Grace,
         moment: Rc<Cell<Moment>>,
     ) -> Self {
         let [grace_start, next_birth] = [Birth(Time::MIN); 2];
         let backdated = Rc::new(RefCell::new(Agenda::new()));
-        Self { queue, backdated, timers, grace, moment, grace_start, next_birth }
+        let periods = Rc::new(RefCell::new(Agenda::new()));
+        Self { queues, periods, backdated, timers, grace, moment, grace_start, next_birth }
     }
 
     /// Takes the lane's settled age, and says whether the first timer is old enough at that.
@@ -88,10 +95,25 @@ impl<K: Key> YoungTimers<K> {
     pub fn poll(&mut self, age: Time) -> bool {
         self.grace_start = Birth(age.saturating_sub(self.grace.get()));
         if self.next_birth < self.grace_start {
-            let front = self.queue.numbers(&ONLY).start;
-            self.next_birth = self.queue.get(&ONLY, front).map_or(Birth(Time::MAX), |it| it.0);
+            self.next_birth = self.first_birth().unwrap_or(Birth(Time::MAX));
         }
         self.next_birth < self.grace_start || self.has_old_backdated()
+    }
+
+    fn first_birth(&mut self) -> Option<Birth> {
+        let period = self.periods.borrow().due_by(Time::MAX)?;
+        let front = self.queues.numbers(&period).start;
+        self.queues.get(&period, front).map(|it| it.0)
+    }
+
+    fn pop_old(&mut self) -> Option<(K, Time)> {
+        let period = self.periods.borrow().due_by(Time::MAX)?;
+        let (_, key, time) =
+            self.queues.pop_if(&period, |(birth, ..)| *birth < self.grace_start)?;
+        if self.queues.numbers(&period).is_empty() {
+            self.periods.borrow_mut().pop();
+        }
+        Some((key, time))
     }
 
     #[inline]
@@ -101,8 +123,7 @@ impl<K: Key> YoungTimers<K> {
 
     /// Leaves the first timer to the watermark, if it is old enough. Says whether it was.
     pub fn promote(&mut self) -> bool {
-        let old = self.queue.pop_if(&ONLY, |(birth, ..)| *birth < self.grace_start);
-        old.map(|(_, key, time)| (key, time))
+        self.pop_old()
             .or_else(|| self.has_old_backdated().then(|| self.backdated.borrow_mut().pop().0))
             .map(|(key, time)| self.timers.set(&key, time))
             .is_some()

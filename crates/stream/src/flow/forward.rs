@@ -55,7 +55,7 @@ pub(crate) struct Route {
 pub(crate) struct ItemHeader {
     pub partition: u32,
     pub kind: ItemKind,
-    /// Its sender's [`Age::logged`](crate::state::Age::logged).
+    /// Its [birth](Step::birth).
     pub logged: Time,
 }
 
@@ -132,7 +132,7 @@ impl<T: Data> Stream<T> {
         let outlet = next.outlet.clone();
         let deliver = move |step: &mut Step, partition, stamp: Option<Time>, event| match stamp {
             _ if partition != step.outbox.lane() => {
-                let header = ItemHeader { partition, kind, logged: step.age.logged };
+                let header = ItemHeader { partition, kind, logged: step.birth() };
                 send(step, header, stamp, &codec, &event);
             }
             Some(stamp) => step.with_row_stamp(stamp, |step| outlet.push(step, event)),

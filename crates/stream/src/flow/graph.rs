@@ -64,6 +64,13 @@ impl Step {
         clock.get().max(self.origin.and_then(|origin| origin.stamp).unwrap_or(self.row_stamp))
     }
 
+    /// The age by which the event was logged. [`Age::logged`] never goes back, so it is far later than
+    /// this once a task that is ahead has forwarded anything.
+    #[inline]
+    pub fn birth(&self) -> Time {
+        self.origin.and_then(|origin| origin.birth).unwrap_or(self.age.logged)
+    }
+
     /// Takes fuel for one piece of work. If the turn is over, asks for another instead.
     pub fn spend(&mut self, fuel: usize) -> bool {
         let may = self.fuel > 0 && !self.outbox.is_full();

@@ -75,7 +75,7 @@ impl<T> Out<'_, T> {
 
     /// When what is being handled was logged, by the clock that [aged timers](AgedTimers) follow.
     pub fn birth(&self) -> Birth {
-        Birth(self.step.age.logged)
+        Birth(self.step.birth())
     }
 
     /// The watermark of all the process's input, as of this very record or timer.
@@ -226,6 +226,8 @@ impl<K: Key> State<K> {
         self.graph.borrow_mut().read_age(self.stage);
         let grace = self.graph.borrow().grace.clone();
         let young = YoungTimers::new(self.queues(name), timers, grace, self.moment.clone());
+        let (periods, view) = (young.periods.clone(), Agenda::view(young.periods.clone()));
+        self.keep::<(), ()>("timers", &format!("{name} periods"), periods, view);
         let (name, agenda) = (format!("{name} backdated"), young.backdated.clone());
         self.keep::<(K, Time), ()>("timers", &name, agenda.clone(), Agenda::view(agenda));
         let young = Rc::new(RefCell::new(young));
@@ -312,7 +314,7 @@ impl<P: Process> Running<P> {
     /// Tells its stores what is about to be handled.
     #[inline]
     fn show_stores(&self, step: &Step) {
-        self.moment.set(Moment { time: step.time, logged: step.age.logged });
+        self.moment.set(Moment { time: step.time, logged: step.age.logged, birth: step.birth() });
     }
 
     /// Calls the process for something other than an event. All of its state must be here.

@@ -52,4 +52,6 @@ pub(crate) struct Moment {
     pub time: Time,
     /// See [`Age::logged`].
     pub logged: Time,
+    /// See [`Step::birth`](crate::flow::Step::birth).
+    pub birth: Time,
 }

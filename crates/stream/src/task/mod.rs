@@ -115,6 +115,15 @@ pub(crate) struct Origin {
     /// The [stamp](Step::stamp) that it brought through a shuffle.
     #[serde(skip)]
     pub stamp: Option<Time>,
+    /// Its [birth](Step::birth), unless it has come through a shuffle.
+    #[serde(skip)]
+    pub birth: Option<Time>,
+}
+
+impl Origin {
+    fn new(tag: Tag, shard: ShardId, offset: u64) -> Self {
+        Self { tag, shard, offset, record: None, stamp: None, birth: None }
+    }
 }
 
 /// One record of a stream that the job reads.

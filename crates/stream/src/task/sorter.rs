@@ -247,8 +247,7 @@ mod tests {
         };
         let graph = Definition::new("late", define).build(&Params::new()).unwrap();
         let (mut sorter, shard) = (Sorter::new(&graph, vec![0]), ShardId::CONTROL);
-        let origin =
-            Origin { tag: Tag::local(shard, 1, 0), shard, offset: 0, record: None, stamp: None };
+        let origin = Origin::new(Tag::local(shard, 1, 0), shard, 0);
         sorter.announced(0).unwrap().raise(5);
         sorter.add((0, 1), &[(0, Time::MAX)], (0, b"event"), origin);
         sorter.announced(0).unwrap().raise(6);

@@ -158,11 +158,11 @@ impl Task {
         let fuel = std::mem::replace(&mut step.fuel, allowance);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
         let (mut uncapped, is_disproved) = (None, self.probation.is_disproved(slice));
-        step.origin = Some(Origin { tag, shard, offset, record: None, stamp: None });
+        step.origin = Some(Origin::new(tag, shard, offset));
         match input {
             Input::Source { inlet, .. } => {
                 lane.show_source_clocks(step);
-                let graph = &mut lane.graph;
+                let (graph, birth) = (&mut lane.graph, Some(self.aging.birth()));
                 let (partition, logged) = (tag.index(), mark.logged_ms as Time);
                 let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
                 records
@@ -171,7 +171,7 @@ impl Task {
                     .try_for_each(|it| it.map(drop))?;
                 while offset < end && !step.outbox.is_full() && settle(graph, step) {
                     let record = Some(StreamRecord { inlet: inlet as u32, partition, offset });
-                    step.origin = Some(Origin { tag, shard, offset, record, stamp: None });
+                    step.origin = Some(Origin { record, birth, ..Origin::new(tag, shard, offset) });
                     let record = records.next().ok_or(Fault::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
                     let cap = Cap::new(&mark, record.timestamp_ms).disproved(is_disproved);
@@ -187,8 +187,7 @@ impl Task {
                 uncapped = graph.inlets[inlet].held_back_from();
             }
             Input::Events { shuffle, .. } => {
-                let origin =
-                    |taken| Origin { tag, shard, offset: start + taken, record: None, stamp: None };
+                let origin = |taken| Origin::new(tag, shard, start + taken);
                 let admit = |taken| (start + taken < end).then(|| origin(taken));
                 let (items, skip) = ((shuffle, &slice.data[..]), start - mark.offset);
                 offset += lane.receive(step, &mut self.gatherers, items, skip, admit)?;

@@ -70,6 +70,11 @@ impl Aging {
         [self.saved.store(), self.senders.store()]
     }
 
+    /// The next record of the task's own partitions was logged no later than this.
+    pub fn birth(&self) -> Time {
+        self.ticks.bound
+    }
+
     /// The tags in which it tells later stages its age.
     pub fn destinations(&self) -> impl Iterator<Item = Tag> {
         self.announcers.iter().map(|announcer| announcer.tag)

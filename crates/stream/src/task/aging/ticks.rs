@@ -22,7 +22,7 @@ type Passed = (Time, Stamp);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Ticks {
     /// The greatest [`Reading::bound_ms`].
-    bound: Time,
+    pub bound: Time,
     /// The last tick from each shard in the ordered feed. Each follows all records before it.
     ordered: BTreeMap<ShardId, Passed>,
     /// The same for the feed that runs ahead, where each follows only its own shard's records.

@@ -273,7 +273,7 @@ fn receive_items(
         if step.outbox.is_full() || !settle(&lane.graph, step) {
             return Ok(offset - start);
         }
-        step.origin = Some(Origin { tag, shard, offset, record: None, stamp: None });
+        step.origin = Some(Origin { birth: Some(logged), ..Origin::new(tag, shard, offset) });
         // An event brings its own time.
         step.time = slice.mark.logged_ms as Time;
         receive(Some(step), &mut items)?;
