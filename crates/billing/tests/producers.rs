@@ -261,3 +261,15 @@ fn an_impression_that_had_outlived_a_shorter_grace_is_held_for_the_longer_one() 
     site.click("shown", START);
     assert_eq!(site.outcomes(), [1, 0]);
 }
+
+#[test]
+fn a_longer_grace_holds_each_impression_by_its_own_age_and_not_by_that_of_an_older_one() {
+    let mut site = Site::new();
+    site.impression("prompt", START);
+    site.wait(9 * MINUTE);
+    site.impression("slow", START);
+    lengthen_grace_in_silence(&mut site);
+    site.wait(69 * MINUTE);
+    site.click("slow", START);
+    assert_eq!(site.outcomes(), [1, 0]);
+}

@@ -31,7 +31,7 @@ pub(crate) struct Offer {
 pub(crate) struct Floor {
     arena: Rc<RefCell<Arena>>,
     pub offers: Table<OfferKey, Offer>,
-    /// No offer becomes old enough until [`Arena::young_from`] is above this.
+    /// No offer becomes old enough until the cutoff's birth is above this.
     next_born: Time,
     /// None that is old enough is passed until the watermark is above this.
     next_expiry: Time,
@@ -65,8 +65,8 @@ impl Floor {
     #[inline]
     pub fn advance(&mut self) {
         let mut arena = self.arena.borrow_mut();
-        let (born, watermark) = (arena.young_from(), arena.watermark());
-        if born <= self.next_born && watermark <= self.next_expiry {
+        let (born, watermark) = (arena.cutoff().born, arena.watermark());
+        if born <= self.next_born && watermark <= self.next_expiry || arena.is_cutoff_early() {
             return;
         }
         let (mut due, mut next_born, mut next_expiry) = (Vec::new(), Time::MAX, Time::MAX);

@@ -68,11 +68,11 @@ impl Arena {
         self.clocks.least_age()
     }
 
-    /// The least birth of an entry that is too young to go. It is below the cutoff's for a while after
-    /// the grace has been lengthened.
+    /// Whether the cutoff has passed births that are too young, as it has for a while after the grace
+    /// is lengthened. Only their expiries then hold those entries.
     #[inline]
-    pub fn young_from(&self) -> Time {
-        self.clocks.age.saturating_sub(self.least_age())
+    pub fn is_cutoff_early(&self) -> bool {
+        self.clocks.cutoff.born > self.clocks.age.saturating_sub(self.least_age())
     }
 
     /// The birth to give an entry whose event was logged at this age.
