@@ -106,3 +106,13 @@ fn a_jump_of_the_workers_clock_does_not_let_a_leap_of_the_nodes_through() {
     click(&mut job, "right", NOW + 10_000);
     assert_eq!([count(&mut job, "charges"), count(&mut job, "unbilled")], [2, 0]);
 }
+
+/// Until the clocks go back, if they ever do, the log of an outage is the same as that of a leap.
+#[test]
+#[should_panic(expected = "the row is later than rule 6 allows")]
+fn known_issue_a_click_is_settled_on_time_after_a_long_outage() {
+    let mut job = after_an_outage();
+    beat(&mut job, NOW + LEAP + 15_000);
+    job.idle(30 + 3600 / 20);
+    assert_eq!(count(&mut job, "unbilled"), 1, "the row is later than rule 6 allows");
+}
