@@ -82,7 +82,7 @@ impl Evidence {
         let (Target::Partition(tag), Some(offset)) = (write.target, write.offset) else {
             return None;
         };
-        (!self.kept.get(&tag)?.contains(&offset)).then_some((tag, offset))
+        (!self.kept.get(&tag)?.0.contains(&offset)).then_some((tag, offset))
     }
 
     /// Whether every catalog that may have been in force while the write was under way forbids it.
@@ -119,7 +119,7 @@ impl Evidence {
 /// Size alone never takes a partition's last record, so each may have one too many.
 pub(super) fn is_within_limits(catalog: &Catalog, kept: &Kept) -> bool {
     catalog.streams.values().all(|stream| {
-        let records: u64 = stream.tags().map(|tag| kept[&tag].end - kept[&tag].start).sum();
+        let records: u64 = stream.tags().map(|tag| kept[&tag].1).sum();
         let bytes = records.saturating_sub(stream.partitions().into()) * RECORD_BYTES;
         (records == 0 || stream.retention.ms.is_none_or(|ms| ms >= FOR_EVER_MS))
             && stream.retention.stream_bytes.is_none_or(|limit| bytes <= limit)

@@ -32,8 +32,9 @@ pub(super) enum Target {
     Task(JobId, ShardId, WriterId),
 }
 
-/// The offsets that each partition of the catalog's streams still has.
-pub(super) type Kept = BTreeMap<Tag, std::ops::Range<u64>>;
+/// The offsets that each partition of the catalog's streams still has, and how many records those are.
+/// A recovery skips offsets.
+pub(super) type Kept = BTreeMap<Tag, (std::ops::Range<u64>, u64)>;
 
 pub(super) struct StaleWriter {
     pub writes: Vec<Write>,
@@ -44,7 +45,7 @@ pub(super) struct StaleWriter {
     open: BTreeMap<CallId, usize>,
     questions: BTreeMap<CallId, Tag>,
     /// Where each partition starts and ends, as far as the survey has got.
-    bounds: Option<BTreeMap<Tag, (u64, u64)>>,
+    bounds: Option<BTreeMap<Tag, (u64, u64, tagline_log::OffsetGaps)>>,
 }
 
 impl StaleWriter {
@@ -94,7 +95,11 @@ impl StaleWriter {
             }
         }
         let bounds = self.bounds.replace(BTreeMap::new())?.into_iter();
-        Some(bounds.map(|(tag, (start, end))| (tag, start.min(end)..end)).collect())
+        Some(
+            bounds
+                .map(|(tag, (start, end, gaps))| (tag, (start..end, gaps.count(start..end))))
+                .collect(),
+        )
     }
 }
 
@@ -117,10 +122,13 @@ impl Program for StaleWriter {
                     other => other.ok().map(|_| 0),
                 };
             } else if let Some(tag) = self.questions.remove(&call) {
-                let (start, end) = self.bounds.get_or_insert_default().entry(tag).or_default();
+                let (start, end, gaps) =
+                    self.bounds.get_or_insert_default().entry(tag).or_default();
                 match result.expect("a question is asked until it is answered") {
                     Answer::Found(first) => *start = first.map_or(u64::MAX, |it| it.offset),
-                    Answer::Tags(infos) => *end = infos[0].end_offset(),
+                    Answer::Tags(infos) => {
+                        (*end, *gaps) = (infos[0].end_offset(), infos[0].gaps.clone())
+                    }
                     other => unreachable!("{other:?} answered a survey"),
                 }
             }
