@@ -74,3 +74,9 @@ and billing's Bloom filters for repeats. A silent partition now costs state inst
 
 `Source::steady` and the 30 s wait after a clock jump stay. They protect windows and plain timers, which do not wait for age. Billing also needs `steady`: without it, a jump of all
 clocks could lift the floor below which impressions are refused into the future.
+
+## Age across a shuffle came late
+
+`simulate age --seed 153199652765739` waited over 30 s for timers behind a shuffle. Nothing was stuck. The job had counted as idle, so its last records were dated up to 13.5 s ahead,
+and the shuffle added its grain of 4 s twice: once to each birth, and once to the age that it announced. The grain is now 2 s, which doubles those slices for jobs that keep aged state
+after a shuffle. Billing has none.

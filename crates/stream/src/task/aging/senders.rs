@@ -18,7 +18,7 @@ use crate::task::sorter::Sorter;
 use crate::{Table, Time};
 
 /// How much age passes between a sender's slices. Each goes to every receiver, and costs a commit.
-const GRAIN_MS: Time = 4_000;
+const GRAIN_MS: Time = 2_000;
 
 /// One task's age for one shuffle. It is not saved: a new instance just says it again.
 pub(super) struct AgeAnnouncer {
