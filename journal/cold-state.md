@@ -38,6 +38,16 @@ The figures are for each entry that is held, cold or not.
 
 The times are from the first version, on a machine with a load of 46 on 32 cores, and leave out the network. Later runs of the last row took 527 to 875 ms.
 
+## On a whole cluster
+
+At 500,000 events/s, workers peaked at 1.50 GiB with a grace of ten minutes, and at 1.19 GiB with ten seconds. Every answer was right. [The benchmarks](../docs/benchmarks.md#a-long-grace) have the runs.
+
+Two earlier tries, on a machine with a load of over 100, ended after about 520 and 590 s, when the bids' producers were 90 s behind. The checker counts that as a violation, and found no other.
+We put it down to that load. Workers had reached 1.60 and 1.76 GiB by then, with tasks being taken over in at least the second, against 1.23 GiB for the short grace. So the margin is smaller under overload.
+
+At 2,000,000 events/s and a short grace, age, forwarding and this change together left CPU and charges' latency [level](../docs/benchmarks.md#this-release-against-the-last). We did not measure them apart.
+The latest `spend` row came after 4.2 to 4.4 s, where it had taken 2.6 to 3.0 s. We have not found why.
+
 ## A takeover still grows with the grace
 
 Seven times the keys take seven times the bytes, and about three to four times as long. We considered two ways to do better, and built neither.
