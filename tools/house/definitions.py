@@ -120,6 +120,7 @@ def run() -> set[str]:
         make_free("log/replica/intake", "Intake", method, {"&mut self": "intake: &mut Intake", "self": "intake"})
         substitute("log/replica/leader", rf"(\w+\.intake)\.{method}\(", rf"intake::{method}(&mut \1, ")
     substitute("log/replica/leader", HEADER, r"\1use super::intake;\n")
+    substitute("log/store/engine", r"(/// # use tagline_log::\{ClusterIdentity, )", r"\1Identity, ")
 
     workspace = Workspace()
     for source, target, names in MOVES:

@@ -22,7 +22,8 @@ def run() -> None:
     for module in workspace.modules.values():
         crate, is_test = module.file.parts[1], "tests" in module.name or "src" not in module.file.parts
         named[crate, is_test] |= set(re.findall(r"(?<![:.\w])(\w+)::", module.code))
-        named[crate, True] |= set(re.findall(r"//[/!] (?:# )?use (\w+)::", workspace.texts[module.file]))
+        # The examples in comments are tests too.
+        named[crate, True] |= set(re.findall(r"(?<=[^(`\w])(tagline_\w+)::", workspace.texts[module.file]))
 
     old = {file.parent.name: file.read_text() for file in Path("crates").glob("*/Cargo.toml")}
     shutil.rmtree("crates/control")

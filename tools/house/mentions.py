@@ -12,6 +12,26 @@ from rust import Name, item_end
 
 FORMATS = Path("crates/tagline/tests/format")
 
+# The new end of shapes.rs. An alias may now be in another crate than the types that mention it.
+SHAPES = """\
+/// A line for each encoded type, without the fields and variants that later formats have added, and
+/// for each alias that one of them mentions.
+pub fn shapes(format: u32) -> impl Iterator<Item = String> {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let items_of = |name| items(&crates.join(name).join("src")).into_iter().map(move |it| (name, it));
+    let items = Vec::from_iter(CRATES.into_iter().flat_map(items_of));
+    let shapes = Vec::from_iter(items.iter().filter_map(|(name, it)| Some(format!("{name}: {}", shape(it, format)?))));
+    let words = BTreeSet::from_iter(shapes.iter().flat_map(|it| it.split(|c: char| !c.is_alphanumeric())));
+    let aliases = items.iter().filter_map(|(name, item)| match item {
+        Item::Type(it) if words.contains(&*it.ident.to_string()) => {
+            Some(format!("{name}: {} is {}", it.ident, spell(&it.ty)))
+        }
+        _ => None,
+    });
+    Vec::from_iter(aliases).into_iter().chain(shapes)
+}
+"""
+
 
 def renamed_shape(line: str, paths: Paths) -> str:
     """A line of a recorded format, with only its crate and the names of its types changed."""
@@ -43,7 +63,8 @@ def update_formats(paths: Paths) -> None:
         return f"const CRATES: [&str; {len(names)}] = {names}".replace("'", '"')
 
     shapes = FORMATS / "shapes.rs"
-    shapes.write_text(re.sub(r"const CRATES: .*? =\s+\[([^]]*)\]", with_new_crates, shapes.read_text()))
+    text = re.sub(r"const CRATES: .*? =\s+\[([^]]*)\]", with_new_crates, shapes.read_text())
+    shapes.write_text(text[: text.index("/// A crate's encoded types")] + SHAPES)
 
 
 class Mentions:

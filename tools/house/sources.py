@@ -132,7 +132,7 @@ class Rewriter:
             if use := re.compile(r"(//[/!] (?:# )?)use (tagline_.*);").search(text, *comment.span()):
                 imports = [("", Leaf(self.paths.rewrite(outside, it.path), it.alias)) for it in leaves(use[2])]
                 if [leaf for _, leaf in imports] != list(leaves(use[2])):
-                    lines = spell_uses(imports).splitlines()
+                    lines = re.sub(r"\{([\w*]+)\}", r"\1", spell_uses(imports)).splitlines()
                     self.edits[file].append((*use.span(), "\n".join(use[1] + line for line in lines)))
 
     def visibility(self, new: Name, old: str | None) -> str:
