@@ -80,3 +80,5 @@ clocks could lift the floor below which impressions are refused into the future.
 `simulate age --seed 153199652765739` waited over 30 s for timers behind a shuffle. Nothing was stuck. The job had counted as idle, so its last records were dated up to 13.5 s ahead,
 and the shuffle added its grain of 4 s twice: once to each birth, and once to the age that it announced. The grain is now 2 s, which doubles those slices for jobs that keep aged state
 after a shuffle. Billing has none.
+
+That was not enough: seed 345156616570, one in 600, missed the limit too. The idle period counts four times in that wait, so it went from four seconds to three. That also gives rule 6 of billing more slack.

@@ -46,3 +46,8 @@ Two new tests expect a failure, and the README lists both as known issues: a rec
 | Age across a shuffle every 2 s | Sound. The product changed, and the simulator's limit did not. |
 
 The new field and the new stores change format 19 in place, so folders from earlier unreleased builds may not open.
+
+## After this review
+
+Two of 2,000 seeds of `simulate restore` never settled. A disk that a recovery had banned came back, and its node exited and asked to be emptied, as it should.
+The simulated operator emptied folders that were refused for other reasons, but not for this one, and now does. No check changed. Nobody has reviewed that.

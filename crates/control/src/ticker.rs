@@ -24,7 +24,7 @@ use crate::{Access, Catalog, Job, JobId};
 /// How often a driver calls [`Ticker::handle_tick`], and the time between a busy job's rounds.
 pub const PERIOD: Duration = Duration::from_secs(1);
 /// A job without input has a round only once in so many periods, so that its shards can rest.
-const IDLE_PERIODS: u64 = 4;
+const IDLE_PERIODS: u64 = 3;
 /// After so many rounds without input, a job is idle.
 const IDLE_AFTER_ROUNDS: u64 = 10;
 /// A round that comes later than this has waited for a shard, which producers did too.
