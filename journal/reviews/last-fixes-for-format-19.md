@@ -50,4 +50,4 @@ The new field and the new stores change format 19 in place, so folders from earl
 ## After this review
 
 Two of 2,000 seeds of `simulate restore` never settled. A disk that a recovery had banned came back, and its node exited and asked to be emptied, as it should.
-The simulated operator emptied folders that were refused for other reasons, but not for this one, and now does. No check changed. Nobody has reviewed that.
+The simulated operator emptied folders that were refused for other reasons, but not for this one, and now does. No check changed. The test that counts an idle job's ticks follows their new period of three seconds. Nobody has reviewed either change.

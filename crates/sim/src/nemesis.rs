@@ -171,6 +171,10 @@ impl Nemesis {
         }
         expect(world, "the cluster to recover", |world| {
             tend(self, world);
+            // Such a node exits, and tells the operator to do this.
+            for node in Vec::from_iter(world.nodes().filter(|&node| world.is_given_up(node))) {
+                world.disk(node).wipe();
+            }
             self.relent(world);
             if world.now() >= recover_from {
                 self.operator.recover_where_needed(world);

@@ -119,9 +119,8 @@ fn go_on(
 fn is_refused(world: &World, node: NodeId) -> bool {
     // The audit takes a replica that has been mended for a sign of a bug.
     let is_foreign = |it: &ReplicaStatus| !it.conflicts_with.is_empty() || it.mends > 0;
-    world.is_given_up(node)
-        || world.node(node).is_some_and(|node| {
-            node.topology().conflicts_with(world.topology())
-                || node.status().replicas.iter().any(is_foreign)
-        })
+    world.node(node).is_some_and(|node| {
+        node.topology().conflicts_with(world.topology())
+            || node.status().replicas.iter().any(is_foreign)
+    })
 }

@@ -112,7 +112,7 @@ fn a_producer_that_is_refused_for_its_clock_stops_age_only_while_no_other_is_tak
 }
 
 #[test]
-fn an_idle_job_has_a_quarter_of_the_ticks_and_each_bound_covers_the_next_three() {
+fn an_idle_job_has_a_third_of_the_ticks_and_each_bound_covers_the_next_three() {
     let mut scene = Scene::new();
     for pause in [9, 12, 15, 400] {
         let (stored, mut passed_ms) = (scene.stored.len(), 0);
@@ -121,7 +121,7 @@ fn an_idle_job_has_a_quarter_of_the_ticks_and_each_bound_covers_the_next_three()
             passed_ms += scene.run(seconds);
         }
         assert_eq!(passed_ms, 1000 * (pause + 10));
-        assert!(scene.stored.len() - stored <= 21 + pause as usize / 4);
+        assert!(scene.stored.len() - stored <= 21 + pause as usize / 3);
     }
     assert!(scene.stored.windows(4).all(|it| it[3].passed_ms <= it[0].bound_ms));
 }
