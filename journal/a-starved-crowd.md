@@ -30,7 +30,7 @@ Replacing those took 7.7 s. The node now reports both.
 3. **A limit on takeovers under way.** It slows the stampede, and a rack's recovery just as much.
 4. **Learn from the beats that do come.** After a failure the survivors are punctual. Under overload they are late too, and the slightly late ones are heard before
    the very late ones are overdue. So patience is three times the lateness of any two workers, up to 8 s, and halves each ten seconds. Evening out and building
-   standbys wait four patiences. Only this one was built (`controller/patience.rs`).
+   standbys wait four patiences. Only this one was built (`controller/src/heartbeat_timeout.rs`).
 
 In the simulator, each of 60 workers runs for 10 ms and then stalls, for up to 2 s by the fourth second. After eight seconds a tenth are killed. Seeds 1, 2 and 3
 (`starved_workers_keep_their_tasks_and_dead_ones_are_still_replaced_at_once`):
@@ -58,7 +58,7 @@ And for up to a minute after an overload, a worker that freezes is noticed late,
 ## Pings
 
 A reader pinged each quiet leader, because a frozen one cannot say that it has been replaced. Pinging less often would slow every such failover. But its heir can say it:
-a new leader now tells everyone who reads from its node. A reader that would hear from any possible heir, as a ledger does, pings every 2 s (`client/vigil.rs`).
+a new leader now tells everyone who reads from its node. A reader that would hear from any possible heir, as a ledger does, pings every 2 s (`client/keepalive.rs`).
 Others ping as before. A beat that the controller keeps is not pinged at all. The price: if only the path from one such reader to a node fails, it notices after 2.2 s, not 0.5.
 
 | messages/s in the simulator, 1,000 and 2,000 workers | `291caf4` | `cf3c706` |

@@ -27,7 +27,7 @@ Only the last was built. The counts are for 400 tasks on 32 shards, and are esti
 | option | why not, or why |
 | --- | --- |
 | The logged time of records | It follows the wall clocks, counts outages, and stops in a quiet partition. |
-| The shard's samples of uptime (`shard/ages.rs`) | They are thinned out, are not in the order of the records, and know nothing of other shards. |
+| The shard's samples of uptime (`shard/record_age.rs`) | They are thinned out, are not in the order of the records, and know nothing of other shards. |
 | Each leader ticks, and each task reads all shards' ticks in order | Every click would wait for the frontier of 32 shards, and tasks would get 12,800 slices a second. |
 | The same, with other shards' ticks read ahead | No click waits, but the slices remain, and a replay sees other ages. |
 | A task of the job ticks | A stopped job gets no ticks, so its whole backlog would become state. |
@@ -70,7 +70,7 @@ Input that was logged before the job started has no ticks, so all of it is held 
 ## What was removed, and what was not
 
 Pacing left the leading side of a join in the log, to bound state by event time. State now stays for an hour and lives on disk, so pacing went: its second feed, notices, early timers, the `paced` figures,
-and billing's Bloom filters for repeats. A silent partition now costs state instead of unread input. A backlog that format 18 left is read again (`task/backlog.rs`).
+and billing's Bloom filters for repeats. A silent partition now costs state instead of unread input. A backlog that format 18 left is read again (`dataflow/src/task/alignment_backlog.rs`).
 
 `Source::steady` and the 30 s wait after a clock jump stay. They protect windows and plain timers, which do not wait for age. Billing also needs `steady`: without it, a jump of all
 clocks could lift the floor below which impressions are refused into the future.

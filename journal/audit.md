@@ -38,7 +38,7 @@ In no run was an acknowledged record lost, or an output wrong for the input that
    which calls it out of order. librdkafka then starts a new epoch, and sends *every* unanswered batch again from sequence 0, including
    those that a dying leader had stored. The stored batches showed it: epoch 0, sequence 9,766, and again as epoch 1, sequence 0. Our
    first guess was that both batches share a connection, and that fix was not enough: the first may have failed at the former leader.
-   See `crates/kafka/src/api/setbacks.rs`.
+   See `crates/kafka/src/compat/sequence_errors.rs`.
 2. **The same happens when a record reaches `message.timeout.ms`.** That is the client's own decision, and no broker can tell. It is now
    in docs/kafka.md. The judge excuses a repeat only if its producer timed a record out between that send and its answer,
    and since the third round asks for more.
@@ -303,7 +303,7 @@ The changes to fault tests, checkers, the testbed and CI since the third round w
 | A leader is frozen again if a restarted peer had not heard from it (`886a48e`) | Yes. The old one waited for an election that the README says will not come. The faults, the assertions and the 60 s are the same, and a takeover is still demanded. The second try needs `status` to name that very reason. |
 | A large request may be sent again after an election (`1381f04`) | **No**, as its author said. It would pass if such a request always cost an election, and after one election any retriable error is excused. It no longer sends unnumbered batches. What is stored is checked as before. It makes no faults. |
 | `tests/kafka/outputs.rs` demands an offset for every retry (`5fb21d3`) | Stricter. It had allowed finding 8. |
-| `tests/kafka/strays.rs` | New. Its second test also passes if the node hangs up before it answers. |
+| `tests/kafka/misrouted_clients.rs` | New. Its second test also passes if the node hangs up before it answers. |
 | The store's files are pinned at each new format; the library's murmur2; `cores()`; CI's shared builds; an error page is no reading | Yes: no verdict, limit, load or seed moved, and the last is stricter. |
 
 ## The fifth round
@@ -390,7 +390,7 @@ and the tests of findings 14 and 15. The other four had each been right before.
 | The large request gets one attempt again (`ef35b22`) | Stricter. It is the test from before `1381f04`, and the system was changed to pass it. |
 | The simulator's checks of retired tags (`82553a1`) | Stricter. A read may fail only for a trim or a retirement that had been asked for by then. Every replica must refuse a retired tag, and two planted bugs show that the checks can fail. |
 | A third test in `strays.rs`; moves have a number; the throttled proxy and the control tests' worker were rearranged | Yes. No assertion, limit or seed was taken away. |
-| A worker that hangs up after a false alarm is replaced at once (`8cc9c9c`) | Yes, for what is promised. The old test pinned a grace that no document had, and the limit fell from 400 ms to 75. `attending.rs` keeps its purpose. |
+| A worker that hangs up after a false alarm is replaced at once (`8cc9c9c`) | Yes, for what is promised. The old test pinned a grace that no document had, and the limit fell from 400 ms to 75. `worker_session.rs` keeps its purpose. |
 | Workers that are later and later keep their tasks | **Not at first.** It was new, and failed, and all four of its stalls were shortened, though only the first was wrong. We asked for the four back, behind a shorter one. That passes (`8a1c1e9`). |
 | The stall of a follower shares its body with a test of far followers | Yes: the same faults and assertions. |
 | `simulate log --seed 16756` ran out of time on a commit that was never landed | Nothing was changed. Its author found a slow read that made steady progress. Other commits draw other schedules from that seed. The repeat, below, checks it. |
@@ -437,8 +437,8 @@ The limit was not changed.
 
 | change | is the new one as strict? |
 | --- | --- |
-| A third stall of a follower in `sluggish.rs` (`d742db2`) | Yes: it only adds. It is needed, since the default network of the simulator no longer counts as near. |
-| A test of the room that repairs take, in `store/damage.rs` (`7e91497`) | Yes: it only adds. |
+| A third stall of a follower in `slow_clusters.rs` (`d742db2`) | Yes: it only adds. It is needed, since the default network of the simulator no longer counts as near. |
+| A test of the room that repairs take, in `store/tests/store/damage.rs` (`7e91497`) | Yes: it only adds. |
 | Runs claim their ports (`7e7e9a7`) | Yes. No fault, limit or verdict moved. |
 | The proxy asks the kernel for one socket (`1dc9d8b`) | Yes. The same links are held, and we checked that it finds the right socket here. It no longer stalls the other links by accident; `cut_all` and `pause_all` do that on purpose. On a kernel without `sock_diag` for TCP, it would know no caller and cut nothing, and not say so. |
 | `neighbours.py` lets kafka-python's `poll` report a refused connection | Yes. Only that error is excused, and the group must still read everything in time. |
@@ -540,7 +540,7 @@ No fault was planted for `test_small_print.py`, so it has not been seen to fail.
 | change | is the new one as strict? |
 | --- | --- |
 | Two loops of the simulator's `moves.rs` share a body (`5712ff0`); comments were wrapped (`cf47b1d`) | Yes: the same commands in the same order, and only comments. |
-| Four tests in `store/damage.rs`, and one in `moves.rs` (`57af54a` to `55add6a`) | Yes: they only add. |
+| Four tests in `store/tests/store/damage.rs`, and one in `moves.rs` (`57af54a` to `55add6a`) | Yes: they only add. |
 
 ## The sixth round, checked and repeated
 
@@ -612,7 +612,7 @@ Four more defects came of it: [producer ids](consumer-groups.md#producer-ids) th
 
 | changed test | verdict |
 | --- | --- |
-| The audit's and the chaos runs' counts of landed faults; `failover.rs`, `failures.rs`, `nodes.rs`, `up.rs`; the simulator's `audit.rs` and `queries.rs` | Stricter. |
+| The audit's and the chaos runs' counts of landed faults; `failover.rs`, `failures.rs`, `nodes.rs`, `up.rs`; the simulator's `final_check.rs` and `queries.rs` | Stricter. |
 | `billing.rs` and `versions` | Stricter. Their new options keep the load that the benchmark's old defaults gave. |
 | `forged.rs`, `hostile.rs`, the store's model, `edits.rs`, `job_commands.rs`, `test_commands.py` | As strict. They follow new encodings and new refusals. |
 | `past.py` | As strict. It had not been run, and passes. |
@@ -640,7 +640,7 @@ The simulator's jobs now get merged items, which go singly when they are sent ba
 | `zombies`, `flip_bytes`, `mangle_files`, the paused worker (`1803044`) | Stricter. The first strike is the old one, and every round is judged. Any shard's refusal counts, and any damage that the node logs. |
 | `check/time.rs` (`1803044`) | Stricter. It only takes excuses away. |
 | The controller's `world.rs` (`f1bdc2b`, `e4a766c`) and `size.rs` | As strict. But its workers never said that they were idle, so slow beats were untested. A new test freezes one at every phase of them. |
-| The unit tests in `vigil.rs` (`f1bdc2b`) | As strict for answers, held questions and busy feeds. A quiet feed's limit went from 2.2 s, or 0.32 s without cover, to 10.2 s. That is the [design's stated cost](idle-traffic.md#what-it-costs), and is asserted exactly. |
+| The unit tests in `keepalive.rs` (`f1bdc2b`) | As strict for answers, held questions and busy feeds. A quiet feed's limit went from 2.2 s, or 0.32 s without cover, to 10.2 s. That is the [design's stated cost](idle-traffic.md#what-it-costs), and is asserted exactly. |
 
 ## The seventh round
 
@@ -706,15 +706,15 @@ Two ask for less than they did, and both concern only how the cluster keeps work
 
 | changed test | verdict |
 | --- | --- |
-| `sick.rs`: loss on all links | **Looser than its first draft,** which failed and allowed no handover. Two new terms are now allowed in the first 8 s, and none in the next 15. The [reason](sick-nodes.md) holds, but it is the limit that gave way. It judges no records. |
+| `degraded_nodes.rs`: loss on all links | **Looser than its first draft,** which failed and allowed no handover. Two new terms are now allowed in the first 8 s, and none in the next 15. The [reason](sick-nodes.md) holds, but it is the limit that gave way. It judges no records. |
 | The audit's `lose_control` (`c780d7a`) | The fault is as hard. **But 622 no longer checks that charges go on,** since any majority of five takes one of its data shards down too. The new 623 does, without TLS, and is now among the short runs. |
-| The rack test; `controller/shards.rs`, `control/nodes.rs`, `kafka/harness.rs` (`c780d7a`) | As strict. They are exact for five control replicas, and still kill a majority. |
+| The rack test; `controller/tests/controller/shards.rs`, `control/nodes.rs`, `kafka/harness.rs` (`c780d7a`) | As strict. They are exact for five control replicas, and still kill a majority. |
 | The pipelining producer in `failover.rs` (`cf83235`) | Stricter. It only goes on writing after the last fault. |
 | `NoZombies` (`fd6bd34`) | It has one new excuse, which is sound: the holder of the last fence sent those very bytes. A copy still breaks `ExactlyOnce`, and the planted weak fence is still found. |
-| `nemesis.rs`, `tasks/trial.rs` | The checks are the same, with five more faults. Each old one is drawn about a sixth less often, and old seeds now make other runs. |
+| `nemesis.rs`, `jobs/trial.rs` | The checks are the same, with five more faults. Each old one is drawn about a sixth less often, and old seeds now make other runs. |
 | The simulator's producer (`fd637c5`) | Stricter. Retries must now be recognised across merged and single items. |
 | `a_restore_from_a_follower_that_lags…` (`a74d2ad`) | As strict. One of two runs must wait, which neither would with the defect, and both are judged. |
-| `forged.rs`, `hostile.rs`, `trio.rs`, `sabotage.rs` | As strict. The runs that are packed by hand were decoded by hand, and are well formed. The foreign client now has our name and another id, which is harder. |
+| `forged.rs`, `hostile.rs`, `three_nodes.rs`, `planted_bugs.rs` | As strict. The runs that are packed by hand were decoded by hand, and are well formed. The foreign client now has our name and another id, which is harder. |
 | Probation and the rule for a slow disk (`90a2772`) | No test went with them. `stalls.rs` is unchanged. |
 | Power cuts (`2748814`), the controller's world (`2b55a5b`), `chaos` | Only additions. The old cases have the load and limits that they had. |
 | `test_small_print` (`412a4bf`) | As strict. It keeps what it asks about, and asks the same. |
@@ -913,7 +913,7 @@ Both were right again at `7673f23`, after the fix for A, with 91,125 acknowledge
 - **C. Run 611 waited 90 s in vain for the cluster to heal**, after a node's manifests were ruined. That node was copying all its shards through the audit's proxies while large records kept coming, at a load of 700, and its log shows its copies slowing down and beginning again.
   The cluster was whole by the end of the run. We suspect the load, or the known issue of [a copy that its shard outgrows](bugs/replica-never-catches-up.md), but have shown neither.
 - **D. `chaos --grow` could not read `bids` again**, and so did not show that what was acknowledged was kept. One partition answered `OffsetOutOfRange`. The likely cause is in the checker. Inputs are kept for two minutes and then trimmed as often as every second,
-  and `trial/history.rs` starts at the first offset, and tries only twice. It does not print offsets, so a wrong first offset cannot be ruled out. Any run that lasts over two minutes can meet this.
+  and `run/history.rs` starts at the first offset, and tries only twice. It does not print offsets, so a wrong first offset cannot be ruled out. Any run that lasts over two minutes can meet this.
 - **E. A consumer of the second run of 611 met [librdkafka's deadlock](bugs/librdkafka-deadlocks-in-a-check.md)**, as its stacks showed, and the audit hung in `close`. The cluster was well. It had got over the fault of C, though that took about 80 s.
 
 ## The thirteenth round

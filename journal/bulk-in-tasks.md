@@ -20,7 +20,7 @@ Figures in other documents that name a commit from `02b3591` up to the removal w
 
 Seven in ten of billing's events are bids, which nobody needs for a minute. They shared one ordered feed with clicks, so every slice of
 bids woke its task, and a click waited for the bids before it. A task has 9,000 counters and a thread has dozens of tasks, so a few dozen
-bids at a time found little in the cache: `Agenda::entry` and `Slots::key` were 12% of the workers' samples. The counters that they
+bids at a time found little in the cache: `TimeQueue::entry` and `Slots::key` were 12% of the workers' samples. The counters that they
 changed then rode in the next click's marker.
 
 ## The design
@@ -66,7 +66,7 @@ latencies say only that nothing grew plainly worse, and both builds made fewer a
 
 One more pair is left out: the machine stalled, both had a p50 of over a second, and the count of bytes failed.
 
-**Our wrong guess** was that batches of bids would cure the counters' cache misses. With batches alone `Agenda::entry` was still 12% of the
+**Our wrong guess** was that batches of bids would cure the counters' cache misses. With batches alone `TimeQueue::entry` was still 12% of the
 samples, three quarters of that at two loads: the bucket and the slot. A Zipf law has a long tail, and impressions are not batched.
 Overlapping the misses took the lookups to 8%, and the whole from 2,144 to 2,080 ns in one pair of runs.
 

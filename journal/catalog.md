@@ -24,7 +24,7 @@ handing each version to readers copies only what changed, and the controller fin
 A snapshot is one record, written when the changes since the last are half its size. That caps a catalog at 5 MB, beyond which
 creating is refused.
 
-The cap was wrong at first, in both directions. Reading found it, and `control/tests/controller/size.rs` showed it.
+The cap was wrong at first, in both directions. Reading found it, and `controller/tests/controller/size.rs` showed it.
 
 - **Too loose.** Grants and releases were not counted, nor edits that had been accepted and not yet written. So a snapshot could outgrow a
   record. The controller would then crash, and so would each successor, whose first act is a snapshot.

@@ -20,9 +20,9 @@ factor of two or more, so compare only within a table.
 - **Short headers** (`record.rs`). A marker of the storm takes 1,300 bytes instead of 1,924. A slice still counts for 16 bytes against the
   limits, which so go on bounding the work that one entry makes.
 - **Deliveries are packed as they are gathered** (`packed_slices.rs`). A tag's next slice has a head of 9 bytes instead of 54.
-- **A fixed form for the index in memory** (`store/item.rs`), of 12 bytes, which the node's thread writes at once. This removes the
+- **A fixed form for the index in memory** (`store/src/index_entry.rs`), of 12 bytes, which the node's thread writes at once. This removes the
   [job that sorted slices](hot-path.md). Under overload that job fell behind, and the thread then both listed and packed each slice.
-- **Batches by tag** (`shard/batch.rs`). A tag's state, subscribers and index are looked up once for up to 8,192 slices. A reader sorts what it is sent.
+- **Batches by tag** (`shard/apply_batch.rs`). A tag's state, subscribers and index are looked up once for up to 8,192 slices. A reader sorts what it is sent.
 - **A congestion window** (`client/congestion.rs`). Without it, writers in the simulator sent 80 MB to save 0.96. The test now allows four times what is saved.
 
 With only the first two (`48e120c`), one host saved 112,800 of 120,000 in memory, and **fewer the more it was offered**: 89,100 of 200,000,

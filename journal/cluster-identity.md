@@ -47,4 +47,4 @@ and written a checkpoint, and the greetings keep it from exchanging a single mes
 
 - Without `--cluster-id`, founders that all have empty folders create a new cluster, which accepts writes. Nothing can [tell that from a first start](bugs/founders-on-empty-folders.md).
 - A foreign folder that starts before its peers [is written to](bugs/foreign-folder.md).
-- The simulator's network has no greetings, though it does model [which process is a node](bugs/replaced-node-comes-back.md). `control/tests/startup.rs` runs the real decision under seeded crashes and stale answers instead.
+- The simulator's network has no greetings, though it does model [which process is a node](bugs/replaced-node-comes-back.md). `controller/tests/startup.rs` runs the real decision under seeded crashes and stale answers instead.

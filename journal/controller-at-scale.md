@@ -6,7 +6,7 @@ have news. A new controller does not write a large catalog again. The catalog is
 
 ## The problem
 
-The simulator's crowd has 16 log nodes for 1,000 workers, so the controller had never met 1,000 nodes. `control/tests/controller/large.rs` gives it 999
+The simulator's crowd has 16 log nodes for 1,000 workers, so the controller had never met 1,000 nodes. `controller/tests/controller/large.rs` gives it 999
 nodes with 999 shards, among scripted nodes for which copying takes no time. The times of a round are means of 20, from an optimized test build on a busy machine.
 
 | | before | after |
@@ -22,7 +22,7 @@ a better home. And a controller that has been held up for 120 ms blames itself, 
 
 ## Planning
 
-Nodes that can take a replica are now kept in order of load, rack by rack, so a search looks at one node on each rack (`controller/replica_moves.rs`).
+Nodes that can take a replica are now kept in order of load, rack by rack, so a search looks at one node on each rack (`controller/src/replica_moves.rs`).
 Skipping unchanged rounds alone would have left the long round for just when something has happened.
 
 We expected several steps a round to cure the 150 s. It was still 150 s. A move ends when its leader reports the new voters, and the report counted only

@@ -22,13 +22,13 @@ Latency is what a leader waits for a commit, and what a voter waits for its own 
 node neither copies nor serves a copy. Otherwise the harm would become the norm.
 
 At first every copy was paced. A follower that had stalled for a moment then took so long to catch up that commits waited when the other one stalled, which
-`tests/simulator/sluggish.rs` showed. So a replica that already votes copies its first 128 MiB of each snapshot unpaced. A new one does not.
+`tests/simulator/slow_clusters.rs` showed. So a replica that already votes copies its first 128 MiB of each snapshot unpaced. A new one does not.
 The rate also rose only in periods in which a page came. So slices of megabytes kept it low, and in the simulator a replica did not catch up in 30 s.
 Now it rises while a page is being paid off, too.
 
 ## What was checked
 
-`node/copy_pacer.rs` is tested against a model of a disk with 150 MB/s to spare. It takes over 100 of them and keeps the queue under 60 ms, and with nothing to spare it still
+`node/src/catch_up_throttle.rs` is tested against a model of a disk with 150 MB/s to spare. It takes over 100 of them and keeps the queue under 60 ms, and with nothing to spare it still
 outruns the shard. The simulator's random runs reach the backing off, and their copies finish. One run of `bench moves` at 200,000 events/s, with the data in memory,
 added a node in 4.5 s and drained one in 6.2 s, with every answer right. **It has not been timed on real disks under full load,** so the figures in
 [benchmarks.md](../docs/benchmarks.md#planned-changes) are from before it.

@@ -23,7 +23,7 @@ The disk id is drawn when the folder is formatted, and again if damage is so bad
 
 A shard is created on named disks: by `init`, by a restore, or by the controller from the ids that nodes have reported. Any other disk asks
 the leader to *enrol* it, which takes one log entry. It makes no difference whether that disk is empty, superseded, or new to the shard.
-`log/src/replica/enrolment.rs` has three rules:
+`node/src/replica/rejoin/enrolment.rs` has three rules:
 
 1. A disk takes no part in Raft until its enrolment has committed. It does answer polls, or its peers could not elect the leader that enrols it.
 2. A disk never accepts the entry that supersedes it, nor a later entry or snapshot.

@@ -33,7 +33,7 @@ None of these was raced. Most fail one of the five outright, and only the chosen
 | **Write both forms** | Chosen. The old program takes the half that it knows. The price is that a conversion needs a way back. |
 
 **Where the old types come from.** An unreleased first version stored a tree of each type in the release. That would have changed every fingerprint, and running jobs had no such tree.
-They do have the flat facts of the type probe, such as `state "accounts" value.total: u128`. `schema/facts.rs` builds the tree from those, and calls a part opaque unless it accounts for every fact.
+They do have the flat facts of the type probe, such as `state "accounts" value.total: u128`. `state/src/schema/facts.rs` builds the tree from those, and calls a part opaque unless it accounts for every fact.
 The price is that a type which contains itself is opaque, since the facts count named types where the tree counts steps.
 
 **Where the form is written.** It goes in codes that were free: a removal's flag on a block's entry that is not empty, the fourth kind of item in a table's delta,

@@ -1,6 +1,6 @@
 # Entries expire by age as well as by the watermark
 
-**Decision.** Each entry of an `Expiring` stores its birth on the job's [age clock](../crates/control/src/ticker.rs), which takes one or two bytes beside about 22.
+**Decision.** Each entry of an `Expiring` stores its birth on the job's [age clock](../crates/metadata/src/ticker.rs), which takes one or two bytes beside about 22.
 It is gone once its expiry and its birth are both below a cutoff that never goes back. `interval_join` keeps its events in the same way.
 
 ## The problem
@@ -29,7 +29,7 @@ newest 4 MiB were decoded values. We did not measure a join's speed.
 ## Format 18
 
 A new block has a zero byte where an old one has the length of its first entry, and a new delta has a flag. Old entries count as born at age 0, and the old watermark becomes the floor.
-`stream/src/rehearsal/format_18.rs` goes on from a log that the last release wrote.
+`dataflow/src/test_driver/format_18.rs` goes on from a log that the last release wrote.
 
 ## Wrong guess
 

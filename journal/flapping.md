@@ -60,7 +60,7 @@ planned stop. A restarted node still has its lead back after 1.5 s. One that is 
 3. **After a false alarm**: a replica gives up its leader, or a leader its followers, and hears from them again in the same term. That election could have done no good.
    A leader that fails alone is replaced first, so it never counts. And calm now means that a shorter wait would have done, or the wait would shrink until the next alarm.
 
-Only the third was built (`replica/patience.rs`).
+Only the third was built (`node/src/replica/leadership/election_timeout.rs`).
 
 ### When to hand back
 

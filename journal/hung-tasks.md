@@ -48,7 +48,7 @@ it visits, counts as progress. That holds for the first minute of a turn, so a p
 ## What was checked
 
 `tagline chaos --healing` stops a worker's task threads as a debugger would. In four such faults, on a busy machine with little state and one standby each, all of its tasks ran again
-after 1,237 to 1,387 ms, which includes polling `status`. The simulator hangs threads in its random runs of the job, under the real supervisor, and `tests/simulator/crowd.rs`
+after 1,237 to 1,387 ms, which includes polling `status`. The simulator hangs threads in its random runs of the job, under the real supervisor, and `tests/simulator/large_cluster.rs`
 plays out both kinds of hang under the real controller.
 
 ## What is left

@@ -34,7 +34,7 @@ because it waits at the frozen node until its request times out. Only the last o
 2. **Quiesce, and let the controller say which nodes are silent,** much as CockroachDB does. It adds no packet. But the log would need the
    controller for its elections, and the controller's node is the one that must do less.
 3. **Slow heartbeats to all followers.** The simplest, at about twice the packets of the next.
-4. **Quiesce, with one follower as the watcher** (`replica/quiescence.rs`). It gets a keepalive each second, and the other follower one in ten.
+4. **Quiesce, with one follower as the watcher** (`node/src/replica/leadership/quiescence.rs`). It gets a keepalive each second, and the other follower one in ten.
    With five replicas, two watch. A follower that misses two, or that a client calls on, wakes the whole group, and the usual timers decide.
 
 The control shard never quiesces. It is idle while all others are busy, and the controller must still be replaced at once. Nor does a group with a
@@ -44,7 +44,7 @@ replica that is silent, behind or halted, or one whose preferred leader does not
 
 A reader pinged a quiet leader three times a second, because a frozen one cannot say that it has been replaced. A reader of every shard could
 [rely on the heir to say so](a-starved-crowd.md), and pinged every 2 s. Now every reader can: it keeps a connection to each replica of the shards that it
-reads. That leaves pings one purpose, which is to find a broken path, and one rule (`client/vigil.rs`). A busy link is pinged after 120 ms of silence,
+reads. That leaves pings one purpose, which is to find a broken path, and one rule (`client/keepalive.rs`). A busy link is pinged after 120 ms of silence,
 and one that trickles is not pinged at all, which also spares a loaded cluster its pings.
 
 ## Workers and retention

@@ -34,7 +34,7 @@ These were reasoned about, and not raced.
 | **Have the type deserialize itself from a probe** | Needs nothing from the author. |
 
 `serde-reflection` works that way, but keeps one format for each type's name, and a job has many different `Either`s. So
-`flow/anatomy.rs` notes facts by path instead, which also makes the message: `state "totals" value.total was u64 and would be i64`.
+`state/src/schema/probe.rs` notes facts by path instead, which also makes the message: `state "totals" value.total was u64 and would be i64`.
 A type may refuse a made-up value, which ends the pass. So each field of a struct gets to be first once. What follows such a type
 inside a *tuple* is still not seen.
 

@@ -34,7 +34,7 @@ proxies of 400 KB/s. With the reports switched off, it had not been saved after 
 ## A forged entry crashed its replicas
 
 Without TLS anyone can speak as a peer, and can always damage a shard that way. But an entry that failed to decode was committed first and crashed
-the replica afterwards, again at every start. Now every replica checks each command as it applies it (`vetting.rs`), and passes over what makes no
+the replica afterwards, again at every start. Now every replica checks each command as it applies it (`validation.rs`), and passes over what makes no
 sense. The test mangles thousands of entries between three nodes, and fails without the check. Passing over an entry let replicas differ in
 silence, so a replica now [halts](halting.md) instead.
 

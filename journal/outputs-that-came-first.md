@@ -9,7 +9,7 @@ wrong shards, or differ in width.
    We saw the gap and wrote "do not write to one while its job is starting". That was the wrong answer: an acknowledgement has no small print.
 3. **Have each shard close the old tags if they are empty, and then edit.** Not built. It needs a new command, and a way to reopen
    the tags if one shard says no or the command dies.
-4. **Only add partitions, and move them as a growing cluster does.** This is built (`stream/src/plan/fitting.rs`). The log seals a
+4. **Only add partitions, and move them as a growing cluster does.** This is built (`dataflow/src/plan/existing_outputs.rs`). The log seals a
    tag and carries its offsets and its producers' numbers along, so emptiness no longer matters and nobody asks about it.
 
 `tests/kafka/outputs.rs` starts writing to five empty topics the moment that the first of them changes. With the second option it failed

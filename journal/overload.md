@@ -28,7 +28,7 @@ Before, everything arrived at about second 57. That run also had more takeovers,
 ## The hottest ledger starved
 
 The top advertiser's ledger has 15% of all charges, and got one turn in each round, like every join beside it. Its lag grew for as long as
-the load lasted. Now tasks that cannot keep up with their shuffle get every other turn (`worker/rota.rs`). With the whole cluster starved
+the load lasted. Now tasks that cannot keep up with their shuffle get every other turn (`worker/src/run_queue.rs`). With the whole cluster starved
 we could see no difference, probably because the producers were themselves 13 s behind. With only the workers starved, two on one core, for 20 s:
 
 | | ledgers' lag at second 19 | p50 | p99 | p99 in second 8 |

@@ -9,7 +9,7 @@ commit again, because they must be noticed, placed and restored. And SIGTERM was
 
 **A task** already moved by way of a standby: its next worker restores while the old one runs, and only then fences. So the pause is one
 fence and the last few markers. What was missing was every other reason to move. Stopping and upgrading now use the same path, in
-`controller/moves.rs`. They do not wait for the two calm seconds that balancing waits for.
+`controller/src/task_moves.rs`. They do not wait for the two calm seconds that balancing waits for.
 
 At most eight tasks warm up on one worker, since they take turns with its running ones. Eight was a guess, and was not raced.
 

@@ -20,6 +20,6 @@ loss anywhere, and a lossy follower never.
 
 ## Result
 
-`nothing_moves_when_all_links_lose_packets` in `sim/tests/simulator/sick.rs` allows no new term, and two more tests there cover a lone group. One lossy node is still out within 1.5 s.
+`nothing_moves_when_all_links_lose_packets` in `sim/tests/simulator/degraded_nodes.rs` allows no new term, and two more tests there cover a lone group. One lossy node is still out within 1.5 s.
 
 The price is that slight loss needs many packets. By arithmetic, 0.5% is found only where the peers' links carry about 2,400 a second. Each message between nodes is up to three bytes longer.

@@ -48,7 +48,7 @@ that is moved away looks wiped, and two wiped replicas of three follow the third
 
 1. **Delete everything and rejoin.** Simple, with the same flaw, and two flipped bits would destroy a cluster of one node.
 2. **Rebuild the manifest from the segments and tables.** Checkpoints are only in the manifest, so the shards' state is gone anyway.
-3. **Set the files aside, and leave a note that anything may be lost.** This is built (`store/remains.rs`).
+3. **Set the files aside, and leave a note that anything may be lost.** This is built (`store/src/quarantine.rs`).
 
 While the note is there, every replica of the node counts its log as having reached beyond every other. That is the existing rule for
 damage with no upper bound: it lets go only if most voters are undamaged. The note is for the node and not for a shard, because the node no

@@ -13,7 +13,7 @@ knowing nothing of users or streams.
 3. **Screen the log's protocol.** A client without a member's certificate is a *visitor*. The log hands its login, as opaque bytes, to
    the program that embeds it, and gets back a function that sees each request.
 
-Only the third was built. It is one file, `security/src/screen.rs`, that lists what passes. A member's connection never meets it.
+Only the third was built. It is one file, `security/src/authorizer.rs`, that lists what passes. A member's connection never meets it.
 
 Three things were not obvious from the list of requests:
 

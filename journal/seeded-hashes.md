@@ -3,7 +3,7 @@
 The state index hashes with foldhash, under seeds that each process draws. The Kafka door's tables that are keyed by topic names are seeded too.
 
 The index used FxHash, which has no seed. All keys of 16 bytes that start with one of its constants have the same hash, so a producer could
-make every lookup walk all of them. A test in `state/index.rs` makes a thousand such keys.
+make every lookup walk all of them. A test in `state/src/index.rs` makes a thousand such keys.
 
 We did not try the standard library's SipHash, which is stronger but does several times the work, twice for each impression. Foldhash does not
 claim to resist someone who can time single lookups, and a producer sees only whole commits. The cost is in the table in

@@ -2,7 +2,7 @@
 
 **Each node compares itself with its peers, ten times a second, and every message between nodes carries the figures.** One that is three times worse
 than most of them in its syncs or its packet loss, or that alone has lost its Kafka clients, is *sick*. It hands over what it leads, no commit waits for it,
-and the controller moves tasks off its machine. This one mechanism (`crates/log/src/health`) replaces the rule for a crawling disk, and
+and the controller moves tasks off its machine. This one mechanism (`crates/node/src/health`) replaces the rule for a crawling disk, and
 [probation](flapping.md#when-to-hand-back).
 
 ## The problem
@@ -62,7 +62,7 @@ Nothing moves if half of the workers are on sick machines.
 The runs were made as the work went on, and all before loss had to stand out for 0.6 s. Those for disks were also before the rule of thirty times. The final code was run only at a load of 80 to 125,
 where seconds with no fault had a p99 of up to 950 ms, so its latency was not measured. It found the lossy node in both of two runs, and the slow disk in only one of three. In the others, we suppose that the starved peers' syncs counted as slow too.
 
-In the simulator (`tests/simulator/sick.rs`), a node whose syncs take 10 or 50 ms more loses its lead within a second, and one that loses 2% of its packets within 1.5 s. The older
+In the simulator (`tests/simulator/degraded_nodes.rs`), a node whose syncs take 10 or 50 ms more loses its lead within a second, and one that loses 2% of its packets within 1.5 s. The older
 scenarios of a replica that stalls whenever it leads pass unchanged.
 
 ## What it does not do

@@ -45,7 +45,7 @@ The workers' memory rose within that same second on both sides. A thread with no
 
 ## Replays on their own connections
 
-Reads from followers now have a second connection to each node, opened when needed (`net/transport.rs`). It was in both sides of that race, and alone it
+Reads from followers now have a second connection to each node, opened when needed (`client/transport.rs`). It was in both sides of that race, and alone it
 cured nothing on loopback. It is for real networks, where seven takeovers with 1 MiB each would put 100 ms in front of a click at 70 MB/s. That gain is
 by arithmetic; a test through slow proxies shows only that other answers pass a replay. What comes over it does not count as a sign of life, or a standby's
 steady traffic could hide a live connection that had stuck.

@@ -2,7 +2,7 @@
 
 Every figure here was taken on the 32-core machine **while it was busy with other work** (load average 50 to 120), on ext4 without
 a journal. Read them as upper bounds, and trust only comparisons whose sides ran at the same moment.
-`crates/log/examples/store_bench.rs` is the store alone; `tagline bench log` is the whole node.
+`crates/store/examples/store_bench.rs` is the store alone; `tagline bench log` is the whole node.
 
 ## The problem
 
@@ -12,14 +12,14 @@ trim, and never served wrong.
 
 ## The shape
 
-`crates/log/src/store/mod.rs` has the picture. These choices were made by argument, not by a race.
+`crates/store/src/lib.rs` has the picture. These choices were made by argument, not by a race.
 
 | choice | instead of | why |
 | --- | --- | --- |
 | One stream for the node | A file for each shard or tag | One sync covers everything. A record with 1,000 tags is one write. |
 | Checksums on fixed pages | On frames, or on slices | A frame's checksum means reading the frame to serve 100 bytes. A slice's must be computed by the thread that indexes. A page's is computed by the writing thread, needs no place in the index, and lies where no payload can forge it. It is keyed by the file's name, so renaming a file voids all that it held. |
 | Each group commit starts a page | Filling pages | No write touches synced data, so a torn write harms nothing acknowledged. The price is padding: 1,000 lone records a second took 3.4 MB/s. Rewriting takes it back (34 MB became 2). |
-| One kind of table, whose items point into segments or into itself | Index files, and separate rewritten files | Filing the tail, emptying a segment, grouping by tag, merging and salvaging are one piece of code, `rewrite.rs`. |
+| One kind of table, whose items point into segments or into itself | Index files, and separate rewritten files | Filing the tail, emptying a segment, grouping by tag, merging and salvaging are one piece of code, `table_compaction.rs`. |
 | Only outlines of sections in memory | Each table's directory | One outline covers up to 256 blocks. Opening reads no table. |
 | Two manifests, overwritten in turn | Write and rename | It survives a flipped bit, and needs no room on a full disk, which is when a trim most needs saving. |
 | Reads pin nothing | Counting references to files | A reused file fails its checksums, and the read is planned again. |
@@ -36,7 +36,7 @@ The audit also saw a leader with a failing disk skip 17 records. A repair that e
 the slices that it had just imported. Now each gap is closed only by its own repair.
 
 Both holes were silent, although a tag's offsets are dense. So a replica now checks the offsets in each page that it reads for a reader or a peer, and
-treats a hole as damage (`replica/reading.rs`). It cannot see one at the very start or end of a page.
+treats a hole as damage (`node/src/replica/read/store_reads.rs`). It cannot see one at the very start or end of a page.
 
 A repair imports its whole range, and a rewrite used to report one range for each block, from its first lost slice to its last. All that lay between was
 then on the disk twice, and each copy was multiplied again by the next damage. After three spells of failing reads, a partition of 24 MiB took 412 MiB on
@@ -82,7 +82,7 @@ The store, offered 1,000,000 slices a second for 20 s, the three side by side, t
 | **buffered, next file warmed** | 1,000,000 | 2.1-3.8 ms | **16-25 ms** | 2.7-3.3 s | 48-125 ms |
 | `O_DIRECT`, no cache of our own | 554,000-628,000 | 2.5-10.8 ms | 3.2-7.4 s | 0.8-1.3 s | 608-708 ms |
 
-Warming allocates the next file and *reads* it on another thread, which fills the cache and writes nothing (`blank.rs`). It moves the
+Warming allocates the next file and *reads* it on another thread, which fills the cache and writes nothing (`preallocate.rs`). It moves the
 cost rather than saving it, and only until trimming starts to supply files for reuse. Direct writes are cheapest, but then everything
 that reads recent data goes to the disk, and the stream stalled behind the background work. A cache of our own would have to cover the
 15 s and more before a rewrite, gigabytes of the same slow first touches. We did not build it, so the last row is not the best that

@@ -69,7 +69,7 @@ also left the clients all the cores, and the race needs a thread that is late.
 - **No stand-in for a client at work**: one that has produced or fetched on this connection, or allows topics to be created, as a
   producer does by default. The second sign covers a producer's new connections. A consumer's new one can still get a stand-in.
 - **Shake it loose.** A node that has been refusing a connection for a second says once that the partition has no leader. See
-  `crates/kafka/src/api/strays.rs`.
+  `crates/kafka/src/compat/misrouted_clients.rs`.
 
 We took the last two. The first makes the race rare, and the second ends it, whatever had caused it.
 
@@ -89,4 +89,4 @@ All 38 had that line in their traces, at least 65 times since their partition la
 
 What remains: a client that has settled on a node which then stays down cannot be told by it. Nor can a producer with `acks=0`, which
 is hung up on at its first refusal. Both need the race first, and we saw neither. The tests are in
-`crates/tagline/tests/kafka/strays.rs`. They speak the protocol, since the race cannot be had at will from a real client.
+`crates/tagline/tests/kafka/misrouted_clients.rs`. They speak the protocol, since the race cannot be had at will from a real client.

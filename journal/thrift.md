@@ -15,7 +15,7 @@ three machines. That is more than producers, the shuffle and consumers together.
 - **Let a task read its input before that has committed**, since its marker follows in the same Raft log, and cannot commit without it.
   That would save a whole round trip. But a new leader may drop what the task has seen, so every lost leader would mean a restore for each
   of its tasks, and readers would no longer see only committed records. Not built.
-- **Hold back the spare follower's entries** until the next tick, 10 ms at most. Built, in `replica/thrift.rs`.
+- **Hold back the spare follower's entries** until the next tick, 10 ms at most. Built, in `node/src/replica/write/deferred_sends.rs`.
 
 The rule has no state: entries wait if enough other voters are *ahead* of this one. On a quiet shard all are level, so both followers race
 as before. On a busy one the slower falls behind and stays there, and each tick is a new race for the last entry. So a machine that is

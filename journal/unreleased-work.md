@@ -15,7 +15,7 @@ Its journal and its tests' names were read for bugs that `76aff74` has too. Its 
 | A shuffle carried watermarks only if something behind it asked for them. | It is the bug `watermark-never-comes-after-a-shuffle`. |
 | One impression released all of its waiting clicks in one step. | It is the bug `one-hot-impression-id-kills-every-worker`. |
 | Long runs on one machine stalled. | Not traced. The case `refuses-producers-before-it-reclaims` may be the cause. |
-| With packet loss on all links, one node is blamed by chance and hands over its leads. The test in `sick.rs` allowed that. | [Carried over](proving-loss.md), with its strict test. |
+| With packet loss on all links, one node is blamed by chance and hands over its leads. The test in `degraded_nodes.rs` allowed that. | [Carried over](proving-loss.md), with its strict test. |
 | Scraping the controller's node keeps idle shards awake. `test_idle` avoids that. | It breaks no promise, so it was left. [monitoring.md](../docs/monitoring.md) says that a scrape costs a few commits. The change there answered questions about lag without a commit, which saves only those. |
 | State that was written in large markers is mostly read at a takeover. `test_large_state` avoids that. | Not carried over. It costs time, and no answer. The takeover's fix needs subscriptions to ranges of bytes, and [architecture.md](../docs/architecture.md) states the cost. |
 | The judge in `bench/fleet` excuses every lost charge once one impression was slow. | Carried over, with its test. The judge proves each lost charge from the input partitions (`bench/fleet/lateness.go`). |

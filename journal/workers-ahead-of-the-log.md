@@ -17,7 +17,7 @@ client retried that refusal for ever. Reading the code showed seven more ways to
 | Trims that were on their way | They delete the restored changelog | Holds and trims end with any connection, and wait for that marker. |
 | A standby | It applies new markers to the wrong state | Each slice of a changelog must start where the last one ended. |
 | The input of the first marker since the backup | The log has all earlier markers, so it accepts this one | A shard whose replicas have all restarted [takes no more markers](bugs/marker-outlives-restore.md) from the instances that it had. |
-| The version of its duties, and its claims | The worker ignores the controller, and shards refuse its claims | The controller skips past any version or claim that it hears of, and trusts only versions that it has sent itself (`control/tests/controller/restores.rs`). |
+| The version of its duties, and its claims | The worker ignores the controller, and shards refuse its claims | The controller skips past any version or claim that it hears of, and trusts only versions that it has sent itself (`controller/tests/controller/restores.rs`). |
 | The shared tags that a shard had joined | Every marker is refused | The client joins again when it is refused. This has no test. |
 
 ## Options

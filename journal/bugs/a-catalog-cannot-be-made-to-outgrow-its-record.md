@@ -6,6 +6,6 @@
 
 **Fix.** Every edit is judged by the size that results. One that makes the catalog no larger is always allowed. Those that keep a cluster going, such as draining a node, may use the room that is kept for workers. The controller keeps a running bound on the size, so that a run of such edits does not have it measure the catalog each time.
 
-**Test.** `limits_on_streams_count_towards_the_limit`, in `crates/control/tests/controller/size.rs`.
+**Test.** `limits_on_streams_count_towards_the_limit`, in `crates/controller/tests/controller/size.rs`.
 
 **Cost.** With a full catalog, a change of limits that makes a stream's entry longer is refused until something is deleted.

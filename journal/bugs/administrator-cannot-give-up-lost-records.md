@@ -6,6 +6,6 @@
 
 **Fix.** A user with `--admin '*'` may send it for the tags of streams. The leader still takes it only for ranges that it reports as lost.
 
-**Test.** `only_an_administrator_gives_up_lost_records_and_only_those_of_streams` in `crates/security/src/screen.rs`.
+**Test.** `only_an_administrator_gives_up_lost_records_and_only_those_of_streams` in `crates/security/src/authorizer.rs`.
 
 **Cost.** None.

@@ -4,7 +4,7 @@
 
 **Cause.** State is found by its key's stored bytes. Lookups took any form that the key can be borrowed as, and a slice is stored with its length while an array is not.
 
-**Fix.** Lookups take the forms that implement `Lookup` (`stream/src/state/lookup.rs`), each of which is stored as the key is. A slice now finds its array.
+**Fix.** Lookups take the forms that implement `Lookup` (`state/src/borrowed_key.rs`), each of which is stored as the key is. A slice now finds its array.
 
 **Test.** `a_key_is_found_by_each_of_its_borrowed_forms` in `stream/tests/jobs/state.rs`.
 

@@ -5,7 +5,7 @@ and the leader then sent it all the entries that followed. Its disk had no byte 
 
 **Cause.** A follower drops committed records once its space is critical. It asked its store, which learns of entries only at the end of the node's turn. So all the messages of one turn were judged by the room that there was before the first.
 
-**Fix.** The node counts the entries that it has taken in this turn as written (`drop_backlog_if_full` in `log/src/replica/room.rs`). The first message of a turn is judged as before, so no entry waits for ever.
+**Fix.** The node counts the entries that it has taken in this turn as written (`drop_backlog_if_full` in `node/src/replica/disk_full/admission.rs`). The first message of a turn is judged as before, so no entry waits for ever.
 
 **Test.** `a_follower_that_takes_the_backlogs_of_many_shards_at_once_does_not_fill_its_disk` in `sim/tests/simulator/full_disks.rs`. The seed passes too.
 

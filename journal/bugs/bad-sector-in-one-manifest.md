@@ -8,6 +8,6 @@
 error and changes nothing, since the device may be failing only for a while. A copy is now read only as far as its body goes, because a bad sector beyond that
 might never be written again.
 
-**Test.** `a_bad_sector_in_one_manifest_is_written_over_and_with_one_in_each_the_opening_fails` in `crates/log/tests/store/replay.rs`.
+**Test.** `a_bad_sector_in_one_manifest_is_written_over_and_with_one_in_each_the_opening_fails` in `crates/store/tests/store/replay.rs`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** Each node and worker reports when the certificate that it runs with expires, and `status` warns from 60 days before. A folder that was renewed without a restart is therefore still reported.
 
-**Test.** `status_warns_of_a_certificate_with_one_day_left` in `crates/tagline/tests/security/expiry.rs`, and the test in `crates/control/src/status/certificates.rs`.
+**Test.** `status_warns_of_a_certificate_with_one_day_left` in `crates/tagline/tests/security/expiry.rs`, and the test in `crates/metadata/src/status/certificates.rs`.
 
 **Cost.** A node's status and a worker's description each have one more field.

@@ -6,6 +6,6 @@
 
 **Fix.** The node sends the login's account along with the edit, from the Kafka door too. The controller makes the edit only if that user still has the same password and the right. An edit that was already made is still confirmed when it is sent again.
 
-**Test.** `a_login_cannot_undo_the_change_that_ends_it`, in `crates/control/tests/controller/users.rs`.
+**Test.** `a_login_cannot_undo_the_change_that_ends_it`, in `crates/controller/tests/controller/users.rs`.
 
 **Cost.** One more kind of request between a node and the controller. Reads and writes of records, and commands to one node such as `node vouch`, still go by the login until its connection is closed.

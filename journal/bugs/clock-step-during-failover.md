@@ -13,7 +13,7 @@ A heartbeat may be ahead on purpose, so it only loses the wall clocks' lead, or 
 while the steady time is behind, and `clock accept` ends that.
 
 Other sources cannot be capped like that, since a lower watermark after a real outage would change what timers and expiry do. They wait instead
-(`stream/src/task/probation.rs`). At the first record that would carry a watermark over a leap, the task reads on for the marks alone. If those show that the clocks
+(`dataflow/src/task/clock_jump.rs`). At the first record that would carry a watermark over a leap, the task reads on for the marks alone. If those show that the clocks
 have gone back, the leap's records are capped as a steady source's are. If the clocks stay for 30 s, or an operator accepts them, the records count in full.
 `status` also warns when clocks go back from a time that was believed.
 To refuse producers after every leap would need an operator after every outage.
@@ -37,13 +37,13 @@ impression of such a click. If the error was larger than W, the event is on time
 system that recovers by itself has a W, and we can only choose it. To wait for an operator after each outage would break the promise that outages only delay results.
 
 **A second fix: a partition that is quiet.** A plain source learned that the clocks had gone back only from a record. If none came within the 30 s, even a leap of two seconds was believed, and later events were late.
-None can come if the leap was over 30 minutes, since the shard then doubts the clocks that have gone back, and refuses producers. Now a wait that runs out ends with a question (`stream/src/worker/clock_check.rs`).
+None can come if the leap was over 30 minutes, since the shard then doubts the clocks that have gone back, and refuses producers. Now a wait that runs out ends with a question (`worker/src/clock_check.rs`).
 The task asks the input's shard what its nodes' clocks show (`Query::Clocks`), which includes clocks that are in doubt. If the answer shows that the clocks have gone back, the leap's records are capped. Otherwise they count in full, as before.
 
 Nothing of this is saved. The query is new in format 18. A successor that finds some of those records unprocessed waits and asks again. It decides alike unless the clocks have changed again meanwhile, or real time has reached the leap.
 That was so already, if a record came between one instance's wait and its successor's. What was committed stands in either case.
 
-The tests are in `sim/tests/simulator/leaps.rs`, with a real worker on simulated nodes. `a_leap_that_is_taken_back_makes_no_event_late_even_if_no_record_shows_that_in_time` and
+The tests are in `sim/tests/simulator/clock_jumps.rs`, with a real worker on simulated nodes. `a_leap_that_is_taken_back_makes_no_event_late_even_if_no_record_shows_that_in_time` and
 `a_task_on_another_shard_than_its_quiet_input_hears_that_a_leap_was_taken_back` failed before. `clock_leaps.rs` has a takeover at each step. It was not run on real processes.
 A wait that runs out takes one more commit on the input's shard, and goes on for as long as that has no leader.
 

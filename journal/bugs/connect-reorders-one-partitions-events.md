@@ -8,12 +8,12 @@ shuffled streams that were merged, or written to one stream. And events waited f
 Events also lost their order if they passed different numbers of shuffles, or different tasks of a middle stage, since they then came from different senders.
 
 **Fix.** Shuffles whose events meet again form a group, and those of a group that come from one stage share one tag for each receiver
-(`flow/shuffle.rs`). Once an event waits for its state, everything that would touch state, output or a watermark after it goes on one list,
-and is done in that order (`flow/deferred.rs`).
+(`dataflow/src/shuffle/mod.rs`). Once an event waits for its state, everything that would touch state, output or a watermark after it goes on one list,
+and is done in that order (`dataflow/src/blocked_events.rs`).
 
 A partition's events now have one sender in each stage. No shuffle skips a stage: events are relayed through it, in the same tags as those that they will meet.
-A stage that gets events by key and shuffles them again has one task (`plan/planner.rs`). If sinks of different stages write one input's events to one stream, the
-records of the earlier are relayed to the later (`flow/sink.rs`). Where relayed and keyed events are written together, one task writes each partition.
+A stage that gets events by key and shuffles them again has one task (`dataflow/src/plan/planner.rs`). If sinks of different stages write one input's events to one stream, the
+records of the earlier are relayed to the later (`dataflow/src/api/sink.rs`). Where relayed and keyed events are written together, one task writes each partition.
 
 The other way would be to number each partition's events and sort them where they meet. Every task of a middle stage would then have to tell every receiver how far it
 has come in every partition, after each commit, and events would wait for the slowest. We did not build that.

@@ -5,7 +5,7 @@
 **Cause.** A replica copied the control shard whatever its room, on the assumption that it holds only the catalog. The catalog places no stream, task or group there.
 But the log accepts any tag from a client of its own protocol that has no login to restrict it.
 
-**Fix.** The exception holds only while all that is left to copy is in the catalog's space (`copies_only_the_catalog` in `log/src/replica/room.rs`).
+**Fix.** The exception holds only while all that is left to copy is in the catalog's space (`copies_only_the_catalog` in `node/src/replica/disk_full/admission.rs`).
 
 **Test.** `simulate room`, which loads the control shard too. CI runs its seeds 0 to 199.
 

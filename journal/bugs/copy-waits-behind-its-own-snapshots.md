@@ -10,7 +10,7 @@ So the repeated snapshots kept the request alive for ever. Where a state took lo
 **Fix.** A follower that has the snapshot tells its leader so every 100 ms, and is not sent another meanwhile. Only a frame from the peer that was asked prolongs the wait for a page,
 and only for 30 s, since it may be for another shard. That time doubles while no page comes, up to eight minutes.
 
-**Tests.** All four in `crates/log/tests/cluster/slow_copies.rs` failed before.
+**Tests.** All four in `crates/server/tests/cluster/slow_copies.rs` failed before.
 
 **Cost.** Format 17 has one more message between replicas. Until the first snapshot has arrived, repeats are still queued behind it, up to the connection's limit of 64 MiB.
 A page that takes over 30 s to arrive is asked for again.

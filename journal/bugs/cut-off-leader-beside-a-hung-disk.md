@@ -2,7 +2,7 @@
 
 **How it showed.** Seed 237 of `simulate minority` waited in vain for appends. The leader of five was cut off from two followers, and the disk of a third hung. The other three replicas were sound and reached each other. No record was lost.
 
-**Cause.** The follower with the hung disk still answered heartbeats, so the leader had its quorum and did not step down. `log/src/replica/cut_off.rs` hands over in that position, but did so only beside a full disk.
+**Cause.** The follower with the hung disk still answered heartbeats, so the leader had its quorum and did not step down. `node/src/replica/leadership/stalled_quorum.rs` hands over in that position, but did so only beside a full disk.
 
 **Fix.** It also does so beside a voter that reports itself sick and has stored nothing for ten seconds. As before, no majority may have acknowledged entries for 1.5 s, and the heir must be fit and keep up.
 

@@ -7,9 +7,9 @@
 **Cause.** A [returning replica](../returning-replicas.md) waited for every node that the topology wants, since its disk might have forgotten that the newcomer was given a vote.
 
 **Fix.** A vote is given by an entry that a majority of the voters have stored, so with a minority of old disks, one of them still has it. Each answer to a poll now names the voters of the entries that
-are stored and not yet applied. If every voter that anybody knows of has answered, from a log that is neither empty nor damaged, no silent node has a vote, and the poll ends (`replica/standing.rs`).
+are stored and not yet applied. If every voter that anybody knows of has answered, from a log that is neither empty nor damaged, no silent node has a vote, and the poll ends (`node/src/replica/rejoin/poll.rs`).
 
-**Tests.** `after_a_power_cut_the_voters_do_not_wait_for_a_newcomer_that_never_had_a_vote`, in `crates/sim/tests/simulator/regrouping.rs`. The test after it shows that they do wait if the newcomer had one.
+**Tests.** `after_a_power_cut_the_voters_do_not_wait_for_a_newcomer_that_never_had_a_vote`, in `crates/sim/tests/simulator/membership_changes.rs`. The test after it shows that they do wait if the newcomer had one.
 
 **A bug in the first fix.** When the control shard grows from three replicas to five, two old disks are a minority of the five, and yet a majority of the three. With a third replica that had lagged,
 they went on as the old group, and acknowledged records were lost. They did not even wait for a newcomer that was alive. Now the rule applies only if a majority of the voters is at least half of the shard's holders,

@@ -8,7 +8,7 @@ No result was wrong, but a commit that outgrows a worker would kill each success
 If one of those records moved the watermark, every timer and window that this made due had to fire before the next record, and so in that commit.
 
 **Fix.** Before a lane defers another event, it works out an upper bound on the watermark that each operator will have by then (`Clock::ceiling`). No operator's watermark passes that of its input, so the
-deferred rises of the input clocks give the bound. If more than 256 entries of one store of timers or windows lie below it, the lane leaves the event unread (`defer_due` in `stream/src/task/lane.rs`).
+deferred rises of the input clocks give the bound. If more than 256 entries of one store of timers or windows lie below it, the lane leaves the event unread (`defer_due` in `dataflow/src/task/operator_chain.rs`).
 Because a timer can set the next, it does the same if the bound is more than a second ahead of the timers' watermark, or ahead of the timers below it by more than a second in sum. What is due then fires in later turns, with commits between them.
 
 This changes no result, because it is exactly what a lane does when its turn runs out of fuel: it fires only overdue timers, takes no further event, and does what is due before it takes one.
@@ -31,7 +31,7 @@ A task in which no event waits does no more work than before, and no format chan
 millisecond would have made 512,000 calls. To count every deferred event as a timer would have closed the gap, but a partition with 5,000 events a second would then advance by only 14 ms for each round trip.
 
 Instead the task gives up. If a timer has set another during the deferred work, and the output has reached 768 KiB, nothing of it is committed. The task starts again and reads all of its state first,
-as it does for a key that was not announced (`run_deferred` in `lane.rs`). It then defers nothing, so that happens at most once on each worker. The cost is that one slow restore. Billing's timers set no others, so it never pays that.
+as it does for a key that was not announced (`run_deferred` in `operator_chain.rs`). It then defers nothing, so that happens at most once on each worker. The cost is that one slow restore. Billing's timers set no others, so it never pays that.
 `so_do_repeating_timers_that_deferred_events_set` in `large_commits.rs` was the expected failure.
 
 [The pairs of an interval join](one-step-makes-a-huge-commit.md) are a separate bug.

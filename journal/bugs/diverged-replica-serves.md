@@ -23,4 +23,4 @@ That would cover state that is wrong on a minority of replicas, at the cost abov
 **What no fix can cover.** A Kafka client takes each answer from one node. Whatever that node has checked, the same bad memory or bug can change an offset afterwards, and a batch's checksum does not cover its offset.
 Nor can any node tell if most replicas are wrong in the same way, as after a bug that they all have.
 
-**Test.** `known_issue_a_replica_that_has_diverged_serves_until_digests_are_compared` in `crates/log/tests/cluster/wrong_state.rs`.
+**Test.** `known_issue_a_replica_that_has_diverged_serves_until_digests_are_compared` in `crates/server/tests/cluster/wrong_state.rs`.

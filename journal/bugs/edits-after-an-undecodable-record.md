@@ -6,11 +6,11 @@ And if the controller's node died before its peers had asked it, they never lear
 
 **Cause.** The controller did not know that its own node could not read the log.
 
-**Fix.** When its node meets such a record, the controller writes a snapshot at once (`control/src/agent/desk.rs`). It writes one for each gap, so a snapshot that is itself undecodable starts no loop.
+**Fix.** When its node meets such a record, the controller writes a snapshot at once (`controller/src/agent/requests.rs`). It writes one for each gap, so a snapshot that is itself undecodable starts no loop.
 A gap is known by the stamp of its first bad record. At first it was only a flag, which hid a second gap if that was read together with the snapshot for the first.
 
 **Test.** `a_controller_that_outlives_an_undecodable_record_leaves_its_edits_to_the_next`, in `crates/tagline/tests/control/undecodable.rs`. Without the fix no snapshot comes. The login was not tested.
-`a_new_gap_is_reported_even_if_it_is_read_together_with_the_snapshot_that_ends_the_last`, in `control/src/agent/following.rs`, is for the second gap.
+`a_new_gap_is_reported_even_if_it_is_read_together_with_the_snapshot_that_ends_the_last`, in `controller/src/agent/catalog_follower.rs`, is for the second gap.
 
 **Cost.** One snapshot.
 

@@ -8,7 +8,7 @@ Timestamps from the clock do not meet this. Java did not either, before its batc
 The refusal makes the client take another epoch, and leaves the window as it was.
 
 **Fix.** One such batch is, byte for byte, a retry. But Java and franz-go give up on an answer only by closing its connection. While that is open, they are done with each batch
-that was acknowledged or refused for good on it. The door keeps track of that for each connection (`api/settled.rs`). With a batch that begins an epoch, it tells the log up to which epoch and
+that was acknowledged or refused for good on it. The door keeps track of that for each connection (`compat/acknowledged_batches.rs`). With a batch that begins an epoch, it tells the log up to which epoch and
 sequence number the producer is done (`Part::settled`). The log compares no checksums if it has stored nothing beyond that, so a batch that came through another node meanwhile is still recognised.
 
 - If the connection has acknowledged the whole of the last epoch, nothing is refused.
@@ -17,7 +17,7 @@ sequence number the producer is done (`Part::settled`). The log compares no chec
 Counting alone would not do. With two such partitions, the refusals on each would keep forcing new epochs on the other.
 
 **Tests.** `a_producer_of_equal_batches_goes_on_once_all_that_could_be_retries_have_been_refused` in `crates/tagline/tests/kafka/renumbering.rs`,
-`an_equal_batch_begins_an_epoch_only_if_its_producer_is_done_with_all_that_is_stored`, and those in `api/settled.rs`.
+`an_equal_batch_begins_an_epoch_only_if_its_producer_is_done_with_all_that_is_stored`, and those in `compat/acknowledged_batches.rs`.
 By hand, the Java client sent ticks to two partitions of one node, and a record that was too large between them. Before the fix all later ticks failed. After it none did, or five on each partition if the node had been restarted.
 
 **Cost.** After a reconnection, such a producer's next epoch still fails that many batches on each partition, with an error. A part takes one more byte in the log, which changed format 17.

@@ -7,7 +7,7 @@ once a heartbeat with the greatest possible time had come from a source with no 
 
 **Cause.** A shuffled event waits until no sender can have an earlier one, which [later watermarks show](outage-changes-what-timers-do.md). None is later than `Time::MAX`, so such events were taken as they came.
 
-**Fix.** That heartbeat now ends its partition. If the source leads to a sorted shuffle, a later event is a bad record (`flow/source.rs`). It goes to the job's rejects, or stops the task, which names it.
+**Fix.** That heartbeat now ends its partition. If the source leads to a sorted shuffle, a later event is a bad record (`dataflow/src/api/source.rs`). It goes to the job's rejects, or stops the task, which names it.
 The record stays in the log, so an upgrade that takes rejects or ignores the heartbeat's successors gets past it. The rule depends on the job and not on its numbers of partitions and tasks, so a `Rehearsal` shows it.
 To hold the watermark below `Time::MAX` instead would have kept such events waiting for ever, in silence.
 At first that still happened in a source with lateness, whose watermark stops that much short of `Time::MAX`. The rule now covers such sources, and jobs in which only late events wait.

@@ -10,7 +10,7 @@ It missed only records that were gone, but [the guarantees](../../docs/guarantee
 **Fix.** Each trim by retention also names an offset below which it removes everything. The shard keeps the highest of those whose trims it has made (`TagInfo::expired_below`), and a fetch below it is out of range.
 Retention takes that offset from a slice that it has seen at or next to the trim point, so it can be too low but never too high. Too high a one would send a consumer at a lost offset past sound records.
 
-**Tests.** The case `expired-offset-before-a-loss-gives-no-error`, which CI runs, was broken before the fix. The model in `control/src/retention/round/tests/model.rs` checks every trim, among losses, holds and failures:
+**Tests.** The case `expired-offset-before-a-loss-gives-no-error`, which CI runs, was broken before the fix. The model in `controller/src/retention/round/tests/model.rs` checks every trim, among losses, holds and failures:
 no offset that is kept is called expired, and every sound slice that goes is, unless another leader has trimmed in that round. `offsets_count_as_expired_only_once_their_trim_has_been_made` covers the shard's part.
 
 **A second fix.** The offset was at first found by forward searches, which fail if damage follows the trim point. That is just where a limit on age, or the hold of a job that has stopped, brings a trim.
@@ -22,9 +22,9 @@ On a real node, 20 records expired while the next was damaged, and that was then
 
 **A third fix.** A trim named no offset if that search failed too, as on a busy shard. It is now put off until the search succeeds, for up to 60 rounds, which take at least a minute. Other partitions are trimmed meanwhile.
 And no offset was recorded if a hold came during the round and kept part of the trim back. The leader now leaves such a trim out of its proposal, going by the holds in its state and in its entries in flight
-(`log/src/replica/expiries.rs`). The next round sees the hold, and trims up to it. Had every replica made that choice as it applied the entry, the meaning of existing logs would have changed, and with it the format.
+(`node/src/replica/write/expiry_check.rs`). The next round sees the hold, and trims up to it. Had every replica made that choice as it applied the entry, the meaning of existing logs would have changed, and with it the format.
 
-The tests are `a_trim_waits_until_its_offsets_can_be_looked_up`, the model, which no longer excuses a round in which a call has failed, and those in `log/tests/cluster/expiries.rs`.
+The tests are `a_trim_waits_until_its_offsets_can_be_looked_up`, the model, which no longer excuses a round in which a call has failed, and those in `server/tests/cluster/expiries.rs`.
 This costs a trim up to 60 rounds, so `a_search_that_runs_into_damage_keeps_nothing_from_expiring` now runs that many for the damaged partition. It still demands that the other is trimmed in the first.
 
 **What remained after that.** It takes damage at the trim point itself. If the search fails for 60 rounds in a row, the trim is made without an offset. To wait for ever would close this gap, but a damaged index

@@ -8,4 +8,4 @@ That breaks B13 and L13 of [the promises](../../audit/PROMISES.md). There is no 
 **Why no fix is possible.** Take two runs. In one, every clock that the nodes can read is fast by the same factor. In the other the clocks are right, and the machines are slower by that factor.
 The nodes read and receive the same in both. Retention must delete in the second, so it deletes in the first. Only a source of time outside the nodes would tell them apart, and a producer's timestamps cannot be trusted as one.
 
-**Test.** `known_issue_clocks_that_all_run_fast_age_records_early` in `crates/log/src/replica/stopwatch.rs`.
+**Test.** `known_issue_clocks_that_all_run_fast_age_records_early` in `crates/node/src/replica/clock/elapsed.rs`.

@@ -7,11 +7,11 @@ Tuesday's backup. A consumer reached the end without some records and with no er
 names again. So the pages of the other history were valid, and were read with the wrong table's outline.
 
 **Fix.** Each opening of the store draws a salt, and already wrote only to new segments and tables. The manifest lists the salts by the first file of each
-opening, for as long as any file needs them (`store/salts.rs`). A file of the other history fails its checksums, and is mended from peers like any damage.
+opening, for as long as any file needs them (`store/src/salts.rs`). A file of the other history fails its checksums, and is mended from peers like any damage.
 Segments had the same fault, and get the same fix. A page's label keeps the folder's salt alone, so manifests that are older than the files still find
 proof of later writes. The store then says that it may have lost anything.
 
-**Tests.** `crates/log/tests/store/backups.rs`. The store's model test now opens with another salt each time.
+**Tests.** `crates/store/tests/store/backups.rs`. The store's model test now opens with another salt each time.
 
 **Cost.** The manifest and the pages' checksums have a new format. The manifest grows by under 100 bytes for each opening that still has files.
 A folder whose manifests alone are from before its last start no longer replays the later segments, and is copied from peers.

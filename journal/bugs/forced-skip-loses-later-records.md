@@ -25,7 +25,7 @@ and the command asked for no `--force`. The entry's records were lost, and so we
 Its status now says whether it is short of that point, as `may_have_applied_more`. If any replica says so, the command demands `--force`, and `status` says why and what can be lost.
 The peers' logs count, so this also covers a replica on an empty or old disk that is sent the bad entry by a peer.
 
-**Tests.** In `crates/log/tests/cluster/skips.rs`, `a_replica_that_halts_at_an_entry_from_before_its_restart_says_that_it_may_have_applied_it` and the two after it check the new field.
+**Tests.** In `crates/server/tests/cluster/skips.rs`, `a_replica_that_halts_at_an_entry_from_before_its_restart_says_that_it_may_have_applied_it` and the two after it check the new field.
 `crates/tagline/tests/control/halts.rs` checks the advice and the refusal on real processes.
 
 **Cost.** The status of a replica has one more field, in format 18. Once a replica of a halted shard has been restarted, the skip needs `--force` even if nothing was acknowledged, since no node can tell.
@@ -59,5 +59,5 @@ If the only follower's copy goes bad in that time and the leader is then lost, n
 
 [A later review](../reviews/drains-and-vouches.md#two-open-bugs) saw no small and safe fix, and tried none.
 
-**Tests.** In `crates/log/tests/cluster/skips.rs`, `a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` damages the entry on the way,
+**Tests.** In `crates/server/tests/cluster/skips.rs`, `a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` damages the entry on the way,
 and `it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk` after that. `an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped` fails with the first form.

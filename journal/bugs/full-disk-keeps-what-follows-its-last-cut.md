@@ -11,4 +11,4 @@ The test shows this. No seed has been confirmed to fail because of it.
 With real sizes the simulator came nowhere near the end of the reserve, but another program can take it. Making room on the disk ends the wait.
 A cure would be a cut at the last synced batch, which needs the shards' state as of that batch. It has not been tried.
 
-**Test.** `known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left` in `log/tests/store/space.rs`.
+**Test.** `known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left` in `store/tests/store/space.rs`.

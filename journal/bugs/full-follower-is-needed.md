@@ -5,7 +5,7 @@ Then the other follower stopped. Nothing committed, not even the trim that would
 
 **Cause.** A replica accepted a snapshot only once it had every slice that the snapshot retains, and a trim counts only once it is committed.
 
-**Fix.** A full follower that commits need notes the slices that it lacks as damaged, waits until a manifest has that note, and then accepts the snapshot (`defer_copy` in `log/src/replica/copier.rs`).
+**Fix.** A full follower that commits need notes the slices that it lacks as damaged, waits until a manifest has that note, and then accepts the snapshot (`defer_copy` in `node/src/replica/repair/catch_up.rs`).
 It never serves those ranges, and repairs what trims leave of them when it has room. The slices are committed, so a majority has them without it. A replica whose disk has lost entries does not defer anything.
 A follower with no room even for markers takes no committed entries that have records, and if commits need it, the leader sends it a snapshot instead.
 

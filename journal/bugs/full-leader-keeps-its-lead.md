@@ -11,6 +11,6 @@
 **Cost.** Disks that fill at nearly the same moment can cause a few handovers before producers are refused.
 
 **When the full disk is a follower's.** In a group of five, a leader that was cut off from two peers, and whose majority needed a third that was full, took no appends and kept its lead. The three sound nodes could have gone on without it.
-To that leader this looks the same as two dead peers. So when no majority both has room and has answered for 1.5 s, it lets a follower with room try, and goes on probation (`log/src/replica/cut_off.rs`).
+To that leader this looks the same as two dead peers. So when no majority both has room and has answered for 1.5 s, it lets a follower with room try, and goes on probation (`node/src/replica/leadership/stalled_quorum.rs`).
 The tests are `a_leader_whose_only_majority_has_a_full_disk_hands_over` and the two after it. If the peers really are dead, the shard has a needless election about every quarter of a minute.
 If the cut-off node is the preferred leader, appends pause for about two seconds each time that its probation ends, which comes to be every half minute.

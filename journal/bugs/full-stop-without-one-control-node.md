@@ -6,7 +6,7 @@
 
 **Cause.** After a stop of all its replicas, the control shard waits for all five. The data shard had a leader, but nodes kept the catalog only in memory, so none knew where the stream was.
 
-**Fix.** The control shard still waits, since four answers would tolerate only one old disk there, where two are promised. Instead every node saves the catalog in its folder (`agent/saved_catalog.rs`).
+**Fix.** The control shard still waits, since four answers would tolerate only one old disk there, where two are promised. Instead every node saves the catalog in its folder (`controller/src/agent/saved_catalog.rs`).
 A node that has none from the log after three seconds asks its peers for their copies. If half of the nodes have one, and all are of one history, it routes clients by the newest, and checks its shards against that one's milestones.
 A catalog that is behind routes safely, because each shard refuses what was deleted or has moved. The copy is never used to judge a login, to trim or to place a replica, and any catalog from the log replaces it.
 

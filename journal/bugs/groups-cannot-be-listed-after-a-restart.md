@@ -6,6 +6,6 @@
 
 **Fix.** Those catalogs are no longer shown. The node also chooses again whenever its catalog changes, since it can lead a new shard before it has read of it.
 
-**Test.** `a_shard_that_is_led_before_the_catalog_has_it_gets_a_coordinator` in `kafka/src/groups/seat.rs`.
+**Test.** `a_shard_that_is_led_before_the_catalog_has_it_gets_a_coordinator` in `kafka/src/groups/driver.rs`.
 
 **Cost.** None.

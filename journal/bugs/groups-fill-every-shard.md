@@ -4,7 +4,7 @@
 
 **Cause.** The [limits on groups](committed-offsets-crash-each-leader.md) were for each shard, however many there were. A node must take over the groups of every shard that it comes to lead.
 
-**Fix.** Beyond four shards, each has an equal part of what four may hold: 200,000 groups, 1 GiB of offsets, 1 GiB of members and 256 MiB of unsaved changes (`kafka/src/groups/room.rs`).
+**Fix.** Beyond four shards, each has an equal part of what four may hold: 200,000 groups, 1 GiB of offsets, 1 GiB of members and 256 MiB of unsaved changes (`kafka/src/groups/quotas.rs`).
 Only the shards of the founding hold groups, so the parts never change, and the sum holds whoever leads.
 
 **Tests.** `a_node_that_leads_many_shards_holds_no_more_for_groups_than_one_that_leads_four` and `a_group_of_the_largest_size_fits_however_many_shards_there_are` in `kafka/src/groups/size_tests.rs`.

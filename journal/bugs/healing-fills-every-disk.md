@@ -4,7 +4,7 @@
 
 **Cause.** A replica copied a snapshot's slices whatever its node's room.
 
-**Fix.** A new replica stops copying while its node still has room for producers, and goes on when trims have made more (`has_room_to_catch_up` in `log/src/replica/room.rs`). A voter may use a part of the reserve.
+**Fix.** A new replica stops copying while its node still has room for producers, and goes on when trims have made more (`has_room_to_catch_up` in `node/src/replica/disk_full/admission.rs`). A voter may use a part of the reserve.
 
 **Test.** `a_new_replica_copies_nothing_that_would_get_the_producers_of_its_node_refused`, in `crates/sim/tests/simulator/full_disks.rs`.
 

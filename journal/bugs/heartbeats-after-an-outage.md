@@ -7,7 +7,7 @@ closed nothing, however long one waited. The bug came with the [cap on watermark
 given back, since a task learns of the steady time only from further records.
 
 **Fix.** A heartbeat that is over 20 s ahead of the clocks that have leapt counts in full, as it does at any other time. For all else, a task also keeps the
-watermark of rule 6. While a partition is quiet, the capped watermark rises towards that at the speed of real time (`stream/src/task/catch_up.rs`), and so does
+watermark of rule 6. While a partition is quiet, the capped watermark rises towards that at the speed of real time (`dataflow/src/task/watermark_catch_up.rs`), and so does
 not outrun the steady time. Time does not count while the task's markers go unanswered, or for a gap of over three seconds in the worker's clock. A watermark is
 never above that of rule 6.
 

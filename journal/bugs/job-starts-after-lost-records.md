@@ -6,10 +6,10 @@ After the trim, a consumer at the lost offset was also told `OFFSET_OUT_OF_RANGE
 **Cause.** A task accepted any first offset, since a stream may be trimmed before a job starts. A trim point is a stamp and not an offset, so offsets do not tell expiry from a loss that follows it, and the log told nobody of its losses.
 Retention then trimmed up to the first record that its search found, which removed the evidence.
 
-**Fix.** The description of a tag names the first stamp that was given up and is not trimmed. A task whose first record of a partition is not at offset 0 keeps that record back, asks each home of the partition, and stops if a loss lies before it (`stream/src/worker/late_start.rs`).
+**Fix.** The description of a tag names the first stamp that was given up and is not trimmed. A task whose first record of a partition is not at offset 0 keeps that record back, asks each home of the partition, and stops if a loss lies before it (`worker/src/start_offset_check.rs`).
 A fetch passes over a loss that follows a trim. Retention trims a loss only as it expires, or together with a later record that makes the partition too large.
 
-**Tests.** The case, which CI runs, and `records_that_were_given_up_just_after_a_trim_are_trimmed_only_as_they_expire` in `control/src/retention/round/tests.rs`.
+**Tests.** The case, which CI runs, and `records_that_were_given_up_just_after_a_trim_are_trimmed_only_as_they_expire` in `controller/src/retention/round/tests.rs`.
 
 **Searches that pass over a loss.** The first fix still let retention trim a loss early in three ways, each when the loss directly followed the records that had to go. A job that was started later then missed it in silence.
 

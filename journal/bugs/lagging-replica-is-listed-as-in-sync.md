@@ -4,7 +4,7 @@
 
 **Cause.** `status` asked each replica only about itself.
 
-**Fix.** A leader times how long each replica takes to acknowledge what is committed (`log/src/replica/follower_lag.rs`), and `status` leaves out those that take over two seconds.
+**Fix.** A leader times how long each replica takes to acknowledge what is committed (`node/src/replica/write/follower_lag.rs`), and `status` leaves out those that take over two seconds.
 A replica also says so itself once one of its writes has waited two seconds for the disk, or one of its node's reads two and a half. Its `/readyz` then fails, and `tagline_replica_in_sync` is 0.
 
 **Test.** `a_follower_whose_disk_hangs_is_reported_until_it_has_caught_up` and `a_follower_whose_disk_hangs_does_not_take_itself_for_ready` in `sim/tests/simulator/lagging.rs`.

@@ -3,7 +3,7 @@
 **How it showed.** It was found while writing the test of [another bug](wiped-follower-has-no-room-for-its-copy.md). One follower of three had been left behind for lack of room, and another program took the last byte of the other's disk.
 Nothing committed, not even a trim, until one of them was given room. Had the second follower stopped instead, the first would have [deferred its copy](full-follower-is-needed.md). No record was lost.
 
-**Cause.** `counted_on` in `log/src/replica/room.rs` preferred the follower that lacked fewest committed entries, unless it was silent. One whose disk refuses writes lacks none and still answers, so the other was never told that it was needed.
+**Cause.** `counted_on` in `node/src/replica/disk_full/admission.rs` preferred the follower that lacked fewest committed entries, unless it was silent. One whose disk refuses writes lacks none and still answers, so the other was never told that it was needed.
 
 **Fix.** The leader passes over a follower that it has counted on for four seconds while that follower was critically short of room, lacked entries and stored none.
 The count starts again when the follower stores an entry or has more room. If several stall, they take turns of four seconds, since the leader cannot tell which of them can still write.

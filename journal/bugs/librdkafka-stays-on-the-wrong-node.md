@@ -7,5 +7,5 @@ until the leader changes or it is restarted. None of them was acknowledged. A cl
 **A fix is left to try.** For `acks=0`, refusals could be counted by the client's host and id, and not by connection. For a node that is down, the others could now and then tell
 librdkafka that a partition has no leader. Neither has been built.
 
-**Tests.** `known_issue_a_producer_that_wants_no_answers_stays_at_a_follower` and `known_issue_a_client_stays_at_a_follower_that_is_down`, in `crates/tagline/tests/kafka/strays.rs`.
+**Tests.** `known_issue_a_producer_that_wants_no_answers_stays_at_a_follower` and `known_issue_a_client_stays_at_a_follower_that_is_down`, in `crates/tagline/tests/kafka/misrouted_clients.rs`.
 The race is inside the library, so both speak the protocol by hand, and show that the answer which would free the client never comes.

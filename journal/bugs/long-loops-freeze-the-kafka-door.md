@@ -10,7 +10,7 @@ LeaveGroup was looked for among all of the group's members.
 **Fix.** Produce hashes a name once. A Fetch with a name of over 512 bytes is invalid, and so is a LeaveGroup with more entries than a group can have members.
 Other connections get a turn before each edit.
 
-**Tests.** The case, and `a_leave_of_more_members_than_a_group_can_have_is_refused` in `crates/tagline/tests/kafka/hogs.rs`.
+**Tests.** The case, and `a_leave_of_more_members_than_a_group_can_have_is_refused` in `crates/tagline/tests/kafka/resource_limits.rs`.
 
 **Cost.** None for real clients.
 

@@ -8,6 +8,6 @@ Worse, retention took a first slice that was not the shard's first for a sign th
 
 **Fix.** An offset is out of range only below the earliest offset that the node reports. A lost tail is answered with a batch that has no records, as Kafka does after compaction. Retention does not trim a partition merely because its first slices were given up.
 
-**Tests.** The case, which CI runs, and `nothing_is_trimmed_because_a_partitions_first_slice_on_a_shard_was_given_up` in `control/src/retention/round.rs`.
+**Tests.** The case, which CI runs, and `nothing_is_trimmed_because_a_partitions_first_slice_on_a_shard_was_given_up` in `controller/src/retention/round.rs`.
 
 **Cost, and what remains.** A fetch that is out of range asks the log one more question. Lost records that directly follow trimmed ones [needed more](job-starts-after-lost-records.md).

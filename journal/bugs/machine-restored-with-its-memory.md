@@ -3,7 +3,7 @@
 **How it showed.** A restored process has forgotten votes and acknowledgements, but has not restarted, so it did not poll its peers. A restored follower helped to elect a
 replica that lacked records as soon as its leader died. A restored leader wrote new entries with the terms and indexes of those that it had forgotten.
 
-**Fix.** Each message between replicas carries a count, and echoes the highest count that its sender has heard from the receiver (`replica/rewind.rs`). A replica raises its count
+**Fix.** Each message between replicas carries a count, and echoes the highest count that its sender has heard from the receiver (`node/src/replica/rejoin/vm_rollback.rs`). A replica raises its count
 at most ten times a second, and only after the peer has echoed it. So a restored replica cannot catch up with the counts that it has forgotten, and no clock is trusted.
 
 - A peer keeps the counts of the sender's last 64 lives. At first it kept only the present one's, and so missed a second restore from the same snapshot.
@@ -12,7 +12,7 @@ at most ten times a second, and only after the peer has echoed it. So a restored
 - A node that gets an echo of a count which it has not sent takes all its replicas out of Raft, and polls as after a restart.
 - A replica that has uncommitted entries from a term that it led is also copied anew, since Raft would take those for the forgotten ones.
 
-**Tests.** `crates/sim/tests/simulator/rewinds.rs`, and the unit test in `replica/rewind.rs`.
+**Tests.** `crates/sim/tests/simulator/vm_rollbacks.rs`, and the unit test in `node/src/replica/rejoin/vm_rollback.rs`.
 
 **Cost.** Each message between replicas grows by two to eight bytes. One that is overtaken on the live route, as after a reconnection, by more than a tenth of a second can be dropped.
 

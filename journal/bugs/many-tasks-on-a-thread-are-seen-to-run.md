@@ -6,4 +6,4 @@
 
 **Fix.** Tasks take turns (`Worker::poll_report`). It costs nothing.
 
-**Test.** `every_task_is_reported_although_reports_change_faster_than_they_are_polled` in `stream/src/worker/tests.rs`.
+**Test.** `every_task_is_reported_although_reports_change_faster_than_they_are_polled` in `worker/src/tests.rs`.

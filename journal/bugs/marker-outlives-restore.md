@@ -7,7 +7,7 @@ Some charges were then for clicks that the log did not have.
 The worker guarded against that only for a task that had been quiet for two seconds.
 
 **Fix.** The shard decides. A replica that becomes the leader without having seen its shard at work since its process started marks its first proposal as a
-*cold start* (`replica/cold_start.rs`). The first leader after a restore is always such a one, and the leader after an ordinary failover is not. From then on the
+*cold start* (`node/src/replica/rejoin/cold_start.rs`). The first leader after a restore is always such a one, and the leader after an ordinary failover is not. From then on the
 shard refuses new markers from the instances that it had. Those tasks drop all that they have in memory, fence again and read their state from the log. This also
 covers input that a task had received and not yet processed. Other writers are not affected. The rule of two seconds is gone.
 

@@ -6,6 +6,6 @@
 
 **Fix.** While the store has 4,096 reads to do, a connection may have 16 queries among them, and further ones are refused as busy. The checksums count towards a call's size.
 
-**Test.** `a_client_whose_seeks_pile_up_is_refused_and_another_is_not` and `the_checksums_of_an_opening_count_towards_a_leaders_backlog` in `crates/log/tests/cluster/crowds.rs`.
+**Test.** `a_client_whose_seeks_pile_up_is_refused_and_another_is_not` and `the_checksums_of_an_opening_count_towards_a_leaders_backlog` in `crates/server/tests/cluster/many_subscriptions.rs`.
 
 **Cost.** During such a flood, others' seeks are slower. All Kafka clients of a node share one connection to its log, and so those 16.

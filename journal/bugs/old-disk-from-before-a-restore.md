@@ -9,15 +9,15 @@ the undone history looked newer.
 **Fix.**
 
 - A leader puts a random id in the first entry of its term, and appends nothing more until that has committed. So a term with two entries must be in every
-  log that ends in it or later (`shard/lineage.rs`). Both sides check that in the poll with which every life of a replica begins. If the logs conflict, each
-  treats the other as dead (`replica/history.rs`). Nothing is copied over either, since it may be the majority that is wrong. Vouching does not let the
+  log that ends in it or later (`shard/term_history.rs`). Both sides check that in the poll with which every life of a replica begins. If the logs conflict, each
+  treats the other as dead (`node/src/replica/rejoin/history_check.rs`). Nothing is copied over either, since it may be the majority that is wrong. Vouching does not let the
   outnumbered one in, and `status` says what to do.
 - The ballot names the last entry whose slices may be on the disk beyond its checkpoint. The simulator showed the need: a disk from the middle of a copy
   had undone slices under a harmless log. Such a replica now serves nothing until it has applied that entry, and is copied anew if the shard has another.
 - Each process begins a *branch* of the topology when it first becomes the controller. A topology from another branch is never taken from a peer. A node whose
   own conflicts with the catalog's takes the catalog's, or exits if that would delete a replica. Nodes outside the topology are not heeded while any inside answers.
 
-**Tests.** `crates/sim/tests/simulator/histories.rs`, the unit tests of `shard/lineage.rs`, and `simulate restore`.
+**Tests.** `crates/sim/tests/simulator/histories.rs`, the unit tests of `shard/term_history.rs`, and `simulate restore`.
 
 **Cost.** A new leader's first append waits for one more commit. A checkpoint grows by about ten bytes a term, for the last 4,096. Entries, ballots, polls and
 the topology have new formats. While a refused replica runs, its shard is as with a dead node.

@@ -7,7 +7,7 @@ topic's first records. Likewise, `ListOffsets` at such a node gave 0 as the end 
 **Cause.** A deletion is confirmed once [the topic's shards](writes-go-to-the-deleted-topic.md) have retired it. A coordinator went by its node's copy of the catalog alone, which can be
 half a second older, or more until a dead link is noticed. And a retired partition was described as an empty one.
 
-**Fix.** Before it answers `OffsetFetch` or saves an `OffsetCommit`, a coordinator makes sure that no deletion of the topic has been confirmed (`kafka/src/api/deletions.rs`). If it cannot, it answers
+**Fix.** Before it answers `OffsetFetch` or saves an `OffsetCommit`, a coordinator makes sure that no deletion of the topic has been confirmed (`kafka/src/api/deleted_topic_check.rs`). If it cannot, it answers
 `COORDINATOR_LOAD_IN_PROGRESS`. `ListOffsets` and `OffsetForLeaderEpoch` answer `NOT_LEADER_OR_FOLLOWER` for a retired partition. Clients retry both errors.
 
 A confirmed deletion is known to every shard of the topic, and to the control shard, so the word of any one of them is enough. The coordinator asks its own shard if that has a partition of the topic, and otherwise another.
@@ -31,6 +31,6 @@ To make a deletion wait for every shard that keeps groups would have spared the 
 
 **A topic that was made again too soon.** The controller held back only its *answer* to the making of a topic whose predecessor some shard had yet to retire. The topic itself was in the catalog, where clients could find and use it,
 while that shard still told a coordinator with an old catalog that the old one was alive. By reading, a commit or a write could then go to the old topic. The controller now makes no stream of that name until every shard has retired the last.
-`a_name_is_not_given_out_again_while_a_shard_has_yet_to_retire_its_deleted_stream` in `control/tests/controller/policies.rs` failed before. The cost is that a request which fails for this reason must be made again. No format changed.
+`a_name_is_not_given_out_again_while_a_shard_has_yet_to_retire_its_deleted_stream` in `controller/tests/controller/policies.rs` failed before. The cost is that a request which fails for this reason must be made again. No format changed.
 
 **What was left as it is.** By reading, a fetch by name at a leader that has yet to hear of the deletion gets `OFFSET_OUT_OF_RANGE`. That is also what sends a consumer of the old topic back to the start.

@@ -5,13 +5,13 @@
 **Cause.** A shard's uptime added up whatever its leader's monotonic clock measured. The other nodes could not outvote it, since the leader ran their last
 known wall clocks on by that same clock. A group's coordinator aged offsets by it directly.
 
-**Fix.** A leader counts time only as far as its monotonic clock and the median of the wall clocks have both advanced (`replica/stopwatch.rs`). A leap of one
+**Fix.** A leader counts time only as far as its monotonic clock and the median of the wall clocks have both advanced (`node/src/replica/clock/elapsed.rs`). A leap of one
 waits ten seconds for the other, so that a cluster that wakes from a suspension goes on. Peers' clocks are run on by a time that leaves out gaps of over
 three seconds, so a leader is outvoted even if both its clocks jump. Offsets [age by the uptime](old-groups-never-lapse.md).
 A worker counts at most three seconds from one look at its clock to the next towards a job's `history`, so a jump there does not cut that short.
 
 **Tests.** `a_jump_of_the_leaders_monotonic_clock_ages_nothing_even_if_its_wall_clock_goes_along` in the simulator, which also has the jump among its random
-faults; the tests in `stopwatch.rs`; `a_jump_of_the_coordinators_clock_ages_no_offset`; `a_jump_of_a_workers_clock_does_not_cut_the_history_short`.
+faults; the tests in `elapsed.rs`; `a_jump_of_the_coordinators_clock_ages_no_offset`; `a_jump_of_a_workers_clock_does_not_cut_the_history_short`.
 
 **Cost.** None that was measured. Time is not counted while most wall clocks go backwards.
 
@@ -20,7 +20,7 @@ faults; the tests in `stopwatch.rs`; `a_jump_of_the_coordinators_clock_ages_no_o
 **How it showed.** A shard with one replica believed a jump of both its clocks, and so did any shard if most of its nodes made the same one. After a jump of eight days,
 retention could delete fresh records. Nodes that were really suspended for that long read the same from their clocks.
 
-**Fix.** Each clock reading says how much of its time fell into gaps of over three seconds, in which the leader did not run. Records do not age by that (`shard/ages.rs`).
+**Fix.** Each clock reading says how much of its time fell into gaps of over three seconds, in which the leader did not run. Records do not age by that (`shard/record_age.rs`).
 The gap still counts for the logged time, so producers need no operator after a suspension. An idle leader still ticks, so its records still expire.
 
 **Tests.** `a_jump_of_both_clocks_on_most_nodes_ages_no_record_and_an_idle_time_after_it_does`, for one of one, two of three and three of three replicas, and

@@ -8,6 +8,6 @@
 
 Three more things of that kind were found by reading. In the case `waiting-requests-take-all-memory`, 80 fetch sessions took a node past 2.5 GiB, and so did 335 padded JoinGroup requests that waited for a rebalance. They now share 512 MiB, beyond which the connections that hold most are closed, and the same loads take a node to about 320 and 190 MiB. And a shard copied each new entry for all its subscribers at once, before any budget could be applied. It now copies 64 MiB at a time, and the other subscribers read from the store in turn.
 
-**Test.** The two cases, `crates/log/tests/cluster/crowds.rs`, and the tests in `crates/log/src/net/client_budget.rs`, `crates/kafka/src/answer_budget.rs` and `crates/kafka/src/request_budget.rs`.
+**Test.** The two cases, `crates/server/tests/cluster/many_subscriptions.rs`, and the tests in `crates/server/src/client_budget.rs`, `crates/kafka/src/response_budget.rs` and `crates/kafka/src/request_budget.rs`.
 
 **Cost.** A node takes about 740,000 subscriptions of one tag each, also if one connection makes them all. While many consumers are slow, all of that node's consumers get smaller answers. That was not measured. The budgets are fixed, and together they exceed the memory of a small machine. Kafka's protocol has no way to tell a client why its connection is closed, so the reason is only in the node's log.

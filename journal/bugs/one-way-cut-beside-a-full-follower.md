@@ -3,7 +3,7 @@
 **How it showed.** [A review](../reviews/last-tests.md) found it in the simulator. One follower of three was full and behind, and the link from the leader to the other was cut in that direction only.
 Nothing committed, not even a trim, until the link was mended or there was room. Nothing was lost.
 
-**Cause.** `counted_on` in `log/src/replica/room.rs` took a follower for absent only if it was silent. One that hears nothing still sends, so the leader kept counting on it,
+**Cause.** `counted_on` in `node/src/replica/disk_full/admission.rs` took a follower for absent only if it was silent. One that hears nothing still sends, so the leader kept counting on it,
 and never told the full follower that it was [needed](full-follower-is-needed.md).
 
 **Fix.** A follower that lacks entries is also absent once it has answered no heartbeat or append for a second. The leader counts only the ticks of its present term in which the shard is not quiescent.

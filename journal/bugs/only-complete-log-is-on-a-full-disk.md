@@ -4,7 +4,7 @@
 
 **Cause.** Nodes 1 and 3 have applied the log up to entry 220, and node 2 is still copying, at entry 177. Node 1's disk then has no byte left, and node 3 is wiped. After that, no replica can win an election.
 
-- Nodes 2 and 3 lack committed entries. Node 3 [backs no log](../../crates/log/src/replica/standing.rs) that is behind the one that node 1 reports. That is right, since electing node 2 would lose acknowledged records.
+- Nodes 2 and 3 lack committed entries. Node 3 [backs no log](../../crates/node/src/replica/rejoin/poll.rs) that is behind the one that node 1 reports. That is right, since electing node 2 would lose acknowledged records.
 - Node 1 has those entries, but a candidate must first store its log and its vote, and its disk refuses writes.
 
 Only a leader sends entries, so node 3 stays empty although it has room. Without a leader, no trim can commit and free node 1.

@@ -43,7 +43,7 @@ or if five were stored while its own tries timed out. We saw none of those with 
 There is such a proof. Java has at most five requests open on a connection, and they are answered in order. So it has read a batch's answer before it sends a fifth later batch there, and it is done with a stored batch
 unless that answer was `REQUEST_TIMED_OUT`. A part now names its `Pipeline` in place of its node. That is a random number, which the door draws for each connection and again after each such answer.
 A checksum is dropped only when five later ones have the same pipeline. One that leaves the list of fifteen for lack of room goes into a Bloom filter of 192 bits, and raises a bound on the timestamps of those in the filter
-(`producers/unanswered.rs`). A window that comes from a summary begins with a full filter, and with the summary's latest time. A batch that begins an epoch is refused if it is in the list, or if it is in the filter and
+(`shard/producers/retry_filter.rs`). A window that comes from a summary begins with a full filter, and with the summary's latest time. A batch that begins an epoch is refused if it is in the list, or if it is in the filter and
 no later than the bound. A retry has the same checksum and time as its first try, so none is missed. Nothing is acknowledged on that suspicion: the application gets an error.
 
 The tests in `producers/tests/renumbering.rs` take the place of two expected failures. One of those sent seven batches through one node, which the log cannot tell from seven that were acknowledged. Its successor changes

@@ -6,9 +6,9 @@ In `outage-keeps-expired-entries` the guide's `first_seen` passed on 20 of 40 re
 **Cause.** A turn took hundreds of records before it ran timers and expiry. A shuffle sent its watermark after its events, and at most
 ten times a second. With several senders, one could also be any distance ahead of another.
 
-**Fix.** A lane now does all that its watermarks have made due before each event, earliest first (`task/lane.rs`). A shuffled event carries
+**Fix.** A lane now does all that its watermarks have made due before each event, earliest first (`dataflow/src/task/operator_chain.rs`). A shuffled event carries
 the watermark that its sender had just before it. With one sender, the receiver moves its own watermark to that. With several, events wait in
-the receiver's state and are taken in the order of those watermarks, and then of their senders (`task/sorter.rs`). Sorting by event time
+the receiver's state and are taken in the order of those watermarks, and then of their senders (`dataflow/src/task/sorter.rs`). Sorting by event time
 would have broken each partition's order. Only the shuffles that lead to timers, expiring state, `split_late`, sessions or a second window are sorted,
 and none of billing's is.
 Timers and rows that fall due together go in the order of their keys, since a takeover loses the order in which they came.
@@ -16,16 +16,16 @@ Where connected streams have different numbers of partitions, an event of a send
 At first it was also given the other's latest, which depended on timing. Such an event now waits while the narrower stream is quiet.
 
 A late event used to meet a window, a session or an interval join before or after the other partitions had closed it. Now its own partition's watermark decides.
-One whose pane has closed there is shuffled alone with that watermark, and gets a further row in each window that ends by then (`flow/window.rs`). Sessions take
+One whose pane has closed there is shuffled alone with that watermark, and gets a further row in each window that ends by then (`dataflow/src/operators/window.rs`). Sessions take
 their panes through the sorter. An interval join stamps each event with the watermark, and makes a pair only if neither event could have been forgotten before the
-other came (`flow/join.rs`). Billing's rule 5 demands one row for an open window and allows either for a late event, so billing uses `merging_late_events`.
+other came (`dataflow/src/operators/join.rs`). Billing's rule 5 demands one row for an open window and allows either for a late event, so billing uses `merging_late_events`.
 
 At first every shuffle before a window or a join was sorted too. That stopped ordinary jobs: while one partition was quiet, a `scan` that also fed a window wrote nothing, and a join
 behind a `scan` made no pairs. Now an event carries its partition's watermark through such shuffles as a *stamp*, and does not wait. A pair has the greater stamp of its two events.
 Sessions, and whatever needs the rows of a window in order, still have earlier shuffles sorted, but only those whose events reach no sink without a window (`Graph::complete_groups`).
 
 Behind a shuffle that is left unsorted, timing still decided which session a late event joined, and where a window's further row came among later timers. Now only the late events are sorted there,
-in front of the window, so the other branch waits for nothing (`flow/late_events.rs`). They leave in the order of their stamps, and then of their keys, their times and a digest of their aggregates.
+in front of the window, so the other branch waits for nothing (`dataflow/src/operators/late_events.rs`). They leave in the order of their stamps, and then of their keys, their times and a digest of their aggregates.
 At first the input record broke ties, but a timer has none, and a join's pair has that of whichever event came second. An aggregate whose encoding varies from run to run, as a `HashMap`'s does, has no fixed digest.
 They also wait in front of a window that has no shuffle of its own and leads to another. With one sender they do not wait.
 
@@ -51,7 +51,7 @@ but it happened with any shuffled events, and with the rows of sessions.
 
 **Cause.** A row had no stamp, so the second window judged it by the merged watermark, of which one side was only as far as the task had heard.
 
-**Fix.** Before such a merge, a further row keeps its event's stamp, and what a timer makes has the watermark of its own process (`flow/row_stamps.rs`). A pair keeps its stamp if a row completes it.
+**Fix.** Before such a merge, a further row keeps its event's stamp, and what a timer makes has the watermark of its own process (`dataflow/src/operators/row_watermarks.rs`). A pair keeps its stamp if a row completes it.
 
 The tests for that found two more bugs, which are fixed too:
 
@@ -74,8 +74,8 @@ We tried refusing such jobs at their start, and undid that: it also refused bill
 **Cause.** No meaning of `timers_on` can do without the log's order across partitions. Let the left watermark pass a left timer first in partition 1, and the right watermark pass a right timer first in partition 2.
 Then each passes the other timer. If partition 1 never takes its second step, the left timer must fire alone. If partition 2 never does, the right one must. So when both steps are taken, whichever is heard first decides.
 
-**Fix.** The shuffles before such timers are *serial* (`flow/serial.rs`). One task reads all partitions in the log's order, and finishes what is due in one lane before another takes a record.
-It sends every rise of its watermarks to every receiver, in line with the events (`task/serial.rs`). A receiver does all that one item makes due before it takes the next. So all that it does follows from the log.
+**Fix.** The shuffles before such timers are *serial* (`dataflow/src/shuffle/inline_watermarks.rs`). One task reads all partitions in the log's order, and finishes what is due in one lane before another takes a record.
+It sends every rise of its watermarks to every receiver, in line with the events (`dataflow/src/task/inline_watermarks.rs`). A receiver does all that one item makes due before it takes the next. So all that it does follows from the log.
 Events are still sorted, so what did not depend on the log's order across partitions still does not.
 
 **Tests.** `outages/one_side.rs`. Its first three tests were the expected failures.

@@ -5,7 +5,7 @@
 **Cause.** The pane is committed as state while it grows, and was shuffled as one event, which may take 4 MiB. New code found the same pane in the state, and none of a job's code
 lies between a pane and its shuffle.
 
-**Fix.** A pane of over 1 MiB is shuffled in pieces, which the receiver keeps as state until the last has come (`stream/src/flow/parcels.rs`). That covers tumbling, hopping and session windows.
+**Fix.** A pane of over 1 MiB is shuffled in pieces, which the receiver keeps as state until the last has come (`dataflow/src/operators/pane_chunks.rs`). That covers tumbling, hopping and session windows.
 Any other event of over 4 MiB is still a panic, which a new version can mend, because the job's own code makes that event.
 The limit leaves out headers. While it counted them, a record within a few bytes of it could be committed to one shuffle, and be refused by a later stage that only passes it on.
 

@@ -5,7 +5,7 @@
 **Cause.** A replica looked at the room when it asked for a page, and not when the page came. So every shard of a node could ask while there was room for one page. A real page has 1 to 8 MiB, and a
 copy that commits need may go on until a sixth of the reserve is left. With the default reserve, that takes over twenty shards with the largest pages on one node. A small quota is overdrawn sooner.
 
-**Fix.** A page is dropped if the replica would not ask for it now (`handle_copied` in `log/src/replica/copier.rs`). It is asked for again when there is room.
+**Fix.** A page is dropped if the replica would not ask for it now (`handle_copied` in `node/src/replica/repair/catch_up.rs`). It is asked for again when there is room.
 
 **Test.** `a_follower_that_copies_many_shards_at_once_keeps_the_room_that_trims_need` in `sim/tests/simulator/full_disks.rs`.
 

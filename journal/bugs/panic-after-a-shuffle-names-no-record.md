@@ -4,7 +4,7 @@
 
 **Cause.** A shuffled event did not carry its origin.
 
-**Fix.** Each shuffled event carries the input record that it was made from, through any number of shuffles (`stream/src/flow/shuffle.rs`).
+**Fix.** Each shuffled event carries the input record that it was made from, through any number of shuffles (`dataflow/src/shuffle/mod.rs`).
 What a window or a timer made comes from no one record, and is still named by its place in the shuffle.
 
 **Test.** `a_panic_after_a_shuffle_names_the_input_record` in `tagline/tests/control/jobs.rs`.

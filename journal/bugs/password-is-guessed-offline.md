@@ -6,6 +6,6 @@
 
 **Fix.** The key is 32 random bytes in the catalog. The first controller sets it before it takes any edit, and no user is shown it.
 
-**Test.** `the_salt_of_an_unknown_name_follows_from_the_clusters_key_and_from_no_password` in `crates/security/src/sasl.rs`, and `the_first_decoy_key_stays_and_no_user_is_shown_it` in `crates/control/tests/controller/users.rs`.
+**Test.** `the_salt_of_an_unknown_name_follows_from_the_clusters_key_and_from_no_password` in `crates/security/src/sasl.rs`, and `the_first_decoy_key_stays_and_no_user_is_shown_it` in `crates/controller/tests/controller/users.rs`.
 
 **Cost.** The catalog has one more field, in format 16.

@@ -5,7 +5,7 @@
 **Cause.** Its numbering went on where the partition had none. After 100 excuses it got `OUT_OF_ORDER_SEQUENCE_NUMBER`, which is fatal for its oldest batch.
 
 **Fix.** Kafka takes any sequence here, which [loses first batches](first-batch-acknowledged-and-lost.md). So the client has to take a new epoch. Java and franz-go do at
-that error. For librdkafka the door (`api/setbacks.rs`) excuses the batch nine times and then has it fail alone, after which librdkafka takes a new epoch too.
+that error. For librdkafka the door (`compat/sequence_errors.rs`) excuses the batch nine times and then has it fail alone, after which librdkafka takes a new epoch too.
 
 **What was tried first.** librdkafka also takes a new epoch at `UNKNOWN_PRODUCER_ID`, and then no batch fails. But it dies unless that is the first error that the batch meets.
 The door sent it where a first try seemed certain: after a stored batch on the same connection, or once the node had led for six minutes. The audit's runs 804 and 810 ended their

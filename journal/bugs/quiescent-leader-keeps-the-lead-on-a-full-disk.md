@@ -4,7 +4,7 @@
 
 **Cause.** A leader hands over if a majority has more room than it has, but a quiescent leader does not consider handovers. A refused record makes no entry, so it did not wake the shard either.
 
-**Fix.** A leader is not quiescent while a majority has more room than it has (`is_settled` in `log/src/replica/quiescence.rs`).
+**Fix.** A leader is not quiescent while a majority has more room than it has (`is_settled` in `node/src/replica/leadership/quiescence.rs`).
 
 **Test.** `the_leader_of_a_quiescent_shard_hands_over_when_its_disk_alone_has_filled`, in `crates/sim/tests/simulator/full_disks.rs`, failed before the fix.
 

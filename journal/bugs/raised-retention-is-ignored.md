@@ -12,7 +12,7 @@ node that does not know of the job would not spare them. A node leaves a partiti
 [The design](../catalog.md#the-shards-refuse-an-old-catalog) has the rest.
 
 **Tests.** `simulate retention` runs the real controller and the real trimmers under all faults, and its checker finds a planted shard that trims by any
-catalog (`sim/tests/simulator/retention.rs`). `control/tests/controller/policies.rs` and `log/src/shard/tests.rs` have the rules one by one.
+catalog (`sim/tests/simulator/retention.rs`). `controller/tests/controller/policies.rs` and `log/src/shard/tests.rs` have the rules one by one.
 
 **Cost.** Such an edit takes three commits in place of one, and cannot be confirmed while one of the stream's shards has no leader. A leader whose catalog is older
 than its shard's policy trims nothing until it has caught up. The shard's state, the catalog and both protocols have new fields or messages.

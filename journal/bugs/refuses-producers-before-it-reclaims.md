@@ -7,7 +7,7 @@
 **Fix.** It becomes eager earlier, by as much again as the room that is kept for markers, or by an eighth of what it uses if that is more (`Folder::is_nearly_full`).
 It also logs a warning when it becomes full, and a line when it has room again, at most one in five seconds.
 
-**Test.** `waste_is_freed_before_space_goes_low`, in `crates/log/tests/store/space.rs`. No test checks the log lines.
+**Test.** `waste_is_freed_before_space_goes_low`, in `crates/store/tests/store/space.rs`. No test checks the log lines.
 
 **Cost.** A nearly full node rewrites more: up to seven bytes for each that it frees.
 

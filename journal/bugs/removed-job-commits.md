@@ -7,7 +7,7 @@
 **Fix.** The removal is confirmed only once every shard that the job's tasks have been on, or are being moved to, has retired them
 ([the design](../catalog.md#the-shards-refuse-an-old-catalog)).
 
-**Tests.** `a_jobs_tasks_are_fenced_before_its_removal_is_confirmed` in `control/tests/controller/policies.rs`. In `simulate retention` a client poses as the removed job's task.
+**Tests.** `a_jobs_tasks_are_fenced_before_its_removal_is_confirmed` in `controller/tests/controller/policies.rs`. In `simulate retention` a client poses as the removed job's task.
 
 **Cost.** A removal is not confirmed while one of those shards has no leader.
 

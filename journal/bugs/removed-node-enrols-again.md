@@ -7,7 +7,7 @@ after the backup from which a cluster was restored looks the same.
 
 **Fix.** The catalog keeps the ids of removed nodes, and refuses to add them. The node then exits, and says that its machine needs an empty folder and a new id.
 
-**Tests.** `a_removed_node_that_is_switched_on_cannot_enrol_itself_again` in `control/tests/controller/shards.rs`, and `tagline/tests/control/replaced_peers.rs`.
+**Tests.** `a_removed_node_that_is_switched_on_cannot_enrol_itself_again` in `controller/tests/controller/shards.rs`, and `tagline/tests/control/replaced_peers.rs`.
 
 **Cost.** The catalog grows by one id for each removed node, and has a new format.
 

@@ -5,10 +5,10 @@ connections breaks. Its report of the failure went with the old claim. Until it 
 
 **Cause.** A renewed claim was treated like any new duty.
 
-**Fix.** The task keeps its error and its pause between attempts (`stream/src/worker/runner/rollback.rs`), and the worker's beats keep its last report (`control/src/attendant.rs`).
+**Fix.** The task keeps its error and its pause between attempts (`worker/src/runner/rollback.rs`), and the worker's beats keep its last report (`metadata/src/worker_session.rs`).
 
 **Tests.** `a_failing_task_still_says_so_when_a_broken_connection_gets_it_a_new_claim` in `crates/sim/tests/simulator/restores/claims.rs`, and
-`a_failure_stays_in_the_beats_while_its_tasks_claim_is_renewed` in `crates/control/tests/controller/attending.rs`.
+`a_failure_stays_in_the_beats_while_its_tasks_claim_is_renewed` in `crates/controller/tests/controller/worker_session.rs`.
 
 **Cost.** None.
 

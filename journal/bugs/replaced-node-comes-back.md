@@ -7,7 +7,7 @@ again (`replaced-node-comes-back`) or woke from a freeze (`replaced-node-wakes-u
 **Cause.** A node took any connection that claimed a peer's id. The controller also let any beat change the address of the node that it named.
 
 **Fix.** Each process draws an id, and a node believes one process for each peer: the last that answered at the peer's listed address
-(`log/src/peer_processes.rs`). A caller that it does not know yet is called back there (`net/caller_check.rs`). Source addresses play no part, so proxies and
+(`node/src/peer/processes.rs`). A caller that it does not know yet is called back there (`server/src/peer_verification.rs`). Source addresses play no part, so proxies and
 listeners on 0.0.0.0 work as before.
 
 - A process that another has followed at the address is never believed again, and its connections end at their next message. When it dials again it is told so, and exits with an error.
@@ -23,7 +23,7 @@ listeners on 0.0.0.0 work as before.
 We did not record in the log which folder stands for an id. An old folder under a new process is only a rollback, which the poll covers, and it must be let in: it may be the
 real disk, mounted late. The danger is an old *process*, which has polled already.
 
-**Tests.** `crates/sim/tests/simulator/twins.rs`, with the planted bug `BelievesAnyCaller`; `crates/log/tests/cluster/twins.rs` on sockets; `a_copy_of_a_node_that_runs_is_refused`;
+**Tests.** `crates/sim/tests/simulator/duplicate_nodes.rs`, with the planted bug `BelievesAnyCaller`; `crates/server/tests/cluster/duplicate_nodes.rs` on sockets; `a_copy_of_a_node_that_runs_is_refused`;
 `a_second_process_with_a_nodes_id_does_not_take_its_place_in_the_catalog`; `the_beats_of_a_copy_do_not_count_while_its_node_is_down`. The simulator's random faults start backups beside their nodes, and replace machines that run on.
 It fails any run in which a process is told to exit although no other has run beside it.
 

@@ -11,6 +11,6 @@
 
 **Fix.** A request is counted by the fields that were decoded, beside its length. A Produce counts too, except for the batches that the accumulator has, and those are copied if they would keep much else in memory. OffsetFetch copies only what it names, ListGroups copies no members, and large copies are made one at a time. No answer is made while evicted ones are still in memory. A partition that is named twice is committed or described once. A coordinator with 64 MiB of unsaved changes tells large commits, and joins to large groups, to try again.
 
-**Test.** The case, which CI runs, and tests in `crates/kafka/src/groups/size_tests.rs` and `crates/kafka/src/answer_budget.rs`.
+**Test.** The case, which CI runs, and tests in `crates/kafka/src/groups/size_tests.rs` and `crates/kafka/src/response_budget.rs`.
 
 **Cost.** Large answers about groups wait for each other, and for up to 10 s for each one whose shard hangs. ListGroups and DescribeGroups give `COORDINATOR_LOAD_IN_PROGRESS` after that time. If over 512 MiB of Produce requests are being validated at once, the largest lose their connections, with nothing stored. The effect on speed was not measured.

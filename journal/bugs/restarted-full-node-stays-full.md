@@ -7,7 +7,7 @@ first cut after opening tries no write at all.
 
 **Fix.** Such a store counts as stuck too (`Store::is_stuck`).
 
-**Test.** `a_store_that_opens_without_room_for_its_first_cut_says_that_it_is_stuck`, in `crates/log/tests/store/space.rs`.
+**Test.** `a_store_that_opens_without_room_for_its_first_cut_says_that_it_is_stuck`, in `crates/store/tests/store/space.rs`.
 
 **Cost.** None is known.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A node reads the catalog from its oldest retained snapshot, and it showed every version on the way to its Kafka door and its logins.
 
-**Fix.** It first asks the control shard where the catalog ends, and shows nothing before it has read that far (`control/src/agent/following.rs`). If it cannot reach the controller, it takes the
+**Fix.** It first asks the control shard where the catalog ends, and shows nothing before it has read that far (`controller/src/agent/catalog_follower.rs`). If it cannot reach the controller, it takes the
 newest catalog of up to four peers, which show only such catalogs themselves, and leaves out any whose topology is of another history than its own. So clients still go on without the control shard. It now keeps asking its peers for as long as the controller
 is out of reach. Before, a node with one link down kept its catalog, and its removed users, until the link was mended.
 

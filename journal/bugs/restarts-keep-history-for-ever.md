@@ -4,7 +4,7 @@
 
 **Cause.** The trims that wait out `history` were only in a task's memory, so each instance began the wait again.
 
-**Fix.** About 64 of them are now part of the task's state, with the time for which all its instances have run (`stream/src/task/history.rs`). A successor goes on
+**Fix.** About 64 of them are now part of the task's state, with the time for which all its instances have run (`dataflow/src/task/delayed_trims.rs`). A successor goes on
 with their wait. They are written only with a commit that is made anyway, and no two workers' clocks are compared.
 
 **Test.** `restarts_neither_cut_the_history_short_nor_keep_it_for_ever`, in `crates/stream/tests/jobs/history.rs`.

@@ -6,8 +6,8 @@ No record was lost, and within five seconds of the latency's end there was a lea
 
 **Why it is a bug.** [The guarantees](../../docs/guarantees.md) say that timeouts affect only speed. Here a timeout stops a shard whose nodes all run and whose messages all arrive.
 
-**Cause, by reading.** The election timeout doubles after each setback, but only up to 16 times its usual 200 ms (`MAX_SETBACKS` in `log/src/replica/patience.rs`). A candidate gives up before its votes are back.
+**Cause, by reading.** The election timeout doubles after each setback, but only up to 16 times its usual 200 ms (`MAX_SETBACKS` in `node/src/replica/leadership/election_timeout.rs`). A candidate gives up before its votes are back.
 
 **No fix was tried.** A higher limit would slow the failover after a spell of stalls. The transport has fixed limits too, such as 3.5 s for the answer to a ping and 5 s for a greeting.
 
-**Test.** `known_issue_a_leader_is_elected_although_every_round_trip_takes_six_seconds`, in `crates/sim/tests/simulator/sluggish.rs`, is expected to fail.
+**Test.** `known_issue_a_leader_is_elected_although_every_round_trip_takes_six_seconds`, in `crates/sim/tests/simulator/slow_clusters.rs`, is expected to fail.

@@ -6,12 +6,12 @@ Only a task that had read those noticed.
 **Cause.** Nothing outside a shard knew how far it had come.
 
 **Fix.** The catalog keeps a *milestone* for each data shard: a committed entry, with the random id of its term. The leader's node offers a new one at the start of each
-term, and every ten seconds while the shard is written to (`control/src/agent/milestones.rs`). The controller takes it only from a leader that has checked the last.
+term, and every ten seconds while the shard is written to (`controller/src/agent/commit_points.rs`). The controller takes it only from a leader that has checked the last.
 A leader whose log lacks the milestone refuses all calls, and `status` says so. `tagline node vouch` accepts the loss. It refuses from the moment of its election, since a call that it queued before applying its log would be carried out. A restore of all nodes from one backup takes the
 catalog back too, so nothing stops.
 
 If the control shard goes back too, so do the milestones. With seven nodes of which five were restored, 86 of 200 records were gone and `status` said nothing. So the first controller after a cold start asks
-every listed node for the catalog that it has, or found on its disk, and takes the milestones of one that follows the log's (`control/src/agent/later_catalogs.rs`). A restore of all nodes leaves none: a node that
+every listed node for the catalog that it has, or found on its disk, and takes the milestones of one that follows the log's (`controller/src/agent/rollback_check.rs`). A restore of all nodes leaves none: a node that
 was added after the backup is not listed, and once the controller has begun its branch, the catalog on a disk of the undone history no longer follows the log's.
 
 **Test.** `a_shard_that_is_rolled_back_with_the_control_shard_stops_if_another_node_remembers` and `a_shard_whose_replicas_are_all_rolled_back_stops_until_an_operator_accepts_the_loss` in `crates/tagline/tests/control/restores.rs`, and

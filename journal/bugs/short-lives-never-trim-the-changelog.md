@@ -3,7 +3,7 @@
 **How it showed.** Seed 53002929 of `simulate state` waited in vain for the job to finish, at `414251b`. It was the only one of 19,800 seeds that ended this way.
 The job was slow, not stuck. Given more time as an experiment, it finished 34.4 s after the wait began, where 30 s are allowed, and its output was right.
 
-**Cause.** A replay should be [a small multiple of live state](../state.md). That rests on trims, because a full replay starts at the oldest marker that is retained (`stream/src/worker/replay.rs`).
+**Cause.** A replay should be [a small multiple of live state](../state.md). That rests on trims, because a full replay starts at the oldest marker that is retained (`worker/src/changelog_reader.rs`).
 But an instance asked for its first trim only at its second sweep, after one to two seconds of running. One that ended sooner added to the changelog and removed nothing.
 With the parameter `history` there was a second cause: the clock by which trims wait moved only from one sweep to the next, so short lives did not count.
 
@@ -18,7 +18,7 @@ In this seed, a worker's cache goes on being damaged after the other faults have
 A simulated node serves history at 4 MiB/s, so the last restore alone took about 20 s. The default for a real node is 600 MiB/s.
 
 **Fix.** When its replay ends, an instance notes how far the commit that it restored lets the changelog be trimmed. It sends that trim as soon as the first marker of its own is saved, without waiting for a sweep
-(`stream/src/task/pins.rs`). So a life that commits also trims what its predecessor left. With `history`, it takes the last saved trim that has waited long enough instead,
+(`dataflow/src/task/holds.rs`). So a life that commits also trims what its predecessor left. With `history`, it takes the last saved trim that has waited long enough instead,
 and in a task's first second the clock is also read between sweeps, so that at least half of each life counts. No format changes.
 
 **Why the trim is safe.**

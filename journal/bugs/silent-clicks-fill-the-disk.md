@@ -5,7 +5,7 @@ clicks are silent, until the disks are full. When the clicks came back they were
 
 **Cause.** A full disk refused all producers alike, although the job reads the impressions only once a click or a heartbeat has moved its watermark.
 
-**Fix.** While space is low, a leader still takes the batches of a partition that is a job's input and that a job has read to its end, as its hold shows (`log/src/replica/awaited_input.rs`).
+**Fix.** While space is low, a leader still takes the batches of a partition that is a job's input and that a job has read to its end, as its hold shows (`node/src/replica/disk_full/awaited_input.rs`).
 The other batches of the same command are refused one by one. Each stream has an allowance on each shard, of a 32nd of the room that is kept in reserve, and each partition has a 16th of that for itself, so no busy input uses up a silent one's.
 When half of the room for markers is gone, on the leader or on a follower that it counts on, only the partitions' own allowances are left, up to an eighth of the reserve for the whole node.
 
@@ -13,7 +13,7 @@ Earlier versions looked only at the leader's disk, so input could fill followers
 
 **Test.** `crates/sim/tests/simulator/awaited_input.rs`.
 
-**Cost.** On a full disk, producers of a job's input may use most of the room that was kept for markers. Nodes tell each other of one more level of fullness, `Space::VeryLow`.
+**Cost.** On a full disk, producers of a job's input may use most of the room that was kept for markers. Nodes tell each other of one more level of fullness, `DiskSpace::VeryLow`.
 
 **Limits.** The room is finite. Once markers are refused too, or a partition has spent its allowances before the watermark has moved far enough, an operator must make room. A new leader starts with fresh allowances.
 

@@ -5,7 +5,7 @@ The full follower was told that it was needed and deferred its copy, and produce
 
 **Cause.** The [fix for one-way cuts](one-way-cut-beside-a-full-follower.md) assumed that heartbeats are answered without the disk. In a new term, the answers wait until the follower has stored that term, which can take two syncs.
 
-**Fix.** A leader waits four seconds for a follower's first answer in a term, and one second for later ones (`UnansweredTicks` in `log/src/replica/room.rs`).
+**Fix.** A leader waits four seconds for a follower's first answer in a term, and one second for later ones (`UnansweredTicks` in `node/src/replica/disk_full/admission.rs`).
 The follower could have said at once that it hears the leader, but one whose disk hangs would then be counted on for ever.
 
 **Test.** `a_slow_follower_is_still_counted_on_in_a_new_term`, in `crates/sim/tests/simulator/one_way_cuts.rs`, had a record refused before the fix.

@@ -9,7 +9,7 @@ That did no harm while a move had three steps. [With pieces](one-writer-fills-th
 
 **Fix.** Each attempt gets twice as long as the one before, up to a day. Having no limit was rejected, since the limit is what repeats the warning and starts a stalled move from its first step.
 
-**Test.** `a_handover_that_takes_longer_than_the_first_attempt_may_is_finished`, in `crates/control/src/agent/mover.rs`, fails if the patience does not grow. Its attempts are stand-ins, so it needs no real time.
+**Test.** `a_handover_that_takes_longer_than_the_first_attempt_may_is_finished`, in `crates/controller/src/agent/mover.rs`, fails if the patience does not grow. Its attempts are stand-ins, so it needs no real time.
 There is no outside case.
 
 **Cost.** A slow move can stay sealed for up to three times as long as one pass takes, and a new controller starts again at ten seconds. The warning that a move waits comes less and less often.

@@ -6,7 +6,7 @@ Sound clicks were not charged, in any partition of that thread.
 **Cause.** An impression that has expired when it comes is not held, so the next one is no repeat. Each took every waiting click out of the queue and put it back.
 
 **Fix.** An impression that the watermark has passed can match nothing, and looks at no click. That alone would leave the same stall to a clock that is slow by just under
-`attribution`. So the queue is searched as a tree, and a node that was searched in vain remembers the earliest time in it that is still to be matched (`billing/src/waiting.rs`).
+`attribution`. So the queue is searched as a tree, and a node that was searched in vain remembers the earliest time in it that is still to be matched (`billing/src/waiting_clicks.rs`).
 The times that one id's impressions can match only rise, so a node is searched again only when one more of its clicks is passed for good.
 
 **Tests.** `stale_repeats_of_an_impression_do_not_go_through_its_waiting_clicks` and the one after it, in `billing/tests/hot_ids.rs`. They count visits, and use no clock.

@@ -5,7 +5,7 @@ Adding partitions deleted records in the same way.
 
 **Cause.** Each shard had a fixed share of the limit, by its number of partitions, and nothing looked at the total.
 
-**Fix.** Every second, each leader reports what its shard keeps of such streams to one node, and is told its budgets (`control/src/retention/sizes.rs`). Nothing is cut
+**Fix.** Every second, each leader reports what its shard keeps of such streams to one node, and is told its budgets (`controller/src/retention/sizes.rs`). Nothing is cut
 until the total is over the limit. Then the shards with the largest partitions give way first. A shard that has not reported for 5 s counts as empty, so failures err towards keeping.
 
 Two other ways were rejected. If each leader asked the other shards itself, their Raft entries would grow with the square of their number. If sizes went through the controller,

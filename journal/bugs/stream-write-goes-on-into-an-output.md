@@ -9,7 +9,7 @@ after the job had started was stored among the charges.
 confirmed only once its streams' shards have that policy, and a partition's next shard is given it before a move. The retry of a stored batch still gets its offset.
 
 **Tests.** `simulate retention`; `a_policy_refuses_older_expiries_and_policies_and_closes_a_space_to_all_but_writers` in `log/src/shard/tests.rs`;
-`control/tests/controller/policies.rs`.
+`controller/tests/controller/policies.rs`.
 
 **Cost.** A new job's start is not confirmed while a shard of one of its streams has no leader. A move takes one more commit.
 

@@ -7,6 +7,6 @@ If the sweep came while the fetch was reading another partition's history, the b
 
 **Fix.** A sweep takes the offset that was asked for back to the start of its batch. A reader that never moves on still holds it for only ten sweeps.
 
-**Test.** `a_batch_waits_as_long_for_a_reader_that_asks_for_its_middle` in `kafka/src/partitions/tails.rs`.
+**Test.** `a_batch_waits_as_long_for_a_reader_that_asks_for_its_middle` in `kafka/src/partitions/tail_cache.rs`.
 
 **Cost.** A tail can keep one more batch, within the same limits.

@@ -8,6 +8,6 @@ whenever it was given one of its tasks.
 
 **Fix.** A process probes each type once, which a worker does when it starts.
 
-**Test.** `a_type_is_probed_only_once` in `crates/stream/src/flow/stored_type.rs`. The same benchmark gave a p99 of 17 to 24 ms in three runs at `6bb9519`.
+**Test.** `a_type_is_probed_only_once` in `crates/state/src/schema/stored_type.rs`. The same benchmark gave a p99 of 17 to 24 ms in three runs at `6bb9519`.
 
 **Cost.** None.

@@ -4,7 +4,7 @@ The first four were found by reading, and the others failed under load. None of 
 
 | test | the race | the change |
 | --- | --- | --- |
-| `kafka/strays.rs`, two tests | The leader was frozen before the other follower. Between the two signals, the node under test could really be elected. | The leader is frozen last. |
+| `kafka/misrouted_clients.rs`, two tests | The leader was frozen before the other follower. Between the two signals, the node under test could really be elected. | The leader is frozen last. |
 | `billing.rs`, the runs over three processes | Each process had to be ready within 10 s, and refuses to start otherwise. | On that refusal alone, the run is set up again on a new cluster, with more notice. Any verdict is final. |
 | `test_bounds.py` | It wants more than ten moves among its faults, and how many fit depends on the machine. | If there were too few, the faults go on for another round, and all of it is judged. |
 | `test_small_print.py`, the moved task | A worker that is falsely suspected restarts its tasks, and that could happen in each of four moves. | A move counts only if the controller gave nobody up during it. There are still four. |
@@ -17,7 +17,7 @@ The first four were found by reading, and the others failed under load. None of 
 
 `control/halts.rs` then failed once in another way: two nodes found their folders in use, just after the test had closed them. A lock stays while any copy of its
 descriptor is open, and a program that another test is starting has such copies for a moment. That cause is inferred, and was not observed. `FileDisk` now unlocks
-its folder when it is dropped, which the test in `log/src/store/disk/file.rs` shows.
+its folder when it is dropped, which the test in `store/src/disk/file.rs` shows.
 
 Three more races were found by reading, and none was seen to fail. `control/halts.rs` looked for a line in the nodes' log as soon as `status` showed the halt, although a thread of
 its own writes that log. It now waits for the line. It also needed two logs to end in the newest term, which an election just before the pause can prevent. Every node is now

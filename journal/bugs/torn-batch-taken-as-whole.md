@@ -8,6 +8,6 @@ and counted as whole if its own pages were.
 
 **Fix.** Such a batch now counts as whole only if a later batch proves that it was synced, or its values can be read (`store/replay.rs`).
 
-**Test.** `a_last_write_whose_value_is_torn_counts_for_nothing_even_behind_a_damaged_write` in `crates/log/tests/store/replay.rs`.
+**Test.** `a_last_write_whose_value_is_torn_counts_for_nothing_even_behind_a_damaged_write` in `crates/store/tests/store/replay.rs`.
 
 **Cost.** None.

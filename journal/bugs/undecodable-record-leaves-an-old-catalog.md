@@ -6,7 +6,7 @@ that a shard which exists [had never been made](a-new-shard-outlives-a-node.md).
 
 **Cause.** Having read to the end of the tag counted as having every change.
 
-**Fix.** From such a record to the next snapshot, a node takes no catalog from the log, and asks its peers every half second, as it does when it cannot reach the controller (`control/src/agent/following.rs`).
+**Fix.** From such a record to the next snapshot, a node takes no catalog from the log, and asks its peers every half second, as it does when it cannot reach the controller (`controller/src/agent/catalog_follower.rs`).
 The controller's node has the current one.
 
 **Tests.** `no_catalog_is_shown_between_an_undecodable_entry_and_the_next_snapshot` in that file fails without the fix.

@@ -11,6 +11,6 @@ which the next build mends. They see the same in both, and to pass over it in th
 A command could return a task to its last sound marker, and the catalog or a journal to its last sound snapshot. Neither has been built.
 A controller that is still running does [write a snapshot at once](edits-after-an-undecodable-record.md), so the catalog stops only if that controller is replaced first.
 
-**Tests.** `known_issue_an_entry_that_no_replica_can_decode_stops_its_shard` in `crates/log/tests/cluster/wrong_state.rs`.
+**Tests.** `known_issue_an_entry_that_no_replica_can_decode_stops_its_shard` in `crates/server/tests/cluster/wrong_state.rs`.
 `known_issue_an_undecodable_marker_stops_its_task` and `known_issue_an_undecodable_record_of_the_catalog_stops_the_next_controller` in `crates/tagline/tests/control/undecodable.rs`.
 `known_issue_an_undecodable_record_of_the_journal_stops_the_coordinator` in `crates/tagline/tests/kafka/undecodable.rs`. The last three fail as expected only once the reason has been given.

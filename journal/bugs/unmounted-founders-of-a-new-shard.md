@@ -6,7 +6,7 @@
 But the founder of a new shard [goes on without silent peers](a-new-shard-outlives-a-node.md) after 300 ms. The first did so while the second was down, took itself for the only loss, and no longer reported one.
 The second then took itself for the only loss too. The two committed entries without the third, and those went when the disks were mounted.
 
-**Fix.** A founder whose folder may have lost anything does not take that short cut (`log/src/replica/standing.rs`). The same already holds for the witness of a clean stop.
+**Fix.** A founder whose folder may have lost anything does not take that short cut (`node/src/replica/rejoin/poll.rs`). The same already holds for the witness of a clean stop.
 
 **Test.** `two_empty_folders_do_not_found_a_new_shard_one_after_the_other`, in `crates/sim/tests/simulator/unmounted.rs`. Without the fix, the audit finds an acknowledged record missing.
 

@@ -7,13 +7,13 @@ Both are then restarted on their real disks before the third has caught up, and 
 
 **Cause.** An empty node [noted its loss](unmounted-disks-of-one-shard.md) only if the topology gave it a replica. A spare has none, so it passed for a new node.
 
-**Fix.** Every empty node that the topology lists leaves the note (`control/src/startup.rs`). A new node is not listed until it has opened its store, so it leaves none.
+**Fix.** Every empty node that the topology lists leaves the note (`controller/src/startup.rs`). A new node is not listed until it has opened its store, so it leaves none.
 A spare keeps the note until it is given a replica and has caught up beside sound peers. Until then it neither makes up the majority of a new shard with another such node, nor takes over a shard's only replica.
 In both cases `status` says to mount the disk or to vouch.
 
 **Tests.** In `crates/sim/tests/simulator/doubtful_founders.rs`, `two_spare_nodes_whose_disks_are_not_mounted_lose_no_record` and `an_only_replica_does_not_move_to_a_spare_until_its_disk_is_mounted` fail without the fix.
 The tests beside them show that vouching ends both waits, and that moves and heals of larger groups need no operator. The simulator has its own copy of the rule for the note,
-so `an_empty_node_that_holds_no_replica_owns_up_to_its_loss_unless_it_is_new`, in `crates/control/tests/startup.rs`, checks the real one.
+so `an_empty_node_that_holds_no_replica_owns_up_to_its_loss_unless_it_is_new`, in `crates/controller/tests/startup.rs`, checks the real one.
 On real processes, with ten nodes and one data shard, the added shard used to start on the two empty folders. It now waits, and starts once the disks are mounted or an operator vouches.
 
 **Cost.** A spare whose disk was really replaced is doubted too. If two of a new shard's three founders are such nodes, or an only replica is moved to one, an operator must vouch.
@@ -28,7 +28,7 @@ No rule can refuse that record. Up to the acknowledgement, the nodes have the sa
 But the loss can be noticed afterwards, and without an id for each folder.
 
 **Fix.** A node that is not one of a shard's founders gets its vote only after it has caught up. So a voter that is not a founder, and whose log is empty, has lost its copy. A poll now counts such a voter as damaged
-(`log/src/replica/standing.rs`). If the damaged are a majority, the shard stops and `status` says so, as when two disks are wiped. Each emptied replica [stores a note of that](vouch-for-one-shard-costs-another-its-records.md#a-loss-that-only-the-peers-answers-show).
+(`node/src/replica/rejoin/poll.rs`). If the damaged are a majority, the shard stops and `status` says so, as when two disks are wiped. Each emptied replica [stores a note of that](vouch-for-one-shard-costs-another-its-records.md#a-loss-that-only-the-peers-answers-show).
 The operator can go back to the folders under the mount points, which loses nothing, or vouch, which keeps all that the third replica has.
 
 There are two exceptions. A node whose process began on an empty folder, with a topology [that lists it](replacement-takes-itself-for-new.md), has either left the note or been given `--force-join`. And if the third replica answers as the leader of the highest term, it refills the other two.

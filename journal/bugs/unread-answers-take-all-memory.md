@@ -6,6 +6,6 @@
 
 **Fix.** All of them share 512 MiB, which is counted again after every 16 MiB of responses. Beyond that, the node closes the connections with the most bytes times waiting time. Users who logged in go before the cluster's own workers while they hold over half. The node's connections to itself are exempt.
 
-**Test.** The case, and the tests of the choice in `crates/log/src/net/client_budget.rs`.
+**Test.** The case, and the tests of the choice in `crates/server/src/client_budget.rs`.
 
 **Cost.** Over 32 readers that are all a full 16 MiB behind can now be cut off, and must connect again. The reason is in the node's log; the client sees only a closed connection.

@@ -6,9 +6,9 @@ stack, and a type that panics at foreign text ended the program.
 
 **Cause.** The probe offered one made-up value for each leaf, and ended at the first refusal or recursion. It noticed recursion only in named types.
 
-**Fix.** After a refusal or a panic, the probe tries other values (`stream/src/flow/guesses.rs`). It gives a type that contains itself a small value and goes on, and it
+**Fix.** After a refusal or a panic, the probe tries other values (`state/src/schema/sample_values.rs`). It gives a type that contains itself a small value and goes on, and it
 probes a map's value even if the key refuses. A part that is still not reached is described from its type's name, if that is a standard type or one that the job
-stores elsewhere (`hidden_parts.rs`). Otherwise the job is refused at its start, and told to use named fields.
+stores elsewhere (`unreached_parts.rs`). Otherwise the job is refused at its start, and told to use named fields.
 
 Making that small value may take another variant and another guess inside it, so up to three nested guesses change together. With one at a time, honest
 types that contain each other, such as a formula and its atoms, were refused.

@@ -2,7 +2,7 @@
 
 **Cause.** A reader of several shards asks the quiet ones to advance their stamps, and any user was allowed to. No harm was seen to follow.
 
-**Fix.** A user who may read nothing is refused (`security/src/screen.rs`). A reader keeps the right, up to an hour ahead, since it could otherwise wait for ever for a quiet shard whose clock is behind another's. Stamps only order records: retention, watermarks and searches by time go by other clocks.
+**Fix.** A user who may read nothing is refused (`security/src/authorizer.rs`). A reader keeps the right, up to an hour ahead, since it could otherwise wait for ever for a quiet shard whose clock is behind another's. Stamps only order records: retention, watermarks and searches by time go by other clocks.
 
 **Test.** `a_user_who_may_read_nothing_cannot_push_stamps_ahead`, in the same file.
 

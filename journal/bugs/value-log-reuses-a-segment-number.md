@@ -8,6 +8,6 @@ because the file was lost, or because the value was empty and so could not be se
 
 **Fix.** The opening also numbers past every segment that a replayed pointer names (`store/replay.rs`).
 
-**Test.** `a_value_log_does_not_give_a_missing_segments_number_to_another` in `crates/log/tests/store/replay.rs`.
+**Test.** `a_value_log_does_not_give_a_missing_segments_number_to_another` in `crates/store/tests/store/replay.rs`.
 
 **Cost.** None.

@@ -4,7 +4,7 @@
 
 **Cause.** Readiness looked only at the phases of the worker's tasks. A task without its log still says that it runs, and a worker without tasks had nothing to fail on.
 
-**Fix.** `/readyz` also asks the shards of the worker's tasks, or the control shard if it has none (`stream/src/program/reachability.rs`).
+**Fix.** `/readyz` also asks the shards of the worker's tasks, or the control shard if it has none (`worker/src/process/reachability.rs`).
 
 **Test.** `a_worker_without_its_cluster_is_alive_but_not_ready_whether_it_has_tasks_or_not` in `tagline/tests/control/monitoring.rs`.
 

@@ -7,4 +7,4 @@ Nor was one record with as many tags of another shard.
 
 **Fix.** The client names each tag once, and splits its surveys, admissions and joins at that limit (`log/src/client/writes.rs`). It costs nothing.
 
-**Tests.** `a_writer_with_many_unsaved_records_follows_its_move` and `a_record_with_very_many_tags_of_another_shard_is_saved_or_refused` in `log/tests/cluster/failures.rs`.
+**Tests.** `a_writer_with_many_unsaved_records_follows_its_move` and `a_record_with_very_many_tags_of_another_shard_is_saved_or_refused` in `server/tests/cluster/failures.rs`.

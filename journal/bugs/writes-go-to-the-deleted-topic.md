@@ -10,6 +10,6 @@ and acknowledged them. That took one link down in `writes-go-to-the-deleted-topi
 A node that cannot reach the controller asks its peers for a newer catalog twice a second, so the new topic can be written while the link is still down.
 
 **Tests.** `simulate retention`, whose checker finds a planted shard that ignores its policy, and
-`nothing_is_said_of_a_name_while_a_shard_still_takes_writes_for_its_deleted_stream` in `control/tests/controller/policies.rs`.
+`nothing_is_said_of_a_name_while_a_shard_still_takes_writes_for_its_deleted_stream` in `controller/tests/controller/policies.rs`.
 
 **Cost.** A deletion takes three commits in place of one. While one of the topic's shards has no leader, neither the deletion nor a new topic of that name is confirmed.

@@ -23,6 +23,6 @@
 | --- | --- |
 | `kafka/src/groups/tests.rs` | As strict. Calls only gained the user. |
 | `kafka/src/groups/size_tests.rs` | Stricter. The expected failure allowed 3 GiB of members, and its successor demands a refusal within 256 MiB, with the right error. |
-| `log/tests/cluster/trio.rs` | As strict. It gained helpers, and its check of offsets only moved. |
-| `security/src/screen.rs` | Stricter. It keeps both assertions, and adds one for a writer. |
+| `server/tests/cluster/three_nodes.rs` | As strict. It gained helpers, and its check of offsets only moved. |
+| `security/src/authorizer.rs` | Stricter. It keeps both assertions, and adds one for a writer. |
 | `tagline/tests/security/expiry.rs` | The same assertion, no longer expected to fail. |

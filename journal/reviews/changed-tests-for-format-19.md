@@ -36,7 +36,7 @@ The reviewer wrote none of these changes, and judged them by reading `git diff b
 | Retention's test of lasting damage | It demands exact trims with their offsets. Expiry may take up to twice the retention, where it took a minute longer. |
 | Tests that set a short `grace` | Their subjects are not the grace, and their limits are unchanged. |
 
-Not reviewed: the oracle of `tagline chaos`, the bodies of `control/tests/startup.rs`, and billing's `contract.rs`, `rules.rs` and `hot_ids.rs`.
+Not reviewed: the oracle of `tagline chaos`, the bodies of `controller/tests/startup.rs`, and billing's `contract.rs`, `rules.rs` and `hot_ids.rs`.
 
 ## Four fixes
 

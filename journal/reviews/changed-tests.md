@@ -43,7 +43,7 @@ These had none that we could find. The most doubtful come first. Small edits tha
 | A follower that never heard its leader (`7a6681d`) | Stricter. The old scene did not reach the wait, and the new one asserts that it does. |
 | `simulate minority` kept a full disk and cut links apart (`3dd426f`) | It was looser, beside an expected failure. `24611cb` fixed the bug and restored the draw. |
 | The end of time (`8d377d7`), and a position that a restore has undone (`9498db6`) | Expected failures became plain tests of the new rules. The second now restarts every node, as a restore does, and keeps an expected failure for commits with no epoch. |
-| `outages.rs` (`2a57908`), retention's model (`4cc527c`), and `rewinds.rs` (`aede734`) | Stricter or the same. The first keeps its seeds and adds a schedule. The second adds holds and two assertions, and one of its random draws now raises a hold. The third only renames a wait. |
+| `outages.rs` (`2a57908`), retention's model (`4cc527c`), and `vm_rollbacks.rs` (`aede734`) | Stricter or the same. The first keeps its seeds and adds a schedule. The second adds holds and two assertions, and one of its random draws now raises a hold. The third only renames a wait. |
 
 ## The rest, up to `b90fd23`
 
@@ -58,8 +58,8 @@ No limit, timing, workload or seed was found loosened without a right reason. Th
 | The files that the store's model may leave (`85d02f3`) | As strict. The new files that name the owner are left out, and the limit of four is the same. Each opening now has its own salt, which takes no random draw. |
 | The replacement of a dead voter, in `shard/tests.rs` | Stricter. It follows joint consensus, and also demands that nothing moves before the newcomer has caught up. |
 | `billing/tests/pacing.rs` | As strict. The old test has the same 300 seeds and the same traffic. |
-| `trio.rs`, `halts.rs`, `hostile.rs` and `forged.rs` of the log's cluster tests | As strict. They share helpers or follow an encoding. `read` still demands dense offsets. |
-| The controller's `world.rs` and `attending.rs`, `startup.rs`, and the simulator's `stage.rs`, `clocks.rs` and `sample.rs` | As strict. The harnesses gained options, and the sample must reach three more branches. |
+| `three_nodes.rs`, `halts.rs`, `hostile.rs` and `forged.rs` of the log's cluster tests | As strict. They share helpers or follow an encoding. `read` still demands dense offsets. |
+| The controller's `world.rs` and `worker_session.rs`, `startup.rs`, and the simulator's `stage.rs`, `clocks.rs` and `sample.rs` | As strict. The harnesses gained options, and the sample must reach three more branches. |
 | The audit's excuse for a halted replica (`96c3a3a`) | It applies only to the new runs that spoil entries or memory on purpose. In those, a halt with another cause would go unreported, though its wrong answers would not. |
 | The audit's `run.py`, `clients.py`, `network.py`, `doctor.py` and `wire.py` | As strict. They gained hooks for new runs, and one more forgery. No line of `runs.txt` that was there at `76aff74` has changed. |
 | `.ci/suites`, and the choice of ports | Stricter. The simulator keeps its seeds and counts, and has five more subjects. Every module of the audit that CI ran at `76aff74` still runs. |

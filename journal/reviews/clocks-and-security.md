@@ -5,7 +5,7 @@
 | test | verdict |
 | --- | --- |
 | `sim/src/check/time.rs` | Looser in two places, and rightly. A record in doubt has no time of acknowledgement, but any later acknowledgement still bounds it. A step back of under ten seconds needs an acceptance between its two records that came from far ahead, or from where another had set the time far back, and ended within two seconds of the later one. It is stricter in that an acceptance excuses only its own step. Unit tests hold the nearest shapes that must fail. |
-| `kafka/strays.rs` | As strict. Only the order of two signals changed. |
+| `kafka/misrouted_clients.rs` | As strict. Only the order of two signals changed. |
 | `tagline/tests/billing.rs` | As strict. All three processes must still succeed. A run is repeated only if one says that it missed the start, which is before any load. |
 | `test_bounds.py` | As strict. The second round adds to the history that is judged, and over ten moves are still demanded. |
 | `test_small_print.py` | As strict. It wanted one of four moves to leave the task running, and still does. Moves with a suspicion do not count either way, and it fails if none counts. |

@@ -29,6 +29,6 @@ The model answers searches by `Seek::is_met_by`, as the store does. It has no ho
 
 | Test | Verdict |
 | --- | --- |
-| The three tests of a round that moved to `round/tests.rs` | As strict. They have the same inputs and assertions, and the stub now also answers searches by size and by offset. This review made it end at the partition's last slice. |
+| The three tests of a round that moved to `controller/src/retention/round/tests.rs` | As strict. They have the same inputs and assertions, and the stub now also answers searches by size and by offset. This review made it end at the partition's last slice. |
 | `known_issue_a_loss_that_is_accepted_during_a_search_by_age_is_trimmed_early` | Stricter. It became a plain test with the same assertion, and three more rounds. |
 | The store's tests | One was added, and none was changed. |

@@ -18,7 +18,7 @@
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `billing/tests/pacing.rs` | The comparison of paced and unpaced jobs takes the number of ids. | As strict: the old test has the same seeds and traffic. |
-| `stream/src/task/on_demand.rs` | It counts deferred steps that have a record, where it counted waiting events. | As strict in what it is about: the same record must be blamed. |
+| `dataflow/src/task/lazy_restore.rs` | It counts deferred steps that have a record, where it counted waiting events. | As strict in what it is about: the same record must be blamed. |
 | `stream/tests/jobs/{state,planning}.rs`, `tagline/tests/kafka/fetch.rs` | Visibility, a new field, imports. | As strict. |
 | `tagline/tests/billing.rs` | Three processes that miss their agreed start are started again with more notice. | As strict: only a run that never began is repeated, and all three must succeed. |
 | `tests/cases/search-by-time-freezes-the-kafka-door` | It also plants a real record from the future, and has it trimmed. | Stricter: without that, the search no longer goes far. |

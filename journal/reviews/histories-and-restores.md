@@ -27,4 +27,4 @@ started with the address of a present node.
 | The store's model opens with another salt each time, and does not count the owner's mark as a leftover | Stricter, and as strict. The mark is an empty file that must stay. |
 | The simulator's claims are 2^20 apart, and its workers renew them | As strict. Their order is the same. Renewal stands in for the controller, and tests turn it off where that matters. |
 | The simulator's `restore` takes the catalog and topology back | Closer to a real restore. |
-| New fields in `log/tests/{cluster,store}`, `stream/tests/jobs/planning.rs` and `control/tests/controller/world.rs` | No check has changed. |
+| New fields in `log/tests/{cluster,store}`, `stream/tests/jobs/planning.rs` and `controller/tests/controller/world.rs` | No check has changed. |

@@ -18,11 +18,11 @@
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The simulator's `world/twins.rs` | It restarted a node that exited on hearing of a successor, after a seed had failed | **Weaker, and undone.** A run now fails if a process is told to exit with no twin. Sightings also travel in every run now, and not only once there is a second machine. |
-| `cluster/hostile.rs`, `security/native.rs` | The greeting has its new fields | As strict. |
-| `store/damage.rs` | `set_aside` is given the owner | As strict. |
+| The simulator's `world/duplicate_nodes.rs` | It restarted a node that exited on hearing of a successor, after a seed had failed | **Weaker, and undone.** A run now fails if a process is told to exit with no twin. Sightings also travel in every run now, and not only once there is a second machine. |
+| `server/tests/cluster/hostile.rs`, `security/native.rs` | The greeting has its new fields | As strict. |
+| `store/tests/store/damage.rs` | `set_aside` is given the owner | As strict. |
 | `store/model` | The owner's empty mark is not counted among the files that are left | As strict for every file that there was before. |
-| `control/tests/startup.rs` | `Rejoin` counts as a start | As strict: it is checked like one. |
+| `controller/tests/startup.rs` | `Rejoin` counts as a start | As strict: it is checked like one. |
 | `tests/control/identity.rs` | One more port, and new tests | As strict. |
 | The simulator's `hosts.rs` | A wiped node leaves the note of loss | Right: a real node does. |
 | The simulator's `operator.rs` | A node counts as harmed until its note is gone | Right, and slightly narrower. A restart with the note still there doubts the disk again, so a second loss would be a damaged majority, which must stop. |

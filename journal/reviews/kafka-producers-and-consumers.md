@@ -21,7 +21,7 @@ The one for timestamps in the future holds only for times that a clock could sho
 | Test | Verdict |
 | --- | --- |
 | `a_consumer_is_sent_back_only_if_the_log_has_no_batch_of_its_epoch` | Rightly replaced. It demanded the answer that missed a restore. Its successors check the exact end, and that librdkafka is put off first. They fail on the earlier program. |
-| The tests in `api/setbacks.rs` that demanded `UNKNOWN_PRODUCER_ID` | Their successor is stricter about fatal errors, but accepts a failed batch where they did not. `busy-producer-outlives-its-numbering` now demands that none fails in the common case. |
+| The tests in `compat/sequence_errors.rs` that demanded `UNKNOWN_PRODUCER_ID` | Their successor is stricter about fatal errors, but accepts a failed batch where they did not. `busy-producer-outlives-its-numbering` now demands that none fails in the common case. |
 | `a_gap_of_librdkafka_is_excused_although_nothing_has_changed_but_not_for_ever` | Changed by this review. At the ninth try, the batches behind the oldest are now out of order. Every answer is still asserted. |
 | The producer that counts again from the same first batch | Stricter. The case that remains has an expected failure of its own, over real connections. |
 | The expected failure for Fetch 11 | As strict. Clients that know epochs are now asserted to check, and the failure remains for librdkafka 2.0. |

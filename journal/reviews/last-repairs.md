@@ -20,7 +20,7 @@ The cure would be to make the same comparison when the shard has closed the tag.
 | --- | --- |
 | The end of `simulate room` (`39cabad`), against the test before `4db5650` | Nearly as strict as the promise. A lagging replica gets the same 30 s without trims, and the audit after the one further trim excuses nobody. But the excuse begins below 96 KiB free, and a voter is left behind only below 64 KiB. One that is stuck between the two, on a disk that mostly holds kept records, failed the old test and could pass this one. The limit should be two thirds of `low_space_bytes`, and now is. |
 | `nodes_that_cannot_decode_a_record_of_the_catalog_get_later_edits_from_the_controller` (`634e01c`) | As strict about the promise, that every node learns of a later edit, and it now demands a snapshot too. It is weaker as a guard of the earlier fix: the edit comes after the snapshot, so it would pass if nodes did not ask their peers during a gap. Its setup also tries up to five clusters. It does so only on the message of the known issue, but does not check that there was an election, so a controller that only sometimes lost office at such a record would pass. |
-| The stub shard in `retention/round/tests.rs` (`e00b0b7`) | Stricter. It no longer invents slices beyond the partition's last, so a search can find nothing, as a real one does. No assertion changed. |
+| The stub shard in `controller/src/retention/round/tests.rs` (`e00b0b7`) | Stricter. It no longer invents slices beyond the partition's last, so a search can find nothing, as a real one does. No assertion changed. |
 | The model check (`e00b0b7`) | New, and as strict as the promise about early trims: every trim is judged, for lost slices too, and for earlier homes. It has no holds and no `stream_bytes`. Its check that trims do come leaves out lost slices, and age under a short retention. |
 
 ## Attacks
@@ -39,7 +39,7 @@ This too was by reading alone, by someone who wrote none of these changes.
 
 | Test | Verdict |
 | --- | --- |
-| The end of `simulate retention` (`27585ac`) | The old test was wrong. Its first call of `survey` only asks and gives `None`, and it counted the wait for the answer as time within the limits, so it could unwrap that `None`. The new one is stricter: no time counts after a survey that is missing or over the limits, and the 30 s are unchanged. The client's wait of 3.2 s is `MAX_PATIENCE_TICKS` in `client/vigil.rs`. The promise is that work resumes when faults end, with no shorter bound. One weakness is in both versions: after a good survey, the wait for the next answer counts as quiet time, so a run can end on a survey that is 2.5 s old. |
+| The end of `simulate retention` (`27585ac`) | The old test was wrong. Its first call of `survey` only asks and gives `None`, and it counted the wait for the answer as time within the limits, so it could unwrap that `None`. The new one is stricter: no time counts after a survey that is missing or over the limits, and the 30 s are unchanged. The client's wait of 3.2 s is `MAX_PATIENCE_TICKS` in `client/keepalive.rs`. The promise is that work resumes when faults end, with no shorter bound. One weakness is in both versions: after a good survey, the wait for the next answer counts as quiet time, so a run can end on a survey that is 2.5 s old. |
 | `known_issue_a_consumer_that_gets_no_metadata_for_ten_seconds_skips_after_a_restore` (`ea396c4`) | As strict. A gap between fetches now counts for a second at most, so the old two fetches show a sleeper, which is refused, and `a_sleep_does_not_count_as_time_to_ask_for_metadata` demands that. A consumer that fetches every second is still admitted unchecked at the eleventh, which is the issue. The assertion is unchanged. |
 | `handed_on` in `kafka/leaders.rs` (`62457c8`) | As strict for a client that names itself, with no assertion changed. Without the name, `a_committed_offset_keeps_a_batchs_epoch_and_no_other` would demand what the fix forbids, and the expected failure would no longer hand on an epoch. A nameless client's epoch is now dropped on purpose, and the new test demands that. So the successor of such a client, or of kafka-python, has no epoch to check after a restore. |
 

@@ -35,6 +35,6 @@ A shard of three commits nothing, not even a trim, while one follower is full an
 In the simulator it stood still for all of the 50 s that were watched. If the other follower is stopped instead, the full one defers its copy and the shard goes on.
 In like runs during a move, the waiting record was committed once the link was mended or there was room.
 
-By reading, `counted_on` in `log/src/replica/room.rs` takes a follower for absent only if it is silent. One that hears nothing still sends, so the leader keeps counting on it, and never tells the full follower that it is needed.
+By reading, `counted_on` in `node/src/replica/disk_full/admission.rs` takes a follower for absent only if it is silent. One that hears nothing still sends, so the leader keeps counting on it, and never tells the full follower that it is needed.
 
 To see it, begin as `deferred` in `sim/tests/simulator/deferred_copies.rs` does, let four seconds pass, call `stage.cut(LEADER, LARGE)` in place of the stop, and publish a record. This review did not fix it.

@@ -19,8 +19,8 @@
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `sick.rs`, loss on all links | It allows no handover, where it allowed one | Stricter. |
-| `health/tests.rs`, the blame for loss | Peers carry a bound on their loss, and there are two more assertions | As strict. |
+| `degraded_nodes.rs`, loss on all links | It allows no handover, where it allowed one | Stricter. |
+| `node/src/health/tests.rs`, the blame for loss | Peers carry a bound on their loss, and there are two more assertions | As strict. |
 | `lagging.rs`, a hung follower's readiness | An expected failure became a test of `is_disk_hung` | As strict, since `/readyz` fails on that field. |
 | `hostile.rs` | A hand-made envelope has three more bytes | As strict. |
 | `hung_disks.py` | It can hang reads too | As strict. Syncs hang as before. |

@@ -5,11 +5,11 @@
 | test | change | verdict |
 | --- | --- | --- |
 | `audit/test_gaps.py` | It expects `INVALID_PRODUCER_EPOCH` where it expected `OUT_OF_ORDER_SEQUENCE_NUMBER`. | Stricter: it now names every answer that may come, so a batch that is stored after a gap fails it. |
-| `kafka/src/api/setbacks.rs` | It has new helpers, and a gap of librdkafka ends after ten tries in place of 100 excuses. | As strict: it checks every answer of every try. |
+| `kafka/src/compat/sequence_errors.rs` | It has new helpers, and a gap of librdkafka ends after ten tries in place of 100 excuses. | As strict: it checks every answer of every try. |
 | `shard/producers/tests.rs`, a summarised producer | A retry from further back than five is `AlreadyStored`. | As strict: that batch was stored. But nothing tried new records under its numbers with old timestamps, and those [were lost](../bugs/purged-topic-drops-records.md). |
 | the same file, a batch that was never stored | A forgotten producer can no longer start anywhere. | Stricter: the old test demanded the bug. Numbers before the first are now tried in `doubts.rs`. |
 | the same file, a full table | It ends 60% to 75% full, and not under 20%. | As strict: it is the new rule, with both bounds. |
-| `sim/tests/simulator/moves.rs`, `control/tests/controller/world.rs` | They have new fields, and shards that take policies. | No assertion changed. |
+| `sim/tests/simulator/moves.rs`, `controller/tests/controller/world.rs` | They have new fields, and shards that take policies. | No assertion changed. |
 | the case `paused-node-trims-by-old-retention` | It waits up to a minute for the cluster to come to rest. | As strict: the wait is part of the scene, and the verdict is the same. |
 
 ## What was attacked

@@ -1,6 +1,6 @@
 # An independent review of the stream engine and billing under arbitrary schedules, and of the controller's snapshot
 
-`Rehearsal::step` offers every task all of its input and saves each marker at once, and the simulator's job has no timers. So this review added a `Scheduler` (`stream/src/rehearsal/scheduler.rs`).
+`Rehearsal::step` offers every task all of its input and saves each marker at once, and the simulator's job has no timers. So this review added a `Scheduler` (`dataflow/src/test_driver/scheduler.rs`).
 It lets each feed, fetch and marker take its own time, crashes one task at a time, after up to every saved marker, and hands half of those tasks to standbys. It has one shard, and trims only changelogs.
 
 ## What was attacked

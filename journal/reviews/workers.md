@@ -28,5 +28,5 @@ These are from reading only, and were not changed:
 | The judge in `bench/fleet` | Stricter. It excuses a lost charge only by the two cases of rule 6, click by click. |
 | The router's test of strangers | Replaced by this review, since one stranger is no longer enough. Strangers must still be ignored while the control shard can be reached. |
 
-The new tests in `rediscovery.rs`, `attending.rs`, `cuts.rs`, `crowd.rs` and `size.rs` were each seen to fail with the core of their fix undone.
+The new tests in `rediscovery.rs`, `worker_session.rs`, `cuts.rs`, `crowd.rs` and `size.rs` were each seen to fail with the core of their fix undone.
 The one that checks that nothing moves needlessly passes either way, as it should.

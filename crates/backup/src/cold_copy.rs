@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tagline_log::backup::{CopiedDirectory, RetainedTag, ShardSnapshot};
-use tagline_log::store::{Disk, Page};
-use tagline_log::{ClusterIdentity, Mark, ShardId, Slice, Stamp, Tag};
+use tagline_log::backup::{RetainedTag, ShardSnapshot};
+use tagline_log::{ClusterIdentity, ShardId, Slice, SliceMeta, Stamp, Tag};
+use tagline_node::CopiedDirectory;
+use tagline_store::{Disk, Page};
 
 use crate::{BackupError, RestoreSource};
 
@@ -73,7 +74,7 @@ impl ColdCopy {
         &self,
         shard: ShardId,
         retained: &RetainedTag,
-        (after, last): (Stamp, Option<Mark>),
+        (after, last): (Stamp, Option<SliceMeta>),
     ) -> Option<Page> {
         let is_whole = |page: &Page| {
             let mut last = last;

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use tagline_control::FoundingError;
-use tagline_log::store::OpenError;
+use tagline_controller::BootstrapError;
 use tagline_log::{ClusterIdentity, ShardId};
+use tagline_store::OpenError;
 
 /// Why a backup could not be taken, read or restored.
 #[derive(Debug, thiserror::Error)]
@@ -79,7 +79,7 @@ pub enum BackupError {
     GivenUp(String),
     /// The new cluster cannot have that shape.
     #[error(transparent)]
-    Shape(#[from] FoundingError),
+    Shape(#[from] BootstrapError),
     /// A node's folder could not be written.
     #[error(transparent)]
     Folder(#[from] OpenError),

@@ -14,7 +14,7 @@
 use bytes::{Buf, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
-use tagline_log::{ClusterIdentity, Mark, ShardId, Slice, Stamp, Tag};
+use tagline_log::{ClusterIdentity, ShardId, Slice, SliceMeta, Stamp, Tag};
 
 /// The version of all that this file describes. The shards' states and the slices' data are in the
 /// log's own [format](tagline_log::FORMAT), which a manifest records too.
@@ -83,7 +83,7 @@ pub(crate) struct SliceFile {
 pub(crate) struct TagRange {
     pub tag: Tag,
     pub after: Stamp,
-    pub last: Mark,
+    pub last: SliceMeta,
 }
 
 /// Why bytes are no manifest.
@@ -134,7 +134,7 @@ pub(crate) fn encode_page(slices: &[Slice]) -> Vec<u8> {
 pub(crate) fn decode_page(file: &mut Bytes, shard: ShardId) -> Option<Vec<Slice>> {
     let len = file.try_get_u32_le().ok()? as usize;
     let page = (len <= file.len()).then(|| file.split_to(len))?;
-    let rows: Vec<(Tag, Mark, &[u8])> = postcard::from_bytes(&page).ok()?;
+    let rows: Vec<(Tag, SliceMeta, &[u8])> = postcard::from_bytes(&page).ok()?;
     let slice = |(tag, mark, data)| Slice { tag, shard, mark, data: page.slice_ref(data) };
     Some(rows.into_iter().map(slice).collect())
 }
@@ -144,14 +144,14 @@ mod tests {
     use super::*;
 
     const TAG: Tag = Tag::local(ShardId(1), 64, 2);
-    const MARK: Mark = Mark {
+    const MARK: SliceMeta = SliceMeta {
         stamp: Stamp(9),
         offset: 8,
         count: 7,
         logged_ms: 6,
         peak_ms: 5,
         bytes_before: 4,
-        lead: tagline_log::Lead { logged_s: 3, wall_s: 2 },
+        lead: tagline_log::ClockLead { logged_s: 3, wall_s: 2 },
     };
 
     fn manifest() -> Manifest {

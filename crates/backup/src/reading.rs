@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tagline_log::backup::{RetainedTag, ShardSnapshot};
-use tagline_log::{ClusterIdentity, FORMAT, Mark, OLDEST_FORMAT, ShardId, Slice, Stamp, Tag};
+use tagline_log::{ClusterIdentity, FORMAT, OLDEST_FORMAT, ShardId, Slice, SliceMeta, Stamp, Tag};
 
 use crate::files::join;
 use crate::layout::{self, FileInfo, LAYOUT, MANIFEST, Manifest, ManifestFault, ShardFiles};
@@ -185,7 +185,7 @@ impl RestoreSource for Backup {
             return Err(self.folder.damaged(MANIFEST, &format!("lacks shard {shard}")));
         };
         let retained = self.snapshots[&shard].retained().into_iter().filter(|it| is_wanted(it.tag));
-        let mut tags: BTreeMap<Tag, (RetainedTag, Option<Mark>)> =
+        let mut tags: BTreeMap<Tag, (RetainedTag, Option<SliceMeta>)> =
             retained.map(|retained| (retained.tag, (retained, None))).collect();
         progress(files.state.len);
         for file in &files.slices {

@@ -14,14 +14,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tagline_control::protocol::encode;
-use tagline_control::{CATALOG_TAG, Catalog, Entry, Founder, genesis};
-use tagline_log::backup::{RestoredDirectory, ShardSnapshot};
-use tagline_log::store::{Disk, Identity, StoreConfig};
+use tagline_controller::{InitialNode, genesis};
+use tagline_log::backup::ShardSnapshot;
 use tagline_log::{
-    ClusterId, ClusterIdentity, DiskId, MAX_OFFSET_FLOOR, NodeId, OFFSET_FLOOR_PER_MS, ShardId,
-    Stamp, Topology, WriterId, format, offset_floor,
+    ClusterId, ClusterIdentity, DiskId, Identity, MAX_OFFSET_FLOOR, NodeId, OFFSET_FLOOR_PER_MS,
+    ShardId, Stamp, Topology, WriterId, format, offset_floor,
 };
+use tagline_metadata::protocol::encode;
+use tagline_metadata::{CATALOG_TAG, Catalog, Entry};
+use tagline_node::RestoredDirectory;
+use tagline_store::{Disk, StoreConfig};
 
 use crate::layout::checksum;
 use crate::{BackupError, RestoreSource};
@@ -38,7 +40,7 @@ pub struct NewCluster {
     /// No other cluster may have had its id.
     pub identity: ClusterIdentity,
     /// Its nodes. The shards are placed just as if these were creating a cluster with as many.
-    pub founders: Vec<Founder>,
+    pub founders: Vec<InitialNode>,
     /// Copies of each shard.
     pub replicas: usize,
     /// The time of the restore, in milliseconds since the Unix epoch.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tagline_control::protocol::decode;
-use tagline_control::{CATALOG_TAG, Catalog};
 use tagline_log::backup::ShardSnapshot;
 use tagline_log::{ClusterIdentity, ShardId, Slice, Stamp, Tag};
+use tagline_metadata::protocol::decode;
+use tagline_metadata::{CATALOG_TAG, Catalog};
 
 use crate::BackupError;
 

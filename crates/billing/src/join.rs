@@ -10,7 +10,7 @@ use tagline_stream::{
 
 use crate::events::{Click, Id, Impression};
 use crate::moving::OldFloors;
-use crate::waiting::{Overdue, Waiting, WaitingClicks};
+use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
 const RELEASE_CLICKS: usize = 256;

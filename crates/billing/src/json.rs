@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use tagline_stream::Message;
 
 use crate::events::Id;
-use crate::flat::{self, Value};
+use crate::fast_json::{self, Value};
 use crate::number::{NotWhole, whole};
 
 const MAX_ID_BYTES: usize = 512;
@@ -32,7 +32,7 @@ pub fn fields<'a, const N: usize>(
     let value = message.json().filter(|it| !it.is_empty()).ok_or("the value is null or empty")?;
     let text = str::from_utf8(value).map_err(|_| not_utf8(message))?;
     let mut values = [None; N];
-    let quickly = flat::read(
+    let quickly = fast_json::read(
         text,
         #[inline(always)]
         |name, value| {
@@ -232,7 +232,7 @@ mod tests {
             let mut full = NAMES.map(|name| Field { name, value: None });
             let expected = parse(&text, &mut full).map(|()| full.map(judge));
             assert_eq!(fields(&message, NAMES).map(|all| all.map(judge)), expected, "{text}");
-            quick += u32::from(flat::read(&text, |_, _| {}).is_some());
+            quick += u32::from(fast_json::read(&text, |_, _| {}).is_some());
         }
         assert!(quick > 30_000, "{quick}");
     }

@@ -9,14 +9,14 @@
 //! ```
 
 mod events;
-mod flat;
+mod fast_json;
 mod join;
 mod json;
 mod ledger;
 mod moving;
 mod number;
 mod spend;
-mod waiting;
+mod waiting_clicks;
 
 use std::time::Duration;
 

@@ -5,7 +5,7 @@ use tagline_stream::{Keys, Movable, Out, Packed, State, Table, Time};
 
 use crate::events::{Id, Impression};
 use crate::join::{Held, Join, Reason, pack};
-use crate::waiting::Waiting;
+use crate::waiting_clicks::Waiting;
 
 /// A piece of the join's state, on its way to another partition.
 #[derive(Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{JobSpec, Pulse, Rehearsal};
+use tagline_stream::{JobSpec, ProgressCounter, Rehearsal};
 
 const ATTRIBUTION: i64 = 100;
 const START: i64 = 1_000_000;
@@ -83,7 +83,7 @@ fn check_work_of_impressions(events: impl Fn(i64) -> Vec<Value>) {
         send(&mut job, "impressions", events(n));
         job.pass_age(OVER_THE_GRACE);
     }
-    let visits = Pulse::beats_during(|| job.run());
+    let visits = ProgressCounter::beats_during(|| job.run());
     assert!(visits < 100_000, "the clicks were visited {visits} times");
 }
 

@@ -9,13 +9,13 @@ use axum::http::StatusCode;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tagline_batch::{Batch, BatchError, Unpacker};
+use tagline_dataflow::inspect::{self, Explanation};
 use tagline_log::{Client, Cursor, Failure, Position, ReadSpec, Seek, ShardId, Slice, Start, Tag};
-use tagline_stream::inspect::{self, Explanation};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::visitor::Visitor;
+use crate::principal::Principal;
 use crate::{Problem, Shared};
 
 const PAGE_RECORDS: u64 = 50;
@@ -60,7 +60,7 @@ struct Row {
     value: Option<String>,
 }
 
-pub async fn streams(visitor: Visitor) -> Json<Vec<Listing>> {
+pub async fn streams(visitor: Principal) -> Json<Vec<Listing>> {
     let listings = visitor.streams().map(|stream| Listing {
         name: stream.name.clone(),
         partitions: stream.partitions(),
@@ -70,7 +70,7 @@ pub async fn streams(visitor: Visitor) -> Json<Vec<Listing>> {
 }
 
 pub async fn records(
-    visitor: Visitor,
+    visitor: Principal,
     State(console): State<Shared>,
     Query(Place { stream, partition, offset }): Query<Place>,
 ) -> Result<Json<Page>, Problem> {
@@ -81,7 +81,7 @@ pub async fn records(
 }
 
 pub async fn explain(
-    visitor: Visitor,
+    visitor: Principal,
     State(console): State<Shared>,
     Query(Place { stream, partition, offset }): Query<Place>,
 ) -> Result<Json<Explanation>, Problem> {

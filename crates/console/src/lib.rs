@@ -11,7 +11,7 @@ mod browse;
 mod health;
 mod metrics;
 mod overview;
-mod visitor;
+mod principal;
 
 use std::sync::Arc;
 
@@ -20,10 +20,10 @@ use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use tagline_control::{Admin, Catalog};
+use tagline_dataflow::inspect::InspectError;
 use tagline_log::{Failure, NodeId};
-use tagline_security::Gatekeeper;
-use tagline_stream::inspect::InspectError;
+use tagline_metadata::{Admin, Catalog};
+use tagline_security::Authenticator;
 use tokio::sync::{Mutex, watch};
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -47,7 +47,7 @@ pub struct Host {
     /// Whether it listens only on loopback.
     pub is_local: bool,
     /// If there is one, visitors must log in, and see only the streams that they may read.
-    pub gatekeeper: Option<Gatekeeper>,
+    pub gatekeeper: Option<Authenticator>,
 }
 
 struct Console {
@@ -64,7 +64,7 @@ impl Console {
     }
 }
 
-/// Everything that a node serves, for a [`Site`](tagline_monitor::Site).
+/// Everything that a node serves, for a [`Site`](tagline_monitor::HttpServer).
 pub fn routes(host: Host) -> Router {
     Router::new()
         .route("/healthz", get(health::liveness))

@@ -1,15 +1,15 @@
 //! A node's `/metrics`: its own disk and replicas and, from the controller alone, the cluster.
 
 use axum::extract::State;
-use tagline_control::KeyPlacement;
-use tagline_control::status::{JobStatus, Role as Kind, ShardStatus, Status};
 use tagline_log::{NodeStatus, ReplicaStatus, Role, ShardId};
+use tagline_metadata::KeyPlacement;
+use tagline_metadata::status::{JobStatus, Role as Kind, ShardStatus, Status};
 use tagline_monitor::{Labels, Metrics};
 
-use crate::visitor::Visitor;
+use crate::principal::Principal;
 use crate::{Problem, Shared};
 
-pub async fn page(_: Visitor, State(console): State<Shared>) -> Result<Metrics, Problem> {
+pub async fn page(_: Principal, State(console): State<Shared>) -> Result<Metrics, Problem> {
     let (status, mut page) = (console.own_status().await?, Metrics::of_this_process());
     node(&mut page, &status);
     if status.replicas.iter().any(|it| it.shard == ShardId::CONTROL && it.role == Role::Leader) {

@@ -9,13 +9,13 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::future::{join, join_all};
 use serde::Serialize;
-use tagline_control::status::Status;
-use tagline_control::{Catalog, Latencies};
+use tagline_dataflow::inspect::Outline;
 use tagline_log::{Client, NodeId, ShardId, Tag};
-use tagline_stream::inspect::Outline;
+use tagline_metadata::status::Status;
+use tagline_metadata::{Catalog, Latencies};
 use tokio::sync::Mutex;
 
-use crate::visitor::Visitor;
+use crate::principal::Principal;
 use crate::{Console, Shared};
 
 /// However many are watching, the cluster is surveyed only once in this time.
@@ -41,7 +41,7 @@ struct Overview {
     latency_bounds_ms: &'static [u32],
 }
 
-pub async fn overview(_: Visitor, State(console): State<Shared>) -> impl IntoResponse {
+pub async fn overview(_: Principal, State(console): State<Shared>) -> impl IntoResponse {
     let mut cache = console.overviews.0.lock().await;
     let json = match &*cache {
         Some((made, json)) if made.elapsed() < FRESH => json.clone(),

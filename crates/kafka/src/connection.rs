@@ -9,13 +9,13 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use tagline_log::{RequestReader, Slot};
+use tagline_log::{ConnectionPermit, RequestReader};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, interval_at, timeout};
 
-use crate::answer_budget::{AnswerBudget, evicted};
-use crate::api::{self, Caller};
+use crate::api::{self, ClientContext};
 use crate::request_budget::Share;
+use crate::response_budget::{ResponseBudget, evicted};
 
 const LENGTH_BYTES: usize = 4;
 /// Large enough that an oversized batch gets its error rather than a closed connection.
@@ -31,7 +31,7 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
-pub enum Hangup {
+pub enum CloseReason {
     #[error("the client closed it")]
     Closed,
     #[error("it was idle, or its answers were not being read")]
@@ -66,10 +66,10 @@ pub enum Hangup {
     Unencodable(String),
 }
 
-impl Hangup {
+impl CloseReason {
     /// Whether the client asked for something that can never be served, or does not read.
     pub fn blames_client(&self) -> bool {
-        use Hangup::*;
+        use CloseReason::*;
         matches!(
             self,
             NoLogin
@@ -99,11 +99,11 @@ struct Frame {
 
 impl Inbox {
     /// The next request, once its start is here.
-    fn peek(&self) -> Result<Option<Frame>, Hangup> {
+    fn peek(&self) -> Result<Option<Frame>, CloseReason> {
         let Some(mut start) = self.bytes.get(..LENGTH_BYTES + 2) else { return Ok(None) };
         let (len, is_produce) = (start.get_u32() as usize, start.get_i16() == api::PRODUCE);
         if len > if is_produce { MAX_PRODUCE_BYTES } else { MAX_OTHER_REQUEST_BYTES } {
-            return Err(Hangup::TooLarge(len));
+            return Err(CloseReason::TooLarge(len));
         }
         Ok(Some(Frame { len, is_produce }))
     }
@@ -120,7 +120,7 @@ impl Inbox {
     }
 
     /// False at the end of the stream. Cancel-safe.
-    async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> Result<bool, Hangup> {
+    async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> Result<bool, CloseReason> {
         let len = LENGTH_BYTES + self.peek()?.map_or(0, |frame| frame.len);
         Ok(self.reader.read(stream, &mut self.bytes, len).await? > 0)
     }
@@ -129,11 +129,11 @@ impl Inbox {
 /// Starts on a request. One that takes several turns to validate is counted meanwhile, beside what
 /// the connection held before. Nothing of it has gone to the log if it is evicted then.
 async fn start<'a>(
-    caller: &'a Caller<'a>,
+    caller: &'a ClientContext<'a>,
     request: Bytes,
     share: &mut Share<'_>,
     held_bytes: usize,
-) -> Result<api::Answer<'a>, Hangup> {
+) -> Result<api::Answer<'a>, CloseReason> {
     let evicted = async {
         share.set(held_bytes + caller.request_bytes());
         share.evicted().await;
@@ -141,17 +141,17 @@ async fn start<'a>(
     tokio::select! {
         biased;
         answer = api::start(caller, request) => answer,
-        () = evicted => Err(Hangup::Largest),
+        () = evicted => Err(CloseReason::Largest),
     }
 }
 
 pub async fn serve(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    slot: Slot,
-    caller: &Caller<'_>,
-    answers: &AnswerBudget,
+    slot: ConnectionPermit,
+    caller: &ClientContext<'_>,
+    answers: &ResponseBudget,
     mut share: Share<'_>,
-) -> Result<std::convert::Infallible, Hangup> {
+) -> Result<std::convert::Infallible, CloseReason> {
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
     let (mut bytes_in_flight, mut only_produces) = (0, true);
@@ -183,7 +183,7 @@ pub async fn serve(
         };
         tokio::select! {
             biased;
-            () = share.evicted() => return Err(Hangup::Largest),
+            () = share.evicted() => return Err(CloseReason::Largest),
             Some(first) = answers.within(in_flight.next()) => {
                 let (mut output, mut next) = (BytesMut::new(), Some(first));
                 while let Some((len, request_bytes, answer)) = next {
@@ -202,17 +202,17 @@ pub async fn serve(
                 let written = async { stream.write_all(&output).await.and(stream.flush().await) };
                 tokio::select! {
                     biased;
-                    written = timeout(WRITE_PATIENCE, written) => written.map_err(|_| Hangup::Idle)??,
+                    written = timeout(WRITE_PATIENCE, written) => written.map_err(|_| CloseReason::Idle)??,
                     error = inbox.reader.overdue() => return Err(error.into()),
-                    () = evicted(&mut unread) => return Err(Hangup::Unread),
-                    () = share.evicted() => return Err(Hangup::Largest),
+                    () = evicted(&mut unread) => return Err(CloseReason::Unread),
+                    () = share.evicted() => return Err(CloseReason::Largest),
                 }
             }
             is_open = inbox.fill(&mut stream), if !is_backed_up => if !is_open? {
-                return Err(Hangup::Closed);
+                return Err(CloseReason::Closed);
             },
             _ = idle_check.tick() => if !std::mem::take(&mut was_active) && in_flight.is_empty() {
-                return Err(Hangup::Idle);
+                return Err(CloseReason::Idle);
             },
         }
     }

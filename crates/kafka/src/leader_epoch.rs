@@ -11,8 +11,8 @@
 
 use std::ops::Range;
 
-use tagline_control::Catalog;
 use tagline_log::{Stamp, Tag};
+use tagline_metadata::Catalog;
 
 /// No epoch.
 pub const NO_EPOCH: i32 = -1;
@@ -26,7 +26,7 @@ const EPOCHS_PER_MOVE: u64 = 1 << 20;
 
 /// Where a leader stands in the history of its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reign {
+pub enum LeaderTerm {
     /// It was just seen to lead in this term.
     During(u64),
     /// The leader of this term has stepped down, and this is only its guess at a successor. Any real
@@ -35,10 +35,10 @@ pub enum Reign {
 }
 
 /// The epoch of a partition on the shard that `catalog` has for its home.
-pub fn leader_epoch(catalog: &Catalog, tag: Tag, reign: Reign) -> i32 {
+pub fn leader_epoch(catalog: &Catalog, tag: Tag, reign: LeaderTerm) -> i32 {
     let on_shard = match reign {
-        Reign::During(term) => term.saturating_mul(2),
-        Reign::After(term) => term.saturating_mul(2) | 1,
+        LeaderTerm::During(term) => term.saturating_mul(2),
+        LeaderTerm::After(term) => term.saturating_mul(2) | 1,
     };
     let by_moves = catalog.times_moved(tag) as u64 * EPOCHS_PER_MOVE;
     let epoch = on_shard.saturating_add(catalog.restored_epoch_base(tag).unwrap_or(by_moves));

@@ -9,19 +9,20 @@
 //! batches go on to the log through the `accumulator`.
 
 mod accumulator;
-mod answer_budget;
 mod api;
+mod broker;
+mod compat;
 mod connection;
-mod door;
 mod groups;
+mod leader_cache;
 mod leader_epoch;
 mod partitions;
 mod producer_ids;
 mod request_budget;
-mod scout;
-mod search;
+mod response_budget;
+mod single_flight;
 mod topic_id;
 
 pub use api::MAX_BATCH_BYTES;
-pub use door::{Door, Host};
+pub use broker::{Broker, Host};
 pub use producer_ids::FIRST_SOURCE;

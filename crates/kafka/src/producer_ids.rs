@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tagline_log::{Fence, ShardId, WriterId, WriterSpec};
 use tokio::sync::Mutex;
 
-use crate::Door;
+use crate::Broker;
 
 /// Kafka's producers are the log's sources from here up, and others must stay below.
 pub const FIRST_SOURCE: u64 = 1 << 63;
@@ -46,7 +46,7 @@ struct Block {
 
 impl ProducerIds {
     /// None if the log cannot be reached just now.
-    pub async fn next(&self, door: &Door) -> Option<i64> {
+    pub async fn next(&self, door: &Broker) -> Option<i64> {
         let mut block = self.block.lock().await;
         if block.ids.is_empty() || block.taken.is_some_and(|it| it.elapsed() > BLOCK_LIFE) {
             let mut shards: Vec<ShardId> = door.catalog().data_shards();

@@ -6,12 +6,12 @@
 
 use std::sync::Arc;
 
-use tagline_control::Stream;
+use tagline_metadata::Stream;
 use uuid::Uuid;
 
-use crate::Door;
+use crate::Broker;
 
-impl Door {
+impl Broker {
     /// It outlasts a restore, since some consumers never read on from a topic whose id has changed.
     fn topic_id_seed(&self) -> u128 {
         self.host.catalog.borrow().first_cluster(self.host.client.cluster().id).0

@@ -2,6 +2,9 @@
 //!
 //! Every data folder records its [`ClusterIdentity`], and every connection names the one that it expects.
 
+use crate::disk_id::DiskId;
+use crate::position::NodeId;
+use crate::topology::Topology;
 use std::fmt;
 use std::str::FromStr;
 
@@ -52,3 +55,41 @@ impl fmt::Display for ClusterIdentity {
         write!(f, "{:?} (id {})", self.name, self.id)
     }
 }
+
+/// Whose data a folder holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The cluster.
+    pub cluster: ClusterIdentity,
+    /// The node.
+    pub node: NodeId,
+}
+
+/// What a data folder says about its owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DataDirState {
+    /// It has none of the store's data.
+    Empty,
+    /// It has an id, so that a new cluster can name it, and nothing else.
+    Prepared(DiskId),
+    /// It has been used, but neither manifest can be read.
+    Damaged,
+    /// It has an owner, which has not run on it long enough to record a topology.
+    Formatted(Identity),
+    /// A node has run on it, in a cluster of this shape.
+    Used(Identity, Topology),
+}
+
+impl DataDirState {
+    /// Whose it is, if it says.
+    pub fn owner(&self) -> Option<&Identity> {
+        match self {
+            Self::Empty | Self::Prepared(_) | Self::Damaged => None,
+            Self::Formatted(owner) | Self::Used(owner, _) => Some(owner),
+        }
+    }
+}
+
+/// One run of a node, from its start to its end. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessId(pub u64);

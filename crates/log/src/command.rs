@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::VariantSince;
 use crate::{
-    Capacity, ClockNotice, ClockSkew, Handover, Mark, NodeId, OffsetGaps, Policy, Position, Seek,
-    ShardClocks, ShardId, Slice, Spaces, Stamp, Tag, Tick, Ticked, Violation,
+    CatalogPolicy, ClockNotice, ClockSkew, MovedState, NodeId, OffsetGaps, Position, Seek,
+    ShardClocks, ShardId, ShardLimit, Slice, SliceMeta, Spaces, Stamp, Tag, Tick, Ticked,
+    Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -50,7 +51,7 @@ pub enum Command<B = Bytes> {
     /// Saves a writer's next records. Gives [`Answer::Saved`].
     Append(Append<B>),
     /// Saves one record that has no writer, judging each slice alone. Gives [`Answer::Published`].
-    Publish(Vec<Item<B>>),
+    Publish(Vec<PublishItem<B>>),
     /// Asks the anchor of shared tags to let `guest` write them. Gives [`Answer::Admitted`].
     Admit {
         /// The shard that wants to write.
@@ -79,7 +80,7 @@ pub enum Command<B = Bytes> {
     /// The second, on the old home. Gives [`Answer::Sealed`].
     Seal(Move),
     /// The third, on the new home. Gives [`Answer::Done`].
-    Adopt(Box<Handover>),
+    Adopt(Box<MovedState>),
     /// Deletes every tag of these spaces on this shard for good, held or not, and forgets them.
     /// They cannot be written, and a read of one fails as trimmed. Gives [`Answer::Done`].
     Retire(Spaces),
@@ -94,11 +95,11 @@ pub enum Command<B = Bytes> {
     /// [time](ClockSkew::wall_ms). It has no effect once they show another. Gives [`Answer::Done`].
     AcceptClocks(u64),
     /// Replaces the shard's policy, unless that has a higher version. Gives [`Answer::Done`].
-    Enforce(Box<Policy>),
+    Enforce(Box<CatalogPolicy>),
     /// A [trim](Command::Trim) for the sake of retention. Gives [`Answer::Done`].
     Expire {
         /// The version of the catalog whose limits call for it. It is refused if the shard's
-        /// [`Policy`] has a higher one.
+        /// [`CatalogPolicy`] has a higher one.
         version: u64,
         /// Each tag, the last stamp that is to go, and an offset below which no slice has a later
         /// stamp. That becomes its [`TagInfo::expired_below`], unless a hold keeps the trim back.
@@ -113,7 +114,7 @@ pub enum Command<B = Bytes> {
     SealRest {
         /// The move.
         what: Move,
-        /// The [owner](Serial::owner) and id of the producer that the piece begins with.
+        /// The [owner](ProducerSequence::owner) and id of the producer that the piece begins with.
         first_producer: (u64, u64),
     },
     /// Has every local tag of the shard, even one that is written later, go on at this offset or
@@ -188,16 +189,16 @@ pub struct Append<B> {
 
 /// One slice of a [`Command::Publish`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Item<B = Bytes> {
+pub struct PublishItem<B = Bytes> {
     /// A local tag of this shard. If it comes again in the command, that starts another record.
     pub tag: Tag,
     /// How many offsets the slice takes. At least one.
     pub count: u32,
-    /// The time that its source declares for it: see [`Mark::peak_ms`].
+    /// The time that its source declares for it: see [`SliceMeta::peak_ms`].
     pub time_ms: u64,
     /// Makes a retry safe, unless it is empty. The counts add up to `count`. An item that was
     /// merged from several is stored only if all are new: see [`Refusal::SendSingly`].
-    pub parts: Vec<Part>,
+    pub parts: Vec<ProducerBatch>,
     /// Set to ask only whether it was stored before. If not, it is [forbidden](Refusal::Forbidden).
     pub is_repeat: bool,
     /// The bytes.
@@ -205,8 +206,8 @@ pub struct Item<B = Bytes> {
     /// Set if a job will judge its events by the logged time: see [`Refusal::AheadOfLog`].
     pub is_input: bool,
     /// Set if its only part may hold records that were sent in other parts before, and either begins
-    /// an epoch or [only asks](Item::is_repeat).
-    pub opening: Option<Box<Opening>>,
+    /// an epoch or [only asks](PublishItem::is_repeat).
+    pub opening: Option<Box<EpochStart>>,
     /// If set, its only part is told from a retry by this time and not by `time_ms`, which is absurd.
     /// A retry must give the same.
     pub plausible_ms: Option<u64>,
@@ -214,21 +215,21 @@ pub struct Item<B = Bytes> {
 
 /// The records with which a source begins an epoch, if it groups its unanswered ones afresh then.
 ///
-/// Such a source gives each part the checksums of its [last](Part::checksum) record and its
-/// [middle](Part::second_checksum) one. It keeps its records in order, and cuts the rest of a part
+/// Such a source gives each part the checksums of its [last](ProducerBatch::checksum) record and its
+/// [middle](ProducerBatch::second_checksum) one. It keeps its records in order, and cuts the rest of a part
 /// only beyond the middle. So if this item repeats any stored record, it also repeats one of those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Opening {
-    /// The time of the first record, made [plausible](Item::plausible_ms).
+pub struct EpochStart {
+    /// The time of the first record, made [plausible](PublishItem::plausible_ms).
     pub first_ms: u64,
     /// The checksum of each record, or of as many of the first as can be afforded.
     pub checksums: Vec<NonZeroU32>,
 }
 
-impl<B> Item<B> {
+impl<B> PublishItem<B> {
     /// An item that is not merged from others, and declares no time.
-    pub fn new(tag: Tag, count: u32, serial: Option<Serial>, data: B) -> Self {
-        let parts = Vec::from_iter(serial.map(|serial| Part::new(serial, count)));
+    pub fn new(tag: Tag, count: u32, serial: Option<ProducerSequence>, data: B) -> Self {
+        let parts = Vec::from_iter(serial.map(|serial| ProducerBatch::new(serial, count)));
         Self {
             tag,
             count,
@@ -245,9 +246,9 @@ impl<B> Item<B> {
 
 /// What one source sent as one batch, and may send again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
+pub struct ProducerBatch {
     /// Its place in the source's numbering.
-    pub serial: Serial,
+    pub serial: ProducerSequence,
     /// How many offsets it takes. At least one.
     pub count: u32,
     /// A checksum of its contents, if its source may send it again under a new epoch. An epoch
@@ -255,14 +256,14 @@ pub struct Part {
     /// A part with the numbers of one of those and another checksum is out of order.
     pub checksum: Option<NonZeroU32>,
     /// Another checksum, which is compared across epochs and at the start of one. It is that of its middle record, if its
-    /// source sends [`Opening`]s and may cut it in two. Or it is that of all its contents, if
+    /// source sends [`EpochStart`]s and may cut it in two. Or it is that of all its contents, if
     /// `checksum` is absent or covers less.
     pub second_checksum: Option<NonZeroU32>,
     /// Set if its source may count from zero again within an epoch. Such a source must give
     /// checksums, and its first part is taken for a retry only while no later one is stored.
     pub may_restart: bool,
     /// Set if its source may send any number of later parts while it has no answer to this one.
-    pub via: Option<Pipeline>,
+    pub via: Option<ProducerConnection>,
     /// An epoch and a sequence number, such that its source will send nothing again that it had
     /// numbered before those. Unless something later is stored, it is not taken for a renumbered part.
     pub settled: Option<(u16, u32)>,
@@ -275,9 +276,9 @@ pub struct Part {
     pub may_reuse_numbers: bool,
 }
 
-impl Part {
+impl ProducerBatch {
     /// One without a checksum.
-    pub fn new(serial: Serial, count: u32) -> Self {
+    pub fn new(serial: ProducerSequence, count: u32) -> Self {
         Self {
             serial,
             count,
@@ -295,16 +296,16 @@ impl Part {
 /// Names a way by which a source sends parts, such as a connection. The source must be done with a
 /// stored part before it sends a fifth later one to the same tag through the same pipeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pipeline(pub u32);
+pub struct ProducerConnection(pub u32);
 
 /// An item's place in its source's own numbering of one tag.
 ///
 /// A source numbers items from 0 in each epoch, wrapping to 0 after `i32::MAX`. A repeat of one
-/// of its slices must declare the same [time](Item::time_ms), and is not stored again. It is answered
+/// of its slices must declare the same [time](PublishItem::time_ms), and is not stored again. It is answered
 /// with the first one's offset or, if it is not one of the last five or very many other sources have
 /// written since, with [`Refusal::AlreadyStored`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Serial {
+pub struct ProducerSequence {
     /// Who sent it.
     pub source: u64,
     /// A higher epoch ends the lower ones.
@@ -380,13 +381,13 @@ pub enum Answer {
     /// The state of tags.
     Tags(Vec<TagInfo>),
     /// The retained slice that was searched for, if there is one.
-    Found(Option<Mark>),
+    Found(Option<SliceMeta>),
     /// The tag's last slice on this shard, unless it has none or that one was trimmed or given up.
     Last(Option<Slice>),
-    /// The shard's wall clock, as in [`Mark::logged_ms`]. No one replica's bad clock can move it.
+    /// The shard's wall clock, as in [`SliceMeta::logged_ms`]. No one replica's bad clock can move it.
     Time(u64),
     /// What the new home must adopt.
-    Sealed(Box<Handover>),
+    Sealed(Box<MovedState>),
     /// Every record at or below this stamp has reached the age. A few above it may have too.
     Aged(Stamp),
     /// Who has just committed the question.
@@ -436,7 +437,7 @@ pub struct ColdStart {
     pub token: u64,
 }
 
-/// Where an [`Item`] is stored.
+/// Where an [`PublishItem`] is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Published {
     /// Its first offset.
@@ -451,7 +452,7 @@ pub struct TagInfo {
     /// The tag.
     pub tag: Tag,
     /// Its last slice, even if that was trimmed since.
-    pub last: Option<Mark>,
+    pub last: Option<SliceMeta>,
     /// The sum of the lengths of all its slices, trimmed ones too.
     pub total_bytes: u64,
     /// Slices at or below this stamp are gone. So are, for readers, those on a tag's earlier homes.
@@ -516,9 +517,9 @@ pub enum Refusal {
     ForeignTag(Tag),
     /// The shard has as much of something as it can keep track of.
     #[error("{0}")]
-    NoRoom(Capacity),
+    NoRoom(ShardLimit),
     /// The client is a visitor, and its pass does not allow this. Or an item that
-    /// [had to be a repeat](Item::is_repeat) is none.
+    /// [had to be a repeat](PublishItem::is_repeat) is none.
     #[error("this login has no right to that")]
     Forbidden,
     /// The writer or the tag has another home now.
@@ -539,7 +540,7 @@ pub enum Refusal {
     /// The item is a retry, and was stored the first time. The shard no longer knows where.
     #[error("it was stored before")]
     AlreadyStored,
-    /// The shard cannot tell at what time to log an [`Item`]. It may be sent again later.
+    /// The shard cannot tell at what time to log an [`PublishItem`]. It may be sent again later.
     #[error("{0}")]
     ClockSkew(ClockSkew),
     /// An item has several parts, and they would not all be stored: one may be a retry. Later items
@@ -561,15 +562,15 @@ pub enum Refusal {
          shard has forgotten; a new producer can send them, at the risk of storing them twice"
     )]
     MayBeStored,
-    /// An [input](Item::is_input) declares a time far ahead of the shard's. Either may be wrong, and
+    /// An [input](PublishItem::is_input) declares a time far ahead of the shard's. Either may be wrong, and
     /// a job would reject valid events for good if it is the shard's. It may be sent again later.
     #[error("{}", ClockNotice::ProducerAhead(*.0))]
     AheadOfLog(ClockSkew),
     /// The command follows from a lower version of the catalog than this one, which the shard's
-    /// [`Policy`] has.
+    /// [`CatalogPolicy`] has.
     #[error("the shard goes by version {0} of the catalog, which is newer")]
     StalePolicy(u64),
-    /// The item's space is [closed](Policy::closed).
+    /// The item's space is [closed](CatalogPolicy::closed).
     #[error("the stream is the output of a job, and only that writes it")]
     Closed,
     /// A [step](crate::backup::BackupStep) of a backup came too late.

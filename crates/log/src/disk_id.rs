@@ -20,12 +20,12 @@ impl DiskId {
 
     /// The id of a directory of format 18, which had none, from the checksum of its last manifest.
     /// It is the same at every opening until a manifest has been saved that holds it.
-    pub(crate) fn inherited(checksum: u32) -> Self {
+    pub fn inherited(checksum: u32) -> Self {
         Self(checksum.into())
     }
 
     /// Whether the directory may have held replicas before shards recorded their disks.
-    pub(crate) fn is_inherited(self) -> bool {
+    pub fn is_inherited(self) -> bool {
         self.0 & DRAWN == 0
     }
 }

@@ -4,65 +4,65 @@
 //! shard, and gets a [`Position`] in one order that all readers agree on. Readers follow tags and
 //! get only their own slices. Start at [`Client`].
 
-mod appender;
+#![allow(clippy::len_without_is_empty, reason = "much is public only for the crates above")]
+#![allow(missing_docs, reason = "much is public only for the crates above")]
+
 pub mod backup;
-mod capacity;
-mod client;
+mod catalog_policy;
+pub mod client;
 mod cluster;
 mod command;
 mod disk_id;
+mod encode;
 pub mod format;
-mod health;
-mod net;
-mod node;
+mod limits;
+pub mod net;
 mod offset_gaps;
-mod packed_slices;
-mod peer_processes;
-mod policy;
+pub mod packed_slices;
 mod position;
 pub mod protocol;
 mod record;
 pub mod recovery;
-mod replica;
-mod shard;
+pub mod shard;
 mod slice;
 mod spaces;
 mod status;
-pub mod store;
 mod tag;
 mod ticks;
 mod topology;
-mod varint;
-mod vetting;
+pub mod validation;
+pub mod varint;
+
+pub use client::discovery::discover;
+pub use client::transport::Transport;
+pub use cluster::{DataDirState, Identity};
 
 use std::time::Duration;
 
-pub use appender::Appender;
 use backup::{BackupId, BackupPart, BackupRead, BackupStep};
-pub use capacity::Capacity;
+
+pub use catalog_policy::CatalogPolicy;
 pub use client::*;
+pub use cluster::ProcessId;
 pub use cluster::{ClusterId, ClusterIdError, ClusterIdentity};
 pub use command::*;
 pub use disk_id::DiskId;
+pub use encode::BufferFlavor;
 pub use format::{FORMAT, FieldSince, OLDEST_FORMAT, VariantSince, WIRE_VERSION};
-pub use health::ClientContact;
+pub use limits::ShardLimit;
 pub use net::*;
-pub use node::{
-    ConnectionId, CopyPacer, Envelope, Node, NodeConfig, Now, Output, Route, StartError, Tuning,
-};
 pub use offset_gaps::*;
-pub use peer_processes::{AddressCheck, PeerProcesses, ProcessId, Sighting};
-pub use policy::Policy;
 pub use position::*;
+pub use protocol::Route;
 pub use record::{MAX_RECORD_BYTES, Record, RecordError};
-pub use shard::{ClockNotice, ClockSkew, Handover, ProducerLimits, SliceRange};
+pub use shard::{ClockNotice, ClockSkew, MovedState, ProducerLimits, SliceRange};
 pub use slice::*;
 pub use spaces::Spaces;
 pub use status::*;
 pub use tag::*;
 pub use ticks::{Intake, Tick, Ticked};
 pub use topology::*;
-pub use vetting::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
+pub use validation::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);

@@ -12,7 +12,7 @@
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Lead, Mark, ShardId, Slice, Stamp, Tag};
+use crate::{ClockLead, ShardId, Slice, SliceMeta, Stamp, Tag};
 
 const FULL: u8 = 0;
 const NEXT: u8 = 1;
@@ -34,12 +34,12 @@ pub struct PackedSlices {
 
 /// Where some [`PackedSlices`] ended at one time.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct PackedEnd(usize, usize);
+pub struct PackedEnd(usize, usize);
 
 #[derive(Clone, Copy, Debug)]
 struct Head {
     tag: Tag,
-    mark: Mark,
+    mark: SliceMeta,
     len: u32,
 }
 
@@ -47,14 +47,14 @@ impl Head {
     /// Where the tag's next slice begins, in offsets and in bytes.
     #[inline]
     fn end(&self) -> (u64, u64) {
-        let Mark { offset, count, bytes_before, .. } = self.mark;
+        let SliceMeta { offset, count, bytes_before, .. } = self.mark;
         (offset.wrapping_add(count.into()), bytes_before.wrapping_add(self.len.into()))
     }
 
     /// Its short form, if it has one.
     #[inline(always)]
     fn encode_after(&self, last: &Self) -> Option<[u8; NEXT_HEAD_BYTES]> {
-        let rise = |field: fn(&Mark) -> u64| field(&self.mark).wrapping_sub(field(&last.mark));
+        let rise = |field: fn(&SliceMeta) -> u64| field(&self.mark).wrapping_sub(field(&last.mark));
         let (logged, peak) = (rise(|mark| mark.logged_ms), rise(|mark| mark.peak_ms));
         let [a, b, c, d] = u32::try_from(rise(|mark| mark.stamp.0)).ok()?.to_le_bytes();
         let (count, len) = (self.mark.count, self.len);
@@ -75,7 +75,7 @@ impl Head {
     }
 
     fn encode(&self) -> [u8; FULL_HEAD_BYTES] {
-        let Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead } = self.mark;
+        let SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead } = self.mark;
         let lead = u64::from(lead.logged_s) | u64::from(lead.wall_s) << 32;
         let sizes = u64::from(count) | u64::from(self.len) << 32;
         let words =
@@ -93,15 +93,16 @@ impl Head {
                 let [tag, stamp, offset, logged_ms, peak_ms, bytes_before, sizes, lead] =
                     std::array::from_fn(|_| words.get_u64_le());
                 let (stamp, count, len) = (Stamp(stamp), sizes as u32, (sizes >> 32) as u32);
-                let lead = Lead { logged_s: lead as u32, wall_s: (lead >> 32) as u32 };
-                let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
+                let lead = ClockLead { logged_s: lead as u32, wall_s: (lead >> 32) as u32 };
+                let mark =
+                    SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
                 Some(Self { tag: Tag::from_bits(tag), mark, len })
             }
             NEXT => {
                 let [count, len, logged, peak, stamp @ ..]: [u8; 8] =
                     input.split_off(..NEXT_HEAD_BYTES - 1)?.try_into().ok()?;
                 let (Self { tag, mark, .. }, (offset, bytes_before)) = (last?, last?.end());
-                let mark = Mark {
+                let mark = SliceMeta {
                     stamp: Stamp(mark.stamp.0.wrapping_add(u32::from_le_bytes(stamp).into())),
                     offset,
                     count: count.into(),
@@ -120,7 +121,7 @@ impl Head {
 impl PackedSlices {
     /// Makes room for one tag's slices of these lengths.
     #[inline]
-    pub(crate) fn reserve(&mut self, lengths: impl Iterator<Item = usize>) {
+    pub fn reserve(&mut self, lengths: impl Iterator<Item = usize>) {
         let bytes =
             |len| if len <= MAX_INLINE_BYTES { NEXT_HEAD_BYTES + len } else { FULL_HEAD_BYTES };
         self.packed.reserve(FULL_HEAD_BYTES + lengths.map(bytes).sum::<usize>());
@@ -128,7 +129,7 @@ impl PackedSlices {
 
     /// Adds a slice whose `data` is a part of `owner`.
     #[inline(always)]
-    pub(crate) fn push(&mut self, tag: Tag, mark: Mark, data: &[u8], owner: &Bytes) {
+    pub fn push(&mut self, tag: Tag, mark: SliceMeta, data: &[u8], owner: &Bytes) {
         let head = Head { tag, mark, len: data.len() as u32 };
         if let Some(short) = self.last.as_ref().and_then(|last| head.encode_after(last)) {
             self.packed.extend_from_slice(&short);
@@ -144,7 +145,7 @@ impl PackedSlices {
     }
 
     /// Adds slices that follow these.
-    pub(crate) fn append(&mut self, mut later: Self) {
+    pub fn append(&mut self, mut later: Self) {
         if self.is_empty() {
             *self = later;
         } else {
@@ -160,16 +161,16 @@ impl PackedSlices {
     }
 
     /// About how many bytes they take in a message.
-    pub(crate) fn encoded_bytes(&self) -> usize {
+    pub fn encoded_bytes(&self) -> usize {
         self.packed.len() + self.large.iter().map(Bytes::len).sum::<usize>()
     }
 
-    pub(crate) fn end(&self) -> PackedEnd {
+    pub fn end(&self) -> PackedEnd {
         PackedEnd(self.packed.len(), self.large.len())
     }
 
     /// Takes out what was pushed after `end`.
-    pub(crate) fn truncate(&mut self, PackedEnd(packed, large): PackedEnd) {
+    pub fn truncate(&mut self, PackedEnd(packed, large): PackedEnd) {
         self.packed.truncate(packed);
         self.large.truncate(large);
         self.last = None;
@@ -234,16 +235,16 @@ mod tests {
     /// The slice of `tag` that follows `last`, with each of its figures raised by a step.
     fn after(last: &Slice, tag: u64, len: usize, steps: [u64; 6]) -> Slice {
         let [stamp, offset, count, logged, peak, bytes] = steps;
-        let mark = Mark {
+        let mark = SliceMeta {
             stamp: Stamp(last.mark.stamp.0.wrapping_add(stamp)),
             offset: last.mark.offset.wrapping_add(last.mark.count.into()).wrapping_add(offset),
             count: count as u32,
             logged_ms: last.mark.logged_ms.wrapping_add(logged),
             peak_ms: last.mark.peak_ms.wrapping_add(peak),
             lead: if logged > 255 {
-                Lead { logged_s: logged as u32, wall_s: peak as u32 }
+                ClockLead { logged_s: logged as u32, wall_s: peak as u32 }
             } else if peak == 255 {
-                Lead::default()
+                ClockLead::default()
             } else {
                 last.mark.lead
             },
@@ -258,8 +259,8 @@ mod tests {
 
     fn first() -> Slice {
         let (stamp, offset, count, logged_ms, peak_ms, bytes_before) = (Stamp(2), 3, 7, 4, 5, 6);
-        let lead = Lead { logged_s: 8, wall_s: 9 };
-        let mark = Mark { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
+        let lead = ClockLead { logged_s: 8, wall_s: 9 };
+        let mark = SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
         Slice { tag: Tag::from_bits(1), shard: SHARD, mark, data: "x".into() }
     }
 

@@ -1,5 +1,6 @@
 //! Names for places: nodes, shards, and points in the total order.
 
+use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
@@ -138,4 +139,36 @@ impl FromStr for Position {
             _ => Err(ParsePositionError),
         }
     }
+}
+
+/// Names a committed entry in a way that no other history of its shard shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitPoint {
+    /// The entry.
+    pub end: LogEnd,
+    /// The random id of its term, if that is known.
+    pub term_id: Option<u32>,
+}
+
+/// The last entry of a Raft log. The greater of two is the newer log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// The entry's term.
+    pub term: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
+impl LogEnd {
+    /// Beyond every log.
+    pub const MAX: Self = Self { term: u64::MAX, index: u64::MAX };
+}
+
+/// A shard's state after some entry, which makes the entries up to there unnecessary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredSnapshot {
+    /// The last entry applied.
+    pub end: LogEnd,
+    /// Means nothing to the store.
+    pub state: Bytes,
 }

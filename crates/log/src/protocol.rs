@@ -25,7 +25,7 @@ pub enum Request {
     /// Gets one [`Response::Answer`].
     Call(RequestId, ShardId, Operation),
     /// Gets one [`Response::Reply`].
-    Inquire(RequestId, Inquiry),
+    Inquire(RequestId, NodeQuery),
     /// Gets [`Response::Deliver`]s, and perhaps at last a [`Response::Ended`].
     Subscribe(RequestId, Subscription),
     /// Lets a subscription send this much more.
@@ -48,7 +48,7 @@ pub enum Response {
     /// News on a subscription.
     Deliver(RequestId, Delivery),
     /// The node has dropped a subscription.
-    Ended(RequestId, End),
+    Ended(RequestId, EndReason),
     /// The node is alive.
     Pong,
     /// The node has begun to lead this shard. Told unasked to each client that has subscribed or
@@ -96,7 +96,7 @@ pub struct Delivery {
 
 /// Why a node dropped a subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum End {
+pub enum EndReason {
     /// Ask again, elsewhere or later. The node may know the leader.
     Moved(Option<NodeId>),
     /// Slices that the subscription has not had are gone.
@@ -110,7 +110,7 @@ pub enum End {
 
 /// A question to one node rather than to a shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Inquiry {
+pub enum NodeQuery {
     /// Gets [`Reply::Topology`].
     Topology,
     /// Gets [`Reply::Status`].
@@ -133,7 +133,7 @@ pub enum Inquiry {
     PrepareToStop,
     /// The owner's word of an entry that each of these shards has committed. A leader whose log lacks
     /// it refuses all calls until the shard is recovered. Gets [`Reply::Status`].
-    Milestones(Vec<(ShardId, crate::store::Committed)>),
+    Milestones(Vec<(ShardId, crate::position::CommitPoint)>),
     /// The owner's word that no shard from `shard` on had been made at some moment after the node
     /// gave a status with this count of [other processes](NodeStatus::other_processes). As a founder
     /// of one it has nothing to forget, and waits for no silent peer. Gets [`Reply::Status`].
@@ -147,7 +147,7 @@ pub enum Inquiry {
     Recover(Order),
 }
 
-/// The outcome of an [`Inquiry`].
+/// The outcome of an [`NodeQuery`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     /// The newest topology that the node has.
@@ -162,4 +162,13 @@ pub enum Reply {
     Survey(Box<Survey>),
     /// What has come of a step of a recovery.
     Recovery(Progress),
+}
+
+/// Which of the two connections to a peer a message takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Route {
+    /// Whatever an append may be waiting for.
+    Live,
+    /// History, which must not get in its way.
+    Bulk,
 }

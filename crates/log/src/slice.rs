@@ -13,7 +13,7 @@ pub struct Slice {
     /// The shard that stores it.
     pub shard: ShardId,
     /// Where it lies among the tag's slices on that shard.
-    pub mark: Mark,
+    pub mark: SliceMeta,
     /// What the writer wrote.
     pub data: Bytes,
 }
@@ -29,7 +29,7 @@ impl Slice {
         Self::weight_of(&self.data)
     }
 
-    pub(crate) fn weight_of(data: &[u8]) -> usize {
+    pub fn weight_of(data: &[u8]) -> usize {
         data.len() + 64
     }
 }
@@ -37,7 +37,7 @@ impl Slice {
 /// A slice's coordinates within one tag on one shard. Along the tag, `stamp` and `offset` rise
 /// strictly and no other running figure falls, so each can be searched with a [`Seek`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct SliceMeta {
     /// The record's stamp.
     pub stamp: Stamp,
     /// The sum of the counts of all earlier slices, trimmed ones too, and of the
@@ -53,13 +53,13 @@ pub struct Mark {
     /// The sum of the lengths of all earlier slices, trimmed ones too.
     pub bytes_before: u64,
     /// How much of the time at the append rests on a leap of the clocks, which may have been wrong.
-    pub lead: Lead,
+    pub lead: ClockLead,
 }
 
 /// By how many seconds two times were ahead of a shard's *steady time*, which follows a leap of the
 /// clocks only gradually. Both are zero but after a long outage or pause, or a step of the clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lead {
+pub struct ClockLead {
     /// The logged time's lead.
     pub logged_s: u32,
     /// That of the nodes' wall clocks.
@@ -69,13 +69,13 @@ pub struct Lead {
 /// What the wall clocks of a shard's nodes showed at one place in its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardClocks {
-    /// The clocks that are in doubt, if any are. Otherwise the steady time plus [their lead](Lead::wall_s).
+    /// The clocks that are in doubt, if any are. Otherwise the steady time plus [their lead](ClockLead::wall_s).
     pub wall_ms: u64,
     /// No record that the shard had logged by then has a higher stamp.
     pub last_stamp: Stamp,
 }
 
-impl Mark {
+impl SliceMeta {
     /// The offset of the next slice.
     pub fn end_offset(&self) -> u64 {
         self.offset + u64::from(self.count)
@@ -97,7 +97,7 @@ pub enum Seek {
 
 impl Seek {
     /// Whether `mark` meets the condition. Once true, it is true for all later slices of the tag.
-    pub fn is_met_by(self, mark: &Mark) -> bool {
+    pub fn is_met_by(self, mark: &SliceMeta) -> bool {
         match self {
             Self::Stamp(stamp) => mark.stamp >= stamp,
             Self::Offset(offset) => mark.end_offset() > offset,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::store::Committed;
+use crate::position::CommitPoint;
 use crate::{ClockNotice, ClockSkew, DiskId, NodeId, ShardId};
 
 /// One node, now.
@@ -109,9 +109,9 @@ pub struct ReplicaStatus {
     /// Whether the shard's log names its disk. Until then it only answers polls.
     pub is_enrolled: bool,
     /// The last entry that it applied, named so that no other history has it.
-    pub last_applied: Committed,
-    /// The last [milestone](crate::protocol::Inquiry::Milestones) that it was told of.
-    pub milestone: Option<Committed>,
+    pub last_applied: CommitPoint,
+    /// The last [milestone](crate::protocol::NodeQuery::Milestones) that it was told of.
+    pub milestone: Option<CommitPoint>,
     /// Whether it leads without that entry, and so refuses all calls.
     pub is_rolled_back: bool,
     /// Whether one of its writes, or one of its node's reads, has waited seconds for the disk.
@@ -180,7 +180,7 @@ pub struct Counters {
 
 impl Counters {
     /// The [weight](crate::Slice::weight) of all slices saved.
-    pub(crate) fn weight(&self) -> u64 {
+    pub fn weight(&self) -> u64 {
         self.bytes.saturating_add(self.slices.saturating_mul(crate::Slice::weight_of(&[]) as u64))
     }
 }

@@ -42,6 +42,6 @@ pub struct Intake {
     pub closed_ms: Option<u64>,
     /// It refused one as [ahead of the log](crate::Refusal::AheadOfLog).
     pub refused_ahead_ms: Option<u64>,
-    /// It took a job's [input](crate::Item::is_input).
+    /// It took a job's [input](crate::PublishItem::is_input).
     pub took_input_ms: Option<u64>,
 }

@@ -19,13 +19,13 @@ pub struct Topology {
     /// Each shard's place.
     pub shards: BTreeMap<ShardId, Placement>,
     /// The latest branches that led here, oldest first.
-    pub lineage: Vec<Branch>,
+    pub lineage: Vec<Timeline>,
 }
 
 /// A run of versions of the topology. Its owner begins one whenever it may have been restored from a
 /// backup, because it then uses versions again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Branch {
+pub struct Timeline {
     /// The first version.
     pub since: u64,
     /// Drawn at random.
@@ -49,7 +49,7 @@ impl Topology {
     }
 
     /// Whether it has not changed since its cluster was founded, except by its first branch.
-    pub(crate) fn is_as_founded(&self) -> bool {
+    pub fn is_as_founded(&self) -> bool {
         self.version <= 1 + u64::from(!self.lineage.is_empty())
     }
 
@@ -102,7 +102,7 @@ impl Placement {
 
     /// Whether some node may have left the shard, and deleted its copy. In a shard of format 18 that
     /// matters from its next move on, which may ask such a node back.
-    pub(crate) fn may_have_moved(&self) -> bool {
+    pub fn may_have_moved(&self) -> bool {
         self.has_moved || self.disks.is_empty() && !self.leaving.is_empty()
     }
 

@@ -1,7 +1,7 @@
 //! Numbers of variable length, for records and for the index: seven bits a byte, lowest first.
 
 #[inline(always)]
-pub(crate) fn put(mut value: u64, output: &mut Vec<u8>) {
+pub fn put(mut value: u64, output: &mut Vec<u8>) {
     while value > 0x7F {
         output.push(value as u8 | 0x80);
         value >>= 7;
@@ -11,7 +11,7 @@ pub(crate) fn put(mut value: u64, output: &mut Vec<u8>) {
 
 /// None if the input ends first, or the number is longer than any `u64`.
 #[inline(always)]
-pub(crate) fn take(input: &mut &[u8]) -> Option<u64> {
+pub fn take(input: &mut &[u8]) -> Option<u64> {
     let (mut value, mut shift) = (0, 0);
     while shift < u64::BITS {
         let byte = *input.split_off_first()?;

@@ -1,4 +1,4 @@
-//! Logs, on standard error. `TAGLINE_LOG` says which, such as `warn` or `info,tagline_log=debug`.
+//! Logs, on standard error. `TAGLINE_LOG` says which, such as `warn` or `info,tagline_node=debug`.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{IsTerminal, stderr};

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tagline_control::Admin;
 use tagline_log::{CERTIFICATE_FILE, Client, ClusterId, Contact, Credentials, Membership};
+use tagline_metadata::Admin;
 
 use crate::sasl::plain;
 

@@ -5,7 +5,7 @@ use std::num::NonZero;
 
 use ring::{digest, hmac, pbkdf2};
 use subtle::ConstantTimeEq;
-use tagline_control::{Secret, Verifier};
+use tagline_metadata::{Secret, Verifier};
 
 /// Twice Kafka's default. Clients do this work on each connection, and some take at most 16,384.
 pub(crate) const ITERATIONS: NonZero<u32> = NonZero::new(8192).unwrap();

@@ -3,9 +3,9 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 
-use crate::gatekeeper::Claim;
+use crate::authenticator::PendingLogin;
 use crate::password::Hash;
-use crate::{Denied, Gatekeeper, Login};
+use crate::{Authenticator, Denied, Login};
 
 /// The names that [`Exchange::begin`] knows.
 pub const MECHANISMS: [&str; 3] = ["SCRAM-SHA-512", "SCRAM-SHA-256", "PLAIN"];
@@ -21,7 +21,7 @@ enum State {
 
 struct Challenge {
     hash: Hash,
-    claim: Claim,
+    claim: PendingLogin,
     /// The start of the client's first message, which its last must repeat.
     header: String,
     nonce: String,
@@ -47,7 +47,7 @@ impl Exchange {
     /// Takes the client's message, and gives the answer to it.
     pub async fn step(
         self,
-        gatekeeper: &Gatekeeper,
+        gatekeeper: &Authenticator,
         message: &[u8],
     ) -> Result<(String, Step), Denied> {
         let text = std::str::from_utf8(message).map_err(|_| Denied)?;
@@ -91,7 +91,7 @@ impl<'a> Opening<'a> {
         is_itself.then_some(Self { header: message.strip_suffix(rest)?, rest, name, nonce })
     }
 
-    fn challenge(&self, hash: Hash, claim: Claim, our_nonce: &str) -> (String, Challenge) {
+    fn challenge(&self, hash: Hash, claim: PendingLogin, our_nonce: &str) -> (String, Challenge) {
         let nonce = format!("{}{our_nonce}", self.nonce);
         let salt = BASE64_STANDARD.encode(claim.secret.salt);
         let answer = format!("r={nonce},s={salt},i={}", claim.secret.iterations);
@@ -134,7 +134,7 @@ mod tests {
     use std::num::NonZero;
     use std::sync::Arc;
 
-    use tagline_control::{Account, Catalog, Change, Secret};
+    use tagline_metadata::{Account, Catalog, Change, Secret};
     use tokio::sync::watch;
 
     use super::*;
@@ -145,8 +145,8 @@ mod tests {
     const LAST: &str = "c=biws,r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0,\
                         p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
 
-    fn gatekeeper(password: &str) -> Gatekeeper {
-        Gatekeeper::new(watch::channel(catalog(password)).1)
+    fn gatekeeper(password: &str) -> Authenticator {
+        Authenticator::new(watch::channel(catalog(password)).1)
     }
 
     fn catalog(password: &str) -> Catalog {
@@ -193,7 +193,7 @@ mod tests {
         let salt = async |password, key| {
             let mut catalog = catalog(password);
             catalog.apply(&Change::DecoyKey([key; 32]));
-            Gatekeeper::new(watch::channel(catalog).1).claim("nobody").await.secret.salt
+            Authenticator::new(watch::channel(catalog).1).claim("nobody").await.secret.salt
         };
         assert_eq!(salt("pencil", 1).await, salt("pen", 1).await);
         assert_ne!(salt("pencil", 1).await, salt("pencil", 2).await);
@@ -205,7 +205,8 @@ mod tests {
             [(catalog("pencil"), true), (catalog("pen"), false), (Catalog::default(), false)]
         {
             let (publisher, catalog) = watch::channel(catalog("pencil"));
-            let (gatekeeper, opening) = (Gatekeeper::new(catalog), Opening::parse(FIRST).unwrap());
+            let (gatekeeper, opening) =
+                (Authenticator::new(catalog), Opening::parse(FIRST).unwrap());
             let claim = gatekeeper.claim(opening.name).await;
             let (_, challenge) = opening.challenge(Hash::Sha256, claim, NONCE);
             publisher.send_replace(later);

@@ -23,7 +23,7 @@ pub struct Acceptance {
     pub may_be_outdated: bool,
 }
 
-/// One history, written by every [`User`](crate::User) of a world.
+/// One history, written by every [`User`](crate::RecordingClient) of a world.
 pub type SharedHistory = Rc<RefCell<History>>;
 
 /// What clients did and saw, with the true time of each.

@@ -4,19 +4,20 @@
 //! one even mix would. Anything may happen to any number of processes and wires. Only disks are
 //! spared: a majority of each group keeps what it has synced.
 
-mod mix_ups;
+mod identity_faults;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use tagline_log::store::{DiskSnapshot, FileName, OpenError};
-use tagline_log::{DiskId, NodeId, ShardId, StartError};
+use tagline_log::{DiskId, NodeId, ShardId};
+use tagline_node::StartError;
+use tagline_store::{DiskSnapshot, FileName, OpenError};
 
-use crate::audit::expect;
+use crate::final_check::expect;
 use crate::operator::Harm;
-use crate::{Breach, Operator, Party, Stop, Weather, World, ms};
+use crate::{Breach, Endpoint, NetworkConditions, Operator, Stop, World, ms};
 
 const ROOMY_BYTES: u64 = 1 << 40;
 const HOUR_MS: i64 = 3_600_000;
@@ -59,8 +60,8 @@ const FAULTS: [(Fault, u32); 26] = [
 
 /// The end of a fault.
 enum Relief {
-    Resume(Party),
-    Mend(Vec<(Party, Party)>),
+    Resume(Endpoint),
+    Mend(Vec<(Endpoint, Endpoint)>),
     SpeedUp(NodeId),
     StopLosing(NodeId),
     MakeRoom(NodeId),
@@ -102,7 +103,8 @@ impl Nemesis {
         let faults = FAULTS.map(|(it, weight)| (it, weight * pick(&[0.0, 1.0, 1.0, 4.0]) as u32));
         let has_one_bad_clock = shape.replicas > 1 && rng.random_bool(0.7);
         let bad_clock = has_one_bad_clock.then(|| NodeId(rng.random_range(1..=shape.nodes)));
-        world.weather = Weather { latency, jitter, loss, duplication, straggling, disk_time };
+        world.weather =
+            NetworkConditions { latency, jitter, loss, duplication, straggling, disk_time };
         Self {
             operator: Operator::default(),
             bad_clock,
@@ -144,7 +146,7 @@ impl Nemesis {
     /// Makes faults rare and the network reliable, so that what runs on the log gets further.
     pub fn go_easy(&mut self, world: &mut World) {
         self.mean_gap = ms(3000);
-        world.weather = Weather { loss: 0.0, straggling: 0.0, ..world.weather };
+        world.weather = NetworkConditions { loss: 0.0, straggling: 0.0, ..world.weather };
     }
 
     /// Gives a node a small disk for good.
@@ -198,7 +200,7 @@ impl Nemesis {
 
     /// Ends every fault that can end. Bad clocks stay bad.
     fn relent(&mut self, world: &mut World) {
-        world.weather = Weather { loss: 0.0, straggling: 0.0, ..world.weather };
+        world.weather = NetworkConditions { loss: 0.0, straggling: 0.0, ..world.weather };
         self.operator.survivors(world).for_each(|node| world.disk(node).revive());
         self.relieve(world, Duration::MAX);
     }
@@ -328,7 +330,8 @@ impl Nemesis {
 
     /// Cuts a node off from its peers, one way or both. Its clients still reach it.
     fn isolate(&mut self, world: &mut World, node: NodeId) {
-        let peers: Vec<_> = world.nodes().filter(|&peer| peer != node).map(Party::Node).collect();
+        let peers: Vec<_> =
+            world.nodes().filter(|&peer| peer != node).map(Endpoint::Node).collect();
         self.split(world, &[node.into()], &peers);
     }
 
@@ -341,7 +344,7 @@ impl Nemesis {
         self.split(world, near, &far[bystanders..]);
     }
 
-    fn split(&mut self, world: &mut World, near: &[Party], far: &[Party]) {
+    fn split(&mut self, world: &mut World, near: &[Endpoint], far: &[Endpoint]) {
         let outward = near.iter().flat_map(|&from| far.iter().map(move |&to| (from, to)));
         let inward = outward.clone().map(|(from, to)| (to, from));
         let cuts: Vec<_> = match world.rng.random_range(0..4) {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tagline_log::store::{Disk, FileName};
 use tagline_log::{NodeId, ReplicaStatus, Role, ShardId};
+use tagline_store::{Disk, FileName};
 
 use crate::{Stop, World};
 

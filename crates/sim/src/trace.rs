@@ -15,7 +15,7 @@ use tracing::dispatcher::{self, DefaultGuard, Dispatch};
 use tracing::field::Field;
 use tracing::{Event, Level, Metadata, Subscriber, span};
 
-use crate::Party;
+use crate::Endpoint;
 use crate::world::Flows;
 
 /// How much of a run is printed. It does not change the run.
@@ -89,7 +89,13 @@ impl Trace {
     }
 
     /// Notes a message as it arrives.
-    pub fn message(&mut self, now: Duration, from: Party, to: Party, it: impl Serialize + Debug) {
+    pub fn message(
+        &mut self,
+        now: Duration,
+        from: Endpoint,
+        to: Endpoint,
+        it: impl Serialize + Debug,
+    ) {
         self.scratch.clear();
         tagline_log::format::append(&it, &mut self.scratch);
         self.flows.count(from, to, self.scratch.len());
@@ -100,7 +106,7 @@ impl Trace {
     }
 
     /// Notes something that happened to `party`.
-    pub fn mark(&mut self, now: Duration, party: Party, mark: &str, detail: impl fmt::Display) {
+    pub fn mark(&mut self, now: Duration, party: Endpoint, mark: &str, detail: impl fmt::Display) {
         self.coverage.add(mark, 1);
         if self.verbosity >= Verbosity::Story {
             println!("{:10.6} {party}: {mark} {detail}", now.as_secs_f64());
@@ -108,7 +114,7 @@ impl Trace {
     }
 
     /// Puts the lines logged since the last call down to `party`.
-    pub fn collect(&mut self, now: Duration, party: Party) {
+    pub fn collect(&mut self, now: Duration, party: Endpoint) {
         for (message, fields) in LINES.take() {
             self.mark(now, party, &message, fields);
         }

@@ -8,14 +8,14 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
-use tagline_log::HolderId;
 use tagline_log::{
-    Command, Cursor, Order, Position, Query, ReadSpec, Seek, Serial, Session, ShardId, Source,
-    Stamp, Start, Tag, Topology, WriterId, WriterSpec,
+    Command, Cursor, HolderId, Order, Position, ProducerSequence, Query, ReadSpec, Seek, Session,
+    ShardId, Source, Stamp, Start, Tag, Topology, WriterId, WriterSpec,
 };
 
+use crate::clients::deleter;
 use crate::world::EPOCH;
-use crate::{Outline, Program, RecordId, SharedHistory, User, ms, reaper};
+use crate::{Outline, Program, RecordId, RecordingClient, SharedHistory, ms};
 
 const SPACE: u32 = 100;
 const LOCAL_TAGS: u32 = 3;
@@ -44,7 +44,7 @@ const HABITS: [(Habit, f64); 10] = [
 ];
 
 pub(crate) struct Workload {
-    pub user: User,
+    pub user: RecordingClient,
     history: SharedHistory,
     rng: StdRng,
     now: Duration,
@@ -65,7 +65,7 @@ impl Workload {
         let rates = HABITS.map(|(_, rate)| rate * [0.0, 0.3, 1.0, 1.0][rng.random_range(0..4)]);
         let mut workload = Self {
             shards: topology.shards.len() as u16,
-            user: User::new(history, topology, seed),
+            user: RecordingClient::new(history, topology, seed),
             history: history.clone(),
             now: Duration::ZERO,
             rates,
@@ -140,7 +140,12 @@ impl Workload {
             if old.all(|&record| self.history.borrow()[record].settled.is_some()) {
                 items.push((
                     slice,
-                    Some(Serial { source: self.source, epoch: 0, first: *next, owner: 0 }),
+                    Some(ProducerSequence {
+                        source: self.source,
+                        epoch: 0,
+                        first: *next,
+                        owner: 0,
+                    }),
                 ));
                 *next += count;
             }
@@ -264,7 +269,7 @@ impl Workload {
 
     /// The spaces and indices of so many lasting tags, and of two short-lived ones if it uses such.
     fn names(&self, lasting: u32) -> impl Iterator<Item = (u32, u32)> + use<> {
-        let brief = self.lag.map(|lag| reaper::space_at(self.now.saturating_sub(lag)));
+        let brief = self.lag.map(|lag| deleter::space_at(self.now.saturating_sub(lag)));
         let brief = brief.into_iter().flat_map(|space| [(space, 0), (space, 1)]);
         (0..lasting).map(|index| (SPACE, index)).chain(brief)
     }

@@ -7,41 +7,28 @@
 //!
 //! - To write a job, start at [`Job`] and [`Stream`].
 //! - To test it without a cluster, use a [`Rehearsal`].
-//! - To see its state, or where an output came from, use [`inspect`].
+//! - To see its state, or where an output came from, use [`tagline_dataflow::inspect`].
 //! - To run it, call [`main`] from a program's own.
 
-mod digest;
-mod encoding;
-mod flow;
-mod framing;
-mod id;
-pub mod inspect;
-mod packed;
-mod plan;
-pub mod program;
-mod read_back;
-mod rehearsal;
-mod schema;
-mod state;
-mod task;
-mod time;
-mod worker;
+pub mod cli;
 
-pub use encoding::{Data, Key};
-pub use flow::{
+pub use cli::main;
+pub use tagline_dataflow::Rollout;
+pub use tagline_dataflow::millis;
+pub use tagline_dataflow::{
     AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, Message, Movable, Out,
     Params, Process, Reject, Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
 };
-pub use id::Id;
-pub use packed::Packed;
-pub use plan::{JobSpec, PlanError};
-pub use program::main;
-pub use rehearsal::{Rehearsal, Scheduler, Written};
-pub use schema::Rollout;
-pub use state::{Budget, CacheFile, Expiring, Keys, Lookup, Memory, Queues, Sizes, Table};
-pub use tagline_control::{Partitioner, Priority};
-pub use time::{Time, millis};
-pub use worker::{Pulse, Supervisor, ThreadId, Worker};
+pub use tagline_dataflow::{JobSpec, PlanError};
+pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
+pub use tagline_metadata::{Partitioner, Priority};
+pub use tagline_state::Id;
+pub use tagline_state::Packed;
+pub use tagline_state::ProgressCounter;
+pub use tagline_state::Time;
+pub use tagline_state::{Budget, CacheFile, Expiring, Keys, Lookup, Memory, Queues, Sizes, Table};
+pub use tagline_state::{Data, Key};
+pub use tagline_worker::{Supervisor, ThreadId, Worker};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/writing-a-job.md")]

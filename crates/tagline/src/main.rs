@@ -11,8 +11,7 @@ use std::sync::LazyLock;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tagline_log::{FORMAT, OLDEST_FORMAT, WIRE_VERSION};
 use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
-use tagline_security::ClusterArg;
-use tagline_stream::program::parse_with_config;
+use tagline_stream::cli::parse_with_config;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

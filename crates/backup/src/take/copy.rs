@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tagline_log::backup::{BackupPart, BackupRead, ShardSnapshot};
-use tagline_log::protocol::{Inquiry, Reply};
+use tagline_log::protocol::{NodeQuery, Reply};
 use tagline_log::{CallId, Session, ShardId, Slice, Stamp, TICK};
 
 use super::cut::Cut;
@@ -109,7 +109,7 @@ impl Copy {
                 Part::State(state) => BackupRead::Snapshot(state.bytes.len() as u64),
                 Part::Slices(group) => BackupRead::Slices(group.wanted()),
             };
-            let call = session.inquire(node, Inquiry::Backup(part.shard(), cut.id, read));
+            let call = session.inquire(node, NodeQuery::Backup(part.shard(), cut.id, read));
             self.requested.insert(call, (now, part));
         }
     }

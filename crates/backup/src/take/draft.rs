@@ -9,12 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crc_fast::Digest;
 use tagline_log::backup::RetainedTag;
-use tagline_log::{ClusterIdentity, Mark, ShardId, Slice, Stamp, Tag};
+use tagline_log::{ClusterIdentity, ShardId, Slice, SliceMeta, Stamp, Tag};
 
 use super::BackupOptions;
 use crate::files::join;
-use crate::layout::{self, FileInfo, MANIFEST, Manifest, PARTIAL_SUFFIX};
-use crate::layout::{ShardFiles, SliceFile, TagRange};
+use crate::layout::{
+    self, FileInfo, MANIFEST, Manifest, PARTIAL_SUFFIX, ShardFiles, SliceFile, TagRange,
+};
 use crate::reading::Folder;
 use crate::{BackupError, Files};
 
@@ -103,10 +104,14 @@ impl Draft {
     ///
     /// If the cluster's folders were rolled back, the files may begin after the shard's trim point or
     /// end beyond its last slice. Those of that tag are then of no use.
-    pub fn keep_only(&mut self, shard: ShardId, retained: &[RetainedTag]) -> BTreeMap<Tag, Mark> {
+    pub fn keep_only(
+        &mut self,
+        shard: ShardId,
+        retained: &[RetainedTag],
+    ) -> BTreeMap<Tag, SliceMeta> {
         let find = |tag| retained.binary_search_by_key(&tag, |it| it.tag).map(|at| &retained[at]);
         let files = self.shards.entry(shard).or_default();
-        let mut extents = BTreeMap::<Tag, (Stamp, Mark)>::new();
+        let mut extents = BTreeMap::<Tag, (Stamp, SliceMeta)>::new();
         for file in files.iter_mut() {
             file.ranges.retain(|it| find(it.tag).is_ok_and(|tag| it.last.stamp > tag.trimmed));
             for &TagRange { tag, after, last } in &file.ranges {

@@ -18,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tagline_log::backup::BackupId;
-use tagline_log::protocol::Inquiry;
+use tagline_log::protocol::NodeQuery;
 use tagline_log::{CallId, ClusterIdentity, Event, Session, ShardId, Tag};
 
 use self::copy::Copy;
@@ -212,7 +212,7 @@ impl BackupRun {
         if now >= self.next_topology_at {
             self.next_topology_at = now + TOPOLOGY_INTERVAL;
             let node = session.topology().nodes.keys().copied().choose(&mut self.rng);
-            node.into_iter().for_each(|node| _ = session.inquire(node, Inquiry::Topology));
+            node.into_iter().for_each(|node| _ = session.inquire(node, NodeQuery::Topology));
         }
         if self.cut.is_none() && now >= next_cut_at {
             let id = BackupId(self.rng.random());

@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use tagline_log::{CopyPacer, TICK};
+use tagline_log::TICK;
+use tagline_node::CatchUpThrottle;
 
 /// The floor is the greatest rate divided by this.
 const FLOOR_DIVISOR: u64 = 8;
 
 pub(super) struct Pace {
-    pacer: CopyPacer,
+    pacer: CatchUpThrottle,
     max_bytes_per_second: u64,
     ticks: u64,
     /// The floor allows another page once this has fallen to zero.
@@ -18,7 +19,12 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(max_bytes_per_second: u64) -> Self {
-        Self { pacer: CopyPacer::default(), max_bytes_per_second, ticks: 0, floor_debt_bytes: 0 }
+        Self {
+            pacer: CatchUpThrottle::default(),
+            max_bytes_per_second,
+            ticks: 0,
+            floor_debt_bytes: 0,
+        }
     }
 
     /// `now` counts from the start of the backup.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tagline_log::backup::RetainedTag;
-use tagline_log::{Mark, ShardId, Slice, Stamp, Tag};
+use tagline_log::{ShardId, Slice, SliceMeta, Stamp, Tag};
 
 use super::Setback;
 use super::draft::{Draft, OpenFile};
@@ -26,7 +26,7 @@ pub(super) struct TagGroup {
 struct Copying {
     retained: RetainedTag,
     /// The last slice in the backup's files.
-    saved: Option<Mark>,
+    saved: Option<SliceMeta>,
     /// Set until the shard has shown that slice again. That proves that it has the history from
     /// which the files were made: a rollback of its folders would have given it other stamps.
     is_unconfirmed: bool,

@@ -8,7 +8,9 @@ use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
-use tagline_log::{Item, Opening, Part, Pipeline, Serial, Tag};
+use tagline_log::{
+    EpochStart, ProducerBatch, ProducerConnection, ProducerSequence, PublishItem, Tag,
+};
 
 /// A batch whose records take more than this gains little from company.
 pub const SMALL_BYTES: usize = 4 << 10;
@@ -27,24 +29,24 @@ pub struct ProducedBatch {
     pub tag: Tag,
     pub count: u32,
     pub max_timestamp_ms: u64,
-    pub serial: Option<Serial>,
-    /// See [`Part::checksum`].
+    pub serial: Option<ProducerSequence>,
+    /// See [`ProducerBatch::checksum`].
     pub checksum: Option<NonZeroU32>,
-    /// See [`Part::second_checksum`].
+    /// See [`ProducerBatch::second_checksum`].
     pub second_checksum: Option<NonZeroU32>,
-    /// See [`Part::may_restart`].
+    /// See [`ProducerBatch::may_restart`].
     pub may_restart: bool,
-    /// See [`Part::may_reuse_numbers`].
+    /// See [`ProducerBatch::may_reuse_numbers`].
     pub may_reuse_numbers: bool,
-    /// See [`Part::via`].
-    pub via: Option<Pipeline>,
-    /// See [`Part::settled`].
+    /// See [`ProducerBatch::via`].
+    pub via: Option<ProducerConnection>,
+    /// See [`ProducerBatch::settled`].
     pub settled: Option<(u16, u32)>,
-    /// See [`Part::exact_before`].
+    /// See [`ProducerBatch::exact_before`].
     pub exact_before: Option<u16>,
-    /// See [`Item::opening`].
-    pub opening: Option<Box<Opening>>,
-    /// See [`Item::plausible_ms`].
+    /// See [`PublishItem::opening`].
+    pub opening: Option<Box<EpochStart>>,
+    /// See [`PublishItem::plausible_ms`].
     pub plausible_ms: Option<u64>,
     /// Set to ask only whether it was stored before.
     pub is_repeat: bool,
@@ -68,9 +70,9 @@ impl ProducedBatch {
         self.mergeable_bytes.filter(|&bytes| bytes <= SMALL_BYTES)
     }
 
-    fn part(&self) -> Option<Part> {
+    fn part(&self) -> Option<ProducerBatch> {
         let Self { count, checksum, second_checksum, may_restart, via, settled, .. } = *self;
-        self.serial.map(|serial| Part {
+        self.serial.map(|serial| ProducerBatch {
             serial,
             count,
             checksum,
@@ -84,10 +86,10 @@ impl ProducedBatch {
     }
 
     /// The item that stores it as it came.
-    pub fn to_item(&self) -> Item {
+    pub fn to_item(&self) -> PublishItem {
         let Self { tag, count, max_timestamp_ms: time_ms, is_repeat, is_input, .. } = *self;
         let (parts, data) = (self.part().into_iter().collect(), self.data.clone());
-        Item {
+        PublishItem {
             tag,
             count,
             time_ms,
@@ -138,7 +140,10 @@ impl Merger {
     }
 
     /// One item for batches that are [`mergeable`].
-    pub fn merge<'a>(&mut self, batches: impl Iterator<Item = &'a ProducedBatch> + Clone) -> Item {
+    pub fn merge<'a>(
+        &mut self,
+        batches: impl Iterator<Item = &'a ProducedBatch> + Clone,
+    ) -> PublishItem {
         const VALID: &str = "the batch was validated";
         let tag = batches.clone().next().expect("there is a batch to merge").tag;
         let parts = batches.clone().filter_map(ProducedBatch::part).collect();
@@ -153,7 +158,7 @@ impl Merger {
         }
         let (count, mut data) = (self.builder.count(), Vec::new());
         self.builder.finish(None, &mut data);
-        Item {
+        PublishItem {
             tag,
             count,
             time_ms,

@@ -23,14 +23,15 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tagline_control::Priority;
 use tagline_log::{Client, Failure, NodeId, Refusal, ShardId};
+use tagline_metadata::Priority;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-pub use self::merge::ProducedBatch;
 use self::queue::Queue;
-pub use self::queue::{Fate, Submission};
+
+pub use self::merge::ProducedBatch;
+pub use self::queue::{AppendResult, Submission};
 
 /// The most that may wait in all queues of bulk streams, and again in all others.
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -45,7 +46,7 @@ type Inboxes = Mutex<FxHashMap<QueueKey, mpsc::UnboundedSender<(Submission, Repl
 
 /// Where a submission's fates go. Its room is given back with them.
 struct Reply {
-    fates: oneshot::Sender<Vec<Fate>>,
+    fates: oneshot::Sender<Vec<AppendResult>>,
     _room: OwnedSemaphorePermit,
 }
 
@@ -69,7 +70,7 @@ impl Accumulator {
         &self,
         shard: ShardId,
         submission: Submission,
-    ) -> impl Future<Output = Result<Vec<Fate>, Failure>> + use<> {
+    ) -> impl Future<Output = Result<Vec<AppendResult>, Failure>> + use<> {
         let is_bulk = submission.priority == Priority::Bulk;
         let room = Arc::clone(if is_bulk { &self.bulk_room } else { &self.other_room });
         let bytes: usize = submission.batches.iter().map(ProducedBatch::weight).sum();

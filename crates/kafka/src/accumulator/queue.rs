@@ -14,8 +14,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tagline_control::Priority;
-use tagline_log::{Failure, Item, Published, Refusal};
+use tagline_log::{Failure, PublishItem, Published, Refusal};
+use tagline_metadata::Priority;
 
 use super::merge::{Merger, ProducedBatch, SMALL_BYTES, mergeable};
 use super::throttle::Throttle;
@@ -38,7 +38,7 @@ const BUSY_BULK_BYTES: usize = 4 << 10;
 const URGENT_MERGE_BATCHES: usize = 4;
 
 /// A batch's first offset, or why it has none.
-pub type Fate = Result<u64, Failure>;
+pub type AppendResult = Result<u64, Failure>;
 
 /// The batches that one request has for a queue, and what is known of their stream and producer.
 pub struct Submission {
@@ -56,7 +56,7 @@ pub struct Submission {
 /// A submission of which some fates are open.
 struct Open<R> {
     reply: R,
-    fates: Vec<Fate>,
+    fates: Vec<AppendResult>,
     undecided: usize,
     is_mixed: bool,
 }
@@ -95,7 +95,7 @@ pub struct Queue<R> {
     mixed: usize,
     waiting: VecDeque<Waiting>,
     in_flight: VecDeque<InFlight>,
-    finished: VecDeque<(R, Vec<Fate>)>,
+    finished: VecDeque<(R, Vec<AppendResult>)>,
     load: Load,
     lingers_until: Duration,
     throttled_until: Duration,
@@ -180,7 +180,7 @@ impl<R> Queue<R> {
     }
 
     /// The items to publish now, if any. Commands must be answered in the order that they are given.
-    pub fn poll_command(&mut self, now: Duration) -> Option<Vec<Item>> {
+    pub fn poll_command(&mut self, now: Duration) -> Option<Vec<PublishItem>> {
         self.refuse_expired(now);
         self.due().filter(|&due| due <= now)?;
         let (room, mut bytes, mut unpacked_bytes) = (self.room_bytes(), 0, 0);
@@ -224,7 +224,7 @@ impl<R> Queue<R> {
     }
 
     /// The items for batches that are in order of tag, and how many of them each stands for.
-    fn make_items(&mut self, mut batches: &[Waiting]) -> (Vec<Item>, Vec<usize>) {
+    fn make_items(&mut self, mut batches: &[Waiting]) -> (Vec<PublishItem>, Vec<usize>) {
         let least = if self.priority == Priority::Urgent { URGENT_MERGE_BATCHES } else { 2 };
         let (mut items, mut lens) = (Vec::new(), Vec::new());
         while let [first, ..] = batches {
@@ -269,7 +269,7 @@ impl<R> Queue<R> {
         again.into_iter().rev().for_each(|waiting| self.waiting.push_front(waiting));
     }
 
-    fn decide(&mut self, (number, place): (u64, usize), fate: Fate) {
+    fn decide(&mut self, (number, place): (u64, usize), fate: AppendResult) {
         let open = self.open.get_mut(&number).expect("a batch's submission is open");
         open.fates[place] = fate;
         open.undecided -= 1;
@@ -282,7 +282,7 @@ impl<R> Queue<R> {
     }
 
     /// The next submission whose fates are all known.
-    pub fn poll_finished(&mut self) -> Option<(R, Vec<Fate>)> {
+    pub fn poll_finished(&mut self) -> Option<(R, Vec<AppendResult>)> {
         self.finished.pop_front()
     }
 }

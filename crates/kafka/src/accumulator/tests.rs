@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
-use tagline_control::Priority::{self, Bulk, Normal, Urgent};
-use tagline_log::{Failure, Item, Published, Refusal, Serial, ShardId, Tag};
+use tagline_log::{Failure, ProducerSequence, PublishItem, Published, Refusal, ShardId, Tag};
+use tagline_metadata::Priority::{self, Bulk, Normal, Urgent};
 
 use super::ProducedBatch;
-use super::queue::{Fate, Queue, Submission};
+use super::queue::{AppendResult, Queue, Submission};
 
 fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -34,7 +34,7 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         exact_before: None,
         opening: None,
         plausible_ms: None,
-        serial: Some(Serial { source, epoch: 0, first: 0, owner: 0 }),
+        serial: Some(ProducerSequence { source, epoch: 0, first: 0, owner: 0 }),
         is_repeat: false,
         is_input: false,
         compression: Compression::None,
@@ -61,11 +61,11 @@ fn stored(offset: u64) -> Result<Published, Refusal> {
     Ok(Published { offset, logged_ms: 0 })
 }
 
-fn finished(queue: &mut Queue<u64>) -> Vec<(u64, Fate)> {
+fn finished(queue: &mut Queue<u64>) -> Vec<(u64, AppendResult)> {
     std::iter::from_fn(|| queue.poll_finished()).map(|(source, fates)| (source, fates[0])).collect()
 }
 
-fn sources(items: &[Item]) -> Vec<Vec<u64>> {
+fn sources(items: &[PublishItem]) -> Vec<Vec<u64>> {
     items.iter().map(|item| item.parts.iter().map(|part| part.serial.source).collect()).collect()
 }
 

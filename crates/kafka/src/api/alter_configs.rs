@@ -6,17 +6,17 @@ use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsRe
 use kafka_protocol::messages::{
     IncrementalAlterConfigsRequest as Request, IncrementalAlterConfigsResponse as Response,
 };
-use tagline_control::Edit;
+use tagline_metadata::Edit;
 
-use super::{Call, Complaint, topics};
+use super::{ApiError, RequestContext, topics};
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;
 
-pub async fn serve(call: &Call<'_>, request: Request) -> Response {
+pub async fn serve(call: &RequestContext<'_>, request: Request) -> Response {
     let mut results = Vec::new();
     for resource in request.resources {
-        let (code, message) = Complaint::of(&alter(call, &resource, request.validate_only).await);
+        let (code, message) = ApiError::of(&alter(call, &resource, request.validate_only).await);
         let result = AlterConfigsResourceResponse::default()
             .with_error_code(code)
             .with_error_message(message)
@@ -28,19 +28,19 @@ pub async fn serve(call: &Call<'_>, request: Request) -> Response {
 }
 
 async fn alter(
-    call: &Call<'_>,
+    call: &RequestContext<'_>,
     resource: &AlterConfigsResource,
     only_judge: bool,
-) -> Result<(), Complaint> {
+) -> Result<(), ApiError> {
     if resource.resource_type != topics::TOPIC {
-        return Err(Complaint::new(InvalidRequest, "only topics have settings"));
+        return Err(ApiError::new(InvalidRequest, "only topics have settings"));
     }
     let mut limits = Vec::new();
     for config in &resource.configs {
         let value = match config.config_operation {
             SET => config.value.as_deref(),
             DELETE => None,
-            _ => return Err(Complaint::new(InvalidConfig, "no setting is a list")),
+            _ => return Err(ApiError::new(InvalidConfig, "no setting is a list")),
         };
         limits.extend(topics::limit(&config.name, value)?);
     }

@@ -6,7 +6,7 @@ use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
 use tagline_batch::Batch;
 
 use super::produce::CLIENT_WINDOW;
-use super::{APIS, Call};
+use super::{APIS, RequestContext};
 
 /// The client libraries whose ways [`metadata`](super::metadata) and [`produce`](super::produce)
 /// have to mind. No acknowledged record is lost, and none is skipped, if one is not recognised.
@@ -91,7 +91,7 @@ impl Library {
     }
 }
 
-pub async fn serve(call: &Call<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
+pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
     *call.caller.library.lock() = Library::of(&request);
     listing()
 }

@@ -2,11 +2,14 @@
 
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
-use tagline_control::Edit;
+use tagline_metadata::Edit;
 
-use super::{Call, Complaint, topics};
+use super::{ApiError, RequestContext, topics};
 
-pub async fn serve(call: &Call<'_>, request: CreatePartitionsRequest) -> CreatePartitionsResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: CreatePartitionsRequest,
+) -> CreatePartitionsResponse {
     let mut results = Vec::new();
     for topic in request.topics {
         let grown = if topic.assignments.is_some_and(|it| !it.is_empty()) {
@@ -16,7 +19,7 @@ pub async fn serve(call: &Call<'_>, request: CreatePartitionsRequest) -> CreateP
             let edit = Edit::GrowStream { name, partitions };
             topics::edit(call.caller, edit, request.validate_only).await
         };
-        let (code, message) = Complaint::of(&grown);
+        let (code, message) = ApiError::of(&grown);
         let result = CreatePartitionsTopicResult::default().with_name(topic.name);
         results.push(result.with_error_code(code).with_error_message(message));
     }

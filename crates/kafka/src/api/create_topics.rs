@@ -4,14 +4,17 @@ use kafka_protocol::ResponseError::{InvalidPartitions, InvalidReplicationFactor}
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
 use kafka_protocol::messages::{CreateTopicsRequest, CreateTopicsResponse};
-use tagline_control::Edit;
+use tagline_metadata::Edit;
 
-use super::{Call, Complaint, topics};
+use super::{ApiError, RequestContext, topics};
 
-pub async fn serve(call: &Call<'_>, request: CreateTopicsRequest) -> CreateTopicsResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: CreateTopicsRequest,
+) -> CreateTopicsResponse {
     let mut results = Vec::new();
     for topic in request.topics {
-        let (code, message) = Complaint::of(&create(call, &topic, request.validate_only).await);
+        let (code, message) = ApiError::of(&create(call, &topic, request.validate_only).await);
         let result = CreatableTopicResult::default().with_name(topic.name);
         results.push(result.with_error_code(code).with_error_message(message));
     }
@@ -19,10 +22,10 @@ pub async fn serve(call: &Call<'_>, request: CreateTopicsRequest) -> CreateTopic
 }
 
 async fn create(
-    call: &Call<'_>,
+    call: &RequestContext<'_>,
     topic: &CreatableTopic,
     only_judge: bool,
-) -> Result<(), Complaint> {
+) -> Result<(), ApiError> {
     if !topic.assignments.is_empty() {
         return Err(topics::placement_is_ours());
     }

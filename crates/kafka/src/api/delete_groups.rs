@@ -4,9 +4,12 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
 use kafka_protocol::messages::{DeleteGroupsRequest, DeleteGroupsResponse};
 
-use super::{Call, code_of};
+use super::{RequestContext, code_of};
 
-pub async fn serve(call: &Call<'_>, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: DeleteGroupsRequest,
+) -> DeleteGroupsResponse {
     let mut results = Vec::new();
     for name in request.groups_names {
         let code = code_of(&delete(call, &name).await);
@@ -15,7 +18,7 @@ pub async fn serve(call: &Call<'_>, request: DeleteGroupsRequest) -> DeleteGroup
     DeleteGroupsResponse::default().with_results(results)
 }
 
-async fn delete(call: &Call<'_>, name: &str) -> Result<(), ResponseError> {
+async fn delete(call: &RequestContext<'_>, name: &str) -> Result<(), ResponseError> {
     let seat = call.caller.seat(name)?;
     seat.surely(|coordinator, now| coordinator.delete(now, name)).await?
 }

@@ -9,20 +9,23 @@ use kafka_protocol::messages::describe_configs_response::{
 use kafka_protocol::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
 
 use super::topics::{self, Setting};
-use super::{Call, Complaint};
+use super::{ApiError, RequestContext};
 
 /// Where a value comes from, in Kafka's numbering.
 const SET_ON_TOPIC: i8 = 1;
 const DEFAULT: i8 = 5;
 
-pub async fn serve(call: &Call<'_>, request: DescribeConfigsRequest) -> DescribeConfigsResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: DescribeConfigsRequest,
+) -> DescribeConfigsResponse {
     // Each is answered once, so that a small request cannot ask for a huge answer.
     let mut seen = BTreeSet::new();
     let mut resources = request.resources;
     resources.retain(|it| seen.insert((it.resource_type, it.resource_name.clone())));
     let results = resources.into_iter().map(|resource| {
         let settings = settings(call, &resource);
-        let (code, message) = Complaint::of(&settings);
+        let (code, message) = ApiError::of(&settings);
         let configs = settings.into_iter().flatten().map(|setting| {
             DescribeConfigsResourceResult::default()
                 .with_name(setting.name.into())
@@ -41,9 +44,9 @@ pub async fn serve(call: &Call<'_>, request: DescribeConfigsRequest) -> Describe
 }
 
 fn settings(
-    call: &Call<'_>,
+    call: &RequestContext<'_>,
     resource: &DescribeConfigsResource,
-) -> Result<Vec<Setting>, Complaint> {
+) -> Result<Vec<Setting>, ApiError> {
     if resource.resource_type != topics::TOPIC {
         return Ok(Vec::new());
     }

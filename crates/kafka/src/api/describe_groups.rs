@@ -9,17 +9,20 @@ use kafka_protocol::messages::describe_groups_response::{DescribedGroup, Describ
 use kafka_protocol::messages::{DescribeGroupsRequest, DescribeGroupsResponse, GroupId};
 use tokio::time::timeout;
 
-use super::Call;
-use crate::answer_budget::COPY_PATIENCE;
-use crate::groups::{GroupView, MemberView, Seat};
+use super::RequestContext;
+use crate::groups::{CoordinatorHandle, GroupView, MemberView};
+use crate::response_budget::COPY_PATIENCE;
 
 /// At most what a group's description takes, apart from its members.
 const OUTLINE_BYTES: usize = 2 << 10;
 
-pub async fn serve(call: &Call<'_>, request: DescribeGroupsRequest) -> DescribeGroupsResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: DescribeGroupsRequest,
+) -> DescribeGroupsResponse {
     let names = BTreeSet::from_iter(request.groups);
     let seats = Vec::from_iter(names.iter().map(|name| call.caller.seat(name)));
-    let size_of = |(name, seat): (&GroupId, &Result<Arc<Seat>, _>)| {
+    let size_of = |(name, seat): (&GroupId, &Result<Arc<CoordinatorHandle>, _>)| {
         let members = seat.as_ref().ok()?.hastily(|it, _| it.member_bytes_of(name)).ok()?;
         Some(OUTLINE_BYTES + members)
     };
@@ -32,7 +35,7 @@ pub async fn serve(call: &Call<'_>, request: DescribeGroupsRequest) -> DescribeG
     let views = Vec::from_iter(views);
 
     // Each coordinator is confirmed once, however many of its groups are named.
-    let key = |seat: &Arc<Seat>| Arc::as_ptr(seat).addr();
+    let key = |seat: &Arc<CoordinatorHandle>| Arc::as_ptr(seat).addr();
     let distinct = BTreeMap::from_iter(seats.iter().flatten().map(|seat| (key(seat), seat)));
     let confirmations = Vec::from_iter(distinct.into_iter().map(|(key, seat)| async move {
         (

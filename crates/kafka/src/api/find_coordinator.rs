@@ -5,22 +5,24 @@ use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
 use tagline_batch::BatchError;
 
-use super::{Call, Complaint, metadata};
-use crate::scout;
-use crate::{Door, groups};
+use super::{ApiError, RequestContext, metadata};
+use crate::{Broker, groups, leader_cache};
 
 const GROUP: i8 = 0;
 
-pub async fn serve(call: &Call<'_>, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: FindCoordinatorRequest,
+) -> FindCoordinatorResponse {
     let found = match request.key_type {
         GROUP => match call.caller.check_group(&request.key) {
             Ok(()) => find(call.door, &request.key).await.ok_or(CoordinatorNotAvailable.into()),
             Err(error) => Err(error.into()),
         },
         // With any other error here, librdkafka would keep asking.
-        _ => Err(Complaint::new(TransactionalIdAuthorizationFailed, BatchError::Transactional)),
+        _ => Err(ApiError::new(TransactionalIdAuthorizationFailed, BatchError::Transactional)),
     };
-    let (code, message) = Complaint::of(&found);
+    let (code, message) = ApiError::of(&found);
     let nobody = || MetadataResponseBroker::default().with_node_id((-1).into()).with_port(-1);
     let broker = found.unwrap_or_else(|_| nobody());
     FindCoordinatorResponse::default()
@@ -31,9 +33,9 @@ pub async fn serve(call: &Call<'_>, request: FindCoordinatorRequest) -> FindCoor
         .with_port(broker.port)
 }
 
-async fn find(door: &Door, group: &str) -> Option<MetadataResponseBroker> {
+async fn find(door: &Broker, group: &str) -> Option<MetadataResponseBroker> {
     let catalog = door.catalog();
     let shard = groups::shard_of(&catalog, group);
-    let leader = door.scout.leaders(&[shard], scout::WAIT).await.remove(&shard)?.node;
+    let leader = door.scout.leaders(&[shard], leader_cache::WAIT).await.remove(&shard)?.node;
     Some(metadata::broker(leader, catalog.nodes.get(&leader)?))
 }

@@ -3,10 +3,10 @@
 
 use kafka_protocol::messages::{HeartbeatRequest, HeartbeatResponse};
 
-use super::{Call, code_of};
+use super::{RequestContext, code_of};
 use crate::groups::Identity;
 
-pub async fn serve(call: &Call<'_>, request: HeartbeatRequest) -> HeartbeatResponse {
+pub async fn serve(call: &RequestContext<'_>, request: HeartbeatRequest) -> HeartbeatResponse {
     let who = Identity {
         member: &request.member_id,
         instance: request.group_instance_id.as_deref(),

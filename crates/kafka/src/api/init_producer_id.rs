@@ -5,9 +5,12 @@ use kafka_protocol::ResponseError::{
 };
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 
-use super::{Call, code_of};
+use super::{RequestContext, code_of};
 
-pub async fn serve(call: &Call<'_>, request: InitProducerIdRequest) -> InitProducerIdResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: InitProducerIdRequest,
+) -> InitProducerIdResponse {
     let id = match request.transactional_id {
         Some(_) => Err(TransactionalIdAuthorizationFailed),
         None => call.door.producer_ids.next(call.door).await.ok_or(CoordinatorLoadInProgress),

@@ -5,10 +5,10 @@ use kafka_protocol::ResponseError::{self, MemberIdRequired};
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse};
 
-use super::{Call, millis};
-use crate::groups::{Admission, Join, MemberView, Profile};
+use super::{RequestContext, millis};
+use crate::groups::{Admission, Join, MemberMetadata, MemberView};
 
-pub async fn serve(call: &Call<'_>, request: JoinGroupRequest) -> JoinGroupResponse {
+pub async fn serve(call: &RequestContext<'_>, request: JoinGroupRequest) -> JoinGroupResponse {
     let response = JoinGroupResponse::default().with_protocol_name(Some("".into()));
     match join(call, &request).await {
         Err(error) => response.with_error_code(error.code()).with_member_id(request.member_id),
@@ -32,7 +32,10 @@ pub async fn serve(call: &Call<'_>, request: JoinGroupRequest) -> JoinGroupRespo
     }
 }
 
-async fn join(call: &Call<'_>, request: &JoinGroupRequest) -> Result<Admission, ResponseError> {
+async fn join(
+    call: &RequestContext<'_>,
+    request: &JoinGroupRequest,
+) -> Result<Admission, ResponseError> {
     let rebalance_timeout_ms = match call.version() {
         0 => request.session_timeout_ms,
         _ => request.rebalance_timeout_ms,
@@ -44,7 +47,7 @@ async fn join(call: &Call<'_>, request: &JoinGroupRequest) -> Result<Admission, 
         member: request.member_id.to_string(),
         takes_invitation: call.version() >= 4,
         protocol_type: request.protocol_type.to_string(),
-        profile: Profile {
+        profile: MemberMetadata {
             instance: request.group_instance_id.as_deref().map(String::from),
             client_id: call.header.client_id.as_deref().unwrap_or_default().into(),
             host: format!("/{}", call.caller.address),

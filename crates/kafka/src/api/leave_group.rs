@@ -5,10 +5,10 @@ use kafka_protocol::messages::leave_group_request::MemberIdentity;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::{LeaveGroupRequest, LeaveGroupResponse};
 
-use super::{Call, code_of};
+use super::{RequestContext, code_of};
 use crate::groups::MAX_MEMBERS;
 
-pub async fn serve(call: &Call<'_>, request: LeaveGroupRequest) -> LeaveGroupResponse {
+pub async fn serve(call: &RequestContext<'_>, request: LeaveGroupRequest) -> LeaveGroupResponse {
     let is_single = call.version() < 3;
     let members = match is_single {
         true => vec![MemberIdentity::default().with_member_id(request.member_id)],
@@ -23,7 +23,7 @@ pub async fn serve(call: &Call<'_>, request: LeaveGroupRequest) -> LeaveGroupRes
 }
 
 async fn leave(
-    call: &Call<'_>,
+    call: &RequestContext<'_>,
     group: &str,
     members: Vec<MemberIdentity>,
 ) -> Result<Vec<MemberResponse>, ResponseError> {

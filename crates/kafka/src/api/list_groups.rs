@@ -7,12 +7,12 @@ use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
 use tokio::time::timeout;
 
-use super::{Call, code_of};
-use crate::Door;
-use crate::answer_budget::COPY_PATIENCE;
+use super::{RequestContext, code_of};
+use crate::Broker;
 use crate::groups::GroupView;
+use crate::response_budget::COPY_PATIENCE;
 
-pub async fn serve(call: &Call<'_>, request: ListGroupsRequest) -> ListGroupsResponse {
+pub async fn serve(call: &RequestContext<'_>, request: ListGroupsRequest) -> ListGroupsResponse {
     let _turn = call.door.answers.turn_to_copy(usize::MAX).await;
     let groups = timeout(COPY_PATIENCE, list(call.door)).await.ok().and_then(Result::ok);
     let groups = groups.ok_or(CoordinatorLoadInProgress);
@@ -31,7 +31,7 @@ pub async fn serve(call: &Call<'_>, request: ListGroupsRequest) -> ListGroupsRes
     ListGroupsResponse::default().with_error_code(code).with_groups(listed.collect())
 }
 
-async fn list(door: &Door) -> Result<Vec<(String, GroupView)>, ResponseError> {
+async fn list(door: &Broker) -> Result<Vec<(String, GroupView)>, ResponseError> {
     let mut groups = Vec::new();
     for shard in door.catalog().data_shards() {
         if door.leads(shard) {

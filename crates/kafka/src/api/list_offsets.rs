@@ -12,8 +12,8 @@ use kafka_protocol::messages::list_offsets_response::{
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tagline_log::{Stamp, Tag, TagInfo};
 
-use super::{Call, code_of};
-use crate::door::{Door, tag_of};
+use super::{RequestContext, code_of};
+use crate::broker::{Broker, tag_of};
 use crate::partitions::{ask_in_lots, first_offset};
 
 const LATEST: i64 = -1;
@@ -22,7 +22,7 @@ const UNKNOWN: i64 = -1;
 
 const CONCURRENT_SEARCHES: usize = 32;
 
-pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsResponse {
+pub async fn serve(call: &RequestContext<'_>, request: ListOffsetsRequest) -> ListOffsetsResponse {
     let mut questions = Vec::new();
     for topic in &request.topics {
         let stream = call.caller.visible_stream(&topic.name);
@@ -57,7 +57,7 @@ pub async fn serve(call: &Call<'_>, request: ListOffsetsRequest) -> ListOffsetsR
 
 /// The state of those tags whose shards answer. One of a deleted stream is left out, since the
 /// client may mean a new stream of that name, which this node has yet to hear of.
-pub async fn describe(door: &Door, tags: BTreeSet<Tag>) -> BTreeMap<Tag, TagInfo> {
+pub async fn describe(door: &Broker, tags: BTreeSet<Tag>) -> BTreeMap<Tag, TagInfo> {
     let survey = |_, lot: Vec<Tag>| async move { door.host.client.survey(&lot).await };
     let answers = ask_in_lots(Vec::from_iter(tags), |&tag| door.home(tag), survey);
     let infos = answers.await.into_iter().flatten().flatten();
@@ -70,7 +70,7 @@ pub fn is_retired(info: &TagInfo) -> bool {
 }
 
 /// An offset, and its record's timestamp if that was the question.
-async fn find(door: &Door, info: &TagInfo, timestamp: i64) -> Result<(i64, i64), ResponseError> {
+async fn find(door: &Broker, info: &TagInfo, timestamp: i64) -> Result<(i64, i64), ResponseError> {
     let client = &door.host.client;
     match timestamp {
         LATEST => Ok((info.end_offset() as i64, UNKNOWN)),

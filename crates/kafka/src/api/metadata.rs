@@ -6,7 +6,7 @@
 //! leader this node stands in, since any node can give offsets.
 //!
 //! A client that shows signs of writing or reading gets no stand-in. It asks again by itself, and
-//! leaders that come and go can lead it [astray](super::strays).
+//! leaders that come and go can lead it [astray](crate::compat::misrouted_clients).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -18,17 +18,20 @@ use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
-use tagline_control::{Catalog, Edit, Node, Right};
 use tagline_log::{NodeId, ShardId};
+use tagline_metadata::{Catalog, Edit, Node, Right};
 
-use super::{Call, Caller, Complaint, code_of, topics};
-use crate::connection::Hangup;
-use crate::door::Found;
-use crate::leader_epoch::{NO_EPOCH, Reign, leader_epoch};
-use crate::scout;
+use super::{ApiError, ClientContext, RequestContext, code_of, topics};
+use crate::broker::Found;
+use crate::connection::CloseReason;
+use crate::leader_cache;
+use crate::leader_epoch::{LeaderTerm, NO_EPOCH, leader_epoch};
 
-pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<MetadataResponse, Hangup> {
-    let Call { door, caller, .. } = *call;
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: MetadataRequest,
+) -> Result<MetadataResponse, CloseReason> {
+    let RequestContext { door, caller, .. } = *call;
     let mut unknown_ids = BTreeSet::new();
     let name_of = |topic: MetadataRequestTopic| {
         if topic.topic_id.is_nil() {
@@ -72,8 +75,8 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
     let leaders = tokio::select! {
         biased;
-        leaders = door.scout.leaders(&shards, scout::WAIT) => leaders,
-        () = door.scout.cut_off() => return Err(Hangup::CutOff),
+        leaders = door.scout.leaders(&shards, leader_cache::WAIT) => leaders,
+        () = door.scout.cut_off() => return Err(CloseReason::CutOff),
     };
     // A node that should lead and does not may have frozen just now. Clients give up the requests
     // that they have there as soon as it is left out, and otherwise only when those time out.
@@ -88,10 +91,11 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
     // the rest, and if it has nothing to offer, they should ask one of them.
     let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
     if is_outnumbered && leaders.is_empty() && !shards.is_empty() {
-        return Err(Hangup::CutOff);
+        return Err(CloseReason::CutOff);
     }
-    let epoch_of =
-        |tag, shard| Some(leader_epoch(&catalog, tag, Reign::During(leaders.get(&shard)?.term)));
+    let epoch_of = |tag, shard| {
+        Some(leader_epoch(&catalog, tag, LeaderTerm::During(leaders.get(&shard)?.term)))
+    };
     let is_librdkafka = caller.library.lock().is_librdkafka();
     // By default librdkafka's producers allow topics to be created, and its consumers do not.
     let is_at_work =
@@ -143,10 +147,10 @@ pub async fn serve(call: &Call<'_>, request: MetadataRequest) -> Result<Metadata
         .with_topics(topics.chain(unknown).collect()))
 }
 
-async fn create(caller: &Caller<'_>, name: &str) -> Found {
+async fn create(caller: &ClientContext<'_>, name: &str) -> Found {
     let edit = Edit::CreateStream { name: name.into(), partitions: None, limits: Vec::new() };
     match topics::edit(caller, edit, false).await {
-        Err(Complaint(error @ (InvalidTopicException | PolicyViolation), _)) => Err(error),
+        Err(ApiError(error @ (InvalidTopicException | PolicyViolation), _)) => Err(error),
         _ => caller.visible_stream(name).or(Err(LeaderNotAvailable)),
     }
 }

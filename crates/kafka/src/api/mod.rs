@@ -4,35 +4,31 @@
 
 mod alter_configs;
 mod api_versions;
+mod authorization;
 mod create_partitions;
 mod create_topics;
+mod decode_limit;
 mod delete_groups;
 mod delete_topics;
-mod deletions;
+mod deleted_topic_check;
 mod describe_configs;
 mod describe_groups;
 mod fetch;
 mod find_coordinator;
-mod fingerprint;
 mod heartbeat;
-mod hints;
 mod init_producer_id;
 mod join_group;
+mod leader_hints;
 mod leave_group;
 mod list_groups;
 mod list_offsets;
 mod metadata;
-mod metered;
 mod offset_commit;
 mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
-mod rights;
 mod sasl;
-mod setbacks;
-mod settled;
 mod silent_shards;
-mod strays;
 mod sync_group;
 mod topics;
 
@@ -54,12 +50,13 @@ use rustc_hash::FxHashMap;
 use tagline_security::Login;
 use tokio::sync::{Notify, oneshot};
 
+use crate::Broker;
+use crate::connection::CloseReason;
+
 pub use self::api_versions::Library;
-pub use self::hints::watch_leads;
+pub use self::leader_hints::watch_leads;
 pub use self::produce::MAX_BATCH_BYTES;
 pub use self::sasl::log_in;
-use crate::Door;
-use crate::connection::Hangup;
 
 pub const PRODUCE: i16 = ProduceRequest::KEY;
 
@@ -69,8 +66,8 @@ const MAX_WIDTH: usize = 200_000;
 const FIELD_BYTES: usize = 64;
 
 /// The client at the other end of a connection.
-pub struct Caller<'a> {
-    door: &'a Door,
+pub struct ClientContext<'a> {
+    door: &'a Broker,
     address: IpAddr,
     /// None only if the door is not secured.
     login: Option<Login>,
@@ -82,7 +79,7 @@ pub struct Caller<'a> {
     is_mixed: AtomicBool,
     /// Each of its produce requests holds a clone until it is answered.
     producing: Arc<()>,
-    strays: Mutex<strays::Strays>,
+    strays: Mutex<crate::compat::misrouted_clients::MisroutedPartitions>,
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
@@ -92,13 +89,13 @@ pub struct Caller<'a> {
     /// How many partitions each stream had when it last fetched from it, by the stream's space.
     widths: Mutex<FxHashMap<u32, u32>>,
     /// Passed from each Produce to the next, because their fates may come in any order.
-    setbacks: Mutex<Option<oneshot::Receiver<setbacks::Setbacks>>>,
-    settled: Arc<Mutex<settled::Settled>>,
+    setbacks: Mutex<Option<oneshot::Receiver<crate::compat::sequence_errors::SequenceErrors>>>,
+    settled: Arc<Mutex<crate::compat::acknowledged_batches::AcknowledgedBatches>>,
     silent_shards: Mutex<silent_shards::SilentShards>,
 }
 
-impl<'a> Caller<'a> {
-    pub fn new(door: &'a Door, address: IpAddr, login: Option<Login>, library: Library) -> Self {
+impl<'a> ClientContext<'a> {
+    pub fn new(door: &'a Broker, address: IpAddr, login: Option<Login>, library: Library) -> Self {
         let (moves_records, is_mixed, producing, strays, news, fetch_session, widths, setbacks) =
             Default::default();
         Self {
@@ -132,22 +129,22 @@ impl<'a> Caller<'a> {
         self.request_bytes.load(Ordering::Relaxed)
     }
 
-    fn decode<R: Decodable>(&self, bytes: &mut Bytes, version: i16) -> Result<R, Hangup> {
-        let (decoded, fields) = metered::decode(bytes, version)?;
+    fn decode<R: Decodable>(&self, bytes: &mut Bytes, version: i16) -> Result<R, CloseReason> {
+        let (decoded, fields) = decode_limit::decode(bytes, version)?;
         self.request_bytes.fetch_add(fields * FIELD_BYTES, Ordering::Relaxed);
         Ok(decoded)
     }
 }
 
 /// One request, apart from its body.
-struct Call<'a> {
-    door: &'a Door,
-    caller: &'a Caller<'a>,
+struct RequestContext<'a> {
+    door: &'a Broker,
+    caller: &'a ClientContext<'a>,
     header: RequestHeader,
 }
 
 /// A framed answer, which is empty if the client wants none.
-pub type Answer<'a> = BoxFuture<'a, Result<BytesMut, Hangup>>;
+pub type Answer<'a> = BoxFuture<'a, Result<BytesMut, CloseReason>>;
 
 /// Declares the APIs that are served by a plain `async fn serve(&Call, Request) -> Response`.
 macro_rules! plain_apis {
@@ -159,13 +156,13 @@ macro_rules! plain_apis {
             $((<$request>::KEY, $versions)),*
         ];
 
-        fn start_plain(call: Call<'_>, body: Bytes) -> Result<Answer<'_>, Hangup> {
+        fn start_plain(call: RequestContext<'_>, body: Bytes) -> Result<Answer<'_>, CloseReason> {
             match call.header.request_api_key {
                 $(<$request>::KEY => {
                     let request: $request = call.decode(body)?;
                     Ok(async move { call.encode(&$module::serve(&call, request).await) }.boxed())
                 })*
-                key => Err(Hangup::Unsupported { key, version: call.version() }),
+                key => Err(CloseReason::Unsupported { key, version: call.version() }),
             }
         }
     };
@@ -196,7 +193,10 @@ plain_apis! {
 
 /// Starts on a request. By the time this returns, a produce request has its place in the log's
 /// queue, so batches are logged in the order in which they arrived.
-pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answer<'a>, Hangup> {
+pub async fn start<'a>(
+    caller: &'a ClientContext<'a>,
+    mut frame: Bytes,
+) -> Result<Answer<'a>, CloseReason> {
     let mut start = frame.get(..8).ok_or_else(|| undecodable("it has no header"))?;
     let (key, version, correlation_id) = (start.get_i16(), start.get_i16(), start.get_i32());
     let api = match ApiKey::try_from(key) {
@@ -205,13 +205,13 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
         Ok(ApiKey::ApiVersions) => {
             return Ok(ready(encode(correlation_id, 0, &api_versions::refusal())).boxed());
         }
-        _ => return Err(Hangup::Unsupported { key, version }),
+        _ => return Err(CloseReason::Unsupported { key, version }),
     };
     let len = frame.len();
     // A request keeps the buffer that it came in, and all but a Produce also copies of its strings.
     caller.request_bytes.store(if key == PRODUCE { len } else { 4 * len }, Ordering::Relaxed);
     let header = caller.decode(&mut frame, api.request_header_version(version))?;
-    let call = Call { door: caller.door, caller, header };
+    let call = RequestContext { door: caller.door, caller, header };
     match api {
         ApiKey::Produce => {
             let request: ProduceRequest = call.decode(frame)?;
@@ -219,9 +219,9 @@ pub async fn start<'a>(caller: &'a Caller<'a>, mut frame: Bytes) -> Result<Answe
             let outcome = produce::start(call.caller, request).await;
             let answer = async move {
                 let Some(mut response) = outcome.await? else { return Ok(BytesMut::new()) };
-                if hints::are_wanted_in(&call, &response) {
+                if leader_hints::are_wanted_in(&call, &response) {
                     // In a box, so that it adds nothing to the size of every request's future.
-                    Box::pin(hints::add_to_produce(&call, &mut response)).await;
+                    Box::pin(leader_hints::add_to_produce(&call, &mut response)).await;
                 }
                 call.encode(&response)
             };
@@ -245,21 +245,21 @@ fn is_served(key: i16, version: i16) -> bool {
     APIS.iter().any(|(it, versions)| *it == key && versions.contains(&version))
 }
 
-impl Call<'_> {
+impl RequestContext<'_> {
     fn version(&self) -> i16 {
         self.header.request_api_version
     }
 
-    fn decode<R: Decodable>(&self, mut body: Bytes) -> Result<R, Hangup> {
+    fn decode<R: Decodable>(&self, mut body: Bytes) -> Result<R, CloseReason> {
         self.caller.decode(&mut body, self.version())
     }
 
-    fn encode<R: Encodable + HeaderVersion>(&self, response: &R) -> Result<BytesMut, Hangup> {
+    fn encode<R: Encodable + HeaderVersion>(&self, response: &R) -> Result<BytesMut, CloseReason> {
         encode(self.header.correlation_id, self.version(), response)
     }
 }
 
-fn encode<R>(correlation_id: i32, version: i16, response: &R) -> Result<BytesMut, Hangup>
+fn encode<R>(correlation_id: i32, version: i16, response: &R) -> Result<BytesMut, CloseReason>
 where
     R: Encodable + HeaderVersion,
 {
@@ -273,23 +273,23 @@ where
         response.encode(&mut frame, version)?;
         Ok(frame)
     });
-    frame.map_err(|error| Hangup::Unencodable(error.to_string()))
+    frame.map_err(|error| CloseReason::Unencodable(error.to_string()))
 }
 
 /// An answer takes far more memory for each thing that it names than the request took.
-fn check_width(things: usize) -> Result<(), Hangup> {
-    if things <= MAX_WIDTH { Ok(()) } else { Err(Hangup::TooWide(things)) }
+fn check_width(things: usize) -> Result<(), CloseReason> {
+    if things <= MAX_WIDTH { Ok(()) } else { Err(CloseReason::TooWide(things)) }
 }
 
-fn undecodable(reason: impl Display) -> Hangup {
-    Hangup::Undecodable(reason.to_string())
+fn undecodable(reason: impl Display) -> CloseReason {
+    CloseReason::Undecodable(reason.to_string())
 }
 
 /// An error, with words for the versions that can carry them.
 #[derive(Clone, Debug)]
-struct Complaint(ResponseError, Option<StrBytes>);
+struct ApiError(ResponseError, Option<StrBytes>);
 
-impl Complaint {
+impl ApiError {
     fn new(error: ResponseError, message: impl Display) -> Self {
         // The message may quote the request, and must fit the protocol's short strings.
         Self(error, Some(format!("{:.1000}", message.to_string()).into()))
@@ -301,7 +301,7 @@ impl Complaint {
     }
 }
 
-impl From<ResponseError> for Complaint {
+impl From<ResponseError> for ApiError {
     fn from(error: ResponseError) -> Self {
         Self(error, None)
     }

@@ -7,19 +7,22 @@ use kafka_protocol::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetCommitResponse};
-use tagline_control::Right;
 use tagline_log::Tag;
+use tagline_metadata::Right;
 
-use super::deletions::doubted_spaces;
-use super::{Call, code_of};
-use crate::door::tag_of;
+use super::deleted_topic_check::doubted_spaces;
+use super::{RequestContext, code_of};
+use crate::broker::tag_of;
 use crate::groups::{Committed, Identity, Partition};
 
 const MAX_METADATA_BYTES: usize = 4096;
 
 type Positions = BTreeMap<Partition, (Tag, Committed)>;
 
-pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommitResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: OffsetCommitRequest,
+) -> OffsetCommitResponse {
     // Of a partition that is named several times, only the last offset is saved.
     let (mut offsets, mut checks) = (BTreeMap::new(), Vec::new());
     for topic in &request.topics {
@@ -64,7 +67,7 @@ pub async fn serve(call: &Call<'_>, request: OffsetCommitRequest) -> OffsetCommi
 
 /// Gives the partitions whose offsets were left out, because they could not be checked.
 async fn commit(
-    call: &Call<'_>,
+    call: &RequestContext<'_>,
     request: &OffsetCommitRequest,
     offsets: Positions,
 ) -> Result<BTreeSet<Tag>, ResponseError> {

@@ -14,17 +14,17 @@ use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicNam
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
-use super::deletions::doubted_spaces;
-use super::{Call, code_of};
-use crate::answer_budget::COPY_PATIENCE;
-use crate::groups::{Committed, Ledger, Partition, Seat};
+use super::deleted_topic_check::doubted_spaces;
+use super::{RequestContext, code_of};
+use crate::groups::{Committed, CoordinatorHandle, GroupStore, Partition};
 use crate::leader_epoch::NO_EPOCH;
+use crate::response_budget::COPY_PATIENCE;
 
 /// The partitions of each topic, in order and without repeats.
 type Wanted = BTreeMap<TopicName, Vec<i32>>;
 type Offsets = BTreeMap<Partition, Committed>;
 
-pub async fn serve(call: &Call<'_>, request: OffsetFetchRequest) -> OffsetFetchResponse {
+pub async fn serve(call: &RequestContext<'_>, request: OffsetFetchRequest) -> OffsetFetchResponse {
     let wanted = request.topics.map(wanted_in);
     let offsets = offsets(call, &request.group_id, wanted.as_ref()).await;
     let code = code_of(&offsets);
@@ -70,7 +70,7 @@ fn wanted_in(topics: Vec<OffsetFetchRequestTopic>) -> Wanted {
 /// The offsets that are wanted, or all, with the turn that it took to copy them. Offsets in a
 /// deleted stream do not carry over to a new one of its name.
 async fn offsets<'a>(
-    call: &Call<'a>,
+    call: &RequestContext<'a>,
     group: &str,
     wanted: Option<&Wanted>,
 ) -> Result<(Offsets, Option<SemaphorePermit<'a>>), ResponseError> {
@@ -108,8 +108,8 @@ async fn offsets<'a>(
 
 /// The spaces that the wanted offsets are in, or that a commit might put them in meanwhile.
 fn spaces_to_check(
-    call: &Call<'_>,
-    seat: &Seat,
+    call: &RequestContext<'_>,
+    seat: &CoordinatorHandle,
     group: &str,
     wanted: Option<&Wanted>,
 ) -> Result<BTreeSet<u32>, ResponseError> {
@@ -132,7 +132,7 @@ fn spaces_to_check(
 
 /// Those of the wanted offsets that the group has.
 fn named<'a>(
-    ledger: &'a Ledger,
+    ledger: &'a GroupStore,
     group: &str,
     wanted: &'a Wanted,
 ) -> impl Iterator<Item = (&'a Partition, &'a Committed)> + use<'a> {

@@ -19,8 +19,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tagline_log::{Tag, TagInfo};
 
 use super::list_offsets::describe;
-use super::{Call, code_of};
-use crate::door::tag_of;
+use super::{RequestContext, code_of};
+use crate::broker::tag_of;
 use crate::leader_epoch::NO_EPOCH;
 use crate::partitions::end_of_epoch;
 
@@ -63,7 +63,7 @@ impl EpochChecks {
 }
 
 pub async fn serve(
-    call: &Call<'_>,
+    call: &RequestContext<'_>,
     request: OffsetForLeaderEpochRequest,
 ) -> OffsetForLeaderEpochResponse {
     let mut questions = Vec::new();
@@ -99,7 +99,11 @@ pub async fn serve(
     OffsetForLeaderEpochResponse::default().with_topics(topics.collect())
 }
 
-async fn answer(call: &Call<'_>, info: &TagInfo, question: Question) -> Result<u64, ResponseError> {
+async fn answer(
+    call: &RequestContext<'_>,
+    info: &TagInfo,
+    question: Question,
+) -> Result<u64, ResponseError> {
     let checks = &call.caller.epoch_checks;
     let may_move = !call.caller.library.lock().waits_for_epoch_checks();
     if may_move && checks.lock().served.contains(&info.tag) {

@@ -15,18 +15,18 @@ use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use tagline_batch::{Batch, BatchError, Unpacker};
-use tagline_control::{Priority, Right};
-use tagline_log::{Capacity, Failure, Refusal, Serial, ShardId, Tag};
+use tagline_log::{Failure, ProducerSequence, Refusal, ShardId, ShardLimit, Tag};
+use tagline_metadata::{Priority, Right};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
-use super::fingerprint::Fingerprint;
-use super::setbacks::{Circumstances, Numbers, Setbacks};
-use super::{Caller, Complaint, FIELD_BYTES, Library, millis};
+use super::{ApiError, ClientContext, FIELD_BYTES, Library, millis};
 use crate::FIRST_SOURCE;
 use crate::accumulator::{ProducedBatch, Submission};
-use crate::connection::Hangup;
-use crate::door::{Door, Found, tag_of};
+use crate::broker::{Broker, Found, tag_of};
+use crate::compat::batch_fingerprint::Fingerprint;
+use crate::compat::sequence_errors::{BatchSequence, ErrorContext, SequenceErrors};
+use crate::connection::CloseReason;
 use crate::producer_ids::ANONYMOUS_OWNER;
 
 /// The most that one batch may take, as it is sent.
@@ -54,17 +54,17 @@ thread_local! {
 type Place = (usize, usize);
 
 /// A request's batches for one stream on one shard.
-struct Parcel {
+struct ShardBatches {
     submission: Submission,
     /// Each batch's place, and what to say if it turns out not to be a repeat.
-    places: Vec<(Place, Option<Complaint>)>,
+    places: Vec<(Place, Option<ApiError>)>,
 }
 
 /// Queues the request's batches in the log. What it returns waits for their fates.
 pub async fn start(
-    caller: &Caller<'_>,
+    caller: &ClientContext<'_>,
     request: ProduceRequest,
-) -> impl Future<Output = Result<Option<ProduceResponse>, Hangup>> + use<> {
+) -> impl Future<Output = Result<Option<ProduceResponse>, CloseReason>> + use<> {
     let (door, mut response) = (caller.door, ProduceResponse::default());
     caller.moves_records.store(true, Ordering::Relaxed);
     let producing = Arc::clone(&caller.producing);
@@ -74,7 +74,7 @@ pub async fn start(
     let deadline = tokio::time::Instant::now() + patience;
     let (is_mixed, wants_answer) = (caller.is_mixed.load(Ordering::Relaxed), request.acks != 0);
     let patience = wants_answer.then_some(patience);
-    let send = |(shard, Parcel { submission, places })| {
+    let send = |(shard, ShardBatches { submission, places })| {
         (places, door.accumulator.submit(shard, Submission { patience, is_mixed, ..submission }))
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
@@ -100,12 +100,12 @@ pub async fn start(
         drop(producing);
         let mut setbacks = match from_last {
             Some(from_last) => from_last.await.unwrap_or_default(),
-            None => Setbacks::default(),
+            None => SequenceErrors::default(),
         };
         setbacks.amend(
             &mut response,
             &numbers,
-            Circumstances { leading: &leading.borrow(), moves, library },
+            ErrorContext { leading: &leading.borrow(), moves, library },
         );
         _ = to_next.send(setbacks);
         if wants_answer {
@@ -116,17 +116,17 @@ pub async fn start(
         let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
         let misdirected = [NotLeaderOrFollower.code(), UnknownTopicOrPartition.code()];
         let is_misdirected = answers.any(|answer| misdirected.contains(&answer.error_code));
-        if is_misdirected { Err(Hangup::Misdirected) } else { Ok(None) }
+        if is_misdirected { Err(CloseReason::Misdirected) } else { Ok(None) }
     }
 }
 
 /// Lays out the response, reports in it what is refused at once, and packs the rest. It also
 /// gives the numbers and the count of each batch in the request.
 async fn pack(
-    caller: &Caller<'_>,
+    caller: &ClientContext<'_>,
     request: &ProduceRequest,
     response: &mut ProduceResponse,
-) -> (Vec<(ShardId, Parcel)>, Vec<Option<(Numbers, u32)>>) {
+) -> (Vec<(ShardId, ShardBatches)>, Vec<Option<(BatchSequence, u32)>>) {
     let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
     let library = library_of(caller, request);
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
@@ -147,8 +147,8 @@ async fn pack(
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
             match admit(caller.door, library, request, &stream, partition, &mut work_bytes) {
                 Ok((mut batch, shard, objection)) => {
-                    batch.serial = batch.serial.map(|serial| Serial { owner, ..serial });
-                    let own = batch.serial.map(|it| Numbers::new(batch.tag, it));
+                    batch.serial = batch.serial.map(|serial| ProducerSequence { owner, ..serial });
+                    let own = batch.serial.map(|it| BatchSequence::new(batch.tag, it));
                     numbers.push(own.map(|it| (it, batch.count)));
                     (batch.settled, batch.exact_before) =
                         own.map_or((None, None), |it| caller.settled.lock().hints(it, library));
@@ -163,7 +163,7 @@ async fn pack(
                             is_blocking,
                             is_mixed,
                         };
-                        Parcel { submission, places }
+                        ShardBatches { submission, places }
                     });
                     parcel.submission.batches.push(ProducedBatch { is_input, via, ..batch });
                     parcel.places.push(((topic_index, answers.len()), objection));
@@ -192,7 +192,7 @@ async fn pack(
 
 /// Takes the batches that go to the accumulator off what the request is counted for. They may outlast
 /// its connection, so they are copied if they would keep far more than themselves in memory.
-fn hand_over(caller: &Caller<'_>, parcels: &mut [(ShardId, Parcel)]) {
+fn hand_over(caller: &ClientContext<'_>, parcels: &mut [(ShardId, ShardBatches)]) {
     let batches = parcels.iter().flat_map(|(_, parcel)| &parcel.submission.batches);
     let bytes = batches.map(|batch| batch.data.len() + PARTITION_FIELDS * FIELD_BYTES).sum();
     let rest_bytes = caller.request_bytes().saturating_sub(bytes);
@@ -205,7 +205,7 @@ fn hand_over(caller: &Caller<'_>, parcels: &mut [(ShardId, Parcel)]) {
 }
 
 /// The caller's library, which its first batch may show better than its name did.
-fn library_of(caller: &Caller, request: &ProduceRequest) -> Library {
+fn library_of(caller: &ClientContext, request: &ProduceRequest) -> Library {
     let mut partitions = request.topic_data.iter().flat_map(|topic| &topic.partition_data);
     let first = partitions.next().and_then(|it| Batch::parse(it.records.as_ref()?).ok());
     let mut library = caller.library.lock();
@@ -213,8 +213,8 @@ fn library_of(caller: &Caller, request: &ProduceRequest) -> Library {
     *library
 }
 
-fn serial_of(batch: Batch) -> Option<Serial> {
-    batch.producer().map(|producer| Serial {
+fn serial_of(batch: Batch) -> Option<ProducerSequence> {
+    batch.producer().map(|producer| ProducerSequence {
         source: FIRST_SOURCE + producer.id as u64,
         epoch: producer.epoch as u16,
         first: producer.sequence as u32,
@@ -225,13 +225,13 @@ fn serial_of(batch: Batch) -> Option<Serial> {
 /// A batch for the log, and its shard. A numbered batch that the topic no longer takes may be the
 /// retry of one that it did take. Only the log can tell, so the objection waits for its answer.
 fn admit(
-    door: &Door,
+    door: &Broker,
     library: Library,
     request: &ProduceRequest,
     stream: &Found,
     partition: &PartitionProduceData,
     work_bytes: &mut usize,
-) -> Result<(ProducedBatch, ShardId, Option<Complaint>), Complaint> {
+) -> Result<(ProducedBatch, ShardId, Option<ApiError>), ApiError> {
     let (tag, data) =
         (tag_of(stream, partition.index)?, partition.records.clone().unwrap_or_default());
     let (home, objection) = (door.home(tag), objection(stream, &data));
@@ -264,13 +264,13 @@ fn max_batch_bytes(stream: &Found) -> usize {
 }
 
 /// Why the topic does not take this batch now, if it does not.
-fn objection(stream: &Found, batch: &[u8]) -> Option<Complaint> {
+fn objection(stream: &Found, batch: &[u8]) -> Option<ApiError> {
     let (limit, stream) = (max_batch_bytes(stream), stream.as_ref().ok()?);
     if stream.owner.is_some() {
-        Some(Complaint::new(InvalidTopicException, "the topic is the output of a job"))
+        Some(ApiError::new(InvalidTopicException, "the topic is the output of a job"))
     } else if batch.len() > limit {
         let message = format!("a batch may take {limit} bytes, not {}", batch.len());
-        Some(Complaint::new(MessageTooLarge, message))
+        Some(ApiError::new(MessageTooLarge, message))
     } else {
         None
     }
@@ -283,7 +283,7 @@ fn validate(
     library: Library,
     has_objection: bool,
     work_bytes: &mut usize,
-) -> Result<ProducedBatch, Complaint> {
+) -> Result<ProducedBatch, ApiError> {
     let batch = Batch::parse(&data).map_err(invalid)?;
     let mut fingerprint = Fingerprint::new(batch, library, has_objection);
     let validated = UNPACKER
@@ -319,7 +319,7 @@ fn validate(
     })
 }
 
-fn invalid(error: BatchError) -> Complaint {
+fn invalid(error: BatchError) -> ApiError {
     let code = match error {
         // Clients send these again, which helps if the network did the damage.
         BatchError::Truncated | BatchError::Checksum => CorruptMessage,
@@ -331,10 +331,10 @@ fn invalid(error: BatchError) -> Complaint {
             InvalidRecord
         }
     };
-    Complaint::new(code, error)
+    ApiError::new(code, error)
 }
 
-fn explain(failure: Failure) -> Complaint {
+fn explain(failure: Failure) -> ApiError {
     let code = match failure {
         // The one retriable error that no client takes as proof that nothing was stored.
         Failure::Unknown => RequestTimedOut,
@@ -346,7 +346,7 @@ fn explain(failure: Failure) -> Complaint {
             | Refusal::SendSingly
             | Refusal::ClockSkew(_)
             | Refusal::AheadOfLog(_)
-            | Refusal::NoRoom(Capacity::Producers),
+            | Refusal::NoRoom(ShardLimit::Producers),
         ) => NotEnoughReplicas,
         // Clients take this for success.
         Failure::Refused(Refusal::AlreadyStored) => DuplicateSequenceNumber,
@@ -367,11 +367,11 @@ fn explain(failure: Failure) -> Complaint {
             | Refusal::GivenUp,
         ) => PolicyViolation,
     };
-    Complaint::new(code, failure)
+    ApiError::new(code, failure)
 }
 
-fn report(answer: &mut PartitionProduceResponse, result: Result<i64, Complaint>) {
-    (answer.error_code, answer.error_message) = Complaint::of(&result);
+fn report(answer: &mut PartitionProduceResponse, result: Result<i64, ApiError>) {
+    (answer.error_code, answer.error_message) = ApiError::of(&result);
     answer.base_offset = result.unwrap_or(-1);
 }
 

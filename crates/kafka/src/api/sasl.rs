@@ -6,11 +6,11 @@ use kafka_protocol::ResponseError::{SaslAuthenticationFailed, UnsupportedSaslMec
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion};
-use tagline_security::{Exchange, Gatekeeper, Login, MECHANISMS, Step};
+use tagline_security::{Authenticator, Exchange, Login, MECHANISMS, Step};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{Library, api_versions, encode, undecodable};
-use crate::connection::Hangup;
+use crate::connection::CloseReason;
 
 const MAX_REQUEST_BYTES: usize = 4096;
 /// A client may have to ask for versions twice, before it shakes hands.
@@ -20,8 +20,8 @@ const APIS: [(ApiKey, i16); 2] = [(ApiKey::SaslHandshake, 1), (ApiKey::SaslAuthe
 /// Reads no further than the end of the login. Also gives what the client is built on.
 pub async fn log_in(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    gatekeeper: &Gatekeeper,
-) -> Result<(Login, Library), Hangup> {
+    gatekeeper: &Authenticator,
+) -> Result<(Login, Library), CloseReason> {
     let mut client = Stranger { stream, library: Library::Other };
     let (mut exchange, is_bare) = client.shake_hands().await?;
     loop {
@@ -60,7 +60,7 @@ struct Stranger<'a, S> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
     /// The exchange that the client chose, and whether its messages will come without headers.
-    async fn shake_hands(&mut self) -> Result<(Exchange, bool), Hangup> {
+    async fn shake_hands(&mut self) -> Result<(Exchange, bool), CloseReason> {
         for _ in 0..MAX_OPENING_REQUESTS {
             let (api, header, mut body) = self.request().await?;
             let version = header.request_api_version;
@@ -73,19 +73,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
                     let response = SaslHandshakeResponse::default().with_error_code(code);
                     let known = MECHANISMS.map(Into::into).into();
                     self.answer(&header, &response.with_mechanisms(known)).await?;
-                    return Ok((exchange.ok_or(Hangup::NoLogin)?, version == 0));
+                    return Ok((exchange.ok_or(CloseReason::NoLogin)?, version == 0));
                 }
                 _ => break,
             }
         }
-        Err(Hangup::NoLogin)
+        Err(CloseReason::NoLogin)
     }
 
     async fn list_versions(
         &mut self,
         header: RequestHeader,
         mut body: Bytes,
-    ) -> Result<(), Hangup> {
+    ) -> Result<(), CloseReason> {
         if !super::is_served(header.request_api_key, header.request_api_version) {
             return self
                 .answer(&header.with_request_api_version(0), &api_versions::refusal())
@@ -100,44 +100,47 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
         self.answer(&header, &listing).await
     }
 
-    async fn message(&mut self, is_bare: bool) -> Result<(Option<RequestHeader>, Bytes), Hangup> {
+    async fn message(
+        &mut self,
+        is_bare: bool,
+    ) -> Result<(Option<RequestHeader>, Bytes), CloseReason> {
         if is_bare {
             return Ok((None, self.frame().await?));
         }
         let (ApiKey::SaslAuthenticate, header, mut body) = self.request().await? else {
-            return Err(Hangup::NoLogin);
+            return Err(CloseReason::NoLogin);
         };
         let request = SaslAuthenticateRequest::decode(&mut body, header.request_api_version);
         Ok((Some(header), request.map_err(undecodable)?.auth_bytes))
     }
 
-    async fn request(&mut self) -> Result<(ApiKey, RequestHeader, Bytes), Hangup> {
+    async fn request(&mut self) -> Result<(ApiKey, RequestHeader, Bytes), CloseReason> {
         let mut frame = self.frame().await?;
         let &[a, b, c, d, ..] = &frame[..] else { return Err(undecodable("it has no header")) };
-        let api = ApiKey::try_from(i16::from_be_bytes([a, b])).map_err(|_| Hangup::NoLogin)?;
+        let api = ApiKey::try_from(i16::from_be_bytes([a, b])).map_err(|_| CloseReason::NoLogin)?;
         let header_version = api.request_header_version(i16::from_be_bytes([c, d]));
         let header = RequestHeader::decode(&mut frame, header_version).map_err(undecodable)?;
         Ok((api, header, frame))
     }
 
-    async fn frame(&mut self) -> Result<Bytes, Hangup> {
+    async fn frame(&mut self) -> Result<Bytes, CloseReason> {
         let len = self.stream.read_u32().await? as usize;
         if len > MAX_REQUEST_BYTES {
-            return Err(Hangup::NoLogin);
+            return Err(CloseReason::NoLogin);
         }
         let mut frame = vec![0; len];
         self.stream.read_exact(&mut frame).await?;
         Ok(frame.into())
     }
 
-    async fn answer<R>(&mut self, to: &RequestHeader, response: &R) -> Result<(), Hangup>
+    async fn answer<R>(&mut self, to: &RequestHeader, response: &R) -> Result<(), CloseReason>
     where
         R: Encodable + HeaderVersion,
     {
         self.send(&encode(to.correlation_id, to.request_api_version, response)?).await
     }
 
-    async fn send(&mut self, frame: &[u8]) -> Result<(), Hangup> {
+    async fn send(&mut self, frame: &[u8]) -> Result<(), CloseReason> {
         self.stream.write_all(frame).await?;
         Ok(self.stream.flush().await?)
     }

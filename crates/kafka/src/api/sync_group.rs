@@ -4,17 +4,20 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{SyncGroupRequest, SyncGroupResponse};
 
-use super::{Call, code_of};
+use super::{RequestContext, code_of};
 use crate::groups::Identity;
 
-pub async fn serve(call: &Call<'_>, request: SyncGroupRequest) -> SyncGroupResponse {
+pub async fn serve(call: &RequestContext<'_>, request: SyncGroupRequest) -> SyncGroupResponse {
     let assignment = sync(call, &request).await;
     SyncGroupResponse::default()
         .with_error_code(code_of(&assignment))
         .with_assignment(assignment.unwrap_or_default())
 }
 
-async fn sync(call: &Call<'_>, request: &SyncGroupRequest) -> Result<Bytes, ResponseError> {
+async fn sync(
+    call: &RequestContext<'_>,
+    request: &SyncGroupRequest,
+) -> Result<Bytes, ResponseError> {
     let who = Identity {
         member: &request.member_id,
         instance: request.group_instance_id.as_deref(),

@@ -2,15 +2,19 @@
 //! stream's settings.
 
 use kafka_protocol::ResponseError::*;
-use tagline_control::{AdminError, Catalog, Edit, Limit, Rejection, Retention, Right, Stream};
+use tagline_metadata::{AdminError, Catalog, Edit, Limit, Rejection, Retention, Right, Stream};
 
-use super::{Caller, Complaint, MAX_BATCH_BYTES};
+use super::{ApiError, ClientContext, MAX_BATCH_BYTES};
 
 /// The resource type by which requests about configs name a topic.
 pub const TOPIC: i8 = 2;
 
 /// Makes an edit, or only judges it. Once made, it shows in this node's metadata.
-pub async fn edit(caller: &Caller<'_>, edit: Edit, only_judge: bool) -> Result<(), Complaint> {
+pub async fn edit(
+    caller: &ClientContext<'_>,
+    edit: Edit,
+    only_judge: bool,
+) -> Result<(), ApiError> {
     // A request can have many of these, and one that is refused or only judged waits for nothing.
     tokio::task::yield_now().await;
     if !caller.may(Right::Admin, edit.stream().unwrap_or_default()) {
@@ -30,11 +34,11 @@ pub async fn edit(caller: &Caller<'_>, edit: Edit, only_judge: bool) -> Result<(
             Ok(())
         }
         Err(AdminError::Rejected(rejection)) => Err(rejected(rejection)),
-        Err(unavailable) => Err(Complaint::new(RequestTimedOut, unavailable)),
+        Err(unavailable) => Err(ApiError::new(RequestTimedOut, unavailable)),
     }
 }
 
-pub fn rejected(rejection: Rejection) -> Complaint {
+pub fn rejected(rejection: Rejection) -> ApiError {
     let code = match rejection {
         Rejection::InvalidName(_) => InvalidTopicException,
         Rejection::InvalidPartitions(_) => InvalidPartitions,
@@ -43,11 +47,11 @@ pub fn rejected(rejection: Rejection) -> Complaint {
         Rejection::Forbidden => TopicAuthorizationFailed,
         _ => PolicyViolation,
     };
-    Complaint::new(code, rejection)
+    ApiError::new(code, rejection)
 }
 
-pub fn placement_is_ours() -> Complaint {
-    Complaint::new(InvalidReplicaAssignment, "replicas are placed by shard, not by partition")
+pub fn placement_is_ours() -> ApiError {
+    ApiError::new(InvalidReplicaAssignment, "replicas are placed by shard, not by partition")
 }
 
 type Getter = fn(Retention) -> Option<u64>;
@@ -122,8 +126,8 @@ pub fn settings(stream: &Stream, catalog: &Catalog) -> Vec<Setting> {
 }
 
 /// The limit, if any, that gives a setting this value, or else its default.
-pub fn limit(name: &str, value: Option<&str>) -> Result<Option<Limit>, Complaint> {
-    let invalid = |problem: &str| Err(Complaint::new(InvalidConfig, format!("{name} {problem}")));
+pub fn limit(name: &str, value: Option<&str>) -> Result<Option<Limit>, ApiError> {
+    let invalid = |problem: &str| Err(ApiError::new(InvalidConfig, format!("{name} {problem}")));
     let number = value.map(|value| value.trim().parse::<i64>());
     if let Some((_, get, set)) = LIMITS.iter().find(|it| it.0 == name) {
         match number {

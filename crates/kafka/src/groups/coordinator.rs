@@ -12,11 +12,12 @@ use kafka_protocol::ResponseError::{self, *};
 use tokio::sync::oneshot;
 
 use super::group::Group;
-use super::ledger::offset_bytes;
+use super::group_store::offset_bytes;
 use super::member::answer;
-use super::room::{MAX_OFFSET_BYTES, Resource, Room};
+use super::quotas::{MAX_OFFSET_BYTES, Quotas, Resource};
 use super::{
-    Admission, Change, Committed, GroupView, Identity, Join, Ledger, Moment, Partition, Roster,
+    Admission, Change, Committed, GroupMetadata, GroupStore, GroupView, Identity, Join, Moment,
+    Partition,
 };
 
 /// The part of [`MAX_OFFSET_BYTES`] which is kept for groups of up to [`SMALL_GROUP_BYTES`].
@@ -46,20 +47,20 @@ pub struct Coordinator {
     joins: u64,
     groups: BTreeMap<String, Group>,
     /// Includes `changes`.
-    ledger: Ledger,
+    ledger: GroupStore,
     changes: Vec<Change>,
     /// About how much memory `changes` takes.
     unsaved_bytes: usize,
-    room: Room,
+    room: Quotas,
     /// When it was last told the shard's uptime, and what that was.
     last_uptime: Option<(Duration, Duration)>,
 }
 
 impl Coordinator {
     /// Takes over from what was logged. Every member gets a whole session to find its way here.
-    pub fn resume(now: Duration, instance: u64, ledger: Ledger) -> Self {
+    pub fn resume(now: Duration, instance: u64, ledger: GroupStore) -> Self {
         let resume =
-            |(name, it): (&String, &Roster)| (name.clone(), Group::resume(now, it.clone()));
+            |(name, it): (&String, &GroupMetadata)| (name.clone(), Group::resume(now, it.clone()));
         let groups = ledger.rosters().map(resume).collect();
         let (changes, unsaved_bytes, room, last_uptime) = Default::default();
         let mut this =
@@ -183,7 +184,7 @@ impl Coordinator {
         self.groups.get(name).map_or(0, Group::member_bytes)
     }
 
-    pub fn ledger(&self) -> &Ledger {
+    pub fn ledger(&self) -> &GroupStore {
         &self.ledger
     }
 
@@ -270,7 +271,7 @@ impl Coordinator {
             if self.room.left(user, Resource::Groups, 0) == 0 {
                 return Err(GroupMaxSizeReached);
             }
-            self.groups.insert(name.into(), Group::resume(now, Roster::default()));
+            self.groups.insert(name.into(), Group::resume(now, GroupMetadata::default()));
             Change::founding(name, user).into_iter().for_each(|change| self.record(change));
             self.count(name);
         }

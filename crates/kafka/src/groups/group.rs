@@ -17,9 +17,9 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 
 use super::consumer_protocol::{assigned_partitions, subscribed_topics};
-use super::ledger::MEMBER_OVERHEAD_BYTES;
+use super::group_store::MEMBER_OVERHEAD_BYTES;
 use super::member::{Member, Reply, answer, is_issued_after};
-use super::{Admission, Identity, Join, Joined, MemberView, Roster};
+use super::{Admission, GroupMetadata, Identity, Join, Joined, MemberView};
 
 /// How long the first member waits for others that were started with it.
 pub const GATHERING: Duration = Duration::from_millis(250);
@@ -59,14 +59,14 @@ pub struct Group {
     /// When it last had a member or a commit.
     used: Duration,
     /// What a new coordinator would resume from.
-    settled: Roster,
+    settled: GroupMetadata,
     /// Whether that has changed, and must be logged before anyone hears of it.
     is_unsaved: bool,
 }
 
 impl Group {
-    pub fn resume(now: Duration, roster: Roster) -> Self {
-        let Roster { generation, protocol_type, protocol, leader, members } = roster.clone();
+    pub fn resume(now: Duration, roster: GroupMetadata) -> Self {
+        let GroupMetadata { generation, protocol_type, protocol, leader, members } = roster.clone();
         let member = |(id, (profile, assignment))| (id, Member::new(now, profile, assignment));
         Self {
             phase: if members.is_empty() { Phase::Empty } else { Phase::Stable },
@@ -287,7 +287,7 @@ impl Group {
         is_empty.then(|| now.saturating_sub(self.used))
     }
 
-    pub fn take_unsaved(&mut self) -> Option<Roster> {
+    pub fn take_unsaved(&mut self) -> Option<GroupMetadata> {
         std::mem::take(&mut self.is_unsaved).then(|| self.settled.clone())
     }
 
@@ -431,7 +431,7 @@ impl Group {
             (id.clone(), (it.profile.clone(), it.assignment.clone()))
         };
         self.is_unsaved = true;
-        self.settled = Roster {
+        self.settled = GroupMetadata {
             generation: self.generation,
             protocol_type: self.protocol_type.clone(),
             protocol: self.protocol.clone(),

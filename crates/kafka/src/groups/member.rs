@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use tokio::sync::oneshot;
 
-use super::Profile;
+use super::MemberMetadata;
 
 /// Where an answer goes that must wait for other members.
 pub type Reply<T> = oneshot::Sender<Result<T, ResponseError>>;
@@ -43,7 +43,7 @@ pub struct Join {
     /// Whether a newcomer can be sent back with an id, so that its retries add no ghosts.
     pub takes_invitation: bool,
     pub protocol_type: String,
-    pub profile: Profile,
+    pub profile: MemberMetadata,
     /// Who asks. A group that this founds counts as theirs.
     pub user: u64,
 }
@@ -88,7 +88,7 @@ pub struct MemberView {
 
 #[derive(Debug)]
 pub struct Member {
-    pub profile: Profile,
+    pub profile: MemberMetadata,
     pub assignment: Bytes,
     pub heard: Duration,
     /// Its join, while that waits for the other members'.
@@ -98,7 +98,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(now: Duration, profile: Profile, assignment: Bytes) -> Self {
+    pub fn new(now: Duration, profile: MemberMetadata, assignment: Bytes) -> Self {
         Self { profile, assignment, heard: now, joining: None, syncing: None }
     }
 

@@ -7,7 +7,7 @@ use kafka_protocol::ResponseError::{self, *};
 
 use super::coordinator::{MAX_UNSAVED_BYTES, OFFSET_RETENTION, Pending};
 use super::group::GATHERING;
-use super::room::{MAX_GROUPS, MAX_MEMBER_BYTES, MAX_OFFSET_BYTES};
+use super::quotas::{MAX_GROUPS, MAX_MEMBER_BYTES, MAX_OFFSET_BYTES};
 use super::*;
 use crate::producer_ids::ANONYMOUS_OWNER;
 
@@ -48,7 +48,7 @@ fn commit_as(
 
 #[test]
 fn a_full_shard_refuses_further_offsets_and_still_moves_those_that_it_has() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let mut coordinator = Coordinator::resume(NOW, 1, GroupStore::default());
     let refusal = (0..100).find_map(|group| {
         coordinator.take_changes();
         commit(&mut coordinator, &group.to_string(), 1000, 1).err()
@@ -69,7 +69,7 @@ fn a_full_shard_refuses_further_offsets_and_still_moves_those_that_it_has() {
 
 #[test]
 fn the_log_from_a_snapshots_first_piece_on_rebuilds_groups_that_changed_between_the_pieces() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let mut coordinator = Coordinator::resume(NOW, 1, GroupStore::default());
     for group in ["b", "c", "d", "e", "f", "g"] {
         commit(&mut coordinator, group, 600, 1).unwrap();
     }
@@ -87,7 +87,7 @@ fn the_log_from_a_snapshots_first_piece_on_rebuilds_groups_that_changed_between_
         log.extend(piece.changes);
         next = piece.next;
     }
-    let mut rebuilt = Ledger::default();
+    let mut rebuilt = GroupStore::default();
     log.into_iter().for_each(|change| rebuilt.apply(change));
     assert!(&rebuilt == coordinator.ledger());
 }
@@ -100,11 +100,11 @@ fn join_as(
     metadata: &Bytes,
 ) -> Result<Pending<Admission>, ResponseError> {
     let protocols = vec![("range".into(), metadata.clone())];
-    let profile = Profile {
+    let profile = MemberMetadata {
         session_timeout: SESSION,
         rebalance_timeout: SESSION,
         protocols,
-        ..Profile::default()
+        ..MemberMetadata::default()
     };
     let (member, protocol_type) = (String::new(), "other".into());
     let join = Join { member, takes_invitation: false, protocol_type, profile, user };
@@ -114,7 +114,7 @@ fn join_as(
 
 #[test]
 fn the_members_of_all_groups_share_a_limit_and_those_that_go_make_room() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let mut coordinator = Coordinator::resume(NOW, 1, GroupStore::default());
     let large = Bytes::from(vec![0; 2 << 20]);
     let mut join = |group: usize| join_as(ANN, &mut coordinator, &group.to_string(), &large).err();
     let refused = (0..MAX_MEMBER_BYTES / large.len()).find_map(&mut join);
@@ -127,7 +127,7 @@ fn the_members_of_all_groups_share_a_limit_and_those_that_go_make_room() {
 
 #[test]
 fn the_assignments_of_all_groups_count_towards_that_limit() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let mut coordinator = Coordinator::resume(NOW, 1, GroupStore::default());
     let large = Bytes::from(vec![0; 2 << 20]);
     let refused = (0..MAX_MEMBER_BYTES / large.len()).find_map(|group| {
         let group = group.to_string();
@@ -143,7 +143,7 @@ fn the_assignments_of_all_groups_count_towards_that_limit() {
 
 #[test]
 fn large_changes_wait_while_many_are_unsaved_and_small_ones_do_not() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let mut coordinator = Coordinator::resume(NOW, 1, GroupStore::default());
     let large = Bytes::from(vec![0; 1 << 20]);
     join_as(ANN, &mut coordinator, "large", &large).unwrap();
     let repeats = 2 * MAX_UNSAVED_BYTES / (1000 * 4000);
@@ -159,14 +159,14 @@ fn large_changes_wait_while_many_are_unsaved_and_small_ones_do_not() {
 
 #[test]
 fn a_list_of_the_groups_copies_no_members() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let mut coordinator = Coordinator::resume(NOW, 1, GroupStore::default());
     join_as(ANN, &mut coordinator, "one", &Bytes::new()).unwrap();
     assert_eq!(Vec::from_iter(coordinator.list().iter().map(|(_, it)| it.members.len())), [0]);
 }
 
 /// The coordinator that takes over from a snapshot.
 fn successor(of: &Coordinator) -> Coordinator {
-    let (mut ledger, mut next) = (Ledger::default(), Some(String::new()));
+    let (mut ledger, mut next) = (GroupStore::default(), Some(String::new()));
     while let Some(piece) = next.map(|group| of.ledger().piece(&group)) {
         piece.changes.into_iter().for_each(|change| ledger.apply(change));
         next = piece.next;
@@ -177,7 +177,7 @@ fn successor(of: &Coordinator) -> Coordinator {
 #[test]
 fn a_user_who_has_used_up_the_offsets_or_the_groups_shuts_nobody_else_out() {
     for (partitions, refusal) in [(3, InvalidCommitOffsetSize), (1, GroupMaxSizeReached)] {
-        let mut first = Coordinator::resume(NOW, 1, Ledger::default());
+        let mut first = Coordinator::resume(NOW, 1, GroupStore::default());
         let refused = (0..=MAX_GROUPS).find_map(|group| {
             first.take_changes();
             commit_as(ANN, &mut first, &group.to_string(), partitions, 1).err()
@@ -192,7 +192,7 @@ fn a_user_who_has_used_up_the_offsets_or_the_groups_shuts_nobody_else_out() {
 
 #[test]
 fn many_users_together_exceed_a_limit_by_a_quarter_at_most() {
-    let mut coordinator = Coordinator::resume(NOW, 1, Ledger::default());
+    let mut coordinator = Coordinator::resume(NOW, 1, GroupStore::default());
     for user in 1..200 {
         coordinator.take_changes();
         _ = commit_as(user, &mut coordinator, &user.to_string(), 1000, 1);
@@ -204,7 +204,7 @@ fn many_users_together_exceed_a_limit_by_a_quarter_at_most() {
 fn a_node_that_leads_many_shards_holds_no_more_for_groups_than_one_that_leads_four() {
     let large = Bytes::from(vec![0; 1 << 19]);
     for shards in [12, 64] {
-        let mut it = Coordinator::resume(NOW, 1, Ledger::default()).among(shards);
+        let mut it = Coordinator::resume(NOW, 1, GroupStore::default()).among(shards);
         let (mut groups, mut member_bytes) = (0, 0);
         loop {
             let group = groups.to_string();
@@ -226,7 +226,7 @@ fn a_node_that_leads_many_shards_holds_no_more_for_groups_than_one_that_leads_fo
 
 #[test]
 fn a_group_of_the_largest_size_fits_however_many_shards_there_are() {
-    let mut it = Coordinator::resume(NOW, 1, Ledger::default()).among(1000);
+    let mut it = Coordinator::resume(NOW, 1, GroupStore::default()).among(1000);
     let metadata = Bytes::from(vec![0; 1400]);
     let mut joins =
         Vec::from_iter((0..MAX_MEMBERS).map(|_| join_as(ANN, &mut it, "all", &metadata).unwrap()));
@@ -256,7 +256,7 @@ fn groups_that_only_a_pause_has_aged_are_kept_but_do_not_shut_newcomers_out() {
         next.handle_moment(NOW, Moment { uptime: Duration::ZERO, logged });
         next
     };
-    let mut it = Coordinator::resume(NOW, 1, Ledger::default()).among(64);
+    let mut it = Coordinator::resume(NOW, 1, GroupStore::default()).among(64);
     let limit = fill(&mut it, "old");
     for (weeks, newcomers) in [(0, 0), (1, 0), (2, limit / 4), (4, 0), (6, 0)] {
         it = take_over(&it, weeks * OFFSET_RETENTION);

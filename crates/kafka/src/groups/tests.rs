@@ -24,12 +24,12 @@ struct Scene {
 }
 
 fn request(member: &str, instance: Option<&str>, protocols: &[&str]) -> Join {
-    let profile = Profile {
+    let profile = MemberMetadata {
         instance: instance.map(String::from),
         session_timeout: SESSION,
         rebalance_timeout: REBALANCE,
         protocols: protocols.iter().map(|&name| (name.into(), Bytes::new())).collect(),
-        ..Profile::default()
+        ..MemberMetadata::default()
     };
     Join {
         member: member.into(),
@@ -53,7 +53,7 @@ fn who(joined: &Joined) -> Identity<'_> {
 
 impl Scene {
     fn new() -> Self {
-        let coordinator = Coordinator::resume(Duration::ZERO, 1, Ledger::default());
+        let coordinator = Coordinator::resume(Duration::ZERO, 1, GroupStore::default());
         Self { coordinator, now: Duration::ZERO, log: Vec::new() }
     }
 
@@ -113,7 +113,7 @@ impl Scene {
 
     fn fail_over(&mut self) {
         self.log.extend(self.coordinator.take_changes());
-        let mut ledger = Ledger::default();
+        let mut ledger = GroupStore::default();
         self.log.iter().for_each(|change| ledger.apply(change.clone()));
         self.coordinator = Coordinator::resume(self.now, 2, ledger);
     }
@@ -240,7 +240,7 @@ fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
     let (snapshot, expected) =
         (scene.coordinator.ledger().piece("").changes, scene.coordinator.ledger());
     for log in [[scene.log, snapshot.clone()].concat(), snapshot] {
-        let mut ledger = Ledger::default();
+        let mut ledger = GroupStore::default();
         log.into_iter().for_each(|change| ledger.apply(change));
         assert_eq!(&ledger, expected);
     }
@@ -279,7 +279,7 @@ fn a_commit_starts_the_week_afresh_and_a_takeover_does_not() {
         }
         scene.age(OFFSET_RETENTION / 7);
         assert_eq!(scene.offset(), (day < 12).then_some(3), "after day {day}");
-        let mut copy = Ledger::default();
+        let mut copy = GroupStore::default();
         scene
             .coordinator
             .ledger()

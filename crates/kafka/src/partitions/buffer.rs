@@ -125,7 +125,7 @@ impl Buffer {
 #[cfg(test)]
 mod tests {
     use tagline_batch::{BatchBuilder, batches};
-    use tagline_log::{Mark, ShardId, Tag};
+    use tagline_log::{ShardId, SliceMeta, Tag};
 
     use super::*;
 
@@ -141,7 +141,7 @@ mod tests {
             builder.push(0, None, None);
             builder.finish(None, &mut data);
             let (tag, shard) = (Tag::from_bits(0), ShardId(0));
-            let mark = Mark { offset, count: 2, ..Mark::default() };
+            let mark = SliceMeta { offset, count: 2, ..SliceMeta::default() };
             buffer.push(&Slice { tag, shard, mark, data: data.into() }, capacity);
         }
         buffer

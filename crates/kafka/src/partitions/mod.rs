@@ -1,26 +1,27 @@
 //! Reading partitions by offset: the newest batches from memory, older ones from the log.
 
 mod buffer;
-mod history;
-mod tails;
+mod log_reads;
+mod tail_cache;
 mod time_search;
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-pub use history::{end_of_epoch, first_offset, read_from};
 use tagline_batch::{set_base_offset, set_leader_epoch};
-use tagline_log::{Mark, ShardId};
-pub use tails::{Standing, Tails};
-pub use time_search::TimeSearch;
+use tagline_log::{ShardId, SliceMeta};
 
 use crate::leader_epoch::batch_epoch;
+
+pub use log_reads::{end_of_epoch, first_offset, read_from};
+pub use tail_cache::{OffsetStatus, TailCache};
+pub use time_search::TimeSearch;
 
 /// Far fewer than the log takes in one question.
 const TAGS_PER_QUESTION: usize = 10_000;
 
 /// Fills in what a batch is stored without.
-fn label(batch: &mut [u8], mark: &Mark) {
+fn label(batch: &mut [u8], mark: &SliceMeta) {
     set_base_offset(batch, mark.offset as i64);
     set_leader_epoch(batch, batch_epoch(mark.stamp));
 }

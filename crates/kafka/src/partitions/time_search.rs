@@ -14,8 +14,8 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::history::{reader, seek};
-use crate::door::PATIENCE;
+use super::log_reads::{reader, seek};
+use crate::broker::PATIENCE;
 
 /// After unpacking this much, a search lets the others have a turn.
 const TURN_BYTES: usize = 1 << 20;
@@ -89,7 +89,7 @@ fn take_turn(
 mod tests {
     use futures::FutureExt;
     use tagline_batch::{BatchBuilder, Compression};
-    use tagline_log::{Mark, ShardId, Tag};
+    use tagline_log::{ShardId, SliceMeta, Tag};
 
     use super::*;
 
@@ -99,7 +99,8 @@ mod tests {
             let (mut builder, mut data) = (BatchBuilder::new(Compression::Zstd), Vec::new());
             builder.push(offset as i64, None, Some(&vec![0; TURN_BYTES]));
             builder.finish(None, &mut data);
-            let (shard, mark) = (ShardId(1), Mark { offset, count: 1, ..Mark::default() });
+            let (shard, mark) =
+                (ShardId(1), SliceMeta { offset, count: 1, ..SliceMeta::default() });
             Slice { tag: Tag::local(shard, 64, 0), shard, mark, data: data.into() }
         };
         (0..count).map(slice).collect()

@@ -16,18 +16,13 @@
 //! Whatever had to wait therefore happens either before any shard passes the cut, or after all have.
 //! The data path never waits.
 
-mod copied_directory;
-mod restored_directory;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::shard::{RetainedTag, ShardSnapshot};
-pub use copied_directory::{CopiedDirectory, CopiedReplica};
-pub use restored_directory::RestoredDirectory;
-
 use crate::protocol::PackedSlices;
 use crate::{Stamp, Tag};
+
+pub use crate::shard::{RetainedTag, ShardSnapshot};
 
 /// The most tags that one [`BackupRead::Slices`] may name.
 pub const MAX_BACKUP_READ_TAGS: usize = 1024;

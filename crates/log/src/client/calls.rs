@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 
+use super::keepalive::Expectation;
 use super::session::Work;
-use super::vigil::Debt;
 use super::{CallId, Event, Session, WriterKey};
-use crate::protocol::{Inquiry, Request};
+use crate::protocol::{NodeQuery, Request};
 use crate::{Answer, Command, Failure, Move, NodeId, Operation, Refusal, ShardId, Tag};
 
 pub(super) struct Call {
@@ -85,7 +85,7 @@ impl Session {
     }
 
     /// Puts a question to one node, once. Ends with [`Event::Told`].
-    pub fn inquire(&mut self, node: NodeId, inquiry: Inquiry) -> CallId {
+    pub fn inquire(&mut self, node: NodeId, inquiry: NodeQuery) -> CallId {
         let id = CallId(self.next_key());
         self.attempt(node, Work::Inquiry(id), |attempt| Request::Inquire(attempt, inquiry));
         id
@@ -93,15 +93,15 @@ impl Session {
 
     /// Puts a question to the program that embeds `node`, once. Ends with [`Event::Told`].
     pub fn ask(&mut self, node: NodeId, question: Bytes) -> CallId {
-        self.inquire(node, Inquiry::Owner(question))
+        self.inquire(node, NodeQuery::Owner(question))
     }
 
     /// As [`Session::inquire`], for a caller that decides for itself when a node has taken too
     /// long. While the node has only such questions, its connection is kept through ten seconds of
     /// silence.
-    pub fn linger(&mut self, node: NodeId, inquiry: Inquiry) -> CallId {
+    pub fn linger(&mut self, node: NodeId, inquiry: NodeQuery) -> CallId {
         let call = CallId(self.next_key());
-        let id = self.router.open_as(node, Debt::Held, |id| Request::Inquire(id, inquiry));
+        let id = self.router.open_as(node, Expectation::Held, |id| Request::Inquire(id, inquiry));
         self.attempts.insert(id, (node, Work::Inquiry(call)));
         call
     }

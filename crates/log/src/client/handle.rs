@@ -9,14 +9,15 @@ use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, Sleep, timeout_at};
 
-use super::task::{Errand, Receipt, Task};
+use super::driver::{ClientDriver, DriverCommand, Receipt};
 use super::{Batch, ReadError, ReadKey, ReadSpec, Session, WriterKey, WriterSpec};
-use crate::protocol::{Inquiry, Reply};
-use crate::vetting::MAX_OPERATION_TAGS;
+use crate::protocol::{NodeQuery, Reply};
+use crate::validation::MAX_OPERATION_TAGS;
 use crate::{
-    Answer, ClusterIdentity, Command, ConnectError, Contact, Failure, Fence, HolderId, Item,
-    Leader, MAX_RECORD_BYTES, Mark, NodeId, NodeStatus, Operation, Position, Published, Query,
-    Record, RecordError, Refusal, Seek, ShardId, Slice, Stamp, Tag, TagInfo, Topology, Transport,
+    Answer, ClusterIdentity, Command, ConnectError, Contact, Failure, Fence, HolderId, Leader,
+    MAX_RECORD_BYTES, NodeId, NodeStatus, Operation, Position, PublishItem, Published, Query,
+    Record, RecordError, Refusal, Seek, ShardId, Slice, SliceMeta, Stamp, Tag, TagInfo, Topology,
+    Transport,
 };
 
 /// How much a [`Writer`] may have unsaved before `append` waits.
@@ -46,7 +47,7 @@ const UNSAVED_BYTES: usize = 2 * MAX_RECORD_BYTES;
 /// ```
 #[derive(Clone)]
 pub struct Client {
-    errands: mpsc::UnboundedSender<Errand>,
+    errands: mpsc::UnboundedSender<DriverCommand>,
     patience: Duration,
     is_lingering: bool,
     cluster: Arc<ClusterIdentity>,
@@ -63,7 +64,7 @@ impl Client {
     pub fn spawn(transport: Transport, session: Session) -> Self {
         let (errands, inbox) = mpsc::unbounded_channel();
         let cluster = Arc::new(transport.cluster().clone());
-        tokio::spawn(Task::run(transport, session, inbox));
+        tokio::spawn(ClientDriver::run(transport, session, inbox));
         Self { errands, patience: Duration::from_secs(10), is_lingering: false, cluster }
     }
 
@@ -85,7 +86,7 @@ impl Client {
 
     /// Has the connection to `node` closed, with all that lingers on it, unless it answers soon.
     pub fn probe(&self, node: NodeId) {
-        self.run(move |task| _ = task.session.inquire(node, Inquiry::Status));
+        self.run(move |task| _ = task.session.inquire(node, NodeQuery::Status));
     }
 
     /// Has `shard`'s leader carry out an operation. It starts now, not when it is awaited.
@@ -107,7 +108,7 @@ impl Client {
         &self,
         node: NodeId,
         shard: ShardId,
-        items: Vec<Item>,
+        items: Vec<PublishItem>,
     ) -> impl Future<Output = Result<Vec<Result<Published, Refusal>>, Failure>> + use<> {
         let answer = self.request(move |task, caller| {
             let call = task.session.call_once(node, shard, Command::Publish(items).into());
@@ -166,7 +167,7 @@ impl Client {
         shard: ShardId,
         tag: Tag,
         seek: Seek,
-    ) -> Result<Option<Mark>, Failure> {
+    ) -> Result<Option<SliceMeta>, Failure> {
         match self.call(shard, Query::Seek(tag, seek)).await? {
             Answer::Found(mark) => Ok(mark),
             _ => Err(Failure::Unknown),
@@ -238,7 +239,7 @@ impl Client {
     }
 
     /// Puts a question to one node, once.
-    pub async fn inquire(&self, node: NodeId, inquiry: Inquiry) -> Result<Reply, Failure> {
+    pub async fn inquire(&self, node: NodeId, inquiry: NodeQuery) -> Result<Reply, Failure> {
         let put = if self.is_lingering { Session::linger } else { Session::inquire };
         let reply = self.request(move |task, caller| {
             task.inquiries.insert(put(&mut task.session, node, inquiry), caller);
@@ -248,7 +249,7 @@ impl Client {
 
     /// Puts a question to the program that embeds `node`, once.
     pub async fn ask(&self, node: NodeId, question: Bytes) -> Result<Bytes, Failure> {
-        match self.inquire(node, Inquiry::Owner(question)).await? {
+        match self.inquire(node, NodeQuery::Owner(question)).await? {
             Reply::Owner(Some(answer)) => Ok(answer),
             _ => Err(Failure::Unknown),
         }
@@ -256,7 +257,7 @@ impl Client {
 
     /// What `node` says about itself.
     pub async fn status(&self, node: NodeId) -> Result<NodeStatus, Failure> {
-        match self.inquire(node, Inquiry::Status).await? {
+        match self.inquire(node, NodeQuery::Status).await? {
             Reply::Status(status) => Ok(status),
             _ => Err(Failure::Unknown),
         }
@@ -298,7 +299,7 @@ impl Client {
         }
     }
 
-    fn run(&self, errand: impl FnOnce(&mut Task) + Send + 'static) {
+    fn run(&self, errand: impl FnOnce(&mut ClientDriver) + Send + 'static) {
         // The task outlives its handles unless the runtime is shutting down.
         drop(self.errands.send(Box::new(errand)));
     }
@@ -309,7 +310,7 @@ impl Client {
     ) -> impl Future<Output = Result<T, Failure>> + use<T, F>
     where
         T: Send + 'static,
-        F: FnOnce(&mut Task, oneshot::Sender<T>) + Send + 'static,
+        F: FnOnce(&mut ClientDriver, oneshot::Sender<T>) + Send + 'static,
     {
         let (sender, outcome) = oneshot::channel();
         self.run(|task| errand(task, sender));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::trails::Trails;
+use super::moved_tags::MovedTags;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
 use crate::{Cursor, NodeId, OffsetGaps, ShardId, Slice, Stamp, Tag};
 
@@ -121,7 +121,7 @@ pub(super) struct Merge {
     pub failure: Option<ReadError>,
     /// The reader was told that there is something to take, and has not come for it yet.
     pub announced: bool,
-    trails: Trails,
+    trails: MovedTags,
     /// The highest [`Delivery::barrier`], seal of one of the tags, or slice of the barrier tag.
     barrier: Stamp,
     /// The frontier of the last batch.
@@ -153,7 +153,7 @@ impl Merge {
         spec.window_bytes = spec.window_bytes.clamp(1, MAX_WINDOW_BYTES);
         let anchors: Vec<_> = spec.anchored_tags().map(Tag::anchor).collect();
         let mut merge = Self {
-            trails: Trails::new(&spec),
+            trails: MovedTags::new(&spec),
             failure: (spec.tags.len() > MAX_READ_TAGS).then_some(ReadError::TooManyTags),
             spec,
             inlets: BTreeMap::new(),

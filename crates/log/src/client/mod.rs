@@ -3,19 +3,22 @@
 //! [`Session`] is the whole logic, without I/O. [`Transport`](crate::Transport) gives it sockets,
 //! and [`Client`] runs the two as a background task behind async handles.
 
+mod backoff;
 mod calls;
 mod congestion;
+pub(crate) mod discovery;
+mod driver;
 mod handle;
+mod interval;
+mod keepalive;
 mod merge;
+mod moved_tags;
 mod moves;
-mod parking;
 mod pipeline;
 mod reads;
 mod router;
 mod session;
-mod task;
-mod trails;
-mod vigil;
+pub mod transport;
 mod writes;
 
 use std::ops::Range;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::Client;
-use crate::vetting::MAX_OPERATION_TAGS;
-use crate::{Answer, Failure, Mark, Move, Query, Seek, ShardId, Tag, TagInfo};
+use crate::validation::MAX_OPERATION_TAGS;
+use crate::{Answer, Failure, Move, Query, Seek, ShardId, SliceMeta, Tag, TagInfo};
 
 impl Client {
     /// Carries out a move, or finishes one that was begun. After [`Failure::Unknown`] it must be
@@ -43,7 +43,7 @@ impl Client {
     }
 
     /// The oldest retained slice of a local tag, given its [survey](Client::survey).
-    pub async fn first(&self, info: &TagInfo) -> Result<Option<Mark>, Failure> {
+    pub async fn first(&self, info: &TagInfo) -> Result<Option<SliceMeta>, Failure> {
         self.seek(info.tag.anchor(), info.tag, Seek::Stamp(info.trimmed.plus(1))).await
     }
 

@@ -69,7 +69,7 @@ struct Run {
 }
 
 /// What a failed attempt means for the writer.
-pub(super) struct Setback {
+pub(super) struct AppendFailure {
     /// Later attempts, whose answers no longer count.
     pub void: Vec<RequestId>,
     /// Why the writer is over, if it is, and which numbers may have been saved all the same.
@@ -177,7 +177,7 @@ impl Pipeline {
         Some(run.numbers)
     }
 
-    pub fn failed(&mut self, attempt: RequestId, failure: Failure) -> Setback {
+    pub fn failed(&mut self, attempt: RequestId, failure: Failure) -> AppendFailure {
         let at = self.attempts().position(|id| id == attempt).expect("void attempts are dropped");
         self.runs[at].attempt = None;
         self.runs[at].doubtful |= failure == Failure::Unknown;
@@ -193,7 +193,7 @@ impl Pipeline {
             }
             _ => None,
         };
-        Setback { void, end }
+        AppendFailure { void, end }
     }
 
     fn is_final(&self, refusal: Refusal) -> bool {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::calls::Purpose;
+use super::keepalive::Expectation;
 use super::merge::Merge;
 use super::session::Work;
-use super::vigil::Debt;
 use super::{Batch, Event, ReadError, ReadKey, ReadSpec, Session, Source};
-use crate::protocol::{Delivery, End, Request};
+use crate::protocol::{Delivery, EndReason, Request};
 use crate::{Command, NodeId, ShardId};
 
 impl Session {
@@ -62,8 +62,8 @@ impl Session {
         let Some(node) = node else { return self.retry(work, false) };
         let Some(subscription) = merge.resume(shard) else { return };
         let debt = match (subscription.leader_only, merge.spec.through) {
-            (false, Some(_)) => Debt::Answer,
-            (leader_only, _) => Debt::Feed(leader_only.then_some(shard)),
+            (false, Some(_)) => Expectation::Answer,
+            (leader_only, _) => Expectation::Feed(leader_only.then_some(shard)),
         };
         let id = self.router.open_as(node, debt, |id| Request::Subscribe(id, subscription));
         merge.inlets.get_mut(&shard).expect("just resumed").subscription = Some((node, id));
@@ -91,18 +91,24 @@ impl Session {
         self.review(read);
     }
 
-    pub(super) fn handle_end(&mut self, read: ReadKey, shard: ShardId, node: NodeId, end: End) {
+    pub(super) fn handle_end(
+        &mut self,
+        read: ReadKey,
+        shard: ShardId,
+        node: NodeId,
+        end: EndReason,
+    ) {
         let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
         let mut fail = |error| {
             merge.failure = Some(error);
             false
         };
         let at_once = match end {
-            End::Moved(_) if merge.spec.source == Source::Follower => false,
-            End::Moved(hint) => self.router.redirect(shard, node, hint),
-            End::Trimmed(tag) => fail(ReadError::Trimmed(tag)),
-            End::Forbidden => fail(ReadError::Forbidden),
-            End::TooManyTags => fail(ReadError::TooManyTags),
+            EndReason::Moved(_) if merge.spec.source == Source::Follower => false,
+            EndReason::Moved(hint) => self.router.redirect(shard, node, hint),
+            EndReason::Trimmed(tag) => fail(ReadError::Trimmed(tag)),
+            EndReason::Forbidden => fail(ReadError::Forbidden),
+            EndReason::TooManyTags => fail(ReadError::TooManyTags),
         };
         self.resubscribe(read, shard, at_once);
         self.review(read);

@@ -5,19 +5,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Transmit;
-use super::vigil::{Debt, Step, Vigil};
+use super::keepalive::{Expectation, NodeKeepalive, Step};
 use crate::protocol::{Request, RequestId};
-use crate::{Branch, NodeId, ShardId, Topology};
+use crate::{NodeId, ShardId, Timeline, Topology};
 
 pub(super) struct Router {
     topology: Topology,
     /// Another that is no newer, and the nodes that have given it since any last gave ours.
     rival: Option<(Topology, BTreeSet<NodeId>)>,
     /// The last branch of each node of another history that a search has found.
-    strangers: BTreeMap<NodeId, Option<Branch>>,
+    strangers: BTreeMap<NodeId, Option<Timeline>>,
     /// The node that is tried for each shard until it says otherwise.
     leaders: BTreeMap<ShardId, NodeId>,
-    links: BTreeMap<NodeId, Vigil>,
+    links: BTreeMap<NodeId, NodeKeepalive>,
     /// Whether feeds or the topology have changed since the candidates were worked out.
     are_candidates_stale: bool,
     outbox: VecDeque<Transmit>,
@@ -176,20 +176,20 @@ impl Router {
 
     /// Sends a request that stays open until [`Router::close`].
     pub fn open(&mut self, node: NodeId, request: impl FnOnce(RequestId) -> Request) -> RequestId {
-        self.open_as(node, Debt::Answer, request)
+        self.open_as(node, Expectation::Answer, request)
     }
 
     /// The same for one that may rightly get nothing for a long time.
     pub fn open_as(
         &mut self,
         node: NodeId,
-        debt: Debt,
+        debt: Expectation,
         request: impl FnOnce(RequestId) -> Request,
     ) -> RequestId {
         self.last_id += 1;
         let id = RequestId(self.last_id);
         self.links.entry(node).or_default().open(id, debt);
-        self.are_candidates_stale |= matches!(debt, Debt::Feed(_));
+        self.are_candidates_stale |= matches!(debt, Expectation::Feed(_));
         self.send(node, request(id));
         id
     }
@@ -205,7 +205,7 @@ impl Router {
 
     /// Has a node that feeds a read watched closely again, however quiet it has been.
     pub fn expect_news(&mut self, node: NodeId) {
-        self.links.get_mut(&node).into_iter().for_each(Vigil::expect_news);
+        self.links.get_mut(&node).into_iter().for_each(NodeKeepalive::expect_news);
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
@@ -249,7 +249,7 @@ impl Router {
     pub fn stride(&self) -> Option<u32> {
         self.links
             .values()
-            .filter_map(Vigil::stride)
+            .filter_map(NodeKeepalive::stride)
             .chain(self.are_candidates_stale.then_some(1))
             .min()
     }
@@ -257,7 +257,7 @@ impl Router {
     /// A new leader tells those who have subscribed or pinged at its node. So a connection is kept
     /// to every node that could take the lead from one that feeds us.
     fn review_candidates(&mut self) {
-        let shards = self.links.values().flat_map(Vigil::feeds);
+        let shards = self.links.values().flat_map(NodeKeepalive::feeds);
         let places = shards.filter_map(|shard| self.topology.shards.get(&shard));
         let candidates: BTreeSet<_> = places.flat_map(|place| place.holders()).collect();
         candidates.iter().for_each(|&node| _ = self.links.entry(node).or_default());
@@ -308,7 +308,7 @@ mod tests {
 
     #[test]
     fn nodes_that_are_only_behind_are_not_believed_however_many_they_are() {
-        let (first, second) = (Branch { since: 2, id: 20 }, Branch { since: 5, id: 50 });
+        let (first, second) = (Timeline { since: 2, id: 20 }, Timeline { since: 5, id: 50 });
         let ours = Topology { lineage: vec![first], ..topology(6, 3) };
         let earlier = Topology { lineage: vec![first], ..topology(4, 2) };
         let mut router = Router::new(ours.clone());
@@ -327,7 +327,7 @@ mod tests {
             version,
             nodes: nodes.iter().map(|&node| (node, String::new())).collect(),
             shards: [(ShardId::CONTROL, Placement::new(nodes))].into(),
-            lineage: vec![Branch { since: 2, id }],
+            lineage: vec![Timeline { since: 2, id }],
         }
     }
 

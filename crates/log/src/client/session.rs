@@ -6,15 +6,15 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use super::backoff::Backoff;
 use super::calls::Call;
 use super::congestion::Congestion;
 use super::merge::Merge;
-use super::parking::Parking;
 use super::pipeline::Pipeline;
 use super::router::Router;
 use super::writes::Joins;
 use super::{CallId, Event, ReadKey, Transmit, WriterKey};
-use crate::protocol::{Inquiry, Reply, Request, RequestId, Response};
+use crate::protocol::{NodeQuery, Reply, Request, RequestId, Response};
 use crate::{Failure, NodeId, Position, ShardId, Stamp, Topology};
 
 /// The least time between two requests for a newer topology.
@@ -41,7 +41,7 @@ pub struct Session {
     pub(super) attempts: FxHashMap<RequestId, (NodeId, Work)>,
     /// Work to be sent before the next transmit, in the order in which it arose.
     pub(super) ready: Vec<Work>,
-    pub(super) parked: Parking,
+    pub(super) parked: Backoff,
     pub(super) congestion: Congestion,
     pub(super) events: VecDeque<Event>,
     pub(super) seen: Stamp,
@@ -74,7 +74,7 @@ impl Session {
             joins: Joins::default(),
             attempts: FxHashMap::default(),
             ready: Vec::new(),
-            parked: Parking::default(),
+            parked: Backoff::default(),
             congestion: Congestion::default(),
             events: VecDeque::new(),
             seen: Stamp::ZERO,
@@ -274,7 +274,7 @@ impl Session {
         if !due.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
             self.refreshed_tick = self.ticks;
             if let Some(node) = self.router.informant(self.rng.random()) {
-                self.attempt(node, Work::Refresh, |id| Request::Inquire(id, Inquiry::Topology));
+                self.attempt(node, Work::Refresh, |id| Request::Inquire(id, NodeQuery::Topology));
             }
             self.wants_search |= self.parked.longest_trouble(self.ticks) >= SEARCH_TICKS;
         }

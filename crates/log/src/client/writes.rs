@@ -7,11 +7,11 @@ use rand::RngExt;
 use rustc_hash::FxHashMap;
 
 use super::calls::{Call, Purpose};
-use super::pipeline::{Pipeline, Setback};
+use super::pipeline::{AppendFailure, Pipeline};
 use super::session::Work;
 use super::{AppendError, Event, Session, WriterKey, WriterSpec};
 use crate::protocol::{Request, RequestId};
-use crate::vetting::MAX_OPERATION_TAGS;
+use crate::validation::MAX_OPERATION_TAGS;
 use crate::{Answer, Command, Failure, NodeId, Position, Query, Record, Refusal, ShardId, Tag};
 
 /// The shared tags that this session has asked shards to join, and whether that is over.
@@ -263,7 +263,7 @@ impl Session {
             self.congestion.note_busy(home, attempt);
         }
         let is_oldest = pipeline.attempts().next() == Some(attempt);
-        let Setback { void, end } = pipeline.failed(attempt, failure);
+        let AppendFailure { void, end } = pipeline.failed(attempt, failure);
         for attempt in void {
             self.finish(attempt);
         }

@@ -17,10 +17,10 @@ mod tests;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
+use crate::BufferFlavor;
+
 pub(crate) use since::in_oldest_format;
 pub use since::{FieldSince, VariantSince, in_format};
-
-use crate::Appender;
 
 /// The newest disk format that this build reads and writes.
 pub const FORMAT: u32 = 19;
@@ -60,7 +60,7 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
         if format > PLAIN_FORMAT {
             bytes.extend(prefix(format));
         }
-        postcard::serialize_with_flavor(value, Appender(bytes))
+        postcard::serialize_with_flavor(value, BufferFlavor(bytes))
     });
     // Only a value that begins with raw bytes can look as if it had a prefix.
     if format == PLAIN_FORMAT && split_prefix(&bytes[start..]).is_some() {
@@ -72,7 +72,7 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
 #[inline]
 pub fn append_newest(value: &impl Serialize, bytes: &mut Vec<u8>) {
     bytes.extend(prefix(FORMAT));
-    in_format(FORMAT, || postcard::serialize_with_flavor(value, Appender(bytes)))
+    in_format(FORMAT, || postcard::serialize_with_flavor(value, BufferFlavor(bytes)))
         .expect("the newest format expresses every value");
 }
 

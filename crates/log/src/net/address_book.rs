@@ -16,7 +16,7 @@ const MAX_ADDRESSES: usize = 64;
 
 /// Addresses, with the one that was noted last at the front. Clones share them.
 #[derive(Clone, Default)]
-pub(super) struct AddressBook(Arc<Mutex<VecDeque<String>>>);
+pub(crate) struct AddressBook(Arc<Mutex<VecDeque<String>>>);
 
 impl AddressBook {
     pub fn note(&self, topology: &Topology) {

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A reader treats anything unexpected as the end of the connection. A node reads its clients'
-//! frames within its [budget](super::receive_budget). Any other reader allocates only for bytes that
+//! frames within its budget. Any other reader allocates only for bytes that
 //! have arrived.
 
 use std::io;
@@ -18,12 +18,12 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::traffic::{RECEIVED, SENT};
-use super::{RequestReader, Slot};
+use super::{ConnectionPermit, RequestReader};
 use crate::format::in_format;
-use crate::{Appender, FORMAT, WIRE_VERSION};
+use crate::{BufferFlavor, FORMAT, WIRE_VERSION};
 
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
-pub(super) const MAGIC: [u8; 4] = *b"\xffTGL";
+pub const MAGIC: [u8; 4] = *b"\xffTGL";
 
 const HEADER_BYTES: usize = 8;
 /// A frame takes no more messages once it is this large.
@@ -102,8 +102,10 @@ impl Encoder {
             self.bytes.extend([0; HEADER_BYTES]);
             (self.bytes.len() - HEADER_BYTES, 0)
         });
-        in_format(FORMAT, || postcard::serialize_with_flavor(message, Appender(&mut self.bytes)))
-            .expect("our messages can be serialized");
+        in_format(FORMAT, || {
+            postcard::serialize_with_flavor(message, BufferFlavor(&mut self.bytes))
+        })
+        .expect("our messages can be serialized");
         self.open = Some((start, messages + 1));
         if self.bytes.len() - start >= FULL_BYTES || messages + 1 == MAX_MESSAGES {
             self.seal();
@@ -131,7 +133,7 @@ impl Encoder {
 }
 
 /// Reads frames.
-pub(super) struct Decoder<R> {
+pub struct Decoder<R> {
     stream: R,
     buffer: BytesMut,
     /// Set on a connection that a node has accepted, unless it is from a peer.
@@ -147,7 +149,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
     }
 
     /// From now on it reads within the node's budget, and fails once the slot is evicted.
-    pub fn limit_to(&mut self, slot: Slot) {
+    pub fn limit_to(&mut self, slot: ConnectionPermit) {
         self.limited = Some(RequestReader::new(slot));
     }
 

@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use super::Slot;
+use super::ConnectionPermit;
 use super::traffic::TOO_SLOW;
 
 const MIB: usize = 1 << 20;
@@ -39,7 +39,7 @@ const STALL_TIME: Duration = Duration::from_secs(30);
 const CHECK_TIME: Duration = Duration::from_millis(100);
 
 /// Each pool has a permit for each byte.
-pub(super) struct ReceiveBudget {
+pub struct ReceiveBudget {
     pools: [Arc<Semaphore>; CLASSES.len()],
     slow_pool: Arc<Semaphore>,
 }
@@ -61,7 +61,7 @@ impl ReceiveBudget {
 
 /// Reads one connection's requests within its node's budget.
 pub struct RequestReader {
-    slot: Slot,
+    slot: ConnectionPermit,
     reservation: Reservation,
 }
 
@@ -85,11 +85,11 @@ struct Held {
 
 impl RequestReader {
     /// For the connection that has this slot.
-    pub fn new(slot: Slot) -> Self {
+    pub fn new(slot: ConnectionPermit) -> Self {
         Self { slot, reservation: Reservation::None }
     }
 
-    pub(super) fn slot(&self) -> &Slot {
+    pub(super) fn slot(&self) -> &ConnectionPermit {
         &self.slot
     }
 

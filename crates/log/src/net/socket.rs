@@ -20,7 +20,7 @@ const PROBES: u32 = 3;
 
 /// Sends without delay, and notices a machine that has vanished. Otherwise a connection on which
 /// nothing is owed would be kept for ever, with its subscriptions and its seat.
-pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
+pub fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     sockopt::set_tcp_keepidle(socket, IDLE_TIME)?;
     sockopt::set_tcp_keepintvl(socket, PROBE_TIME)?;
@@ -43,13 +43,13 @@ pub(super) struct Wire {
 }
 
 impl Socket {
-    pub(super) fn plain(socket: TcpStream) -> Self {
+    pub fn plain(socket: TcpStream) -> Self {
         Self(Layers::Plain(Wire { bound: Some(socket), loose: None }))
     }
 
     /// Shakes hands, and waits for the first byte inside, which it leaves unread. Also says whether
     /// the client is a member. The socket ends up loose.
-    pub(super) async fn secure(
+    pub async fn secure(
         socket: std::net::TcpStream,
         membership: &Membership,
     ) -> io::Result<(Self, u8, bool)> {
@@ -60,7 +60,7 @@ impl Socket {
     }
 
     /// Takes it out of the current runtime.
-    pub(super) fn let_loose(mut self) -> io::Result<Self> {
+    pub fn let_loose(mut self) -> io::Result<Self> {
         let wire = match &mut self.0 {
             Layers::Plain(wire) => wire,
             Layers::Tls(stream) => stream.get_mut().0,

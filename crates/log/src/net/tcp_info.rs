@@ -30,7 +30,7 @@ const DSACK_DUPS_AT: usize = 216;
 
 /// The two addresses that name a connection on this machine.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Endpoints {
+pub struct Endpoints {
     local: SocketAddr,
     remote: SocketAddr,
 }
@@ -43,7 +43,7 @@ impl Endpoints {
 
 /// A connection's totals, which wrap around.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct TcpInfo {
+pub struct TcpInfo {
     /// Segments with data, in both directions.
     pub segments: u32,
     /// Segments that this end has sent again, without those that turned out to have arrived.
@@ -52,7 +52,7 @@ pub(super) struct TcpInfo {
     pub is_timing_out: bool,
 }
 
-pub(super) struct SockDiag(OwnedFd);
+pub struct SockDiag(OwnedFd);
 
 impl SockDiag {
     pub fn open() -> io::Result<Self> {

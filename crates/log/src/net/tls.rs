@@ -146,9 +146,9 @@ pub struct Contact {
     /// What to show there.
     pub credentials: Credentials,
     /// The only cluster that it leads to. Clones share this, and the first to connect sets it.
-    pub(super) cluster_id: Arc<OnceLock<ClusterId>>,
+    pub(crate) cluster_id: Arc<OnceLock<ClusterId>>,
     /// Where its sessions have seen that cluster. Clones share this too.
-    pub(super) seen_at: AddressBook,
+    pub(crate) seen_at: AddressBook,
 }
 
 impl Contact {

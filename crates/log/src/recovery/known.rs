@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Recovery;
-use crate::store::LogEnd;
+use crate::position::LogEnd;
 use crate::{DiskId, NodeId, ShardId};
 
 /// The least time between two answers to a peer whose digest differs.
@@ -15,7 +15,7 @@ const ANSWER_TICKS: u64 = 5;
 
 /// The last recovery of each shard.
 #[derive(Default)]
-pub(crate) struct KnownRecoveries {
+pub struct KnownRecoveries {
     last: BTreeMap<ShardId, Recovery>,
     digest: u64,
     answered_ticks: BTreeMap<NodeId, u64>,
@@ -78,7 +78,7 @@ impl KnownRecoveries {
 impl Recovery {
     /// Whether it has given up a log that lacks it. The kept log may be too old to name that log's disk.
     /// A survivor's log is given up too if it has grown beyond what the operator was shown.
-    pub(crate) fn gives_up(&self, node: NodeId, disk: DiskId, end: LogEnd) -> bool {
+    pub fn gives_up(&self, node: NodeId, disk: DiskId, end: LogEnd) -> bool {
         let was_surveyed = self
             .survivors()
             .any(|it| (it.node, it.disk) == (node, disk) && end <= it.end.max(self.source.end));

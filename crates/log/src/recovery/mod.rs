@@ -22,13 +22,13 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use known::KnownRecoveries;
+use crate::position::LogEnd;
+use crate::validation::MAX_COUNT;
+use crate::{DiskId, NodeId, ShardId};
+
+pub use known::KnownRecoveries;
 pub use plan::{Obstacle, Plan, ShardPlan, UnplannedShard};
 pub use survey::{LogSurvey, Survey, is_stopped};
-
-use crate::store::LogEnd;
-use crate::vetting::MAX_COUNT;
-use crate::{DiskId, NodeId, ShardId};
 
 /// A checksum of all that a [`Plan`] depends on and would give up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,18 +89,18 @@ impl Recovery {
     }
 
     /// Where the snapshot stands. Its term has two entries, so it is *confirmed*, and any log that
-    /// reaches that term in another way is [of another history](crate::shard::Lineage).
-    pub(crate) fn end(&self) -> LogEnd {
+    /// reaches that term in another way is [of another history](crate::shard::TermHistory).
+    pub fn end(&self) -> LogEnd {
         LogEnd { term: self.term, index: self.source.end.index + 2 }
     }
 
     /// Of two recoveries, the one with the higher rank prevails.
-    pub(crate) fn rank(&self) -> (u64, PlanId) {
+    pub fn rank(&self) -> (u64, PlanId) {
         (self.at_ms, self.plan)
     }
 
     /// Whether a plan could have made it.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub fn is_sound(&self) -> bool {
         let nodes = BTreeSet::from_iter(self.survivors().map(|it| it.node).filter(|it| it.0 != 0));
         nodes.len() == self.survivors().count()
             && self.survivors().all(|it| it.end.term < self.term)

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use super::{LogSurvey, Order, PlanId, Recovery, Survey, Survivor, is_stopped};
-use crate::store::LogEnd;
+use crate::position::LogEnd;
 use crate::{DiskId, NodeId, Placement, ReplicaStatus, Role, ShardId, SliceRange, Topology};
 
 /// How far a recovery moves the term beyond every one that is known. The lost replicas may have held

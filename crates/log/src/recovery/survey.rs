@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Recovery, Survivor};
+use crate::position::LogEnd;
 use crate::shard::Disks;
-use crate::store::LogEnd;
 use crate::{NodeId, NodeStatus, ReplicaStatus, Role, ShardId, Topology};
 
 /// What one node says when it is surveyed.
@@ -27,24 +27,24 @@ pub struct Survey {
 /// One replica's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSurvey {
-    pub(crate) shard: ShardId,
-    pub(crate) survivor: Survivor,
+    pub shard: ShardId,
+    pub survivor: Survivor,
     /// False if its state or its slices may be wrong.
-    pub(crate) is_usable: bool,
+    pub is_usable: bool,
     /// Every group of voters that its log names, from the last entry that it applied on.
-    pub(crate) groups: Vec<Vec<NodeId>>,
+    pub groups: Vec<Vec<NodeId>>,
     /// The disks that count as of the end of its log.
-    pub(crate) disks: Disks,
+    pub disks: Disks,
     /// The furthest that it knows some log of the shard to have reached.
-    pub(crate) furthest_known: LogEnd,
+    pub furthest_known: LogEnd,
     /// Whether its log lacks an entry that the catalog says was committed.
-    pub(crate) lacks_commit_point: bool,
+    pub lacks_commit_point: bool,
     /// The indexes of the entries that it has not applied and cannot decode.
-    pub(crate) undecodable: Vec<u64>,
+    pub undecodable: Vec<u64>,
     /// The stamp of its last entry, in Unix time.
-    pub(crate) end_ms: u64,
+    pub end_ms: u64,
     /// The shard's time, as of the last entry that it applied.
-    pub(crate) logged_ms: u64,
+    pub logged_ms: u64,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

@@ -20,7 +20,7 @@ const MAX_LEASE_MS: u32 = 600_000;
 const COMMAND_STAMPS: u64 = 1 << 24;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Backups {
+pub struct Backups {
     active: Vec<Backup>,
     /// The trims that wait for a backup. Each is as far as holds allowed when it was asked for.
     deferred_trims: BTreeMap<Tag, Stamp>,
@@ -29,7 +29,7 @@ pub(crate) struct Backups {
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-pub(crate) struct Backup {
+pub struct Backup {
     id: BackupId,
     prepared: Stamp,
     /// By the shard's uptime.

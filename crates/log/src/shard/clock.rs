@@ -18,8 +18,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::vetting::LAST_STAMP;
-use crate::{Lead, Stamp};
+use crate::validation::LAST_STAMP;
+use crate::{ClockLead, Stamp};
 
 const MILLISECOND_NS: u64 = 1_000_000;
 const SECOND_NS: u64 = 1000 * MILLISECOND_NS;
@@ -52,7 +52,7 @@ const SLEW_DIVISOR: u64 = 10;
 
 /// What a leader's clocks showed when it made a proposal.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ClockReading {
+pub struct ClockReading {
     /// The wall clock of most of the shard's nodes.
     pub wall_ns: u64,
     /// The time since the leader's previous proposal. The first of a term has none.
@@ -129,7 +129,7 @@ impl fmt::Display for ClockNotice {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Clock {
+pub struct Clock {
     /// Goes back only when an operator accepts an earlier time.
     logged_ns: u64,
     uptime_ns: u64,
@@ -174,10 +174,10 @@ impl Clock {
     }
 
     /// How far the logged time and the wall clocks are ahead of the steady time.
-    pub fn lead(&self) -> Lead {
+    pub fn lead(&self) -> ClockLead {
         let seconds = |lead_ns: u64| u32::try_from(lead_ns / SECOND_NS).unwrap_or(u32::MAX);
         let logged_s = seconds(self.logged_ns.saturating_sub(self.steady_ns));
-        Lead { logged_s, wall_s: seconds(self.wall_lead_ns) }
+        ClockLead { logged_s, wall_s: seconds(self.wall_lead_ns) }
     }
 
     pub fn notice(&self) -> Option<ClockNotice> {

@@ -1,15 +1,15 @@
-//! Which disk counts for each of a shard's nodes. `replica/enrolment.rs` has the rules that use it.
+//! Which disk counts for each of a shard's nodes. `node/src/replica/rejoin/enrolment.rs` has the rules that use it.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::store::LogEnd;
+use crate::position::LogEnd;
 use crate::{DiskId, NodeId};
 
 /// A node stays listed after it has left the shard, so its disk is known if it is asked back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Disks(BTreeMap<NodeId, Enrolment>);
+pub struct Disks(BTreeMap<NodeId, Enrolment>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Enrolment {

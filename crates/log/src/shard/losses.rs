@@ -21,7 +21,7 @@ pub struct SliceRange {
 
 /// In ascending order.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Losses(Vec<SliceRange>);
+pub struct Losses(Vec<SliceRange>);
 
 impl Losses {
     /// Adds ranges, and forgets those that have been trimmed.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Members {
+pub struct Members {
     /// All who have a vote, in either of the [groups](Members::groups).
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
@@ -28,7 +28,7 @@ pub(crate) struct Members {
 
 /// One step. Quorums before and after a single step always overlap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Change {
+pub enum Change {
     AddLearner(NodeId),
     RemoveLearner(NodeId),
     /// Names the new voters, who are all members already.

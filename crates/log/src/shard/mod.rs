@@ -3,22 +3,22 @@
 //! Stamps, offsets and verdicts are all decided here, at apply time, so every replica reaches the
 //! same ones and a leader keeps no guesses about entries that may never commit.
 
-mod ages;
+mod apply_batch;
 mod backups;
-mod batch;
 mod clock;
 mod digest;
 mod disks;
-mod lineage;
 mod losses;
 mod members;
 mod moves;
 mod policy;
 mod producers;
 mod publish;
+mod record_age;
 mod recovery;
 mod snapshot;
 mod tags;
+mod term_history;
 mod ticks;
 mod writers;
 
@@ -27,35 +27,35 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
-use ages::Ages;
+use crate::recovery::Recovery;
+use crate::validation::{LAST_STAMP, MAX_COUNT};
+use crate::{
+    Answer, Append, Command, Counters, FieldSince, Moved, NodeId, Position, Refusal, ShardId,
+    ShardLimit, SliceMeta, Spaces, Stamp, Tag, Violation,
+};
+use apply_batch::ApplyBatch;
 use backups::Backups;
-use batch::Batch;
-pub(crate) use clock::{Clock, ClockReading};
-pub use clock::{ClockNotice, ClockSkew};
-pub(crate) use disks::Disks;
-pub(crate) use lineage::{Lineage, Outline, TermStart};
 use losses::Losses;
-pub use losses::SliceRange;
-pub(crate) use members::{Change, Members};
-use moves::GivenUp;
-pub use moves::Handover;
+use moves::AbortedMoves;
 use policy::Enforced;
-pub use producers::ProducerLimits;
 use producers::Producers;
-pub use snapshot::{RetainedTag, ShardSnapshot};
-pub(crate) use tags::Tags;
+use record_age::Ages;
 use writers::Writers;
 
-use crate::recovery::Recovery;
-use crate::vetting::{LAST_STAMP, MAX_COUNT};
-use crate::{
-    Answer, Append, Capacity, Command, Counters, FieldSince, Mark, Moved, NodeId, Position,
-    Refusal, ShardId, Spaces, Stamp, Tag, Violation,
-};
+pub use clock::{Clock, ClockReading};
+pub use clock::{ClockNotice, ClockSkew};
+pub use disks::Disks;
+pub use losses::SliceRange;
+pub use members::{Change, Members};
+pub use moves::MovedState;
+pub use producers::ProducerLimits;
+pub use snapshot::{RetainedTag, ShardSnapshot};
+pub(crate) use tags::Tags;
+pub use term_history::{TermHistory, TermStart, TermSummary};
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Proposal<B> {
+pub struct Proposal<B> {
     /// Its records are stamped above this: the leader's clock, or a frontier that it promised.
     pub floor: Stamp,
     /// The leader may promise frontiers up to here, because its successors will stamp above.
@@ -67,20 +67,20 @@ pub(crate) struct Proposal<B> {
 /// What applying an entry means for the store and for readers.
 struct Effects<'a> {
     /// The slices of the appends since any other command.
-    appended: Batch<'a>,
+    appended: ApplyBatch<'a>,
     /// Those of the record that was just published.
     stored: Vec<Stored<'a>>,
     /// None of them bears on a slice that was stored after it, so they can follow all of those.
     others: Vec<Effect>,
 }
 
-pub(crate) struct Stored<'a> {
+pub struct Stored<'a> {
     pub tag: Tag,
-    pub mark: Mark,
+    pub mark: SliceMeta,
     pub data: &'a [u8],
 }
 
-pub(crate) enum Effect {
+pub enum Effect {
     Trimmed(Tag, Stamp),
     Admitted(Tag, ShardId),
     Moved(Moved),
@@ -90,7 +90,7 @@ pub(crate) enum Effect {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ShardState {
+pub struct ShardState {
     /// The format by whose rules entries are applied, or zero for format 18. An entry in the log
     /// raises it, so every replica judges a tail that an older build wrote as that build did.
     #[serde(with = "FieldSince::<19>")]
@@ -109,7 +109,7 @@ pub(crate) struct ShardState {
     pub tags: Tags,
     writers: Writers,
     producers: Producers,
-    given_up: GivenUp,
+    given_up: AbortedMoves,
     pub counters: Counters,
     /// The indexes of the entries that nobody could decode, and that an operator had skipped.
     pub skipped: Vec<u64>,
@@ -118,7 +118,7 @@ pub(crate) struct ShardState {
     /// Whether the last entry's term has had a proposal.
     pub has_proposal_in_term: bool,
     enforced: Enforced,
-    pub lineage: Lineage,
+    pub lineage: TermHistory,
     pub losses: Losses,
     #[serde(with = "FieldSince::<19>")]
     pub backups: Backups,
@@ -142,13 +142,13 @@ impl ShardState {
             tags: Tags::default(),
             writers: Writers::default(),
             producers: Producers::default(),
-            given_up: GivenUp::default(),
+            given_up: AbortedMoves::default(),
             counters: Counters::default(),
             skipped: Vec::new(),
             digests: 0,
             has_proposal_in_term: false,
             enforced: Enforced::default(),
-            lineage: Lineage::default(),
+            lineage: TermHistory::default(),
             losses: Losses::default(),
             backups: Backups::default(),
             recoveries: Vec::new(),
@@ -211,13 +211,13 @@ impl ShardState {
         if self.producers.sweep(self.clock.uptime_ms(), self.clock.logged_ms(), retired)
             && self.producer_table_percent() == 100
         {
-            tracing::warn!(shard = %self.shard, "{}", Capacity::Producers);
+            tracing::warn!(shard = %self.shard, "{}", ShardLimit::Producers);
         }
         let run_len = |command: &Command<&[u8]>| match command {
             Command::Append(append) => append.run.len(),
             _ => 0,
         };
-        let appended = Batch::new(proposal.commands.iter().map(run_len).sum());
+        let appended = ApplyBatch::new(proposal.commands.iter().map(run_len).sum());
         let mut effects = Effects { appended, stored: Vec::new(), others: Vec::new() };
         if !self.backups.is_empty() {
             self.lapse_backups(&mut effects.others);
@@ -326,7 +326,7 @@ impl ShardState {
     fn append<'a>(
         &mut self,
         append: Append<&'a [u8]>,
-        batch: &mut Batch<'a>,
+        batch: &mut ApplyBatch<'a>,
     ) -> Result<Stamp, Refusal> {
         let first = self.last_stamp.max(append.after).plus(1);
         let records =
@@ -357,9 +357,16 @@ impl ShardState {
         declared_ms: u64,
         data: &'a [u8],
         effects: &mut Effects<'a>,
-    ) -> Mark {
+    ) -> SliceMeta {
         let (stamp, logged_ms, lead) = (self.last_stamp, self.clock.logged_ms(), self.clock.lead());
-        let mark = Mark { stamp, count, logged_ms, lead, peak_ms: declared_ms, ..Mark::default() };
+        let mark = SliceMeta {
+            stamp,
+            count,
+            logged_ms,
+            lead,
+            peak_ms: declared_ms,
+            ..SliceMeta::default()
+        };
         let mark = self.tags.extender(tag)(mark, data.len());
         self.counters.slices += 1;
         self.counters.bytes += data.len() as u64;

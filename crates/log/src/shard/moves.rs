@@ -23,7 +23,7 @@ use super::producers::MovedProducers;
 use super::tags::MovedTag;
 use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
-use crate::{Capacity, Command, Move, Moved, Position, Refusal, ShardId, Stamp, Tag, WriterId};
+use crate::{Command, Move, Moved, Position, Refusal, ShardId, ShardLimit, Stamp, Tag, WriterId};
 
 /// A shard remembers at most so many moved tags, and as many writers.
 const MAX_STAYS: usize = 100_000;
@@ -35,7 +35,7 @@ pub(super) const MAX_GIVEN_UP: usize = 1000;
 
 /// What a shard knew of the writers and tags that it has sealed: all of it, or the next piece.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Handover {
+pub struct MovedState {
     from: ShardId,
     /// Above all that the writers saved and the tags got there.
     pub(crate) stamp: Stamp,
@@ -48,7 +48,7 @@ pub struct Handover {
     rest: Option<(Move, (u64, u64))>,
 }
 
-impl Handover {
+impl MovedState {
     /// Where and how to ask for the next piece, once this one has been adopted.
     pub(crate) fn next_step(&self) -> Option<(ShardId, Command)> {
         let (what, first_producer) = self.rest.clone()?;
@@ -56,7 +56,7 @@ impl Handover {
     }
 
     /// How many writers, tags, holds and producers' windows it carries.
-    pub(crate) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
         let named = self.rest.as_ref().map_or(0, |(it, _)| it.writers.len() + it.tags.len());
         self.writers.len() + tags + self.producers.len() + named
@@ -71,9 +71,9 @@ impl Handover {
 
 /// The numbers of the moves that can no longer begin on a shard. None ever leaves it.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct GivenUp(BTreeSet<u64>);
+pub(super) struct AbortedMoves(BTreeSet<u64>);
 
-impl GivenUp {
+impl AbortedMoves {
     fn has(&self, number: u64) -> bool {
         self.0.contains(&number) || self.0.len() >= MAX_GIVEN_UP && Some(&number) < self.0.first()
     }
@@ -94,10 +94,10 @@ impl GivenUp {
 
 /// The writers, or the tags, that have come to a shard or left it. None comes twice.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Register<K: Eq + Hash>(FxHashMap<K, Stay>);
+pub(super) struct MoveTable<K: Eq + Hash>(FxHashMap<K, MoveRecord>);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Stay {
+pub(super) struct MoveRecord {
     pub from: Option<ShardId>,
     is_awaited: bool,
     /// The move that brings it, unless several have tried. Only that one can withdraw it.
@@ -106,7 +106,7 @@ pub(super) struct Stay {
     pub left: Option<(ShardId, Stamp)>,
 }
 
-impl Stay {
+impl MoveRecord {
     /// Whether it is here now.
     pub fn check(self) -> Result<(), Refusal> {
         match self.left {
@@ -121,15 +121,15 @@ impl Stay {
     }
 }
 
-impl<K: Eq + Hash> Default for Register<K> {
+impl<K: Eq + Hash> Default for MoveTable<K> {
     fn default() -> Self {
         Self(FxHashMap::default())
     }
 }
 
-impl<K: Copy + Eq + Hash> Register<K> {
+impl<K: Copy + Eq + Hash> MoveTable<K> {
     #[inline]
-    pub fn get(&self, key: K) -> Option<Stay> {
+    pub fn get(&self, key: K) -> Option<MoveRecord> {
         self.0.get(&key).copied()
     }
 
@@ -137,18 +137,18 @@ impl<K: Copy + Eq + Hash> Register<K> {
         self.0.retain(|key, _| !is_forgotten(key));
     }
 
-    fn all(&self, keys: &[K], holds: impl Fn(Stay) -> bool) -> bool {
+    fn all(&self, keys: &[K], holds: impl Fn(MoveRecord) -> bool) -> bool {
         keys.iter().all(|&key| self.get(key).is_some_and(&holds))
     }
 
     fn check_room(&self, keys: &[K]) -> Result<(), Refusal> {
         let new = keys.iter().filter(|key| !self.0.contains_key(key)).count();
-        (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::NoRoom(Capacity::Stays))
+        (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::NoRoom(ShardLimit::Stays))
     }
 
     fn expect(&mut self, key: K, from: ShardId, number: u64) {
         let (from, expected_by) = (Some(from), Some(number));
-        let new = Stay { from, is_awaited: true, expected_by, left: None };
+        let new = MoveRecord { from, is_awaited: true, expected_by, left: None };
         self.0.entry(key).or_insert(new).expected_by.take_if(|it| *it != number);
     }
 
@@ -181,7 +181,7 @@ impl ShardState {
         what
     }
 
-    fn is_so_of_all(&self, what: &Move, holds: impl Fn(Stay) -> bool) -> bool {
+    fn is_so_of_all(&self, what: &Move, holds: impl Fn(MoveRecord) -> bool) -> bool {
         self.writers.stays.all(&what.writers, &holds) && self.tags.stays.all(&what.tags, &holds)
     }
 
@@ -200,7 +200,7 @@ impl ShardState {
     fn check_arrival(&self, what: &Move) -> Result<(), Refusal> {
         let &Move { from, to, ref writers, ref tags, .. } = what;
         let is_welcome =
-            |stay: Option<Stay>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
+            |stay: Option<MoveRecord>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
         let is_possible = to == self.shard
             && from != to
             && writers
@@ -224,7 +224,7 @@ impl ShardState {
     fn check_departure(&self, what: &Move) -> Result<(), Refusal> {
         let &Move { from, to, ref writers, ref tags, .. } = what;
         let may_leave =
-            |stay: Option<Stay>, is_native| stay.map_or(is_native, |it| it.may_leave_for(to));
+            |stay: Option<MoveRecord>, is_native| stay.map_or(is_native, |it| it.may_leave_for(to));
         let is_possible = from == self.shard
             && from != to
             && writers.iter().all(|&it| may_leave(self.writers.stays.get(it), true))
@@ -236,7 +236,7 @@ impl ShardState {
         // What is sealed and cannot be adopted would wait for ever.
         let unsealed = tags.iter().filter(|&&tag| self.tags.moved(tag).is_none());
         let size: usize = unsealed.map(|&tag| 1 + self.tags.holds(tag).len()).sum();
-        (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::NoRoom(Capacity::Move))
+        (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::NoRoom(ShardLimit::Move))
     }
 
     /// Gives the piece of the handover that begins with this producer.
@@ -245,9 +245,9 @@ impl ShardState {
         what: Move,
         first_producer: (u64, u64),
         effects: &mut Effects,
-    ) -> Result<Handover, Refusal> {
+    ) -> Result<MovedState, Refusal> {
         let mut what = self.without_retired(what);
-        let has_left = |stay: Stay| stay.left.is_some_and(|(to, _)| to == what.to);
+        let has_left = |stay: MoveRecord| stay.left.is_some_and(|(to, _)| to == what.to);
         if !self.is_so_of_all(&what, has_left) {
             self.given_up.judge(what.number, self.check_departure(&what))?;
         }
@@ -266,7 +266,7 @@ impl ShardState {
         let (writers, tags) =
             if next_producer.is_some() { (&[][..], &[][..]) } else { (&writers[..], &tags[..]) };
         let position = Position { stamp, shard: from };
-        Ok(Handover {
+        Ok(MovedState {
             from,
             stamp,
             logged_ms: self.clock.logged_ms(),
@@ -277,8 +277,9 @@ impl ShardState {
         })
     }
 
-    pub(super) fn adopt(&mut self, handover: Handover, effects: &mut Effects) {
-        let Handover { from, stamp, logged_ms, mut writers, mut tags, producers, rest } = handover;
+    pub(super) fn adopt(&mut self, handover: MovedState, effects: &mut Effects) {
+        let MovedState { from, stamp, logged_ms, mut writers, mut tags, producers, rest } =
+            handover;
         if let Some((Move { mut tags, .. }, _)) = rest {
             // A tag that has arrived may have been written since, so a late piece must not touch it.
             tags.retain(|&tag| self.tags.stays.is_awaited(tag, from));

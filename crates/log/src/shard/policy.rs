@@ -1,9 +1,9 @@
-//! The commands that delete, and the [`Policy`] that says who may still give them.
+//! The commands that delete, and the [`CatalogPolicy`] that says who may still give them.
 
 use serde::{Deserialize, Serialize};
 
 use super::{Effect, Effects, ShardState};
-use crate::{Policy, Refusal, Spaces, Stamp, Tag};
+use crate::{CatalogPolicy, Refusal, Spaces, Stamp, Tag};
 
 /// What a shard keeps of its latest policy, apart from what that retired.
 #[derive(Default, Serialize, Deserialize)]
@@ -19,8 +19,12 @@ impl Enforced {
 }
 
 impl ShardState {
-    pub(super) fn enforce(&mut self, policy: Policy, effects: &mut Effects) -> Result<(), Refusal> {
-        let Policy { version, retired, retired_writers, closed } = policy;
+    pub(super) fn enforce(
+        &mut self,
+        policy: CatalogPolicy,
+        effects: &mut Effects,
+    ) -> Result<(), Refusal> {
+        let CatalogPolicy { version, retired, retired_writers, closed } = policy;
         self.enforced.check_version(version)?;
         self.writers.retire(&retired_writers)?;
         if !retired.ranges().is_empty() {

@@ -5,18 +5,18 @@ use rustc_hash::FxHashSet;
 
 use super::producers::{Producers, Verdict};
 use super::{Effects, ShardState};
-use crate::{Item, Published, Refusal};
+use crate::{PublishItem, Published, Refusal};
 
 impl ShardState {
     pub(super) fn publish<'a>(
         &mut self,
-        items: Vec<Item<&'a [u8]>>,
+        items: Vec<PublishItem<&'a [u8]>>,
         effects: &mut Effects<'a>,
     ) -> Vec<Result<Published, Refusal>> {
         self.begin_record();
         let (mut producers, mut sent_back) =
             (std::mem::take(&mut self.producers), FxHashSet::default());
-        let publish = |item: Item<&'a [u8]>| {
+        let publish = |item: PublishItem<&'a [u8]>| {
             producers.limit_windows(self.tags.retired());
             match item.parts[..] {
                 _ if item.tag.is_shared() => Err(Refusal::ForeignTag(item.tag)),
@@ -62,7 +62,7 @@ impl ShardState {
     #[inline]
     fn settle<'a>(
         &mut self,
-        item: &Item<&'a [u8]>,
+        item: &PublishItem<&'a [u8]>,
         verdict: Result<Verdict, Refusal>,
         effects: &mut Effects<'a>,
     ) -> Result<Published, Refusal> {
@@ -89,7 +89,7 @@ impl ShardState {
     }
 
     /// If an item of several parts can be stored, remembers them all as stored at its tag's end.
-    fn admit_merged(&self, item: &Item<&[u8]>, producers: &mut Producers) -> bool {
+    fn admit_merged(&self, item: &PublishItem<&[u8]>, producers: &mut Producers) -> bool {
         let at =
             Published { offset: self.tags.end_offset(item.tag), logged_ms: self.clock.logged_ms() };
         self.check_item(item).is_ok()
@@ -101,7 +101,7 @@ impl ShardState {
     }
 
     /// All that can be said against an item that is not a retry, but for its serials.
-    fn check_item(&self, item: &Item<&[u8]>) -> Result<(), Refusal> {
+    fn check_item(&self, item: &PublishItem<&[u8]>) -> Result<(), Refusal> {
         self.tags.check_write(item.tag, self.shard)?;
         match (item.is_repeat, self.clock.skew()) {
             (true, _) => Err(Refusal::Forbidden),
@@ -114,7 +114,11 @@ impl ShardState {
         }
     }
 
-    fn store_item<'a>(&mut self, item: &Item<&'a [u8]>, effects: &mut Effects<'a>) -> Published {
+    fn store_item<'a>(
+        &mut self,
+        item: &PublishItem<&'a [u8]>,
+        effects: &mut Effects<'a>,
+    ) -> Published {
         // A record has at most one slice for each tag.
         if self.tags.last_stamp(item.tag) == self.last_stamp {
             self.begin_record();

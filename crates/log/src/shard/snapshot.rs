@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 
-use super::{Backups, Disks, Lineage, Members, ShardState, SliceRange, TermStart};
-use crate::store::{Checkpoint, LogEnd};
+use super::{Backups, Disks, Members, ShardState, SliceRange, TermHistory, TermStart};
+use crate::position::{LogEnd, StoredSnapshot};
 use crate::{
-    Mark, OffsetGaps, Placement, Position, ShardId, Slice, Stamp, Tag, TagInfo, WriterId, format,
+    OffsetGaps, Placement, Position, ShardId, Slice, SliceMeta, Stamp, Tag, TagInfo, WriterId,
+    format,
 };
 
 /// Where a restored shard's Raft log begins. Since that is after index 0, a replica that has lost its
@@ -14,7 +15,7 @@ const RESTORED_END: LogEnd = LogEnd { term: 1, index: 1 };
 
 /// All that a shard knew at one moment, but for its slices: its tags' ends, trim points and holds, its
 /// writers' fences, its producers' sequence numbers, its moves and its clock.
-pub struct ShardSnapshot(pub(crate) ShardState);
+pub struct ShardSnapshot(pub ShardState);
 
 /// The slices of one tag that a [`ShardSnapshot`] retains.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +25,7 @@ pub struct RetainedTag {
     /// They are all above this stamp.
     pub trimmed: Stamp,
     /// The last of them.
-    pub last: Mark,
+    pub last: SliceMeta,
     /// The sum of the lengths of all the tag's slices, trimmed ones too.
     pub total_bytes: u64,
     /// The offset at which the tag began on this shard.
@@ -37,7 +38,7 @@ pub struct RetainedTag {
 impl RetainedTag {
     /// Whether the slice at `next` can come right after that at `previous`, or be the first if there
     /// is none.
-    pub fn may_follow(&self, previous: Option<Mark>, next: Mark) -> bool {
+    pub fn may_follow(&self, previous: Option<SliceMeta>, next: SliceMeta) -> bool {
         let after = previous.map_or(self.trimmed, |previous| previous.stamp);
         let start = (self.trimmed == Stamp::ZERO).then_some(self.arrival_offset);
         let offset = previous.map(|previous| previous.end_offset()).or(start);
@@ -47,7 +48,7 @@ impl RetainedTag {
     }
 
     /// Whether nothing is missing if the slice at `mark` is the last that can be read.
-    pub fn may_end_with(&self, mark: Option<Mark>) -> bool {
+    pub fn may_end_with(&self, mark: Option<SliceMeta>) -> bool {
         mark == Some(self.last) || self.has_lost(self.last.stamp.previous(), self.last.stamp)
     }
 
@@ -72,7 +73,7 @@ impl ShardSnapshot {
         self.0.shard
     }
 
-    /// The shard's [time](Mark::logged_ms).
+    /// The shard's [time](SliceMeta::logged_ms).
     pub fn logged_ms(&self) -> u64 {
         self.0.clock.logged_ms()
     }
@@ -87,7 +88,7 @@ impl ShardSnapshot {
         self.0.last_stamp.max(self.0.ceiling)
     }
 
-    /// The version of the last [`Policy`](crate::Policy) that the shard has taken.
+    /// The version of the last [`Policy`](crate::CatalogPolicy) that the shard has taken.
     pub fn policy_version(&self) -> u64 {
         self.0.enforced.version
     }
@@ -137,7 +138,7 @@ impl ShardSnapshot {
         let state = &mut self.0;
         state.members = Members::new(&placement.founders);
         state.disks = Disks::declared(&placement.disks);
-        (state.lineage, state.backups) = (Lineage::default(), Backups::default());
+        (state.lineage, state.backups) = (TermHistory::default(), Backups::default());
         let LogEnd { term, index } = RESTORED_END;
         state.lineage.push(TermStart { term, index, id: Some(0) });
         state.skipped.clear();
@@ -157,14 +158,15 @@ impl ShardSnapshot {
         }
         state.tags.trim(tag, Stamp::MAX);
         let (stamp, shard, logged_ms) = (state.next_stamp(), state.shard, state.clock.logged_ms());
-        let mark = Mark { stamp, count: 1, logged_ms, peak_ms: logged_ms, ..Mark::default() };
+        let mark =
+            SliceMeta { stamp, count: 1, logged_ms, peak_ms: logged_ms, ..SliceMeta::default() };
         let mark = state.tags.extender(tag)(mark, data.len());
         state.writers.record(writer, stamp, Position { stamp, shard });
         Some(Slice { tag, shard, mark, data })
     }
 
     /// The start of a Raft log, once the state has been [restarted](ShardSnapshot::restart).
-    pub(crate) fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { end: RESTORED_END, state: self.encode() }
+    pub fn checkpoint(&self) -> StoredSnapshot {
+        StoredSnapshot { end: RESTORED_END, state: self.encode() }
     }
 }

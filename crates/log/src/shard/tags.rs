@@ -4,11 +4,11 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::moves::Register;
+use super::moves::MoveTable;
 use crate::format::FieldSince;
-use crate::vetting::MAX_COUNT;
+use crate::validation::MAX_COUNT;
 use crate::{
-    Capacity, HolderId, Mark, Moved, OffsetGaps, Refusal, Seek, ShardId, Spaces, Stamp, Tag,
+    HolderId, Moved, OffsetGaps, Refusal, Seek, ShardId, ShardLimit, SliceMeta, Spaces, Stamp, Tag,
     TagInfo,
 };
 
@@ -20,9 +20,9 @@ const MAX_TIES: usize = 2_000_000;
 const MAX_HOLDS_OF_TAG: usize = 20_000;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Tags {
+pub struct Tags {
     states: FxHashMap<Tag, TagState>,
-    pub(super) stays: Register<Tag>,
+    pub(super) stays: MoveTable<Tag>,
     /// How many holds and guests there are.
     ties: usize,
     retired: Spaces,
@@ -38,7 +38,7 @@ pub(crate) struct Tags {
 #[repr(C)]
 struct TagState {
     /// All zeros while the tag has had no slice.
-    last: Mark,
+    last: SliceMeta,
     total_bytes: u64,
     /// On a guest: it was admitted, and stamps above that admission.
     joined: bool,
@@ -70,7 +70,7 @@ impl TagState {
 /// What a tag takes along to its next home.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct MovedTag {
-    last: Mark,
+    last: SliceMeta,
     total_bytes: u64,
     pub holds: Vec<(HolderId, Stamp)>,
     #[serde(with = "FieldSince::<19>")]
@@ -213,7 +213,7 @@ impl Tags {
     pub fn describe_all(&self, tags: &[Tag], shard: ShardId) -> Result<Vec<TagInfo>, Refusal> {
         let ties: usize =
             tags.iter().filter_map(|it| self.states.get(it)).map(TagState::ties).sum();
-        (ties <= MAX_TIES).then_some(()).ok_or(Refusal::NoRoom(Capacity::Answer))?;
+        (ties <= MAX_TIES).then_some(()).ok_or(Refusal::NoRoom(ShardLimit::Answer))?;
         Ok(tags.iter().map(|&tag| self.describe(tag, shard)).collect())
     }
 
@@ -232,7 +232,7 @@ impl Tags {
     #[inline]
     pub(super) fn check_room(&self, tag: Tag) -> Result<(), Refusal> {
         let has_room = self.room() > 0 || self.states.contains_key(&tag);
-        has_room.then_some(()).ok_or(Refusal::NoRoom(Capacity::Tags))
+        has_room.then_some(()).ok_or(Refusal::NoRoom(ShardLimit::Tags))
     }
 
     /// Raising a hold that is there is always allowed, since that is what lets data go.
@@ -248,7 +248,7 @@ impl Tags {
         for same in tags.chunk_by(Tag::eq) {
             self.check_room(same[0])?;
             if of(same[0]).len() + same.len() > MAX_HOLDS_OF_TAG {
-                return Err(Refusal::NoRoom(Capacity::HoldsOfTag));
+                return Err(Refusal::NoRoom(ShardLimit::HoldsOfTag));
             }
         }
         self.check_room_for_ties(tags.len())
@@ -263,7 +263,7 @@ impl Tags {
     fn check_room_for_ties(&self, new: usize) -> Result<(), Refusal> {
         (new == 0 || self.ties + new <= MAX_TIES)
             .then_some(())
-            .ok_or(Refusal::NoRoom(Capacity::Ties))
+            .ok_or(Refusal::NoRoom(ShardLimit::Ties))
     }
 
     #[inline(always)]
@@ -271,7 +271,7 @@ impl Tags {
         if self.retired.has(tag) {
             return Err(Refusal::Retired(tag));
         } else if self.states.get(&tag).is_some_and(TagState::is_used_up) {
-            return Err(Refusal::NoRoom(Capacity::Offsets));
+            return Err(Refusal::NoRoom(ShardLimit::Offsets));
         } else if let Some(stay) = self.stays.get(tag) {
             return stay.check();
         } else if tag.anchor() == shard {
@@ -284,7 +284,7 @@ impl Tags {
     /// A function that adds a slice of some length to the tag, and fills in its mark's running
     /// figures.
     #[inline(always)]
-    pub(super) fn extender(&mut self, tag: Tag) -> impl FnMut(Mark, usize) -> Mark {
+    pub(super) fn extender(&mut self, tag: Tag) -> impl FnMut(SliceMeta, usize) -> SliceMeta {
         let floor = self.floor_of(tag);
         let state = self.states.entry(tag).or_default();
         if state.last.end_offset() < floor {
@@ -292,7 +292,7 @@ impl Tags {
         }
         let mut offset = state.gaps.skip(state.last.end_offset());
         move |mark, len| {
-            let mark = Mark {
+            let mark = SliceMeta {
                 offset,
                 peak_ms: state.last.peak_ms.max(mark.peak_ms),
                 bytes_before: state.total_bytes,
@@ -337,7 +337,7 @@ impl Tags {
     pub(super) fn retire(&mut self, spaces: &Spaces, stamp: Stamp) -> Result<(), Refusal> {
         let retired = self.retired.union(spaces);
         if retired.ranges().len() > MAX_TAGS {
-            return Err(Refusal::NoRoom(Capacity::Retirements));
+            return Err(Refusal::NoRoom(ShardLimit::Retirements));
         } else if retired != self.retired {
             (self.retired, self.retired_through) = (retired, stamp);
         }
@@ -405,7 +405,8 @@ mod tests {
     fn a_write_after_a_forged_handover_leaves_a_state_that_replicas_load() {
         let (shard, mut tags) = (ShardId(1), Tags::default());
         let tag = Tag::local(shard, 100, 0);
-        let last = Mark { stamp: Stamp(1), offset: MAX_COUNT - 1, count: 1, ..Mark::default() };
+        let last =
+            SliceMeta { stamp: Stamp(1), offset: MAX_COUNT - 1, count: 1, ..SliceMeta::default() };
         let moved =
             MovedTag { last, total_bytes: 0, holds: Vec::new(), gaps: OffsetGaps::default() };
         if moved.is_sound(Stamp(2)) {
@@ -413,7 +414,7 @@ mod tests {
         }
         assert!(tags.is_sound(Stamp(2)));
         if tags.check_write(tag, shard).is_ok() {
-            tags.extender(tag)(Mark { stamp: Stamp(3), count: 1, ..Mark::default() }, 1);
+            tags.extender(tag)(SliceMeta { stamp: Stamp(3), count: 1, ..SliceMeta::default() }, 1);
         }
         assert!(tags.is_sound(Stamp(3)), "no replica could start from this state");
     }
@@ -422,7 +423,10 @@ mod tests {
     fn offsets_count_as_expired_only_once_their_trim_has_been_made() {
         let (tag, mut tags) = (Tag::local(ShardId(1), 100, 0), Tags::default());
         for stamp in 1..=9 {
-            tags.extender(tag)(Mark { stamp: Stamp(stamp), count: 10, ..Mark::default() }, 1);
+            tags.extender(tag)(
+                SliceMeta { stamp: Stamp(stamp), count: 10, ..SliceMeta::default() },
+                1,
+            );
         }
         tags.hold(tag, HolderId(1), Stamp(5));
         let mut expire = |through, offset| {

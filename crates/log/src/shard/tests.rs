@@ -4,8 +4,7 @@ mod backups;
 mod gaps;
 
 use super::*;
-use crate::Item;
-use crate::{Capacity, Fence, HolderId, Move, Record, Serial, WriterId};
+use crate::{Fence, HolderId, Move, ProducerSequence, PublishItem, Record, ShardLimit, WriterId};
 
 const HERE: ShardId = ShardId(1);
 const LOCAL: Tag = Tag::local(HERE, 100, 0);
@@ -14,7 +13,7 @@ const WRITER: WriterId = WriterId(7 << 32);
 
 struct Shard {
     state: ShardState,
-    stored: Vec<(Tag, Mark)>,
+    stored: Vec<(Tag, SliceMeta)>,
 }
 
 impl Shard {
@@ -64,12 +63,12 @@ impl Shard {
     }
 
     fn publish(&mut self, epoch: u16, first: u32, count: u32) -> Result<u64, Refusal> {
-        self.publish_as(Serial { source: 1, epoch, first, owner: 0 }, count)
+        self.publish_as(ProducerSequence { source: 1, epoch, first, owner: 0 }, count)
     }
 
-    fn publish_as(&mut self, serial: Serial, count: u32) -> Result<u64, Refusal> {
+    fn publish_as(&mut self, serial: ProducerSequence, count: u32) -> Result<u64, Refusal> {
         let serial = Some(serial);
-        match self.run(Command::Publish(vec![Item::new(LOCAL, count, serial, &b"x"[..])]))? {
+        match self.run(Command::Publish(vec![PublishItem::new(LOCAL, count, serial, &b"x"[..])]))? {
             Answer::Published(fates) => fates[0].map(|at| at.offset),
             other => panic!("{other:?}"),
         }
@@ -221,7 +220,7 @@ fn a_shard_that_is_full_of_tags_has_room_again_once_they_are_retired() {
         Command::Hold(tags.map(|tag| (HolderId(1), tag, Stamp::ZERO)).collect())
     };
     (200..205).for_each(|space| assert_eq!(shard.run(hold(space)), Ok(Answer::Done)));
-    assert_eq!(shard.run(hold(205)), Err(Refusal::NoRoom(Capacity::Tags)));
+    assert_eq!(shard.run(hold(205)), Err(Refusal::NoRoom(ShardLimit::Tags)));
     (200..205).for_each(|space| assert_eq!(shard.run(retire(space..space + 1)), Ok(Answer::Done)));
     // A late hold must not bring them back.
     shard.run(hold(200)).unwrap();
@@ -261,11 +260,11 @@ fn holds_and_guests_are_limited_but_a_hold_can_always_be_raised() {
         let tag = Tag::local(HERE, 100, index);
         Command::Hold(holders.map(|it| (HolderId(it), tag, Stamp(stamp))).collect())
     };
-    assert_eq!(shard.run(hold(0, 0..20_001, 1)), Err(Refusal::NoRoom(Capacity::HoldsOfTag)));
+    assert_eq!(shard.run(hold(0, 0..20_001, 1)), Err(Refusal::NoRoom(ShardLimit::HoldsOfTag)));
     (0..100).for_each(|index| assert_eq!(shard.run(hold(index, 0..20_000, 1)), Ok(Answer::Done)));
     let admit = || Command::Admit { guest: ShardId(2), tags: vec![Tag::shared(HERE, 101, 0)] };
-    assert_eq!(shard.run(hold(100, 0..1, 1)), Err(Refusal::NoRoom(Capacity::Ties)));
-    assert_eq!(shard.run(admit()), Err(Refusal::NoRoom(Capacity::Ties)));
+    assert_eq!(shard.run(hold(100, 0..1, 1)), Err(Refusal::NoRoom(ShardLimit::Ties)));
+    assert_eq!(shard.run(admit()), Err(Refusal::NoRoom(ShardLimit::Ties)));
     assert_eq!(shard.run(hold(0, 0..1, 2)), Ok(Answer::Done));
     shard.run(Command::Release(vec![(HolderId(0), LOCAL)])).unwrap();
     assert!(shard.run(admit()).is_ok());
@@ -295,7 +294,7 @@ fn a_move_that_found_no_room_stays_refused_when_there_is_some() {
         let tags = (0..50_000).map(|index| Tag::local(HERE, space, index));
         shard.run(Command::Hold(tags.map(|it| (HolderId(1), it, Stamp::ZERO)).collect())).unwrap();
     }
-    assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::NoRoom(Capacity::Tags)));
+    assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::NoRoom(ShardLimit::Tags)));
     shard.run(retire(200..205)).unwrap();
     assert_eq!(shard.run(arrival(1, tag)), Err(Refusal::GivenUp));
     assert_eq!(shard.run(arrival(2, tag)), Ok(Answer::Done));
@@ -349,8 +348,9 @@ fn an_input_whose_producers_clock_is_far_ahead_is_refused_until_the_log_has_caug
     const HOUR_MS: u64 = 3_600_000;
     let mut shard = Shard::new();
     let mut publish = |proposal, source, time_ms, is_input| {
-        let serial = Some(Serial { source, epoch: 0, first: 0, owner: 0 });
-        let item = Item { time_ms, is_input, ..Item::new(LOCAL, 1, serial, &b"x"[..]) };
+        let serial = Some(ProducerSequence { source, epoch: 0, first: 0, owner: 0 });
+        let item =
+            PublishItem { time_ms, is_input, ..PublishItem::new(LOCAL, 1, serial, &b"x"[..]) };
         let commands = vec![Command::Publish(vec![item])];
         match &shard.propose(Proposal { commands, ..proposal })[0] {
             Ok(Answer::Published(fates)) => {
@@ -375,7 +375,7 @@ fn a_policy_refuses_older_expiries_and_policies_and_closes_a_space_to_all_but_wr
     let mut shard = Shard::new();
     let enforce = |version, closed: &[Tag]| {
         let closed = Vec::from_iter(closed.iter().map(|it| it.space()..it.space() + 1)).into();
-        Command::Enforce(crate::Policy { version, closed, ..Default::default() }.into())
+        Command::Enforce(crate::CatalogPolicy { version, closed, ..Default::default() }.into())
     };
     let expire = |version| Command::Expire { version, trims: vec![(LOCAL, Stamp::MAX, 0)] };
     shard.publish(0, 0, 1).unwrap();

@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::moves::{Register, Stay};
+use super::moves::{MoveRecord, MoveTable};
 use crate::command::RUNS_IN_FLIGHT;
-use crate::vetting::MAX_COUNT;
+use crate::validation::MAX_COUNT;
 use crate::{
-    Append, Capacity, ColdStart, Counters, Fence, Position, Refusal, Spaces, Stamp, WriterId,
+    Append, ColdStart, Counters, Fence, Position, Refusal, ShardLimit, Spaces, Stamp, WriterId,
 };
 
 /// Beyond this many writers, the idler half of those without a claim is forgotten.
@@ -22,7 +22,7 @@ pub(super) struct Writers {
     /// The highest instance of any forgotten writer. Unknown writers count on from here, so that
     /// a forgotten one's zombie cannot pass for its successor.
     forgotten_instance: u64,
-    pub stays: Register<WriterId>,
+    pub stays: MoveTable<WriterId>,
     retired: Spaces,
     last_cold_start: Option<LastColdStart>,
 }
@@ -66,7 +66,7 @@ impl Writers {
     pub fn retire(&mut self, spaces: &Spaces) -> Result<(), Refusal> {
         let retired = self.retired.union(spaces);
         if retired.ranges().len() > MAX_WRITERS {
-            return Err(Refusal::NoRoom(Capacity::Retirements));
+            return Err(Refusal::NoRoom(ShardLimit::Retirements));
         }
         self.retired = retired;
         self.writers.retain(|id, _| !spaces.contains(id.space()));
@@ -85,7 +85,7 @@ impl Writers {
         if self.is_retired(id) {
             return Err(Refusal::Replaced);
         }
-        self.stays.get(id).map_or(Ok(()), Stay::check)?;
+        self.stays.get(id).map_or(Ok(()), MoveRecord::check)?;
         if self.writers.len() >= MAX_WRITERS {
             self.forget_idle();
         }
@@ -129,7 +129,7 @@ impl Writers {
         run: &Append<B>,
         counters: &mut Counters,
     ) -> Result<Option<Stamp>, Refusal> {
-        let is_here = self.stays.get(run.writer).map_or(Ok(()), Stay::check);
+        let is_here = self.stays.get(run.writer).map_or(Ok(()), MoveRecord::check);
         let is_current = |it: &&Writer| (it.fence.instance, it.token) == (run.instance, run.token);
         let Some(writer) = self.writers.get(&run.writer).filter(is_current) else {
             is_here?;

@@ -8,8 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use tagline_control::default_shards;
-use tagline_sim::{Bug, Coverage, Crowd, Fleet, Subject, Trial, Verbosity};
+use tagline_controller::default_shards;
+use tagline_sim::{Bug, Coverage, LargeCluster, PacketCost, SeededRun, Subject, Verbosity};
 
 /// Runs Tagline's cores under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -80,7 +80,7 @@ fn main() -> ExitCode {
             let run = |seed| {
                 (
                     seed,
-                    Trial { seed, subject: args.subject, bug: args.bug, verbosity: args.show }
+                    SeededRun { seed, subject: args.subject, bug: args.bug, verbosity: args.show }
                         .run(),
                 )
             };
@@ -103,7 +103,7 @@ fn main() -> ExitCode {
 
 fn count_crowds(sizes: &[u32], seed: u64) -> ExitCode {
     for &workers in sizes {
-        match (Crowd { workers, seed }).run() {
+        match (LargeCluster { workers, seed }).run() {
             Ok(needs) => println!("{workers} workers, seed {seed}: {needs}"),
             Err(breach) => {
                 println!("{workers} workers, seed {seed} FAILED {breach}");
@@ -117,7 +117,7 @@ fn count_crowds(sizes: &[u32], seed: u64) -> ExitCode {
 fn count_packets(args: &Args, seed: u64) -> ExitCode {
     for &machines in &args.machines {
         let shards = args.shards.unwrap_or(default_shards(machines as usize));
-        let fleet = Fleet {
+        let fleet = PacketCost {
             machines,
             shards,
             events_per_machine: args.rate,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tagline_log::{Command, Mark, Operation, Position, ShardId, Slice, Spaces, Stamp, Tag};
+use tagline_log::{Command, Operation, Position, ShardId, Slice, SliceMeta, Spaces, Stamp, Tag};
 
 use crate::history::{Call, Read};
 use crate::{Fate, History, ReadId, RecordId};
@@ -18,7 +18,7 @@ pub(super) struct Evidence<'a> {
     /// The slices that those records must have.
     pub lanes: BTreeMap<Lane, BTreeMap<Stamp, RecordId>>,
     /// Each slice's mark as it was first read.
-    pub marks: BTreeMap<Lane, BTreeMap<Stamp, Mark>>,
+    pub marks: BTreeMap<Lane, BTreeMap<Stamp, SliceMeta>>,
     /// Every trim that was asked for, and when.
     trims: BTreeMap<Lane, Vec<(Duration, Stamp)>>,
     retirements: Vec<(&'a Spaces, &'a Call)>,

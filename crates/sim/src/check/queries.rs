@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_log::{Answer, Mark, Operation, Query, Seek, Stamp};
+use tagline_log::{Answer, Operation, Query, Seek, SliceMeta, Stamp};
 
 use super::agreement::is_genuine;
 use super::evidence::Lane;
@@ -51,7 +51,7 @@ struct Question<'a> {
 }
 
 impl Question<'_> {
-    fn ends_at(&self, last: Option<Mark>) -> Verdict {
+    fn ends_at(&self, last: Option<SliceMeta>) -> Verdict {
         self.agrees(last)?;
         let is_forgotten = last.is_none() && self.evidence.may_be_retired_by(self.lane, self.at);
         let due = self.due().next_back().filter(|_| !is_forgotten);
@@ -59,7 +59,7 @@ impl Question<'_> {
         Ok(())
     }
 
-    fn finds(&self, seek: Seek, found: Option<Mark>) -> Verdict {
+    fn finds(&self, seek: Seek, found: Option<SliceMeta>) -> Verdict {
         self.agrees(found)?;
         require!(found.is_none_or(|it| seek.is_met_by(&it)), "{found:?} does not meet {seek:?}");
         let trimmable = self.evidence.trimmable_by(self.lane, self.at);
@@ -73,7 +73,7 @@ impl Question<'_> {
         Ok(())
     }
 
-    fn agrees(&self, told: Option<Mark>) -> Verdict {
+    fn agrees(&self, told: Option<SliceMeta>) -> Verdict {
         let read = told.and_then(|mark| self.mark(mark.stamp));
         require!(read.is_none() || read == told, "{told:?} was read as {read:?}");
         Ok(())
@@ -89,7 +89,7 @@ impl Question<'_> {
         })
     }
 
-    fn mark(&self, stamp: Stamp) -> Option<Mark> {
+    fn mark(&self, stamp: Stamp) -> Option<SliceMeta> {
         self.evidence.marks.get(&self.lane)?.get(&stamp).copied()
     }
 }

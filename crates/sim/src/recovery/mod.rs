@@ -12,14 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tagline_log::recovery::{Plan, Progress};
-use tagline_log::store::DiskSnapshot;
 use tagline_log::{NodeId, ShardId};
+use tagline_store::DiskSnapshot;
 
 use self::check::Allowance;
-use crate::audit::{expect, is_level};
+use crate::final_check::{expect, is_level};
 use crate::workload::Workload;
 use crate::{
-    Breach, ClientId, Operator, Party, RecoverCommand, SharedHistory, Stop, World, audit, ms,
+    Breach, ClientId, Endpoint, Operator, RecoverCommand, SharedHistory, Stop, World, audit, ms,
 };
 
 /// What the disaster does to one node.
@@ -93,8 +93,8 @@ fn start_empty(world: &mut World, node: NodeId) {
 }
 
 fn separate(world: &mut World, far: &[NodeId]) {
-    for near in world.nodes().filter(|node| !far.contains(node)).map(Party::Node) {
-        for far in far.iter().copied().map(Party::Node) {
+    for near in world.nodes().filter(|node| !far.contains(node)).map(Endpoint::Node) {
+        for far in far.iter().copied().map(Endpoint::Node) {
             world.cut(near, far);
             world.cut(far, near);
         }

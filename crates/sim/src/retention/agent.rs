@@ -9,16 +9,17 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tagline_control::protocol::{Reply, Request, decode, encode};
-use tagline_control::retention::{Cluster, Sizes, Trimmer};
-use tagline_control::{CATALOG_TAG, Catalog};
+use tagline_controller::retention::{Cluster, Sizes, Trimmer};
 use tagline_log::protocol::{self as log, Response};
 use tagline_log::{
-    Answer, CallId, ConnectionId, Event, Failure, NodeId, Operation, ReadKey, ReadSpec,
-    ReplicaStatus, Session, ShardId, Tag, TagInfo, Topology,
+    Answer, CallId, Event, Failure, NodeId, Operation, ReadKey, ReadSpec, ReplicaStatus, Session,
+    ShardId, Tag, TagInfo, Topology,
 };
+use tagline_metadata::protocol::{Reply, Request, decode, encode};
+use tagline_metadata::{CATALOG_TAG, Catalog};
+use tagline_node::ConnectionId;
 
-use crate::{Program, Visit, ms};
+use crate::{ClientContext, Program, ms};
 
 /// Shorter than the real one, so that a run has many.
 const ROUND: Duration = ms(200);
@@ -143,8 +144,8 @@ impl Program for Agent {
         false
     }
 
-    fn receive(&mut self, now: Duration, visit: Visit) {
-        if let Visit::Question(connection, id, body) = visit
+    fn receive(&mut self, now: Duration, visit: ClientContext) {
+        if let ClientContext::Question(connection, id, body) = visit
             && let Some(Request::Sizes(report)) = decode(&body)
         {
             let reply = encode(&Reply::Budgets(self.sizes.handle_report(now, report)));

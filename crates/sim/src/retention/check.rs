@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use tagline_control::{Catalog, Stream};
 use tagline_log::Tag;
+use tagline_metadata::{Catalog, Stream};
 
 use super::controller::Edited;
 use super::writer::{Kept, RECORD_BYTES, Target, Write};

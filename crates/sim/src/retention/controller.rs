@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_control::controller::{Asker, Controller};
-use tagline_control::protocol::Reply;
-use tagline_control::{CATALOG_TAG, Catalog, Edit};
+use tagline_controller::{Asker, Controller};
 use tagline_log::{
     CallId, Command, Event, Record, Session, ShardId, Topology, WriterId, WriterKey, WriterSpec,
 };
+use tagline_metadata::protocol::Reply;
+use tagline_metadata::{CATALOG_TAG, Catalog, Edit};
 
 use crate::Program;
 

@@ -11,12 +11,13 @@ mod writer;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tagline_control::{
-    Access, Catalog, Code, Edit, Limit, Plan, Priority, Release, Settings, StreamUse, TaskPlan,
-};
 use tagline_log::{NodeId, Role};
+use tagline_metadata::{
+    Access, Catalog, CodeVersion, Edit, Limit, Plan, Priority, Release, Settings, StreamUse,
+    TaskPlan,
+};
 
-use crate::audit::expect;
+use crate::final_check::expect;
 use crate::nemesis::Nemesis;
 use crate::{Breach, ClientId, World, ms};
 use agent::Agent;
@@ -141,7 +142,7 @@ fn start_job(catalog: &Catalog) -> Edit {
     };
     let plan = Plan {
         name: JOB.into(),
-        release: Release { code: Code::first(JOB), ..Release::default() },
+        release: Release { code: CodeVersion::first(JOB), ..Release::default() },
         streams: vec![StreamUse { name: OUTPUT.into(), access, homes, priority }],
         spaces: 1,
         tasks: vec![task],

@@ -6,11 +6,11 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use tagline_control::{Catalog, JobId};
 use tagline_log::{
-    Answer, CallId, Command, Event, Item, Query, Seek, Session, ShardId, Stamp, Tag, Topology,
-    WriterId,
+    Answer, CallId, Command, Event, PublishItem, Query, Seek, Session, ShardId, Stamp, Tag,
+    Topology, WriterId,
 };
+use tagline_metadata::{Catalog, JobId};
 
 use crate::Program;
 
@@ -75,7 +75,7 @@ impl StaleWriter {
         let Some(&target) = choices.choose(&mut self.rng) else { return };
         let call = match target {
             Target::Partition(tag) => {
-                let item = Item::new(tag, 1, None, vec![0; RECORD_BYTES as usize].into());
+                let item = PublishItem::new(tag, 1, None, vec![0; RECORD_BYTES as usize].into());
                 self.session.call(tag.anchor(), Command::Publish(vec![item]))
             }
             Target::Task(_, home, writer) => {

@@ -9,9 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use tagline_log::protocol::{RequestId, Response};
-use tagline_log::{ConnectionId, NodeId, Session, Topology, Transmit};
+use tagline_log::{NodeId, Session, Topology, Transmit};
+use tagline_node::ConnectionId;
 
-use super::{Party, World};
+use super::{Endpoint, World};
 
 /// What a client's process runs.
 pub trait Program: Any {
@@ -23,9 +24,9 @@ pub trait Program: Any {
     fn advance(&mut self, now: Duration, is_tick: bool) -> bool;
 
     /// Takes what a node passes on, if the program is [embedded](World::embed) in one.
-    fn receive(&mut self, _now: Duration, _: Visit) {}
+    fn receive(&mut self, _now: Duration, _: ClientContext) {}
 
-    /// Its next reply to a [`Visit::Question`].
+    /// Its next reply to a [`ClientContext::Question`].
     fn poll_reply(&mut self) -> Option<(ConnectionId, Response)> {
         None
     }
@@ -33,7 +34,7 @@ pub trait Program: Any {
 
 /// What a node passes on to its owner.
 #[derive(Clone, Debug)]
-pub enum Visit {
+pub enum ClientContext {
     /// A client's question.
     Question(ConnectionId, RequestId, Bytes),
     /// A client's connection has closed.
@@ -62,7 +63,7 @@ impl World {
         let program = Box::new(make(self.topology().clone(), self.rng.random()));
         let (id, links, inbox) = (self.clients.len(), BTreeMap::new(), Vec::new());
         self.clients.push(Client { program: Some(program), links, inbox, is_tick: false });
-        self.begin_ticking(Party::Client(id));
+        self.begin_ticking(Endpoint::Client(id));
         ClientId(id, PhantomData)
     }
 
@@ -78,9 +79,9 @@ impl World {
     }
 
     /// False if the node has no living owner.
-    pub(super) fn tell_owner(&mut self, node: NodeId, visit: Visit) -> bool {
+    pub(super) fn tell_owner(&mut self, node: NodeId, visit: ClientContext) -> bool {
         let Some(&id) = self.owners.get(&node) else { return false };
-        self.wake(Party::Client(id));
+        self.wake(Endpoint::Client(id));
         self.clients[id].program.as_mut().map(|it| it.receive(self.now, visit)).is_some()
     }
 
@@ -104,7 +105,7 @@ impl World {
     /// False if the client is dead.
     pub(super) fn tick_client(&mut self, id: usize) -> bool {
         self.clients[id].is_tick = true;
-        self.wake(Party::Client(id));
+        self.wake(Endpoint::Client(id));
         self.clients[id].is_alive()
     }
 
@@ -116,7 +117,7 @@ impl World {
         frame: Option<Response>,
     ) {
         self.clients[id].inbox.push((node, connection, frame));
-        self.wake(Party::Client(id));
+        self.wake(Endpoint::Client(id));
     }
 
     pub(super) fn run_client(&mut self, id: usize) {
@@ -136,7 +137,7 @@ impl World {
             program.session().handle_tick();
         }
         if program.advance(self.now, is_tick) {
-            self.wake(Party::Client(id));
+            self.wake(Endpoint::Client(id));
         }
         while let Some((connection, response)) = program.poll_reply() {
             self.send_response(connection, response);
@@ -196,7 +197,7 @@ impl<P> Clone for ClientId<P> {
 
 impl<P> Copy for ClientId<P> {}
 
-impl<P> From<ClientId<P>> for Party {
+impl<P> From<ClientId<P>> for Endpoint {
     fn from(id: ClientId<P>) -> Self {
         Self::Client(id.0)
     }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tagline_log::protocol::{Request, RequestId};
-use tagline_log::{Command, Node, Role, ShardId};
+use tagline_log::{Command, Role, ShardId};
+use tagline_node::Node;
 
 use super::hosts::CONSOLE;
 use crate::history::Acceptance;

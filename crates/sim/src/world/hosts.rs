@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tagline_log::protocol::{Inquiry, Reply, Request, RequestId, Response};
-use tagline_log::store::{Committed, Done, Identity, Job, Lane, MemoryDisk, StoreConfig};
+use tagline_log::protocol::{NodeQuery, Reply, Request, RequestId, Response};
 use tagline_log::{
-    ClientContact, ConnectionId, DiskId, Envelope, Node, NodeConfig, NodeId, Now, Output,
-    PeerProcesses, ProcessId, ReplicaStatus, ShardId, StartError, Topology,
+    CommitPoint, DiskId, Identity, NodeId, ProcessId, ReplicaStatus, ShardId, Topology,
 };
+use tagline_node::{
+    ClientContact, ConnectionId, Envelope, Node, NodeConfig, Now, Output, PeerProcesses, StartError,
+};
+use tagline_store::{IoClass, IoJob, IoResult, MemoryDisk, StoreConfig};
 
 use super::clock_operator::accept_clocks;
-use super::twins::{both_machines, node_on};
-use super::{EPOCH, Event, Party, Visit, World};
+use super::duplicate_nodes::{both_machines, node_on};
+use super::{ClientContext, EPOCH, Endpoint, Event, World};
 use crate::history::Acceptance;
 
 /// An operator's connection, on which nobody waits for the reply.
@@ -57,12 +59,12 @@ pub(super) struct Process {
     /// By how much its monotonic clock has jumped since.
     jumped: Duration,
     inbox: Vec<Input>,
-    jobs: BTreeMap<u64, Job>,
+    jobs: BTreeMap<u64, IoJob>,
 }
 
 pub(super) enum Input {
     Tick,
-    Done(Box<Done>),
+    Done(Box<IoResult>),
     Envelope(NodeId, Box<Envelope>),
     PeerLost(NodeId),
     OtherProcess,
@@ -266,8 +268,8 @@ impl World {
     }
 
     /// Tells a node of an entry that a shard has committed, as its agent would from the catalog.
-    pub fn tell_milestone(&mut self, id: NodeId, shard: ShardId, entry: Committed) {
-        let request = Request::Inquire(RequestId(0), Inquiry::Milestones(vec![(shard, entry)]));
+    pub fn tell_milestone(&mut self, id: NodeId, shard: ShardId, entry: CommitPoint) {
+        let request = Request::Inquire(RequestId(0), NodeQuery::Milestones(vec![(shard, entry)]));
         self.tell_node(id, Input::Request(CONSOLE, request));
     }
 
@@ -276,19 +278,19 @@ impl World {
         let Some(node) = self.node(id) else { return };
         let (shard, other_processes) =
             (self.topology().next_shard(), node.status().other_processes);
-        let inquiry = Inquiry::NoShardsFrom { shard, other_processes };
+        let inquiry = NodeQuery::NoShardsFrom { shard, other_processes };
         self.tell_node(id, Input::Request(CONSOLE, Request::Inquire(RequestId(0), inquiry)));
     }
 
     /// Has a node hand over all that it leads, as before a planned stop.
     pub fn step_down(&mut self, id: NodeId) {
-        let request = Request::Inquire(RequestId(0), Inquiry::StepDown);
+        let request = Request::Inquire(RequestId(0), NodeQuery::StepDown);
         self.tell_node(id, Input::Request(CONSOLE, request));
     }
 
     /// Has a node's replicas leave their groups, as the last step before a planned stop.
     pub fn prepare_to_stop(&mut self, id: NodeId) {
-        let request = Request::Inquire(RequestId(0), Inquiry::PrepareToStop);
+        let request = Request::Inquire(RequestId(0), NodeQuery::PrepareToStop);
         self.tell_node(id, Input::Request(CONSOLE, request));
     }
 
@@ -305,7 +307,7 @@ impl World {
     /// Whether a node is running, and has synced all that it has written to its log.
     pub(crate) fn is_synced(&self, id: NodeId) -> bool {
         self.hosts[&id].process.as_ref().is_some_and(|process| {
-            let is_writing = process.jobs.values().any(|job| job.lane() == Lane::Log);
+            let is_writing = process.jobs.values().any(|job| job.lane() == IoClass::Log);
             !is_writing && process.inbox.is_empty() && !process.node.status().disk_full
         })
     }
@@ -371,7 +373,7 @@ impl World {
             match output {
                 Output::Job(job) => {
                     let (serial, time) = (self.next_serial(), self.up_to(self.weather.disk_time));
-                    let is_read = job.lane() == Lane::Read;
+                    let is_read = job.lane() == IoClass::Read;
                     let time = time + self.hosts[&id].read_delay * u32::from(is_read);
                     self.process(id).expect("it just ran").jobs.insert(serial, job);
                     self.schedule(time + disk_delay, Event::JobEnds(id, serial));
@@ -382,7 +384,7 @@ impl World {
                     self.send_response(connection, response);
                 }
                 Output::Question(connection, request, body) => {
-                    if !self.tell_owner(id, Visit::Question(connection, request, body)) {
+                    if !self.tell_owner(id, ClientContext::Question(connection, request, body)) {
                         self.send_response(
                             connection,
                             Response::Reply(request, Reply::Owner(None)),
@@ -397,7 +399,7 @@ impl World {
                         true => "exited because its folder is of another history",
                         false => "exited because its disk failed",
                     };
-                    self.mark(Party::Node(id), reason, why);
+                    self.mark(Endpoint::Node(id), reason, why);
                     self.stop(id, Stop::Kill);
                 }
             }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tagline_log::NodeId;
 
-use super::{Party, World};
+use super::{Endpoint, World};
 
 /// What a packet is for, by the first message in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,13 +37,13 @@ pub(super) struct Machines {
     /// The node on whose machine each client runs.
     clients: FxHashMap<usize, NodeId>,
     machines: FxHashMap<NodeId, Machine>,
-    connections: FxHashMap<(Party, Party), Connection>,
+    connections: FxHashMap<(Endpoint, Endpoint), Connection>,
 }
 
 #[derive(Default)]
 struct Connection {
     /// Who sent the last packet, and when.
-    last: Option<(Party, Duration)>,
+    last: Option<(Endpoint, Duration)>,
     /// How many that party has sent since the other did.
     unanswered: u64,
 }
@@ -55,10 +55,10 @@ struct Machine {
 }
 
 impl Machines {
-    fn of(&self, party: Party) -> Option<NodeId> {
+    fn of(&self, party: Endpoint) -> Option<NodeId> {
         match party {
-            Party::Node(node) => Some(node),
-            Party::Client(client) => self.clients.get(&client).copied(),
+            Endpoint::Node(node) => Some(node),
+            Endpoint::Client(client) => self.clients.get(&client).copied(),
         }
     }
 
@@ -67,12 +67,12 @@ impl Machines {
     }
 
     /// How long the party's machine will be busy with the packets so far.
-    pub fn backlog(&self, party: Party, now: Duration) -> Duration {
+    pub fn backlog(&self, party: Endpoint, now: Duration) -> Duration {
         let machine = self.of(party).and_then(|node| self.machines.get(&node));
         machine.map_or(Duration::ZERO, |machine| machine.busy_until.saturating_sub(now))
     }
 
-    pub fn note_message(&mut self, now: Duration, from: Party, to: Party, purpose: Purpose) {
+    pub fn note_message(&mut self, now: Duration, from: Endpoint, to: Endpoint, purpose: Purpose) {
         let Some(packet_time) = self.packet_time else { return };
         let ends = [from, to].map(|party| self.of(party));
         let connection = self.connections.entry((from.min(to), from.max(to))).or_default();
@@ -101,8 +101,8 @@ impl World {
     }
 
     /// Puts a client on a node's machine.
-    pub fn colocate(&mut self, client: impl Into<Party>, node: NodeId) {
-        if let Party::Client(client) = client.into() {
+    pub fn colocate(&mut self, client: impl Into<Endpoint>, node: NodeId) {
+        if let Endpoint::Client(client) = client.into() {
             self.machines.clients.insert(client, node);
         }
     }

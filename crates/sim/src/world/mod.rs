@@ -3,16 +3,16 @@
 //! The world has no opinion on what should go wrong or when: it offers the faults as methods. All
 //! chance comes from its seed, so the same calls give the same run.
 
-mod census;
 mod clients;
 mod clock_operator;
+mod duplicate_nodes;
+mod fence_log;
 mod hosts;
 mod machines;
+mod message_counts;
 mod network;
 mod recover_command;
 mod restore;
-mod twins;
-mod wiretap;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -20,29 +20,28 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tagline_log::{
-    Branch, ConnectionId, DiskId, Envelope, NodeId, Placement, ShardId, TICK, Topology, Tuning,
-};
-
-pub(crate) use census::Flows;
-pub use census::Usage;
-use clients::Client;
-pub use clients::{ClientId, Program, Visit};
-pub use hosts::Stop;
-use hosts::{Host, Input};
-use machines::Machines;
-pub use machines::{Packets, Purpose};
-use network::Network;
-pub use network::Weather;
-pub use recover_command::RecoverCommand;
-use twins::Sender;
-use wiretap::Wiretap;
-pub(crate) use wiretap::{Appends, Fences};
+use tagline_log::{DiskId, NodeId, Placement, ShardId, TICK, Timeline, Topology};
+use tagline_node::{ConnectionId, Envelope, Tuning};
 
 use crate::history::Acceptance;
-use crate::sabotage::Saboteur;
+use crate::planted_bugs::BugInjector;
 use crate::trace::Trace;
 use crate::{Bug, Coverage, Verbosity};
+use clients::Client;
+use duplicate_nodes::Sender;
+use fence_log::FenceLog;
+use hosts::{Host, Input};
+use machines::Machines;
+use network::Network;
+
+pub use clients::{ClientContext, ClientId, Program};
+pub(crate) use fence_log::{Appends, Fences};
+pub use hosts::Stop;
+pub use machines::{Packets, Purpose};
+pub(crate) use message_counts::Flows;
+pub use message_counts::Usage;
+pub use network::NetworkConditions;
+pub use recover_command::RecoverCommand;
 
 /// The wall clock when a world begins.
 pub(crate) const EPOCH: Duration = Duration::from_secs(1_800_000_000);
@@ -62,7 +61,7 @@ pub struct Shape {
 
 /// Whoever sends and receives messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Party {
+pub enum Endpoint {
     /// A log node.
     Node(NodeId),
     /// A client, by the order in which they were added.
@@ -70,8 +69,8 @@ pub enum Party {
 }
 
 enum Event {
-    Tick(Party),
-    Wake(Party),
+    Tick(Endpoint),
+    Wake(Endpoint),
     JobEnds(NodeId, u64),
     Envelope { from: Sender, to: NodeId, envelope: Box<Envelope> },
     PeerLost { peer: NodeId, to: NodeId },
@@ -82,7 +81,7 @@ enum Event {
 /// A cluster and its clients.
 pub struct World {
     /// How the network and the disks behave.
-    pub weather: Weather,
+    pub weather: NetworkConditions,
     pub(crate) rng: StdRng,
     pub(crate) trace: Trace,
     shape: Shape,
@@ -102,12 +101,12 @@ pub struct World {
     owners: BTreeMap<NodeId, usize>,
     network: Network,
     machines: Machines,
-    paused: BTreeSet<Party>,
-    waking: BTreeSet<Party>,
+    paused: BTreeSet<Endpoint>,
+    waking: BTreeSet<Endpoint>,
     /// Every topology that was ever announced, oldest first.
     topologies: Vec<Topology>,
-    saboteur: Saboteur,
-    wiretap: Wiretap,
+    saboteur: BugInjector,
+    wiretap: FenceLog,
     recoveries: Vec<tagline_log::recovery::Recovery>,
 }
 
@@ -124,7 +123,8 @@ impl World {
 
     /// The same, with producer tables that are soon full.
     pub(crate) fn forgetful(shape: Shape, seed: u64, bug: Option<Bug>) -> Self {
-        let tuning = Tuning { producers: crate::forgetting::LIMITS, ..Tuning::tiny() };
+        let tuning =
+            Tuning { producers: crate::scenarios::producer_eviction::LIMITS, ..Tuning::tiny() };
         Self::build(shape, shape.genesis(), seed, bug, Some(tuning))
     }
 
@@ -154,7 +154,7 @@ impl World {
         let disks = BTreeMap::from_iter((1..=shape.nodes).map(NodeId).map(disk));
         topology.declare_disks(&disks);
         let mut world = Self {
-            weather: Weather::FAIR,
+            weather: NetworkConditions::FAIR,
             rng: StdRng::seed_from_u64(seed),
             trace: Trace::new(),
             shape,
@@ -173,13 +173,13 @@ impl World {
             paused: BTreeSet::new(),
             waking: BTreeSet::new(),
             topologies: vec![topology],
-            saboteur: Saboteur::new(bug),
-            wiretap: Wiretap::default(),
+            saboteur: BugInjector::new(bug),
+            wiretap: FenceLog::default(),
             recoveries: Vec::new(),
         };
         for (node, disk_id) in disks {
             world.hosts.insert(node, Host::new(disk_id, world.rng.random()));
-            world.begin_ticking(Party::Node(node));
+            world.begin_ticking(Endpoint::Node(node));
             world.start(node).expect("an empty disk can be used");
         }
         world
@@ -227,7 +227,7 @@ impl World {
     pub fn undo_topologies_after(&mut self, version: u64) {
         self.retract_topologies_after(version);
         let mut topology = self.topology().clone();
-        topology.lineage.push(Branch { since: version + 1, id: self.rng.random() });
+        topology.lineage.push(Timeline { since: version + 1, id: self.rng.random() });
         self.announce(topology);
     }
 
@@ -274,9 +274,9 @@ impl World {
         match event {
             Event::Tick(party) => {
                 match party {
-                    Party::Node(node) => self.tell_node(node, Input::Tick),
-                    Party::Client(client) if self.tick_client(client) => {}
-                    Party::Client(_) => return,
+                    Endpoint::Node(node) => self.tell_node(node, Input::Tick),
+                    Endpoint::Client(client) if self.tick_client(client) => {}
+                    Endpoint::Client(_) => return,
                 }
                 self.schedule(TICK, Event::Tick(party));
             }
@@ -284,8 +284,8 @@ impl World {
                 self.waking.remove(&party);
                 match party {
                     _ if self.paused.contains(&party) => {}
-                    Party::Node(node) => self.run_node(node),
-                    Party::Client(client) => self.run_client(client),
+                    Endpoint::Node(node) => self.run_node(node),
+                    Endpoint::Client(client) => self.run_client(client),
                 }
                 self.trace.collect(self.now, party);
             }
@@ -298,14 +298,14 @@ impl World {
     }
 
     /// Freezes a process. Its input queues up, and its connections stay open.
-    pub fn pause(&mut self, party: impl Into<Party>) {
+    pub fn pause(&mut self, party: impl Into<Endpoint>) {
         let party = party.into();
         self.mark(party, "fault: paused", "");
         self.paused.insert(party);
     }
 
     /// Lets a frozen process go on.
-    pub fn resume(&mut self, party: impl Into<Party>) {
+    pub fn resume(&mut self, party: impl Into<Endpoint>) {
         let party = party.into();
         if self.paused.remove(&party) {
             self.mark(party, "resumed", "");
@@ -314,9 +314,9 @@ impl World {
     }
 
     /// Every node and every living client.
-    pub fn parties(&self) -> Vec<Party> {
+    pub fn parties(&self) -> Vec<Endpoint> {
         let clients = (0..self.clients.len()).filter(|&client| self.clients[client].is_alive());
-        self.nodes().map(Party::Node).chain(clients.map(Party::Client)).collect()
+        self.nodes().map(Endpoint::Node).chain(clients.map(Endpoint::Client)).collect()
     }
 
     /// Every node, running or not.
@@ -332,7 +332,12 @@ impl World {
         &self.wiretap.appends
     }
 
-    pub(crate) fn mark(&mut self, party: impl Into<Party>, mark: &str, detail: impl fmt::Display) {
+    pub(crate) fn mark(
+        &mut self,
+        party: impl Into<Endpoint>,
+        mark: &str,
+        detail: impl fmt::Display,
+    ) {
         self.trace.mark(self.now, party.into(), mark, detail);
     }
 
@@ -341,12 +346,12 @@ impl World {
         limit.mul_f64(self.rng.random())
     }
 
-    fn begin_ticking(&mut self, party: Party) {
+    fn begin_ticking(&mut self, party: Endpoint) {
         let phase = self.up_to(TICK);
         self.schedule(phase, Event::Tick(party));
     }
 
-    fn wake(&mut self, party: Party) {
+    fn wake(&mut self, party: Endpoint) {
         if !self.paused.contains(&party) && self.waking.insert(party) {
             let delay = self.up_to(WAKE_TIME) + self.machines.backlog(party, self.now);
             self.schedule(delay, Event::Wake(party));
@@ -380,13 +385,13 @@ impl Shape {
     }
 }
 
-impl From<NodeId> for Party {
+impl From<NodeId> for Endpoint {
     fn from(node: NodeId) -> Self {
         Self::Node(node)
     }
 }
 
-impl fmt::Display for Party {
+impl fmt::Display for Endpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Node(node) => write!(f, "node {node}"),

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
+use tagline_log::NodeId;
 use tagline_log::protocol::{Request, Response};
-use tagline_log::{ConnectionId, Envelope, NodeId};
+use tagline_node::{ConnectionId, Envelope};
 
-use super::twins::Sender;
-use super::{Event, Input, Party, Purpose, Visit, World};
+use super::duplicate_nodes::Sender;
+use super::{ClientContext, Endpoint, Event, Input, Purpose, World};
 use crate::ms;
 
 /// How often a connection tries again to get across a cut.
@@ -26,7 +27,7 @@ const CONGESTED_FRAMES: usize = 12;
 
 /// How the network and the disks behave where no particular fault has struck.
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct NetworkConditions {
     /// The least time that a message takes.
     pub latency: Duration,
     /// It takes up to this much more, so envelopes overtake each other.
@@ -41,7 +42,7 @@ pub struct Weather {
     pub disk_time: Duration,
 }
 
-impl Weather {
+impl NetworkConditions {
     /// A healthy data centre.
     pub const FAIR: Self = Self {
         latency: Duration::from_micros(500),
@@ -56,7 +57,7 @@ impl Weather {
 #[derive(Default)]
 pub(super) struct Network {
     /// Nothing gets from the first to the second.
-    cuts: BTreeSet<(Party, Party)>,
+    cuts: BTreeSet<(Endpoint, Endpoint)>,
     connections: BTreeMap<ConnectionId, Connection>,
     /// The share of its packets that a node loses, each way. TCP sends them again.
     loss: BTreeMap<NodeId, f64>,
@@ -64,8 +65,8 @@ pub(super) struct Network {
 
 impl Network {
     /// The two ends of each client's connections.
-    pub fn ends(&self) -> impl Iterator<Item = [Party; 2]> {
-        self.connections.values().map(|it| [Party::Client(it.client), it.node.into()])
+    pub fn ends(&self) -> impl Iterator<Item = [Endpoint; 2]> {
+        self.connections.values().map(|it| [Endpoint::Client(it.client), it.node.into()])
     }
 }
 
@@ -117,17 +118,17 @@ impl<T> Pipe<T> {
 
 impl World {
     /// Lets nothing get from `from` to `to`. The other direction is not affected.
-    pub fn cut(&mut self, from: impl Into<Party>, to: impl Into<Party>) {
+    pub fn cut(&mut self, from: impl Into<Endpoint>, to: impl Into<Endpoint>) {
         self.network.cuts.insert((from.into(), to.into()));
     }
 
     /// Undoes one [`World::cut`].
-    pub fn mend(&mut self, from: impl Into<Party>, to: impl Into<Party>) {
+    pub fn mend(&mut self, from: impl Into<Endpoint>, to: impl Into<Endpoint>) {
         self.network.cuts.remove(&(from.into(), to.into()));
     }
 
     /// Cuts a party off from every node, both ways.
-    pub fn isolate(&mut self, party: impl Into<Party>) {
+    pub fn isolate(&mut self, party: impl Into<Endpoint>) {
         let party = party.into();
         self.mark(party, "fault: isolated", "");
         for node in self.nodes() {
@@ -166,7 +167,7 @@ impl World {
         };
         it.requests.lose_after(self.rng.random_range(0..=it.requests.frames.len()));
         it.responses.lose_after(self.rng.random_range(0..=it.responses.frames.len()));
-        let (client, node) = (Party::Client(it.client), it.node);
+        let (client, node) = (Endpoint::Client(it.client), it.node);
         self.mark(client, "fault: connection broken", format_args!("to node {node}"));
         self.send_request(id, None);
         self.send_response(id, None);
@@ -178,7 +179,7 @@ impl World {
         pipes.any(|pipe| pipe.is_closed && pipe.frames.len() > 1)
     }
 
-    pub(super) fn is_cut(&self, from: impl Into<Party>, to: impl Into<Party>) -> bool {
+    pub(super) fn is_cut(&self, from: impl Into<Endpoint>, to: impl Into<Endpoint>) -> bool {
         self.network.cuts.contains(&(from.into(), to.into()))
     }
 
@@ -246,7 +247,7 @@ impl World {
     pub(super) fn send_request(&mut self, id: ConnectionId, request: Option<Request>) {
         let time = self.travel_time_on(id);
         let Some(connection) = self.network.connections.get_mut(&id) else { return };
-        let (from, to) = (Party::Client(connection.client), connection.node.into());
+        let (from, to) = (Endpoint::Client(connection.client), connection.node.into());
         self.machines.note_message(self.now, from, to, Purpose::Other);
         if connection.requests.push(self.now + time, request) {
             self.schedule(time, Event::Requests(id));
@@ -260,7 +261,7 @@ impl World {
         let frame = frame.into();
         let is_push = matches!(frame, Some(Response::Deliver(..)));
         let purpose = if is_push { Purpose::Pushes } else { Purpose::Other };
-        let (from, to) = (connection.node.into(), Party::Client(connection.client));
+        let (from, to) = (connection.node.into(), Endpoint::Client(connection.client));
         self.machines.note_message(self.now, from, to, purpose);
         frame.iter().for_each(|it| self.wiretap.hear_response(connection.client, it));
         if connection.responses.push(self.now + time, frame) {
@@ -271,7 +272,7 @@ impl World {
 
     pub(super) fn deliver_request(&mut self, id: ConnectionId) {
         let Connection { client, node, .. } = self.network.connections[&id];
-        if self.is_cut(Party::Client(client), node) {
+        if self.is_cut(Endpoint::Client(client), node) {
             return self.schedule(RETRANSMIT_TIME, Event::Requests(id));
         }
         let is_running = self.node(node).is_some();
@@ -284,7 +285,7 @@ impl World {
         it.life.get_or_insert(0);
         match frame {
             Some(request) if is_known => {
-                self.trace.message(self.now, Party::Client(client), node.into(), &request);
+                self.trace.message(self.now, Endpoint::Client(client), node.into(), &request);
                 self.wiretap.hear_request(client, &request);
                 if let Some(request) = self.saboteur.tamper_with_request(client, request) {
                     self.tell_node(node, Input::Request(id, request));
@@ -294,7 +295,7 @@ impl World {
             _ => {
                 self.send_response(id, None);
                 self.tell_node(node, Input::Disconnect(id));
-                self.tell_owner(node, Visit::HangUp(id));
+                self.tell_owner(node, ClientContext::HangUp(id));
             }
         }
         self.move_on(id, next, Event::Requests(id));
@@ -302,14 +303,15 @@ impl World {
 
     pub(super) fn deliver_response(&mut self, id: ConnectionId) {
         let Connection { client, node, .. } = self.network.connections[&id];
-        if self.is_cut(node, Party::Client(client)) || self.paused.contains(&Party::Client(client))
+        if self.is_cut(node, Endpoint::Client(client))
+            || self.paused.contains(&Endpoint::Client(client))
         {
             return self.schedule(RETRANSMIT_TIME, Event::Responses(id));
         }
         let pipe = &mut self.network.connections.get_mut(&id).expect("found above").responses;
         let (_, frame) = pipe.frames.pop_front().expect("a frame was due");
         let next = pipe.next_delay(self.now);
-        self.trace.message(self.now, node.into(), Party::Client(client), &frame);
+        self.trace.message(self.now, node.into(), Endpoint::Client(client), &frame);
         self.tell_client(client, node, id, frame);
         self.gauge(id);
         self.move_on(id, next, Event::Responses(id));

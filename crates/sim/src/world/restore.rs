@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tagline_backup::{BackupError, ColdCopy, NewCluster, Restore, RestoreSource};
-use tagline_control::Founder;
-use tagline_log::store::{Disk, MemoryDisk, StoreConfig};
-use tagline_log::{ClusterIdentity, NodeId, Tuning};
+use tagline_controller::InitialNode;
+use tagline_log::{ClusterIdentity, NodeId};
+use tagline_node::Tuning;
+use tagline_store::{Disk, MemoryDisk, StoreConfig};
 
 use super::{EPOCH, Shape, Stop, World};
 
@@ -30,7 +31,8 @@ impl World {
         later_ms: u64,
         seed: u64,
     ) -> Result<Self, BackupError> {
-        let founder = |id| Founder { id: NodeId(id), address: id.to_string(), rack: String::new() };
+        let founder =
+            |id| InitialNode { id: NodeId(id), address: id.to_string(), rack: String::new() };
         let (founders, time_ms) = ((1..=nodes).map(founder).collect(), source.time_ms() + later_ms);
         let identity = ClusterIdentity::new("simulated", 1);
         let cluster = NewCluster { identity, founders, replicas: replicas as usize, time_ms };

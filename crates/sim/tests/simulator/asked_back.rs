@@ -4,7 +4,7 @@
 use tagline_log::{NodeId, Role};
 use tagline_sim::{Shape, Stop, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 fn save_once(stage: &mut Stage) {
     let writer = stage.writer(HOME);

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tagline_log::{
-    Answer, Command, Failure, HolderId, Item, ReadSpec, Refusal, Role, Serial, Stamp, Tag,
-    WriterId, WriterSpec,
+    Answer, Command, Failure, HolderId, ProducerSequence, PublishItem, ReadSpec, Refusal, Role,
+    Stamp, Tag, WriterId, WriterSpec,
 };
-use tagline_sim::{CallId, ClientId, Fate, Stop, User, ms};
+use tagline_sim::{CallId, ClientId, Fate, RecordingClient, Stop, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 #[test]
 fn a_full_disk_takes_a_little_of_each_input_that_a_job_has_read_to_its_end() {
@@ -147,7 +147,7 @@ fn busy_partitions_cannot_use_up_the_room_for_a_silent_one_of_their_stream() {
 }
 
 /// Full disks, on which no job has read `ORDERS`.
-fn full_of_unread_orders() -> (Stage, ClientId<User>) {
+fn full_of_unread_orders() -> (Stage, ClientId<RecordingClient>) {
     let mut stage = Stage::group(3);
     stage.nodes().for_each(|node| stage.disk(node).set_capacity(400 << 10));
     let (user, mut refusals) = (stage.user(), 0);
@@ -168,10 +168,13 @@ fn read_orders_to_their_end(stage: &mut Stage) {
 }
 
 /// Sends batches of one idempotent producer, each given by its tag and its sequence number.
-fn produce(stage: &mut Stage, user: ClientId<User>, batches: &[(Tag, u32)]) -> CallId {
+fn produce(stage: &mut Stage, user: ClientId<RecordingClient>, batches: &[(Tag, u32)]) -> CallId {
     let item = |&(tag, first): &(Tag, u32)| {
-        let serial = Serial { source: 1, epoch: 0, first, owner: 0 };
-        Item { is_input: true, ..Item::new(tag, 1, Some(serial), vec![0; 100].into()) }
+        let serial = ProducerSequence { source: 1, epoch: 0, first, owner: 0 };
+        PublishItem {
+            is_input: true,
+            ..PublishItem::new(tag, 1, Some(serial), vec![0; 100].into())
+        }
     };
     stage.client(user).call(HOME, Command::Publish(batches.iter().map(item).collect()))
 }

@@ -6,11 +6,11 @@ use tagline_backup::{
     Backup, BackupError, BackupOptions, BackupRun, Files, MemoryFiles, NewCluster, Restore,
     RestoreSource,
 };
-use tagline_log::store::{MemoryDisk, StoreConfig};
 use tagline_log::{ClusterIdentity, Command, NodeId, Position, ReadSpec, ShardId, Stamp, Tag};
-use tagline_sim::{BackupClient, ClientId, Shape, SharedHistory, Stop, User, World, ms};
+use tagline_sim::{BackupClient, ClientId, RecordingClient, Shape, SharedHistory, Stop, World, ms};
+use tagline_store::{MemoryDisk, StoreConfig};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 const NOTES: Tag = Tag::local(HOME, 102, 0);
 /// It takes over a second for a hundred records.
@@ -75,7 +75,7 @@ fn open(files: &MemoryFiles) -> Result<Backup, BackupError> {
 pub fn restored(backup: &dyn RestoreSource, tag: Tag) -> Vec<Position> {
     let (mut world, history) =
         (World::restored(backup, (4, 3), 0, 1).unwrap(), SharedHistory::default());
-    let user = world.launch(|topology, seed| User::new(&history, topology, seed));
+    let user = world.launch(|topology, seed| RecordingClient::new(&history, topology, seed));
     let read = world.client(user).read(ReadSpec::new([tag]));
     world.run_for(ms(1500));
     history.borrow()[read].slices().map(|slice| slice.position()).collect()

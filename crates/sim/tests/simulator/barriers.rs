@@ -3,7 +3,7 @@
 use tagline_log::{Order, ReadSpec, ShardId, Tag};
 use tagline_sim::{Shape, ms};
 
-use crate::stage::{HOME, NODES, Stage};
+use crate::harness::{HOME, NODES, Stage};
 
 /// Node 2 leads it.
 const SECOND: ShardId = ShardId(1);

@@ -1,10 +1,10 @@
 //! A replica that stopped cleanly returns beside a dead peer, and P6 holds whatever its disk is.
 
-use tagline_log::store::MemoryDisk;
 use tagline_log::{NodeId, Role};
 use tagline_sim::{Fate, Shape, Stop, ms};
+use tagline_store::MemoryDisk;
 
-use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 /// Node 1 leads, so it is the witness of node 2.
 const WITNESS: NodeId = NODES[0];

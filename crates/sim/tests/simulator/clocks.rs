@@ -3,7 +3,7 @@
 use tagline_log::{Answer, ClockSkew, Query, ReadSpec, Slice, Stamp};
 use tagline_sim::{Fate, Stop, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 const DAY_MS: i64 = 86_400_000;
 const FAR_OFF_MS: [i64; 4] = [8 * DAY_MS, 365 * DAY_MS, -8 * DAY_MS, -365 * DAY_MS];

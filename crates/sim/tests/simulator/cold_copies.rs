@@ -4,7 +4,7 @@ use tagline_backup::BackupError;
 use tagline_sim::{Stop, World, ms};
 
 use crate::backups::restored;
-use crate::stage::{NODES, ORDERS, Stage};
+use crate::harness::{NODES, ORDERS, Stage};
 
 #[test]
 fn any_majority_of_a_shards_disks_has_every_record_and_fewer_are_refused() {

@@ -1,12 +1,12 @@
 //! A full follower that accepts a snapshot without its slices must leave no record with fewer copies
 //! than a majority.
 
-use tagline_log::store::Disk;
 use tagline_log::{Command, NodeId, ShardId, Stamp};
-use tagline_sim::{ClientId, Stop, User, ms};
+use tagline_sim::{ClientId, RecordingClient, Stop, ms};
+use tagline_store::Disk;
 
 use crate::full_disks::{SMALL_BYTES, bulk, cluster, is_level, is_taken, pour, trim};
-use crate::stage::{NODES, Stage};
+use crate::harness::{NODES, Stage};
 
 const SHARD: ShardId = ShardId(1);
 const SPARE: NodeId = NODES[0];
@@ -15,7 +15,7 @@ const LARGE: NodeId = NODES[2];
 const SMALL: NodeId = NODES[3];
 
 /// Commits entries that need no room, until the leader has let go of all earlier ones.
-fn commit_nothing(stage: &mut Stage, user: ClientId<User>) {
+fn commit_nothing(stage: &mut Stage, user: ClientId<RecordingClient>) {
     for _ in 0..100 {
         stage.client(user).call(SHARD, Command::Trim(vec![(bulk(1), Stamp::ZERO); 200]));
         stage.wait_for("the commit", |it| it.client(user).is_settled());
@@ -32,7 +32,7 @@ fn give_room(stage: &Stage) {
 }
 
 /// The small follower has deferred its copy. The large one is down, with the last records in its log.
-fn deferred() -> (Stage, ClientId<User>) {
+fn deferred() -> (Stage, ClientId<RecordingClient>) {
     let mut stage = cluster();
     stage.disk(SMALL).set_capacity(SMALL_BYTES);
     let user = stage.user();

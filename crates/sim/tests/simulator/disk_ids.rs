@@ -1,10 +1,10 @@
 //! Shards that are created on, or moved to, disks that are then replaced, or only hidden for a while.
 
-use tagline_log::store::DiskSnapshot;
 use tagline_log::{NodeId, Placement, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, World, ms};
+use tagline_store::DiskSnapshot;
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 /// Nodes 4 and 5 hold no replica.
 const WITH_SPARES: Shape = Shape { nodes: 5, shards: 1, replicas: 3 };

@@ -1,10 +1,10 @@
 //! Disks of unequal sizes that fill: who stops taking bytes, and that a trim always gets through.
 
-use tagline_log::store::{Disk, FileName, StoreConfig};
 use tagline_log::{Command, NodeId, Role, ShardId, Stamp, Tag, WriterId, WriterSpec};
-use tagline_sim::{ClientId, Fate, Shape, Stop, User, ms};
+use tagline_sim::{ClientId, Fate, RecordingClient, Shape, Stop, ms};
+use tagline_store::{Disk, FileName, StoreConfig};
 
-use crate::stage::{HOME, NODES, Stage};
+use crate::harness::{HOME, NODES, Stage};
 
 pub const SMALL_BYTES: u64 = 400 << 10;
 /// Space is low below 96 KiB. Half of that must be left wherever nobody needs the bytes.
@@ -19,19 +19,19 @@ pub fn bulk(shard: u16) -> Tag {
     Tag::local(ShardId(shard), 100, 0)
 }
 
-pub fn is_taken(stage: &mut Stage, user: ClientId<User>, tag: Tag) -> bool {
+pub fn is_taken(stage: &mut Stage, user: ClientId<RecordingClient>, tag: Tag) -> bool {
     let record = stage.client(user).publish(&[((tag, 1, 1000), None)])[0];
     matches!(stage.outcome(record), Fate::Published(_))
 }
 
 #[track_caller]
-pub fn pour(stage: &mut Stage, user: ClientId<User>, tags: &[Tag], rounds: usize) {
+pub fn pour(stage: &mut Stage, user: ClientId<RecordingClient>, tags: &[Tag], rounds: usize) {
     for &tag in tags.iter().cycle().take(rounds * tags.len()) {
         assert!(is_taken(stage, user, tag), "a majority has room");
     }
 }
 
-pub fn trim(stage: &mut Stage, user: ClientId<User>, tag: Tag) {
+pub fn trim(stage: &mut Stage, user: ClientId<RecordingClient>, tag: Tag) {
     stage.client(user).call(tag.anchor(), Command::Trim(vec![(tag, Stamp::MAX)]));
     stage.wait_for("the trim", |it| it.client(user).is_settled());
 }

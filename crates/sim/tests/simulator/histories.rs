@@ -1,10 +1,10 @@
 //! After all nodes are restored from a backup, a disk of the history that this undid is kept out.
 
-use tagline_log::store::{DiskSnapshot, MemoryDisk};
 use tagline_log::{Command, NodeId, Role, Stamp, WriterId, WriterSpec};
 use tagline_sim::{Shape, Stop, ms};
+use tagline_store::{DiskSnapshot, MemoryDisk};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 const OLD: NodeId = NODES[1];
 

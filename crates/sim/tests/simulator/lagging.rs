@@ -1,10 +1,11 @@
 //! A leader reports the replicas that do not keep up, whatever they take themselves for, and their
 //! copies catch up.
 
-use tagline_log::{NodeId, Role, Tag, Tuning};
+use tagline_log::{NodeId, Role, Tag};
+use tagline_node::Tuning;
 use tagline_sim::{Shape, Stop, World, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 fn lagging(stage: &Stage) -> Vec<NodeId> {
     stage.replica(stage.leader(HOME).unwrap(), HOME).unwrap().lagging

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tagline_log::{ClientContact, NodeId, Position, Query, ReadSpec, Role, Source, Symptom};
+use tagline_log::{NodeId, Position, Query, ReadSpec, Role, Source, Symptom};
+use tagline_node::ClientContact;
 use tagline_sim::{Fate, ReadId, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 const FOR_GOOD: Duration = Duration::from_secs(3600);
 

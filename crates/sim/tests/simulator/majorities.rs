@@ -1,10 +1,10 @@
 //! Losses after which a group of three cannot both go on and be sure of its records.
 
-use tagline_log::store::{DiskSnapshot, MemoryDisk};
 use tagline_log::{NodeId, ReadSpec};
 use tagline_sim::{Shape, Stop, ms};
+use tagline_store::{DiskSnapshot, MemoryDisk};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 const GONE: NodeId = NODES[0];
 const RESTARTED: NodeId = NODES[1];

@@ -1,13 +1,13 @@
 //! The rules for moving a writer or a partition to another shard, each played out on the raw log.
 
 use tagline_log::{
-    Answer, Capacity, Command, Failure, HolderId, Item, Move, Order, Placement, Position, Query,
-    ReadError, ReadSpec, Refusal, Seek, Serial, ShardId, Stamp, Tag, Violation, WriterId,
-    WriterSpec,
+    Answer, Command, Failure, HolderId, Move, Order, Placement, Position, ProducerSequence,
+    PublishItem, Query, ReadError, ReadSpec, Refusal, Seek, ShardId, ShardLimit, Stamp, Tag,
+    Violation, WriterId, WriterSpec,
 };
-use tagline_sim::{Fate, Porter, ReadId, Shape, ms};
+use tagline_sim::{Fate, MovingClient, ReadId, Shape, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 /// Nodes 2 and 3 lead these.
 const SECOND: ShardId = ShardId(1);
@@ -31,7 +31,7 @@ impl Stage {
     }
 
     fn carry(&mut self, what: Move) -> Result<Answer, Failure> {
-        let porter = self.launch(|topology, seed| Porter::new(topology, seed, what));
+        let porter = self.launch(|topology, seed| MovingClient::new(topology, seed, what));
         self.wait_for("the move", |it| it.client(porter).outcome.is_some());
         self.client(porter).outcome.take().unwrap()
     }
@@ -169,7 +169,7 @@ fn the_seal_carries_offsets_and_what_each_producer_has_sent() {
     let mut stage = three_shards();
     let producer = stage.user();
     let offset_of = |stage: &mut Stage, first| {
-        let serial = Some(Serial { source: 1, epoch: 0, first, owner: 0 });
+        let serial = Some(ProducerSequence { source: 1, epoch: 0, first, owner: 0 });
         let record = stage.client(producer).publish(&[((ORDERS, 10, 200), serial)])[0];
         let Fate::Published(at) = stage.outcome(record) else { panic!("it was not stored") };
         at.offset
@@ -185,8 +185,8 @@ fn the_seal_carries_offsets_and_what_each_producer_has_sent() {
 fn the_new_home_knows_a_retry_of_what_the_old_one_stored() {
     let mut stage = three_shards();
     let (read, producer) = (stage.read(ReadSpec::new([ORDERS])), stage.user());
-    let serial = Some(Serial { source: 1, epoch: 0, first: 0, owner: 0 });
-    let item = Item::new(ORDERS, 1, serial, "once".into());
+    let serial = Some(ProducerSequence { source: 1, epoch: 0, first: 0, owner: 0 });
+    let item = PublishItem::new(ORDERS, 1, serial, "once".into());
     let send_to = |stage: &mut Stage, shard| {
         stage.client(producer).call(shard, Command::Publish(vec![item.clone()]));
         stage.wait_for("an answer", |it| it.client(producer).is_settled());
@@ -293,7 +293,7 @@ fn a_move_that_would_not_fit_in_a_message_is_refused_before_anything_is_sealed()
     assert_eq!(stage.carry(of(tags(100_000))), Err(refusal.into()));
 
     stage.hold_to_the_limit(&tags(6));
-    assert_eq!(stage.carry(of(tags(6))), Err(Refusal::NoRoom(Capacity::Move).into()));
+    assert_eq!(stage.carry(of(tags(6))), Err(Refusal::NoRoom(ShardLimit::Move).into()));
     assert_eq!(stage.save(clerk, ORDERS).shard, HOME);
 }
 
@@ -304,7 +304,7 @@ impl Stage {
         self.hold_to_the_limit(&tags);
         tags.push(ORDERS);
         let what = Move { number: 1, from: HOME, to: SECOND, writers: vec![CLERK], tags };
-        assert_eq!(self.carry(what.clone()), Err(Refusal::NoRoom(Capacity::Move).into()));
+        assert_eq!(self.carry(what.clone()), Err(Refusal::NoRoom(ShardLimit::Move).into()));
         self.command(HOME, Command::Retire(vec![90..91, 102..103].into()));
         what
     }
@@ -363,8 +363,9 @@ fn a_read_fails_rather_than_miss_the_new_home_of_a_tag_that_the_old_one_has_reti
 fn a_partition_moves_with_more_producers_than_one_message_can_carry() {
     let mut stage = three_shards();
     let item = |nth: u64| {
-        let serial = Serial { source: u64::MAX - nth, epoch: 0, first: 0, owner: u64::MAX };
-        Item::new(ORDERS, 1, Some(serial), "x".into())
+        let serial =
+            ProducerSequence { source: u64::MAX - nth, epoch: 0, first: 0, owner: u64::MAX };
+        PublishItem::new(ORDERS, 1, Some(serial), "x".into())
     };
     for nth in (0..110_000).step_by(10_000) {
         stage.command(HOME, Command::Publish((nth..nth + 10_000).map(item).collect()));

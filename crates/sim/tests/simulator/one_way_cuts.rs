@@ -1,10 +1,10 @@
 //! A leader calls on a full follower when the others do not answer it, and at no other time.
 
 use tagline_log::{Command, NodeId, Role, ShardId, Stamp, Tag};
-use tagline_sim::{ClientId, Shape, Stop, User, ms};
+use tagline_sim::{ClientId, RecordingClient, Shape, Stop, ms};
 
 use crate::full_disks::{SMALL_BYTES, bulk, cluster, is_level, is_taken, pour, trim};
-use crate::stage::{NODES, Stage};
+use crate::harness::{NODES, Stage};
 
 const SHARD: ShardId = ShardId(1);
 const SPARE: NodeId = NODES[0];
@@ -13,7 +13,7 @@ const LARGE: NodeId = NODES[2];
 const SMALL: NodeId = NODES[3];
 
 /// The followers in `small` are full and far behind.
-fn fill(mut stage: Stage, small: &[NodeId]) -> (Stage, ClientId<User>) {
+fn fill(mut stage: Stage, small: &[NodeId]) -> (Stage, ClientId<RecordingClient>) {
     small.iter().for_each(|&node| stage.disk(node).set_capacity(SMALL_BYTES));
     let user = stage.user();
     pour(&mut stage, user, &[bulk(1)], 600);
@@ -25,7 +25,7 @@ fn has_deferred(stage: &Stage, node: NodeId) -> bool {
 }
 
 /// Commits an entry that needs no room and frees none.
-fn commit_nothing(stage: &mut Stage, user: ClientId<User>) {
+fn commit_nothing(stage: &mut Stage, user: ClientId<RecordingClient>) {
     stage.client(user).call(SHARD, Command::Trim(vec![(bulk(1), Stamp::ZERO)]));
     stage.wait_for("a commit", |it| it.client(user).is_settled());
 }
@@ -38,7 +38,7 @@ fn finish(mut stage: Stage) {
 }
 
 #[track_caller]
-fn assert_serves_without_the_full_follower(mut stage: Stage, user: ClientId<User>) {
+fn assert_serves_without_the_full_follower(mut stage: Stage, user: ClientId<RecordingClient>) {
     pour(&mut stage, user, &[bulk(1)], 5);
     stage.run_for(ms(3000));
     assert!(!has_deferred(&stage, SMALL), "it has deferred its copy");

@@ -1,9 +1,9 @@
 //! Writers that offer more than a shard can take are slowed down, and the shard goes on.
 
 use tagline_log::{WriterId, WriterSpec};
-use tagline_sim::{Fate, Party, ms};
+use tagline_sim::{Endpoint, Fate, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 #[test]
 fn writers_that_overload_a_shard_send_little_twice_and_each_gets_its_turn() {
@@ -27,7 +27,8 @@ fn writers_that_overload_a_shard_send_little_twice_and_each_gets_its_turn() {
 
     assert!(records.iter().all(|&record| matches!(stage.fate(record), Fate::Saved(_))));
     assert_eq!(stage.replica(NODES[0], HOME).unwrap().term, term);
-    let (sent, needed) = (stage.census()[&Party::from(user)].bytes, records.len() * RECORD_BYTES);
+    let (sent, needed) =
+        (stage.census()[&Endpoint::from(user)].bytes, records.len() * RECORD_BYTES);
     assert!(sent < 4 * needed as u64, "{sent} bytes were sent for {needed}");
     stage.finish();
 }

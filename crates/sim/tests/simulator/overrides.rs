@@ -1,10 +1,10 @@
 //! `tagline clock accept` gives up no more than the operator meant.
 
-use tagline_control::status::check_clocks_agree;
 use tagline_log::{ClockNotice, NodeId, Placement, ShardId};
+use tagline_metadata::status::check_clocks_agree;
 use tagline_sim::{Shape, Stop, World, ms};
 
-use crate::stage::{HOME, NODES, Stage};
+use crate::harness::{HOME, NODES, Stage};
 
 #[test]
 fn idle_shards_agree_on_right_clocks_however_long_after_an_outage() {

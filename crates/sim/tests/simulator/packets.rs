@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use tagline_control::default_shards;
-use tagline_sim::{Fleet, Purpose, ms};
+use tagline_controller::default_shards;
+use tagline_sim::{PacketCost, Purpose, ms};
 
 /// The fewest machines whose ledgers get shards of their own, with 40,000 clicks a second.
-fn fleet() -> Fleet {
-    Fleet {
+fn fleet() -> PacketCost {
+    PacketCost {
         machines: 53,
         shards: default_shards(53),
         events_per_machine: 38_000,
@@ -21,7 +21,7 @@ fn fleet() -> Fleet {
 
 #[test]
 fn the_busiest_account_gets_a_bounded_number_of_pushes_however_many_shards_send_to_it() {
-    let report = Fleet { shards: 48, events_per_machine: 75_000, ..fleet() }.run().unwrap();
+    let report = PacketCost { shards: 48, events_per_machine: 75_000, ..fleet() }.run().unwrap();
     let pushes = report.machines.iter().filter_map(|packets| packets.get(&Purpose::Pushes));
     assert!(pushes.max() < Some(&5500), "{report}");
 }
@@ -37,6 +37,6 @@ fn most_machines_only_replicate() {
 
 #[test]
 fn pushes_that_were_held_when_a_rack_lost_its_power_are_neither_lost_nor_doubled() {
-    let report = Fleet { loses_rack: true, length: ms(700), ..fleet() }.run().unwrap();
+    let report = PacketCost { loses_rack: true, length: ms(700), ..fleet() }.run().unwrap();
     assert!(report.latency(100) < ms(2000), "{report}");
 }

@@ -1,15 +1,16 @@
 //! Each checker finds a bug that was planted for it.
 
 use tagline_log::{Command, ReadSpec, Tag};
-use tagline_sim::{Bug, Promise, Shape, Stop, Subject, Trial, ms};
+use tagline_sim::{Bug, Promise, SeededRun, Shape, Stop, Subject, ms};
 
-use crate::stage::{HOME, ORDERS, Stage};
+use crate::harness::{HOME, ORDERS, Stage};
 
 fn is_found(bug: Bug, promise: Promise) {
     let is_of_jobs =
         [Promise::ExactlyOnce, Promise::InputOrder, Promise::NoZombies].contains(&promise);
     let subject = if is_of_jobs { Subject::Job } else { Subject::Log };
-    let breaches = |seed| Trial { subject, bug: Some(bug), ..Trial::new(seed) }.run().breaches;
+    let breaches =
+        |seed| SeededRun { subject, bug: Some(bug), ..SeededRun::new(seed) }.run().breaches;
     let found = (0..300).flat_map(breaches).find(|breach| breach.promise == promise);
     assert!(found.is_some(), "{bug:?} never broke {promise:?}");
 }
@@ -161,7 +162,7 @@ fn a_weak_fence_makes_a_zombies_output_visible() {
 #[test]
 fn a_cut_by_position_alone_has_offsets_committed_for_rows_that_it_lacks() {
     let bug = Some(Bug::CutsThroughCommits);
-    let trial = |seed| Trial { subject: Subject::Backup, bug, ..Trial::new(seed) };
+    let trial = |seed| SeededRun { subject: Subject::Backup, bug, ..SeededRun::new(seed) };
     let mut breaches = (0..300).flat_map(|seed| trial(seed).run().breaches);
     assert!(breaches.any(|breach| breach.story.contains("is committed, not made")));
 }

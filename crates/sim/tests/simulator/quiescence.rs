@@ -5,7 +5,7 @@ use std::time::Duration;
 use tagline_log::{NodeId, ReadSpec, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, ms};
 
-use crate::stage::Stage;
+use crate::harness::Stage;
 
 /// The first shard is the control shard, which never goes quiescent.
 const SHARD: ShardId = ShardId(1);

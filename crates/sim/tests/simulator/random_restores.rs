@@ -5,7 +5,7 @@
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tagline_control::Movable;
+use tagline_metadata::Movable;
 use tagline_sim::{Deployment, Setup, Shape, WorkerId, World, ms};
 
 const PARTITIONS: u32 = 2;

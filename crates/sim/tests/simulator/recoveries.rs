@@ -8,7 +8,7 @@ use tagline_log::{NodeId, Position, ReadSpec, Role};
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::full_disks::{bulk, pour};
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 const KEEPER: NodeId = NODES[0];
 

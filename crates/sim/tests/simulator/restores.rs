@@ -4,8 +4,8 @@
 mod claims;
 mod first_trims;
 
-use tagline_control::{Phase, TaskId, TaskReport};
 use tagline_log::NodeId;
+use tagline_metadata::{Phase, TaskId, TaskReport};
 use tagline_sim::{Backup, Deployment, Setup, Shape, Stop, WorkerId, World, ms};
 
 /// Each shard has a node to itself, so restoring a node rolls back one shard.

@@ -1,9 +1,9 @@
 //! Retention and deletion, while nodes and clients act on old catalogs.
 
-use tagline_sim::{Bug, Coverage, Promise, Subject, Trial};
+use tagline_sim::{Bug, Coverage, Promise, SeededRun, Subject};
 
-fn trial(seed: u64, bug: Option<Bug>) -> Trial {
-    Trial { subject: Subject::Retention, bug, ..Trial::new(seed) }
+fn trial(seed: u64, bug: Option<Bug>) -> SeededRun {
+    SeededRun { subject: Subject::Retention, bug, ..SeededRun::new(seed) }
 }
 
 fn is_found(bug: Bug, promise: Promise) {

@@ -1,10 +1,10 @@
 //! P6: a replica that comes back with an old or empty disk catches up before it votes or answers.
 
-use tagline_log::store::MemoryDisk;
 use tagline_log::{NodeId, ReadSpec, Role};
 use tagline_sim::{Bug, Fate, Promise, Shape, Stop, ms};
+use tagline_store::MemoryDisk;
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 /// Saves a record on nodes 1 and 2 only. Node 2 then forgets it, and can reach only node 3.
 fn forget_a_record(stage: &mut Stage, forget: impl FnOnce(&MemoryDisk)) {

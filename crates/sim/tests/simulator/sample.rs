@@ -1,6 +1,6 @@
 //! A few seeds, as a quick check on every change. `.ci/suites/simulator` runs many more.
 
-use tagline_sim::{Coverage, Subject, Trial};
+use tagline_sim::{Coverage, SeededRun, Subject};
 
 /// What the sample must get to, or it would pass by proving little.
 const LOG_BRANCHES: [&str; 24] = [
@@ -42,7 +42,7 @@ const JOB_BRANCHES: [&str; 6] = [
 fn passes_and_reaches(subject: Subject, seeds: u64, branches: &[&str]) {
     let mut coverage = Coverage::default();
     for seed in 0..seeds {
-        let outcome = Trial { subject, ..Trial::new(seed) }.run();
+        let outcome = SeededRun { subject, ..SeededRun::new(seed) }.run();
         assert_eq!(outcome.breaches, [], "{subject:?} seed {seed}");
         coverage.merge(&outcome.coverage);
     }
@@ -102,19 +102,19 @@ fn trims_get_work_going_again_on_unequal_disks_that_have_filled() {
 
 #[test]
 fn a_run_that_ends_with_kept_records_filling_a_majority_passes_after_one_more_trim() {
-    let breaches = Trial { subject: Subject::Room, ..Trial::new(9_373_274) }.run().breaches;
+    let breaches = SeededRun { subject: Subject::Room, ..SeededRun::new(9_373_274) }.run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
 #[test]
 fn a_run_whose_last_record_leaves_a_filled_follower_behind_passes_after_one_more_trim() {
-    let breaches = Trial { subject: Subject::Room, ..Trial::new(7032) }.run().breaches;
+    let breaches = SeededRun { subject: Subject::Room, ..SeededRun::new(7032) }.run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
 #[test]
 fn a_leader_hands_over_if_the_only_majority_that_it_reaches_has_a_hung_disk() {
-    let breaches = Trial { subject: Subject::Minority, ..Trial::new(237) }.run().breaches;
+    let breaches = SeededRun { subject: Subject::Minority, ..SeededRun::new(237) }.run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 
@@ -170,7 +170,7 @@ fn timers_wait_for_their_grace_while_tasks_tickers_and_partitions_change_places(
 fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
     let fingerprints = || {
         let subjects = [Subject::Log, Subject::Job].into_iter().cycle();
-        let run = |(seed, subject)| Trial { subject, ..Trial::new(seed) }.run().fingerprint;
+        let run = |(seed, subject)| SeededRun { subject, ..SeededRun::new(seed) }.run().fingerprint;
         Vec::from_iter((0..10).zip(subjects).map(run))
     };
     // Another thread has other addresses, hash keys and thread-local generators.
@@ -182,7 +182,7 @@ fn a_seed_replays_its_run_exactly_and_another_seed_does_not() {
 /// Node 4 leaves Raft for a stop that never comes, and then finishes a copy from a leader that dies.
 #[test]
 fn a_recovery_frees_a_returning_replica_that_still_remembers_a_dead_leader() {
-    let breaches = Trial::new(81014262).run().breaches;
+    let breaches = SeededRun::new(81014262).run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
 }
 

@@ -4,7 +4,7 @@ use tagline_log::{Command, Stamp};
 use tagline_sim::{Stop, ms};
 
 use crate::full_disks::{SMALL_BYTES, bulk, pour};
-use crate::stage::{HOME, NODES, Stage};
+use crate::harness::{HOME, NODES, Stage};
 
 #[test]
 fn a_leader_keeps_the_lead_while_two_of_five_are_dead_and_a_third_is_slow_but_still_writes() {

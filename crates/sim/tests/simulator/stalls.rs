@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tagline_sim::{Stop, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 /// A group with a steady writer, which counts the shard's leaders.
 struct Watch {

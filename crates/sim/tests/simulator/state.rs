@@ -2,7 +2,7 @@
 
 mod short_lives;
 
-use tagline_control::Phase;
+use tagline_metadata::Phase;
 use tagline_sim::{Deployment, Setup, Shape, WorkerId, World, ms};
 
 const SHAPE: Shape = Shape { nodes: 3, shards: 2, replicas: 3 };

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tagline_log::store::DiskSnapshot;
 use tagline_log::{NodeId, Role};
 use tagline_sim::{Coverage, Shape, Stop, World, ms};
+use tagline_store::DiskSnapshot;
 
-use crate::stage::{HOME, ORDERS, Stage};
+use crate::harness::{HOME, ORDERS, Stage};
 
 struct Site {
     stage: Stage,

@@ -1,8 +1,8 @@
 //! Tasks that die, freeze and are replaced at the worst moments. Every scenario ends by judging
 //! the job's whole output against its input.
 
-use tagline_control::Phase;
 use tagline_log::{Counters, NodeId, Query, ShardId};
+use tagline_metadata::Phase;
 use tagline_sim::{Deployment, Program, Setup, Shape, Stop, WorkerId, World, ms};
 
 /// Two data shards, led by nodes 2 and 3. Each has a task of either stage.

@@ -3,7 +3,7 @@
 use tagline_log::{Answer, Command, Cursor, ReadSpec, Session, Stamp, Start, Tag, Tick, Ticked};
 use tagline_sim::{Fate, Program, Stop, ms};
 
-use crate::stage::{HOME, ORDERS, Stage};
+use crate::harness::{HOME, ORDERS, Stage};
 
 const TICKS: Tag = Tag::ticks(900);
 

@@ -3,7 +3,7 @@
 use tagline_log::{NodeId, Placement, Role, ShardId, Tag};
 use tagline_sim::{Fate, Stop, ms};
 
-use crate::stage::{HOME, NODES, ORDERS, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 fn stops_until_the_disks_are_back(mut stage: Stage, unmounted: &[NodeId]) {
     let writer = stage.writer(HOME);

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_control::Release;
+use tagline_metadata::Release;
 use tagline_stream::{Data, Definition, Job, Params, PlanError, Sink, Source};
 
 /// Like the dates and URLs of other crates, it is stored as text and refuses other text.

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tagline_control::{Access, Catalog, Change, Duties, Duty, Edit, Movable, Settings};
 use tagline_log::{NodeId, Placement, Session, ShardId, Topology};
+use tagline_metadata::{
+    Access, AssignedTask, AssignedTasks, Catalog, Change, Edit, Movable, Settings,
+};
 use tagline_stream::{Definition, Job, JobSpec, PlanError, Priority, Sink, Source, Worker};
 
 const JOIN: Definition = Definition::new("join", join);
@@ -269,12 +271,12 @@ fn a_worker_that_lacks_a_plans_release_does_not_report_that_as_a_failure_of_the_
         Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: false },
     );
     let job = catalog.jobs.values().next().unwrap();
-    let tasks = job.tasks().map(|(task, _)| (task, Duty::Run { claim: 1 })).collect();
+    let tasks = job.tasks().map(|(task, _)| (task, AssignedTask::Run { claim: 1 })).collect();
 
     let (mut worker, mut session) = (Worker::new(&[]), Session::new(catalog.topology(), 0));
     worker.assign(
         &mut session,
-        &Duties { tasks, jobs: [(job.id, job.clone())].into(), ..Duties::default() },
+        &AssignedTasks { tasks, jobs: [(job.id, job.clone())].into(), ..AssignedTasks::default() },
     );
     worker.work(Default::default(), &mut session);
     let (_, report) = worker.poll_report().unwrap();

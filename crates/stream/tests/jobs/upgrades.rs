@@ -90,10 +90,11 @@ fn an_upgrade_can_begin_to_write_rejects_and_cannot_drop_an_output() {
 
 /// A job that was started can be resumed, whatever was accepted in between.
 mod resuming {
-    use tagline_control::{
-        Access, Catalog, Change, Edit, Founder, Movable, Plan, Settings, Stream, TaskId, genesis,
-    };
+    use tagline_controller::{InitialNode, genesis};
     use tagline_log::NodeId;
+    use tagline_metadata::{
+        Access, Catalog, Change, Edit, Movable, Plan, Settings, Stream, TaskId,
+    };
     use tagline_stream::JobSpec;
 
     use super::*;
@@ -114,7 +115,8 @@ mod resuming {
     });
 
     fn cluster() -> Catalog {
-        let founders: [Founder; 3] = [1, 2, 3].map(|id| format!("{id}=host:{id}").parse().unwrap());
+        let founders: [InitialNode; 3] =
+            [1, 2, 3].map(|id| format!("{id}=host:{id}").parse().unwrap());
         Catalog::founded("test", &genesis(&founders, 2, 3).unwrap(), Settings::default())
     }
 

@@ -1,6 +1,6 @@
 //! The arguments that commands with subcommands share.
 
-use crate::ClusterArg;
+use tagline_security::ClusterArg;
 
 #[derive(clap::Args)]
 pub struct OnCluster<A: clap::Subcommand> {

@@ -1,11 +1,11 @@
 //! `tagline clock`: what an operator does when the log does not believe its nodes' clocks.
 
 use anyhow::{Context, ensure};
-use tagline_control::Admin;
-use tagline_control::status::{ShardStatus, check_clocks_agree};
 use tagline_log::{ClockNotice, ClockSkew, Command};
+use tagline_metadata::Admin;
+use tagline_metadata::status::{ShardStatus, check_clocks_agree};
+use tagline_security::ClusterArg;
 
-use crate::ClusterArg;
 use crate::output::{line, time};
 
 #[derive(clap::Args)]

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
-use tagline_control::status::Role;
-use tagline_control::{Admin, Edit, WorkerId};
 use tagline_log::NodeId;
+use tagline_metadata::status::Role;
+use tagline_metadata::{Admin, Edit, WorkerId};
+use tagline_security::ClusterArg;
 
-use crate::ClusterArg;
 use crate::output::line;
 
 /// How long nothing may move before the command says what it waits for.

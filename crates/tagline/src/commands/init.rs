@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use futures::future::join_all;
-use tagline_control::init::{InitStep, founders, next_step};
-use tagline_control::startup::Answers;
-use tagline_log::{ClusterId, ClusterIdentity, ConnectError, Contact, InitRequest, Introduction};
+use tagline_controller::init::{InitStep, founders, next_step};
+use tagline_controller::startup::Answers;
+use tagline_log::{ClusterId, ClusterIdentity, ConnectError, Contact, InitRequest, NodeInfo};
+use tagline_security::ClusterArg;
 use tokio::time::{Instant, sleep};
 
-use crate::ClusterArg;
 use crate::output::line;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -47,7 +47,7 @@ pub async fn create_cluster(contact: &Contact, timeout: Duration) -> anyhow::Res
     let mut offered_id = None;
     loop {
         let ask = async |address: &String| {
-            (address.clone(), Introduction::ask(address.clone(), contact.credentials.clone()).await)
+            (address.clone(), NodeInfo::ask(address.clone(), contact.credentials.clone()).await)
         };
         let (answers, failure) = sort_out(join_all(addresses.iter().map(ask)).await);
         let named = founders(&answers);
@@ -93,7 +93,7 @@ pub async fn create_cluster(contact: &Contact, timeout: Duration) -> anyhow::Res
 
 /// The answers, and the reason why some node gave none, if there is one.
 fn sort_out(
-    outcomes: Vec<(String, Result<Introduction, ConnectError>)>,
+    outcomes: Vec<(String, Result<NodeInfo, ConnectError>)>,
 ) -> (Answers, Option<ConnectError>) {
     let (mut answers, mut failure) = (Answers::new(), None);
     for (address, outcome) in outcomes {

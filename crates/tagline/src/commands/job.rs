@@ -1,8 +1,8 @@
 //! `tagline job`: starting, upgrading, watching and stopping jobs.
 
-use tagline_control::status::JobStatus;
-use tagline_control::{Admin, AdminError, Edit};
-use tagline_stream::program::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
+use tagline_metadata::status::JobStatus;
+use tagline_metadata::{Admin, AdminError, Edit};
+use tagline_stream::cli::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 
 use super::worker::JOBS;
 use crate::output::{self, line, list, table, time};

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod backup;
+mod bench;
 mod certs;
 mod clock;
 mod drain;
@@ -15,10 +16,8 @@ mod restore;
 mod settings;
 mod shard;
 mod skip;
-mod startup;
 mod status;
 mod stream;
-mod trial;
 mod up;
 mod user;
 mod wait;
@@ -74,7 +73,7 @@ pub enum Command {
     /// Manage the users of a secured cluster, and their rights
     User(user::Args),
     #[command(flatten)]
-    Trial(trial::Trial),
+    Trial(bench::TestCommand),
     /// Print a script that completes this program's arguments
     Completions { shell: clap_complete::Shell },
 }
@@ -107,7 +106,7 @@ impl Command {
             Self::Clock(args) => clock::run(args).await,
             Self::Certs(args) => certs::run(&args),
             Self::User(args) => user::run(args).await,
-            Self::Trial(trial) => trial::run(trial).await,
+            Self::Trial(trial) => bench::run(trial).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut crate::Cli::command(), "tagline", &mut script);

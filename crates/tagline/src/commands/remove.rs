@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use tagline_control::Edit;
+use tagline_metadata::Edit;
+use tagline_security::ClusterArg;
 
-use crate::ClusterArg;
 use crate::output::line;
 
 /// How long a process that was just stopped may still seem to be up.

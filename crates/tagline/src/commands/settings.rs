@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tagline_control::{Admin, Edit, Setting, Settings};
+use tagline_metadata::{Admin, Edit, Setting, Settings};
+use tagline_security::ClusterArg;
 
-use crate::{ClusterArg, output};
+use crate::output;
 
 #[derive(clap::Args)]
 pub struct Args {

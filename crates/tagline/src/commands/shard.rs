@@ -7,9 +7,9 @@ use anyhow::{bail, ensure};
 use futures::future::join_all;
 use indicatif::ProgressBar;
 use serde::Serialize;
-use tagline_control::status::Role;
-use tagline_control::{Admin, Catalog, Edit, Movable};
 use tagline_log::{NodeId, ShardId};
+use tagline_metadata::status::Role;
+use tagline_metadata::{Admin, Catalog, Edit, Movable};
 
 use crate::output::{self, line, list, table};
 

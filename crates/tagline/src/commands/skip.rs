@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
-use tagline_log::protocol::{Inquiry, Reply};
+use tagline_log::protocol::{NodeQuery, Reply};
 use tagline_log::{Client, Halt, NodeId, ReplicaStatus, ShardId};
 
 use crate::output::{line, list};
@@ -49,7 +49,7 @@ pub async fn run(client: &Client, Args { shard, index, force }: Args) -> anyhow:
 
     // Only one with the longest log can be elected, so all are told.
     for &node in &halted {
-        let reply = client.inquire(node, Inquiry::Skip(shard, index)).await;
+        let reply = client.inquire(node, NodeQuery::Skip(shard, index)).await;
         ensure!(!matches!(reply, Ok(Reply::Owner(_))), "you have no right to skip an entry");
     }
     let deadline = Instant::now() + PATIENCE;

@@ -1,10 +1,10 @@
 //! `tagline status`: what the nodes say of themselves just now.
 
 use bytesize::ByteSize;
-use tagline_control::status::{Role, Status};
+use tagline_metadata::status::{Role, Status};
+use tagline_security::ClusterArg;
 
 use super::job::print_jobs;
-use crate::ClusterArg;
 use crate::output::{self, line, list, table};
 
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use serde::Serialize;
-use tagline_control::{Catalog, Edit, Grant, Right, Secret, UserEdit};
+use tagline_metadata::{Catalog, Edit, Grant, Right, Secret, UserEdit};
 use tagline_security::{hash_password, read_password};
 
 use crate::output;

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
+use tagline_security::ClusterArg;
 
-use crate::ClusterArg;
 use crate::output::line;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);

@@ -1,9 +1,8 @@
 //! `tagline worker`: a process that runs tasks of the jobs that are built into this program.
 
+use tagline_security::ClusterArg;
 use tagline_stream::Definition;
-use tagline_stream::program::WorkerArgs;
-
-use crate::ClusterArg;
+use tagline_stream::cli::WorkerArgs;
 
 /// The kinds of job that this program can start and run.
 pub const JOBS: &[Definition] = &[tagline_billing::BILLING, crate::tally::TALLY];

@@ -7,11 +7,11 @@ use std::io::Write;
 use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tagline_control::Admin;
 use tagline_log::ShardId;
+use tagline_metadata::Admin;
 use tagline_testbed::cluster::{Layout, LocalCluster, Process};
 
-use crate::rig::{TAGLINE, connect, eventually, kill, log_node, status_when};
+use crate::harness::{TAGLINE, connect, eventually, kill, log_node, status_when};
 
 const DAY_S: i64 = 86_400;
 /// Several rounds of retention.

@@ -4,10 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
-use tagline_control::status::{ShardStatus, Status};
+use tagline_metadata::status::{ShardStatus, Status};
 use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process, Role};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, status_when};
+use crate::harness::{TAGLINE, cluster, connect, eventually, kill, status_when};
 
 /// The log nodes, and where each saves the catalog. Waits until all of those have the stream `orders`.
 async fn nodes_with_orders(cli: &Cli, count: u64) -> Vec<(Process, PathBuf)> {

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tagline_log::store::{Ballot, Entry, FileDisk, Identity, RecoveredShard, Store, StoreConfig};
-use tagline_log::{ClusterIdentity, NodeId, ShardId};
+use tagline_log::{ClusterIdentity, Identity, NodeId, ShardId};
+use tagline_store::{DurableRaftState, Entry, FileDisk, RecoveredShard, Store, StoreConfig};
 use tagline_testbed::cluster::LocalCluster;
 
-use crate::rig::{cluster, connect, eventually, kill, log_node, status_when};
+use crate::harness::{cluster, connect, eventually, kill, log_node, status_when};
 
 /// Gives each stopped node the newest log of a shard, with an entry of nonsense after it, whose
 /// index it returns. The logs may differ, since an entry or an election may have been under way.
@@ -25,7 +25,7 @@ fn plant_nonsense(cluster: &LocalCluster, name: &ClusterIdentity, shard: ShardId
     entries.push(Entry { term, index: last + 1, kind: 0, data: "nonsense".into() });
     for (mut store, log) in stores {
         if log.ballot.term < term {
-            store.set_ballot(shard, Ballot { term, vote: 0, ..log.ballot });
+            store.set_ballot(shard, DurableRaftState { term, vote: 0, ..log.ballot });
         }
         let has = |entry: &&Entry| {
             base(&log).is_some_and(|(_, index)| entry.index <= index)

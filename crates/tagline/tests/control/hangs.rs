@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use clap::Parser;
-use tagline_control::Admin;
-use tagline_control::status::Status;
-use tagline_stream::program::{StartArgs, WorkerArgs};
+use tagline_metadata::Admin;
+use tagline_metadata::status::Status;
+use tagline_stream::cli::{StartArgs, WorkerArgs};
 use tagline_stream::{Definition, Job, Sink, Source};
 use tagline_testbed::cluster::LocalCluster;
 
+use crate::harness::{cluster, connect, status_when};
 use crate::jobs::{Line, tagline};
-use crate::rig::{cluster, connect, status_when};
 
 const HANGS_ONCE: u32 = 1;
 const HANGS_ALWAYS: u32 = 2;

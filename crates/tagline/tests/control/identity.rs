@@ -9,7 +9,7 @@ use tagline_log::{Client, Failure, NodeId};
 use tagline_testbed::cluster::{Cli, free_ports};
 use tempfile::TempDir;
 
-use crate::rig::{TAGLINE, eventually};
+use crate::harness::{TAGLINE, eventually};
 
 const NODES: [u16; 3] = [1, 2, 3];
 

@@ -5,9 +5,9 @@ use std::time::UNIX_EPOCH;
 use serde_json::{Value, json};
 use tagline_testbed::cluster::{Layout, LocalCluster};
 
+use crate::harness::{TAGLINE, connect, eventually, status_when};
 use crate::jobs::tagline;
 use crate::monitoring::{get, total};
-use crate::rig::{TAGLINE, connect, eventually, status_when};
 
 const MINUTE_MS: u64 = 60_000;
 

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tagline_log::Position;
 use tagline_testbed::cluster::{Layout, LocalCluster, Role};
 
-use crate::rig::{TAGLINE, eventually, kill};
+use crate::harness::{TAGLINE, eventually, kill};
 
 struct Job(LocalCluster);
 

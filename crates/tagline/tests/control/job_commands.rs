@@ -1,10 +1,10 @@
 //! `tagline job`, and what the commands offer to scripts and shells.
 
-use tagline_control::Phase;
-use tagline_control::status::Status;
+use tagline_metadata::Phase;
+use tagline_metadata::status::Status;
 use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Process};
 
-use crate::rig::{PATIENCE, TAGLINE, connect, status_when};
+use crate::harness::{PATIENCE, TAGLINE, connect, status_when};
 
 fn all_run(status: &Status) -> bool {
     status.tasks.len() == 6 && status.tasks.iter().all(|task| task.report.phase == Phase::Running)
@@ -138,7 +138,7 @@ fn a_grace_that_would_fill_the_disks_is_refused_with_one_that_fits() {
 
 #[test]
 fn an_upgrade_waits_for_a_worker_that_is_just_starting() {
-    let mut cluster = crate::rig::cluster(1, &[]);
+    let mut cluster = crate::harness::cluster(1, &[]);
     assert!(cluster.cli().run(&["job", "start", "billing", "--wait", "1s"]).is_err());
     let mut upgrade = cluster.cli().command();
     let mut upgrade =

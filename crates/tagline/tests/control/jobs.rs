@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use clap::Parser;
 use serde_json::{Value, json};
-use tagline_control::status::Status;
-use tagline_control::{Admin, Phase};
 use tagline_log::{Seek, Tag};
-use tagline_stream::program::{StartArgs, UpgradeArgs, WorkerArgs};
+use tagline_metadata::status::Status;
+use tagline_metadata::{Admin, Phase};
+use tagline_stream::cli::{StartArgs, UpgradeArgs, WorkerArgs};
 use tagline_stream::{Definition, Job, Sink, Source};
 use tagline_testbed::cluster::{Layout, LocalCluster, Process};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, status_when};
+use crate::harness::{TAGLINE, cluster, connect, eventually, kill, status_when};
 
 const KEYS: usize = 40;
 

@@ -4,10 +4,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use serde_json::Value;
-use tagline_control::status::Role;
+use tagline_metadata::status::Role;
 use tagline_testbed::cluster::{Layout, LocalCluster};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node};
+use crate::harness::{TAGLINE, cluster, connect, eventually, kill, log_node};
 
 /// The status code and the body.
 fn get_as(host: &str, address: &str, path: &str) -> (u16, String) {

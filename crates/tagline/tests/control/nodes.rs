@@ -4,12 +4,12 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use tagline_control::Edit;
-use tagline_control::status::Status;
 use tagline_log::NodeId;
+use tagline_metadata::Edit;
+use tagline_metadata::status::Status;
 use tagline_testbed::cluster::{Cli, Process, free_ports};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, recover, status_when};
+use crate::harness::{TAGLINE, cluster, connect, eventually, kill, log_node, recover, status_when};
 
 fn words(text: &str) -> Vec<String> {
     text.split(' ').map(String::from).collect()

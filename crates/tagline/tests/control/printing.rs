@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
-use crate::rig::{TAGLINE, cluster, eventually};
+use crate::harness::{TAGLINE, cluster, eventually};
 
 fn closed_pipe() -> std::io::PipeWriter {
     std::io::pipe().unwrap().1

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tagline_testbed::cluster::{Layout, LocalCluster};
 
-use crate::rig::{TAGLINE, cluster};
+use crate::harness::{TAGLINE, cluster};
 
 const ROUNDS: u64 = 15;
 

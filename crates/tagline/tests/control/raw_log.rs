@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use tagline_testbed::cluster::Cli;
 
-use crate::rig::cluster;
+use crate::harness::cluster;
 
 fn run(cli: &Cli, arguments: &str) -> Vec<String> {
     let output = cli.run(&Vec::from_iter(arguments.split(' '))).unwrap();

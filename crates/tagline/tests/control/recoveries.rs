@@ -1,10 +1,10 @@
 //! `tagline recover` on real processes. The simulator has the crashes, and the audit the Kafka clients.
 
 use futures::future::join_all;
-use tagline_control::status::Status;
+use tagline_metadata::status::Status;
 use tagline_testbed::cluster::{Cli, Role};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, recover, status_when};
+use crate::harness::{TAGLINE, cluster, connect, eventually, kill, log_node, recover, status_when};
 
 fn refusal(cli: &Cli, line: &str) -> String {
     cli.run(&Vec::from_iter(line.split(' '))).unwrap_err().to_string()

@@ -1,11 +1,11 @@
 //! A node that comes back after every node that it knew has been replaced.
 
-use tagline_control::status::Status;
-use tagline_control::{Admin, Edit};
 use tagline_log::Client;
+use tagline_metadata::status::Status;
+use tagline_metadata::{Admin, Edit};
 use tagline_testbed::cluster::{Cli, free_ports};
 
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, log_node, status_when};
+use crate::harness::{TAGLINE, cluster, connect, eventually, kill, log_node, status_when};
 
 #[tokio::test]
 async fn a_node_whose_peers_were_all_replaced_while_it_was_off_is_found_and_can_be_removed_for_good()

@@ -6,12 +6,12 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use tagline_control::Catalog;
-use tagline_control::status::Status;
 use tagline_log::{ClusterId, NodeId, ShardId};
+use tagline_metadata::Catalog;
+use tagline_metadata::status::Status;
 use tagline_testbed::cluster::{Layout, LocalCluster, Node, Role};
 
-use crate::rig::{PATIENCE, TAGLINE, connect, eventually, kill, recover, status_when};
+use crate::harness::{PATIENCE, TAGLINE, connect, eventually, kill, recover, status_when};
 
 struct Billing {
     cluster: LocalCluster,

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tagline_control::{Admin, Edit, JobId, Limit, Retention, TaskId};
 use tagline_log::{Command, NodeId, Refusal, Seek, Stamp, Tag};
+use tagline_metadata::{Admin, Edit, JobId, Limit, Retention, TaskId};
 
-use crate::rig::{cluster, connect, eventually, hundred_bytes, plan};
+use crate::harness::{cluster, connect, eventually, hundred_bytes, plan};
 
 const FOR_EVER: Retention = Retention { ms: None, partition_bytes: None, stream_bytes: None };
 const AT_ONCE: Retention = Retention { ms: Some(1), ..FOR_EVER };

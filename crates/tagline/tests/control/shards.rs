@@ -1,11 +1,11 @@
 //! Adding shards to a running cluster, and moving partitions between them.
 
 use serde_json::{Value, json};
-use tagline_control::{Edit, Limit, Movable};
-use tagline_log::{Command, Item, Move, ShardId};
+use tagline_log::{Command, Move, PublishItem, ShardId};
+use tagline_metadata::{Edit, Limit, Movable};
 use tagline_testbed::cluster::{LocalCluster, free_ports};
 
-use crate::rig::{
+use crate::harness::{
     TAGLINE, cluster, connect, eventually, hundred_bytes, kill, log_node, status_when,
 };
 
@@ -89,7 +89,7 @@ async fn a_move_whose_controller_died_after_the_seal_is_finished_by_the_next() {
 
     let is_over = async || (admin.catalog().await.ok()?.home(tag) == to).then_some(());
     eventually("the move is over", is_over).await;
-    let item = Item::new(tag, 1, None, vec![0].into());
+    let item = PublishItem::new(tag, 1, None, vec![0].into());
     admin.client().call(from, Command::Publish(vec![item])).await.unwrap();
     assert_eq!(admin.client().describe(to, vec![tag]).await.unwrap()[0].end_offset(), 2);
 }

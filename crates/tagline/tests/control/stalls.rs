@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use clap::Parser;
 use serde_json::{Value, json};
-use tagline_control::status::Status;
-use tagline_control::{Admin, AdminError, Phase};
-use tagline_stream::program::{StartArgs, WorkerArgs};
+use tagline_metadata::status::Status;
+use tagline_metadata::{Admin, AdminError, Phase};
+use tagline_stream::cli::{StartArgs, WorkerArgs};
 use tagline_stream::{Definition, Job, Out, Sink, Source};
 use tagline_testbed::cluster::{Layout, LocalCluster, Role};
 
+use crate::harness::{TAGLINE, cluster, connect, eventually, kill, status_when};
 use crate::jobs::{Line, tagline};
 use crate::monitoring::{get, total};
-use crate::rig::{TAGLINE, cluster, connect, eventually, kill, status_when};
 
 /// Longer than a stall takes to show.
 const A_WHILE: Duration = Duration::from_secs(7);

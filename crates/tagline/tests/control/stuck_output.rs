@@ -10,7 +10,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use tagline_testbed::cluster::{Cli, Process, Role, Status, free_ports};
 use tempfile::TempDir;
 
-use crate::rig::{PATIENCE, TAGLINE, eventually};
+use crate::harness::{PATIENCE, TAGLINE, eventually};
 
 /// A process that ends with the test.
 struct Running(Child);

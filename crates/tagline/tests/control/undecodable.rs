@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use tagline_control::protocol::{Reply, Request, decode, encode};
-use tagline_control::status::Status;
-use tagline_control::{Admin, CATALOG_TAG, Entry, Phase};
-use tagline_log::{Item, NodeId, ReadSpec, Record, ShardId, Tag, WriterId, WriterSpec};
+use tagline_log::{NodeId, PublishItem, ReadSpec, Record, ShardId, Tag, WriterId, WriterSpec};
+use tagline_metadata::protocol::{Reply, Request, decode, encode};
+use tagline_metadata::status::Status;
+use tagline_metadata::{Admin, CATALOG_TAG, Entry, Phase};
 use tagline_testbed::cluster::{Layout, LocalCluster};
 use tokio::process::Command;
 
+use crate::harness::{TAGLINE, cluster, connect, eventually, log_node, status_when};
 use crate::jobs::tagline;
-use crate::rig::{TAGLINE, cluster, connect, eventually, log_node, status_when};
 
 const NONSENSE: [u8; 16] = [0xff; 16];
 const NO_CONTROLLER: &str = "there can be no controller: a record of the catalog cannot be decoded";
@@ -104,7 +104,7 @@ async fn cluster_beyond_nonsense() -> (LocalCluster, Admin) {
         tagline(&cluster, "stream create before --partitions 1");
         eventually("the record is planted", async || {
             let leader = admin.client().leader(ShardId::CONTROL).await.ok()?;
-            let item = Item::new(CATALOG_TAG, 1, None, NONSENSE.to_vec().into());
+            let item = PublishItem::new(CATALOG_TAG, 1, None, NONSENSE.to_vec().into());
             admin.client().publish(leader, ShardId::CONTROL, vec![item]).await.ok()?.pop()?.ok()
         })
         .await;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use tagline_testbed::cluster::{Cli, Layout, LocalCluster, Role, free_ports};
 
-use crate::rig::{PATIENCE, TAGLINE, eventually, log_node};
+use crate::harness::{PATIENCE, TAGLINE, eventually, log_node};
 
 /// `tagline up` with nobody to clear up after it.
 struct Up(Child, Cli);
@@ -124,6 +124,6 @@ fn up_says_why_it_waits_when_most_folders_are_gone_and_goes_on_if_told_to() {
         assert!(Instant::now() < deadline, "`up` waits in silence");
         std::thread::sleep(Duration::from_millis(100));
     }
-    crate::rig::recover(&up.1);
+    crate::harness::recover(&up.1);
     up.1.wait_until("nothing is amiss", PATIENCE, |status| status.ailments().is_empty()).unwrap();
 }

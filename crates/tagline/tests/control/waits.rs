@@ -3,11 +3,11 @@
 use std::fs::{self, File};
 use std::process::{Child, Command};
 
-use tagline_control::status::Role;
+use tagline_metadata::status::Role;
 use tagline_testbed::cluster::{Layout, LocalCluster};
 
+use crate::harness::{TAGLINE, connect, eventually};
 use crate::jobs::tagline;
-use crate::rig::{TAGLINE, connect, eventually};
 
 /// A command that is killed if a test ends before it does.
 struct Running(Child);

@@ -2,20 +2,22 @@
 
 use std::future::pending;
 
-use tagline_control::status::Status;
-use tagline_control::{Attendant, Code, Duties, Duty, Edit, Phase, TaskReport, Worker};
+use tagline_metadata::status::Status;
+use tagline_metadata::{
+    AssignedTask, AssignedTasks, CodeVersion, Edit, Phase, TaskReport, Worker, WorkerSession,
+};
 use tagline_testbed::cluster::LocalCluster;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
-use crate::rig::{cluster, connect, kill, log_node, plan, status_when};
+use crate::harness::{cluster, connect, kill, log_node, plan, status_when};
 
 /// A worker whose tasks are ready as soon as they are given, and report their claim as instance.
 fn worker(cluster: &LocalCluster, name: &str) -> JoinHandle<()> {
     worker_that_reports(cluster, name, |duty| {
         let (phase, instance) = match duty {
-            Duty::Run { claim } => (Phase::Running, claim),
-            Duty::Standby => (Phase::Following, 0),
+            AssignedTask::Run { claim } => (Phase::Running, claim),
+            AssignedTask::Standby => (Phase::Following, 0),
         };
         TaskReport { phase, instance, revision: 1, ..TaskReport::default() }
     })
@@ -24,13 +26,13 @@ fn worker(cluster: &LocalCluster, name: &str) -> JoinHandle<()> {
 fn worker_that_reports(
     cluster: &LocalCluster,
     name: &str,
-    report: fn(Duty) -> TaskReport,
+    report: fn(AssignedTask) -> TaskReport,
 ) -> JoinHandle<()> {
     let (name, address) = (name.to_owned(), cluster.address().to_owned());
-    let codes = vec![Code::first("count")];
+    let codes = vec![CodeVersion::first("count")];
     let worker = Worker { name, incarnation: rand::random(), codes, ..Worker::default() };
     let ((publisher, mut duties), (reports, inbox)) =
-        (watch::channel(Duties::default()), mpsc::channel(4096));
+        (watch::channel(AssignedTasks::default()), mpsc::channel(4096));
     let work = async move {
         while duties.changed().await.is_ok() {
             for (&task, &duty) in &duties.borrow_and_update().tasks {
@@ -40,7 +42,10 @@ fn worker_that_reports(
     };
     tokio::spawn(async move {
         let (_, hangs) = watch::channel(Default::default());
-        tokio::join!(Attendant::attend(&address, worker, publisher, inbox, hangs, pending()), work);
+        tokio::join!(
+            WorkerSession::attend(&address, worker, publisher, inbox, hangs, pending()),
+            work
+        );
     })
 }
 

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
 use tagline_log::{
-    Answer, Client, Command, Item, Position, ReadSpec, Record, ShardId, Tag, WriterId, WriterSpec,
+    Answer, Client, Command, Position, PublishItem, ReadSpec, Record, ShardId, Tag, WriterId,
+    WriterSpec,
 };
 use tagline_testbed::cluster::{Layout, LocalCluster, Process, Role};
 
@@ -178,7 +179,7 @@ async fn publish(
     for number in 0.. {
         let names =
             Vec::from_iter((0..PUBLISHED_RECORDS).map(|nth| format!("{cut}/{number}/{nth}")));
-        let items = names.iter().map(|name| Item::new(tag, 1, None, padded(name).into()));
+        let items = names.iter().map(|name| PublishItem::new(tag, 1, None, padded(name).into()));
         let answer = client.call(tag.anchor(), Command::Publish(items.collect())).await;
         if let Ok(Answer::Published(fates)) = answer {
             let places = fates.into_iter().map(|fate| (tag, fate.unwrap().offset));

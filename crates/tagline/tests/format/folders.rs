@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 use tagline_batch::Producer;
 use tagline_log::FORMAT;
-use tagline_log::store::StoreConfig;
+use tagline_store::StoreConfig;
 use tagline_testbed::cluster::Cli;
 
 use crate::harness::PATIENCE;

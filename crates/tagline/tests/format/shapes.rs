@@ -8,9 +8,21 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, Item, Variant};
 
 /// The crates that store things, or send them to other processes.
-const CRATES: [&str; 4] = ["control", "kafka", "log", "stream"];
+const CRATES: [&str; 11] = [
+    "controller",
+    "dataflow",
+    "kafka",
+    "log",
+    "metadata",
+    "node",
+    "server",
+    "state",
+    "store",
+    "stream",
+    "worker",
+];
 /// The types in these are only ever printed, or made up by tests.
-const EXEMPT: [&str; 2] = ["control/src/status/mod.rs", "tests.rs"];
+const EXEMPT: [&str; 2] = ["metadata/src/status/mod.rs", "tests.rs"];
 
 fn spell(code: &impl ToTokens) -> String {
     code.to_token_stream().to_string().replace(' ', "")
@@ -73,22 +85,23 @@ fn items(path: &Path) -> Vec<Item> {
     }
 }
 
-/// A crate's encoded types, and the aliases that they mention.
-fn shapes_of_crate(name: &str, format: u32) -> Vec<String> {
-    let items = items(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src"));
-    let shapes = Vec::from_iter(items.iter().filter_map(|item| shape(item, format)));
+/// A line for each encoded type, without the fields and variants that later formats have added, and
+/// for each alias that one of them mentions.
+pub fn shapes(format: u32) -> impl Iterator<Item = String> {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let items_of =
+        |name| items(&crates.join(name).join("src")).into_iter().map(move |it| (name, it));
+    let items = Vec::from_iter(CRATES.into_iter().flat_map(items_of));
+    let shapes = Vec::from_iter(
+        items.iter().filter_map(|(name, it)| Some(format!("{name}: {}", shape(it, format)?))),
+    );
     let words =
         BTreeSet::from_iter(shapes.iter().flat_map(|it| it.split(|c: char| !c.is_alphanumeric())));
-    let aliases = items.iter().filter_map(|item| match item {
+    let aliases = items.iter().filter_map(|(name, item)| match item {
         Item::Type(it) if words.contains(&*it.ident.to_string()) => {
-            Some(format!("{} is {}", it.ident, spell(&it.ty)))
+            Some(format!("{name}: {} is {}", it.ident, spell(&it.ty)))
         }
         _ => None,
     });
-    aliases.chain(shapes.iter().cloned()).map(|shape| format!("{name}: {shape}")).collect()
-}
-
-/// A line for each encoded type, without the fields and variants that later formats have added.
-pub fn shapes(format: u32) -> impl Iterator<Item = String> {
-    CRATES.into_iter().flat_map(move |name| shapes_of_crate(name, format))
+    Vec::from_iter(aliases).into_iter().chain(shapes)
 }

@@ -63,7 +63,7 @@ async fn the_command_line_keeps_to_a_lowered_limit_on_batches() {
     assert_eq!(cluster.read_all(), rows(0, &records));
 
     let client = Client::connect(cluster.local.address()).await.unwrap();
-    let catalog = tagline_control::Admin::new(client.clone()).catalog().await.unwrap();
+    let catalog = tagline_metadata::Admin::new(client.clone()).catalog().await.unwrap();
     let mut reader = client.reader(ReadSpec::new(Vec::from_iter(catalog.streams[TOPIC].tags())));
     let mut count = 0;
     while count < records.len() {

@@ -4,8 +4,8 @@
 //! topic is retired on its shard, as a deletion would have it, and the catalog is left alone.
 
 use kafka_protocol::ResponseError::{CoordinatorLoadInProgress, NotLeaderOrFollower};
-use tagline_control::Admin;
 use tagline_log::{Client, Command, ShardId};
+use tagline_metadata::Admin;
 
 use crate::harness::{Cluster, persist, until};
 use crate::wire::{LATEST, TOPIC, batch, offset_commit};

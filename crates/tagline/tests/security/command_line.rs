@@ -7,11 +7,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 
-use crate::rig::{Rig, assert_refused, eventually, run};
+use crate::harness::{Harness, assert_refused, eventually, run};
 
 #[test]
 fn every_node_refuses_a_wrong_password_a_foreign_certificate_and_plain_text() {
-    let rig = Rig::start(3, 0);
+    let rig = Harness::start(3, 0);
     for address in &rig.addresses {
         let line = &format!("stream list --cluster {address}");
         let wrong = "the user name or the password is wrong";
@@ -32,7 +32,7 @@ fn every_node_refuses_a_wrong_password_a_foreign_certificate_and_plain_text() {
 
 #[test]
 fn a_user_can_do_what_was_granted_and_nothing_else() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let by = |user, line| run(&mut rig.as_user(user), line);
     by("ann", "stream create ads.views").unwrap();
     by("ann", "stream write ads.views hello").unwrap();
@@ -71,7 +71,7 @@ fn a_user_can_do_what_was_granted_and_nothing_else() {
 
 #[test]
 fn a_reader_is_stopped_when_its_right_is_revoked() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     run(&mut rig.as_member(), "stream write ads.clicks first").unwrap();
     let mut reader = rig.as_user("rob");
     reader.args(["stream", "read", "ads.clicks", "--follow"]);
@@ -87,7 +87,7 @@ fn a_reader_is_stopped_when_its_right_is_revoked() {
 
 #[test]
 fn billing_charges_each_click_once_on_a_secured_cluster_that_loses_a_node_and_a_worker() {
-    let rig = Rig::start(3, 2);
+    let rig = Harness::start(3, 2);
     let root = |line: &str| run(&mut rig.as_user("root"), line).unwrap();
     root("job start billing --partitions 2");
     root("user add exchange --write impressions,clicks");
@@ -126,7 +126,7 @@ fn billing_charges_each_click_once_on_a_secured_cluster_that_loses_a_node_and_a_
 
 #[test]
 fn a_user_who_may_only_write_a_stream_is_shown_its_offsets() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     run(&mut rig.as_member(), "user add clerk --write payroll").unwrap();
     let described = run(&mut rig.as_user("clerk"), "stream describe payroll --json").unwrap();
     assert_eq!(serde_json::from_str::<Value>(&described).unwrap()["offsets"][0]["end"], 1);
@@ -135,14 +135,14 @@ fn a_user_who_may_only_write_a_stream_is_shown_its_offsets() {
 
 #[test]
 fn a_secured_nodes_folder_is_closed_to_other_accounts() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let folder = rig.cluster.home().join("cluster/node-1");
     assert_eq!(folder.metadata().unwrap().permissions().mode() & 0o077, 0);
 }
 
 #[test]
 fn a_user_is_shown_a_stall_or_is_told_that_it_cannot_be() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     run(&mut rig.as_member(), "user add oncall --read *").unwrap();
     let start = || run(&mut rig.as_member(), "job start tally --partitions 1 --wait 1s");
     let status = |user| {

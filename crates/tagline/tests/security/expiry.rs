@@ -7,7 +7,7 @@ use tagline_security::Authority;
 use tagline_testbed::cluster::free_ports;
 use tempfile::TempDir;
 
-use crate::rig::{TAGLINE, eventually, run};
+use crate::harness::{TAGLINE, eventually, run};
 
 /// A node that is killed however its test ends.
 struct Node(Child);

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tagline_testbed::cluster::free_ports;
 
-use crate::rig::{PASSWORD, Rig, TAGLINE, eventually, last_words, plain};
+use crate::harness::{Harness, PASSWORD, TAGLINE, eventually, last_words, plain};
 
 fn request(path: &str, login: Option<(&str, &str)>) -> Vec<u8> {
     let login = login.map(|(name, password)| BASE64_STANDARD.encode(format!("{name}:{password}")));
@@ -15,7 +15,7 @@ fn request(path: &str, login: Option<(&str, &str)>) -> Vec<u8> {
 
 #[test]
 fn every_port_shows_its_health_to_anyone_inside_tls_and_its_metrics_only_to_users() {
-    let mut rig = Rig::start(3, 0);
+    let mut rig = Harness::start(3, 0);
     let worker = format!("127.0.0.1:{}", free_ports(1).unwrap());
     let (cluster, tls) = (&rig.addresses[0], rig.member.to_str().unwrap());
     let command = [TAGLINE, "worker", "--cluster", cluster, "--tls", tls, "--listen", &worker];
@@ -41,7 +41,7 @@ fn every_port_shows_its_health_to_anyone_inside_tls_and_its_metrics_only_to_user
 
 #[test]
 fn the_console_shows_only_the_streams_that_its_user_may_read() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let get = |path, user: Option<_>| {
         last_words(rig.tls(&rig.addresses[0], None), &request(path, user.zip(Some(PASSWORD))))
     };

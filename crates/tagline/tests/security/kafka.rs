@@ -8,7 +8,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use tagline_batch::BatchBuilder;
 
-use crate::rig::{PASSWORD, Rig, Tls, eventually, last_words, plain, run};
+use crate::harness::{Harness, PASSWORD, Tls, eventually, last_words, plain, run};
 
 fn framed<R: Request>(version: i16, request: &R) -> Vec<u8> {
     let header =
@@ -37,7 +37,7 @@ fn log_in(mut tls: Tls, user: &str, password: &str) -> (Tls, i16) {
     (tls, answer.unwrap().error_code)
 }
 
-fn session(rig: &Rig, user: &str) -> Tls {
+fn session(rig: &Harness, user: &str) -> Tls {
     let (tls, code) = log_in(rig.tls(&rig.addresses[0], None), user, PASSWORD);
     assert_eq!(code, 0);
     tls
@@ -70,7 +70,7 @@ fn fetch(tls: &mut Tls, topic: &'static str) -> (i16, bool) {
 
 #[test]
 fn every_node_hangs_up_on_a_kafka_client_that_has_not_logged_in() {
-    let rig = Rig::start(3, 0);
+    let rig = Harness::start(3, 0);
     let metadata = &framed(8, &MetadataRequest::default());
     let versions = &framed(0, &ApiVersionsRequest::default());
     for address in &rig.addresses {
@@ -86,7 +86,7 @@ fn every_node_hangs_up_on_a_kafka_client_that_has_not_logged_in() {
 
 #[test]
 fn a_kafka_client_has_its_users_rights_and_no_more() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let (ann, rob) = (&mut session(&rig, "ann"), &mut session(&rig, "rob"));
     let denied = TopicAuthorizationFailed.code();
     assert_eq!(produce(ann, "ads.clicks"), 0);
@@ -112,7 +112,7 @@ fn a_kafka_client_has_its_users_rights_and_no_more() {
 
 #[test]
 fn an_old_client_can_log_in_with_a_message_that_has_no_header() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let attempt = |password| {
         let mut tls = rig.tls(&rig.addresses[0], None);
         call(&mut tls, 0, &SaslHandshakeRequest::default().with_mechanism("PLAIN".into()))?;
@@ -126,7 +126,7 @@ fn an_old_client_can_log_in_with_a_message_that_has_no_header() {
 
 #[test]
 fn a_kafka_connection_ends_with_its_account() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let (ann, rob) = (&mut session(&rig, "ann"), &mut session(&rig, "rob"));
     run(&mut rig.as_member(), "user remove rob").unwrap();
     eventually("it is closed", || call(rob, 0, &ApiVersionsRequest::default()).is_err());

@@ -2,8 +2,8 @@
 
 mod command_line;
 mod expiry;
+mod harness;
 mod http;
 mod kafka;
 mod native;
 mod options;
-mod rig;

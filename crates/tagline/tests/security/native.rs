@@ -2,20 +2,20 @@
 
 use bytes::Bytes;
 use tagline_batch::BatchBuilder;
-use tagline_control::protocol::{Reply, Request, decode, encode};
-use tagline_control::{Admin, CATALOG_TAG};
 use tagline_log::*;
+use tagline_metadata::protocol::{Reply, Request, decode, encode};
+use tagline_metadata::{Admin, CATALOG_TAG};
 
-use crate::rig::{PASSWORD, Rig, eventually, last_words, plain, run};
+use crate::harness::{Harness, PASSWORD, eventually, last_words, plain, run};
 
 const FORBIDDEN: Result<Answer, Failure> = Err(Failure::Refused(Refusal::Forbidden));
 
-async fn log_in(rig: &Rig, user: &str) -> Admin {
+async fn log_in(rig: &Harness, user: &str) -> Admin {
     Admin::new(Client::connect(rig.contact(user)).await.unwrap())
 }
 
 fn publish(tag: Tag, data: Vec<u8>) -> Command {
-    Command::Publish(vec![Item::new(tag, 1, None, data.into())])
+    Command::Publish(vec![PublishItem::new(tag, 1, None, data.into())])
 }
 
 fn batch() -> Vec<u8> {
@@ -27,7 +27,7 @@ fn batch() -> Vec<u8> {
 
 #[tokio::test]
 async fn knowing_a_streams_tag_gives_no_right_to_it() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let catalog = log_in(&rig, "root").await.catalog().await.unwrap();
     let [ours, theirs] = ["ads.clicks", "payroll"].map(|it| catalog.streams[it].tag(0).unwrap());
     let ann = log_in(&rig, "ann").await.client().clone();
@@ -51,22 +51,23 @@ async fn knowing_a_streams_tag_gives_no_right_to_it() {
 
 #[tokio::test]
 async fn a_batch_is_indexed_by_the_times_of_its_records_whatever_its_writer_declares() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let ann = log_in(&rig, "ann").await;
     let tag = ann.catalog().await.unwrap().streams["ads.clicks"].tag(0).unwrap();
-    let item = Item { time_ms: 1 << 62, ..Item::new(tag, 1, None, batch().into()) };
+    let item = PublishItem { time_ms: 1 << 62, ..PublishItem::new(tag, 1, None, batch().into()) };
     ann.client().call(tag.anchor(), Command::Publish(vec![item])).await.unwrap();
     assert_eq!(ann.client().last(tag).await.unwrap().unwrap().mark.peak_ms, 0);
 }
 
 #[tokio::test]
 async fn a_users_batch_is_no_retry_of_anothers_whatever_owner_it_names() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let (root, ann) = (log_in(&rig, "root").await, log_in(&rig, "ann").await);
     let tag = ann.catalog().await.unwrap().streams["ads.clicks"].tag(0).unwrap();
     for (user, owner, offset) in [(&root, 7, 0), (&ann, 7, 1), (&ann, 8, 1)] {
-        let serial = Serial { source: 1, epoch: 0, first: 0, owner };
-        let publish = Command::Publish(vec![Item::new(tag, 1, Some(serial), batch().into())]);
+        let serial = ProducerSequence { source: 1, epoch: 0, first: 0, owner };
+        let publish =
+            Command::Publish(vec![PublishItem::new(tag, 1, Some(serial), batch().into())]);
         let answer = user.client().call(tag.anchor(), publish).await;
         let Ok(Answer::Published(fates)) = answer else { panic!("{answer:?}") };
         assert_eq!(fates[0].map(|at| at.offset), Ok(offset));
@@ -75,7 +76,7 @@ async fn a_users_batch_is_no_retry_of_anothers_whatever_owner_it_names() {
 
 #[tokio::test]
 async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let admin = log_in(&rig, "root").await;
     let (catalog, root) = (admin.catalog().await.unwrap(), admin.client());
     assert_eq!(catalog.accounts.len(), 3);
@@ -114,7 +115,7 @@ fn peers_hello(login: Option<Bytes>) -> Vec<u8> {
 
 #[test]
 fn only_a_members_certificate_opens_the_peer_protocol() {
-    let rig = Rig::start(3, 0);
+    let rig = Harness::start(3, 0);
     let hello = &peers_hello(Some(format!("\0root\0{PASSWORD}").into()));
     for address in &rig.addresses {
         assert!(last_words(plain(address), hello).contains("speaks only TLS"));
@@ -126,7 +127,7 @@ fn only_a_members_certificate_opens_the_peer_protocol() {
 
 #[test]
 fn a_host_gets_only_so_many_silent_connections_and_not_for_long() {
-    let rig = Rig::start(1, 0);
+    let rig = Harness::start(1, 0);
     let address = &rig.addresses[0];
     let silent = Vec::from_iter((0..MAX_STRANGERS_PER_HOST).map(|_| plain(address)));
     assert_eq!(last_words(plain(address), &peers_hello(None)), "");

@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use crate::rig::{TAGLINE, assert_refused, run};
+use crate::harness::{TAGLINE, assert_refused, run};
 
 /// A node that got past the check of its address. It is stopped here so that none ever listens.
 const PASSED: &str = "a new node needs --create or --join";

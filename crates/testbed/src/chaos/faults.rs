@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::Stage;
+use super::ProxiedCluster;
 use super::disk::{self, Backup};
 use super::network::{Cut, Member, STRANGERS};
 use super::schedule::{Amnesia, Direction, Fault, Sickness, Step, Victim};
@@ -23,15 +23,15 @@ const TIME_TO_FILL: Duration = Duration::from_secs(5);
 const FLIPPED_BITS: usize = 4;
 
 /// One step, being carried out.
-pub(super) struct Scene<'a> {
-    pub stage: &'a Stage,
+pub(super) struct FaultInjector<'a> {
+    pub stage: &'a ProxiedCluster,
     pub lasts: Duration,
     pub dice: Xoshiro256PlusPlus,
     /// Is told who was struck, as it happens.
     pub announce: &'a dyn Fn(String),
 }
 
-impl Stage {
+impl ProxiedCluster {
     /// Whether there were partitions, and none of them held anything back.
     pub fn has_partitioned_in_vain(&self) -> bool {
         self.network.has_cut_in_vain()
@@ -40,11 +40,11 @@ impl Stage {
     /// Causes a fault, waits, and ends it. `announce` is called when it starts.
     pub fn perform(&self, step: &Step, announce: &dyn Fn(String)) -> Result<()> {
         let dice = Xoshiro256PlusPlus::seed_from_u64(step.seed);
-        Scene { stage: self, lasts: step.lasts, dice, announce }.play(step.fault)
+        FaultInjector { stage: self, lasts: step.lasts, dice, announce }.play(step.fault)
     }
 }
 
-impl Scene<'_> {
+impl FaultInjector<'_> {
     fn play(mut self, fault: Fault) -> Result<()> {
         let stage = self.stage;
         match fault {

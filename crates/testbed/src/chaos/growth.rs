@@ -8,14 +8,14 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::Stage;
+use super::ProxiedCluster;
 
 const STREAMS: [&str; 6] = ["bids", "impressions", "clicks", "budgets", "charges", "unbilled"];
 const MAX_SHARDS: usize = 9;
 /// One command in so many adds a shard.
 const COMMANDS_PER_SHARD: u32 = 25;
 
-impl Stage {
+impl ProxiedCluster {
     /// Gives commands for as long as `goes_on`. Faults and the catalog may refuse any, but not all.
     pub fn grow(&self, seed: u64, goes_on: impl Fn() -> bool, tell: impl Fn(&str)) -> Result<()> {
         let (mut dice, mut moves) = (Xoshiro256PlusPlus::seed_from_u64(seed), 0);

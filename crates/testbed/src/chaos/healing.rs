@@ -9,10 +9,10 @@ use nix::sys::ptrace::{self, Options};
 use nix::unistd::Pid;
 use rand::seq::IndexedRandom;
 
-use super::faults::{Scene, log_node};
+use super::faults::{FaultInjector, log_node};
 use crate::cluster::{Role, Status};
 
-impl Scene<'_> {
+impl FaultInjector<'_> {
     /// Stops a worker's task threads, as a debugger would, while its beats go on. They wake as
     /// zombies once their tasks run elsewhere.
     pub fn hang(&mut self) -> Result<()> {

@@ -3,17 +3,17 @@
 //! Any number of processes may be down or cut off at once. Disks are harmed within the fault
 //! model: one node's at a time, and no other's until that one is known to be whole again.
 
-mod caller;
 mod disk;
 mod faults;
 mod growth;
 mod healing;
 mod network;
 mod planned;
+mod proxied_cluster;
 mod schedule;
 mod slow_sync;
-mod stage;
+mod socket_owner;
 mod zombies;
 
+pub(crate) use proxied_cluster::ProxiedCluster;
 pub(crate) use schedule::{Schedule, Step};
-pub(crate) use stage::Stage;

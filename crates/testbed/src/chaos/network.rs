@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 
-use super::caller::FarEnd;
+use super::socket_owner::FarEnd;
 use crate::cluster::Process;
 
 /// Each connection has two threads. Beyond this many, callers are turned away.

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use super::faults::Scene;
+use super::faults::FaultInjector;
 use super::network::Member;
 
 const PATIENCE: Duration = Duration::from_secs(90);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-impl Scene<'_> {
+impl FaultInjector<'_> {
     /// Asks it to stop, and waits until it has. It is started again like any that has ended.
     pub fn restart(&self, member: Member) -> Result<()> {
         let (process, start) = (self.stage.terminate(member)?, Instant::now());

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rand::seq::IndexedRandom;
 
-use super::faults::{Scene, log_node};
+use super::faults::{FaultInjector, log_node};
 use super::network::{Cut, Member};
 use super::schedule::{Direction, Zombie};
 use crate::cluster::{Process, Role, Status, Task};
@@ -17,7 +17,7 @@ use crate::cluster::{Process, Role, Status, Task};
 /// Long enough to have markers on their way, and too short to be taken for dead.
 const LAST_MOMENTS: Duration = Duration::from_millis(150);
 
-impl Scene<'_> {
+impl FaultInjector<'_> {
     pub fn haunt(&mut self, kind: Zombie) -> Result<()> {
         let stage = self.stage;
         let is_at_work = |status: &Status| status.tasks.iter().any(Task::is_running);

@@ -11,8 +11,8 @@ use super::setup::{Setup, follow, fresh_seed, settle_disk, watch};
 use crate::cluster::Process;
 use crate::kafka::Directory;
 use crate::load::{Load, Mess, Params};
+use crate::run::{Lingers, LoadRun, Plan, Share, thousands};
 use crate::stream::Stream;
-use crate::trial::{Lingers, Plan, Share, Trial, thousands};
 
 /// Drives the billing job through Kafka clients, times it, and checks every output.
 #[derive(Debug, clap::Args)]
@@ -141,7 +141,7 @@ impl BenchBilling {
             output_retention: None,
             load: load.clone(),
         };
-        let mut trial = Trial::start(cli.address(), plan)?;
+        let mut trial = LoadRun::start(cli.address(), plan)?;
         status.iter().for_each(|status| watch(&trial, status));
         self.watch.iter().for_each(|(name, process)| trial.watch(name, *process));
         if self.until_eof {

@@ -9,12 +9,12 @@ use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 
 use super::setup::{Setup, cores, fresh_seed, group};
-use crate::chaos::{Schedule, Stage, Step};
+use crate::chaos::{ProxiedCluster, Schedule, Step};
 use crate::cluster::{Role, Status};
 use crate::load::{Load, Mess, Params};
 use crate::oracle::Rule;
+use crate::run::{LoadRun, Plan, Report};
 use crate::stream::Stream;
-use crate::trial::{Plan, Report, Trial};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -118,7 +118,7 @@ impl Chaos {
             load.rate
         );
 
-        let stage = Stage::start(tagline, layout)?;
+        let stage = ProxiedCluster::start(tagline, layout)?;
         let stage = if self.sick { stage.with_slow_disks()? } else { stage };
         setup.start_billing(stage.cli(), &load)?;
         let output_retention = self.output_retention;
@@ -128,7 +128,7 @@ impl Chaos {
             }
         }
         let plan = Plan { audits: true, output_retention, ..Plan::new(load) };
-        let mut trial = Trial::start(stage.cli().address(), plan)?;
+        let mut trial = LoadRun::start(stage.cli().address(), plan)?;
         let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
         thread::scope(|scope| {
             if self.grow {
@@ -162,8 +162,8 @@ impl Chaos {
 }
 
 struct Run<'a> {
-    stage: &'a Stage,
-    trial: &'a Trial,
+    stage: &'a ProxiedCluster,
+    trial: &'a LoadRun,
     /// Whether faults come one at a time, so that what each must cause can be demanded.
     strict: bool,
     faults: AtomicU64,

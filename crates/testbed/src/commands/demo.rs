@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use super::setup::{Setup, cores, fresh_seed, progress, watch};
 use crate::cluster::{Cli, LocalCluster, Role, Status};
 use crate::load::{Load, Mess, Params};
-use crate::trial::{Plan, Trial, thousands};
+use crate::run::{LoadRun, Plan, thousands};
 
 const FRAME: Duration = Duration::from_millis(250);
 const CHART_SECONDS: u64 = 60;
@@ -59,7 +59,7 @@ impl Demo {
             "Sending bids, impressions, clicks and budgets; some late, repeated or garbled.\n"
         );
 
-        let mut trial = Trial::start(cluster.address(), Plan::new(load.clone()))?;
+        let mut trial = LoadRun::start(cluster.address(), Plan::new(load.clone()))?;
         show(&trial, cluster.cli(), load.duration)?;
         let grace = load.params.grace.as_secs();
         println!(
@@ -76,7 +76,7 @@ impl Demo {
 }
 
 /// Draws the live view while traffic runs, and causes the crashes.
-fn show(trial: &Trial, cli: &Cli, duration: Duration) -> Result<()> {
+fn show(trial: &LoadRun, cli: &Cli, duration: Duration) -> Result<()> {
     let style = ProgressStyle::with_template("\n{bar:60} {pos}/{len} s\n\n{msg}")?;
     let bar = ProgressBar::with_draw_target(Some(duration.as_secs()), ProgressDrawTarget::stdout());
     bar.set_style(style);
@@ -101,7 +101,7 @@ fn show(trial: &Trial, cli: &Cli, duration: Duration) -> Result<()> {
     Ok(())
 }
 
-fn view(trial: &Trial) -> Result<String> {
+fn view(trial: &LoadRun) -> Result<String> {
     let (mut view, now) = (progress(trial), trial.now().as_secs());
     let oracle = trial.oracle();
     let chart: String = (now.saturating_sub(CHART_SECONDS)..now)

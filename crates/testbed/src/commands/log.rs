@@ -10,8 +10,8 @@ use tagline_log::Order;
 
 use super::setup::{cores, settle_disk};
 use crate::cluster::{Layout, LocalCluster, Process, Role};
-use crate::raw::{Outcome, Target, Traffic};
-use crate::trial::thousands;
+use crate::log_load::{Outcome, Target, Traffic};
+use crate::run::thousands;
 
 /// Long enough for a killed node to be back, and to have caught up, by the next kill.
 const FAILOVER_TIME: Duration = Duration::from_secs(6);

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::setup::{Setup, follow, fresh_seed};
 use crate::cluster::{Cli, Layout, LocalCluster, Node, Process, Role, free_ports};
 use crate::load::{Load, Mess, Params};
-use crate::trial::{Plan, Report, Trial};
+use crate::run::{LoadRun, Plan, Report};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// The load is planned for this long, and ended once the changes are over.
@@ -97,7 +97,7 @@ impl BenchMoves {
         let mut operator = Operator::new(tagline, &self.setup)?;
         self.setup.start_billing(&operator.cli, &load)?;
         operator.wait()?;
-        let mut trial = Trial::start(operator.cli.address(), Plan::new(load.clone()))?;
+        let mut trial = LoadRun::start(operator.cli.address(), Plan::new(load.clone()))?;
         follow(&trial, load.params.holding_time());
 
         let changes =

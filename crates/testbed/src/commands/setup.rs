@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::cluster::{Cli, Layout, LocalCluster, Role, Status, free_ports};
 use crate::kafka::Login;
 use crate::load::{Load, Params};
-use crate::trial::{Trial, thousands};
+use crate::run::{LoadRun, thousands};
 
 /// More workers than `tagline up` starts of its own accord.
 const MOST_DEFAULT_WORKERS: u16 = 32;
@@ -154,7 +154,7 @@ pub(super) fn settle_disk(run: Duration) -> Result<()> {
 }
 
 /// Has the trial measure the cluster's processes, which must be on this machine.
-pub(super) fn watch(trial: &Trial, status: &Status) {
+pub(super) fn watch(trial: &LoadRun, status: &Status) {
     for node in &status.nodes {
         trial.watch(group(node.role), node.process());
     }
@@ -166,7 +166,7 @@ pub(super) fn group(role: Role) -> &'static str {
 }
 
 /// Shows the trial's progress on a terminal, until `end`.
-pub(super) fn follow(trial: &Trial, end: Duration) {
+pub(super) fn follow(trial: &LoadRun, end: Duration) {
     let style = ProgressStyle::with_template("{bar:24} {pos}/{len} s  {msg}");
     let bar = ProgressBar::new(end.as_secs()).with_style(style.expect("the template is valid"));
     while trial.is_sending() && trial.now() < end {
@@ -178,7 +178,7 @@ pub(super) fn follow(trial: &Trial, end: Duration) {
 }
 
 /// The last whole second, in a line.
-pub(super) fn progress(trial: &Trial) -> String {
+pub(super) fn progress(trial: &LoadRun) -> String {
     let (second, rate) = (trial.now().as_secs().saturating_sub(1), thousands(trial.rate()));
     let oracle = trial.oracle();
     let charges = oracle.timings.charges.summary(second..second + 1);

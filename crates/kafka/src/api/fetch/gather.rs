@@ -10,9 +10,9 @@ use tagline_batch::batches;
 use tagline_log::{Seek, ShardId, Tag};
 
 use super::{Session, Want};
-use crate::Door;
+use crate::Broker;
 use crate::api::MAX_BATCH_BYTES;
-use crate::partitions::{Allowance, Standing, read_from};
+use crate::partitions::{Allowance, OffsetStatus, read_from};
 
 /// How many partitions' history one fetch reads at a time.
 const CONCURRENT_READS: usize = 8;
@@ -46,19 +46,20 @@ impl Budget {
 }
 
 /// History goes first. A tail that gets no turn becomes history, so nothing starves.
-pub async fn records(door: &Door, session: &mut Session, max_bytes: usize) {
+pub async fn records(door: &Broker, session: &mut Session, max_bytes: usize) {
     let mut budget =
         Budget { bytes: door.answers.fetch_bytes(max_bytes).await, is_untouched: true };
     take_history(door, session, &mut budget).await;
     take_tails(door, &mut session.wants, &mut budget);
 }
 
-async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
+async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget) {
     let (wants, mut reads) = (&mut session.wants, Vec::new());
     let first = session.turn.min(wants.len());
     for index in (first..wants.len()).chain(0..first) {
         let want = &wants[index];
-        if let (Ok(tag), Some(it @ Standing { ready_bytes: None, .. })) = (want.tag, want.standing)
+        if let (Ok(tag), Some(it @ OffsetStatus { ready_bytes: None, .. })) =
+            (want.tag, want.standing)
         {
             let max_bytes = want.max_bytes.min(budget.bytes);
             reads.push((index, tag, want.offset, it, max_bytes));
@@ -129,7 +130,7 @@ async fn take_history(door: &Door, session: &mut Session, budget: &mut Budget) {
 }
 
 /// Asks a shard a question that takes no memory: where an offset of one of its partitions is.
-async fn answers(door: &Door, home: ShardId, (tag, offset): (Tag, u64)) -> bool {
+async fn answers(door: &Broker, home: ShardId, (tag, offset): (Tag, u64)) -> bool {
     tokio::select! {
         biased;
         found = door.host.client.seek(tag.anchor(), tag, Seek::Offset(offset)) => found.is_ok(),
@@ -137,11 +138,11 @@ async fn answers(door: &Door, home: ShardId, (tag, offset): (Tag, u64)) -> bool 
     }
 }
 
-fn take_tails(door: &Door, wants: &mut [Want], budget: &mut Budget) {
+fn take_tails(door: &Broker, wants: &mut [Want], budget: &mut Budget) {
     let tails = door.tails.view();
     for want in wants {
         let allowance = budget.allowance(want);
-        if let (Ok(tag), Some(Standing { end, ready_bytes: Some(1..), .. })) =
+        if let (Ok(tag), Some(OffsetStatus { end, ready_bytes: Some(1..), .. })) =
             (want.tag, &mut want.standing)
             && let Some((records, newer_end)) = tails.copy(tag, want.offset, allowance)
         {

@@ -13,14 +13,15 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
-use tagline_control::Right;
 use tagline_log::Tag;
+use tagline_metadata::Right;
 use uuid::Uuid;
 
+use super::{ClientContext, RequestContext, code_of, leader_hints, millis};
+use crate::broker::Found;
+use crate::partitions::OffsetStatus;
+
 pub use self::session::Session;
-use super::{Call, Caller, code_of, hints, millis};
-use crate::door::Found;
-use crate::partitions::Standing;
 
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(30);
@@ -44,7 +45,7 @@ struct Want {
     /// Its tag, or the error that the next answer gives for it.
     tag: Result<Tag, ResponseError>,
     /// None until the partition has a tail.
-    standing: Option<Standing>,
+    standing: Option<OffsetStatus>,
     /// The end, as the shard's leader gave it during this request.
     confirmed_end: Option<u64>,
     records: Bytes,
@@ -52,7 +53,7 @@ struct Want {
     told_end: Option<u64>,
 }
 
-pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
+pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> FetchResponse {
     call.caller.moves_records.store(true, Ordering::Relaxed);
     let earlier = call.caller.fetch_session.lock().take();
     let mut session = match Session::of(call.caller, earlier, &request, call.version()) {
@@ -87,13 +88,13 @@ pub async fn serve(call: &Call<'_>, request: FetchRequest) -> FetchResponse {
     let mut response =
         FetchResponse::default().with_session_id(session.id()).with_responses(topics);
     *call.caller.fetch_session.lock() = session.is_lasting().then_some(session);
-    hints::add_to_fetch(call, &mut response).await;
+    leader_hints::add_to_fetch(call, &mut response).await;
     response
 }
 
 impl Topic {
     /// Its stream, if the client may read that.
-    fn find(&self, caller: &Caller<'_>) -> Found {
+    fn find(&self, caller: &ClientContext<'_>) -> Found {
         match self {
             Self::Name(name) => caller.stream(Right::Read, name),
             Self::Id(id) => caller.stream_with_id(*id).and_then(|stream| {

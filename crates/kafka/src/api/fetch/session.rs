@@ -4,16 +4,17 @@
 //! moved, and answers only those with news. A session belongs to its connection, and counts in
 //! that connection's [share](crate::request_budget). A client that connects again starts another.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
-use std::collections::HashMap;
 use uuid::Uuid;
 
 use super::{TOPIC_ID_VERSION, Topic, Want};
-use crate::api::Caller;
-use crate::door::{Found, tag_of};
+use crate::api::ClientContext;
+use crate::broker::{Found, tag_of};
 
 const MAX_PARTITIONS: usize = 100_000;
 const MAX_PARTITION_BYTES: usize = 4 << 20;
@@ -45,7 +46,7 @@ pub struct Session {
 impl Session {
     /// The session that `request` opens or continues.
     pub(super) fn of(
-        caller: &Caller<'_>,
+        caller: &ClientContext<'_>,
         earlier: Option<Self>,
         request: &FetchRequest,
         version: i16,
@@ -146,7 +147,7 @@ impl Session {
     }
 
     /// An error lasts for one answer, and a tag for one version of the catalog.
-    fn look_up_again(&mut self, caller: &Caller<'_>, catalog_version: u64) {
+    fn look_up_again(&mut self, caller: &ClientContext<'_>, catalog_version: u64) {
         let is_current = self.catalog_version == catalog_version;
         for want in self.wants.iter_mut().filter(|want| !is_current || want.tag.is_err()) {
             want.tag = tag_of(&look_up(caller, &want.topic), want.partition);
@@ -156,7 +157,7 @@ impl Session {
 
 /// A stream to read. Clients look for new partitions only every few minutes, or after an error. So
 /// when their number has changed, one fetch fails.
-fn look_up(caller: &Caller<'_>, topic: &Topic) -> Found {
+fn look_up(caller: &ClientContext<'_>, topic: &Topic) -> Found {
     let stream = topic.find(caller)?;
     match caller.widths.lock().insert(stream.space, stream.partitions()) {
         Some(before) if before != stream.partitions() => Err(NotLeaderOrFollower),

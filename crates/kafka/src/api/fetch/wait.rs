@@ -11,13 +11,13 @@ use tagline_log::{ShardId, Tag};
 use tokio::time::sleep;
 
 use super::Want;
-use crate::Door;
-use crate::api::Call;
+use crate::Broker;
+use crate::api::RequestContext;
 use crate::partitions::ask_in_lots;
 
 /// Returns once there is something to tell: enough data, an error, or that time is up.
 pub async fn until_ready(
-    call: &Call<'_>,
+    call: &RequestContext<'_>,
     wants: &mut [Want],
     min_bytes: usize,
     max_wait: Duration,
@@ -71,13 +71,13 @@ pub async fn until_ready(
 }
 
 /// Asks each shard's leader where the chosen partitions end.
-async fn confirm(door: &Door, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
+async fn confirm(door: &Broker, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
     let chosen = wants.iter_mut().filter(|want| is_chosen(want));
     let tagged = Vec::from_iter(chosen.filter_map(|want| Some((want.tag.ok()?, want))));
     ask_in_lots(tagged, |it| door.home(it.0), |shard, lot| confirm_on(door, shard, lot)).await;
 }
 
-async fn confirm_on(door: &Door, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
+async fn confirm_on(door: &Broker, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
     let ends = door.tails.confirm(shard, wants.iter().map(|(tag, _)| *tag).collect()).await;
     let mut ends = ends.into_iter().flatten();
     for (_, want) in wants {

@@ -1,4 +1,4 @@
-//! The producer table: recognises the retries of producers that number their items ([`Serial`]).
+//! The producer table: recognises the retries of producers that number their items ([`ProducerSequence`]).
 //!
 //! Nobody can tell a producer that has ended from one that is about to retry, so none is forgotten
 //! unless its room is needed and it has long been silent. To make that affordable there are two
@@ -8,12 +8,12 @@
 //! The table never guesses. A producer begins a tag at zero, whatever was forgotten, and an item
 //! that could be the retry of a forgotten one is not stored.
 //!
-//! [`Serial`]: crate::Serial
+//! [`ProducerSequence`]: crate::Serial
 
-mod forgetting;
+mod eviction;
 mod moved;
-mod owners;
-mod unanswered;
+mod quotas;
+mod retry_filter;
 mod window;
 
 #[cfg(test)]
@@ -24,12 +24,14 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-pub(super) use moved::MovedProducers;
-use owners::{Key, Owners, Room, Usage};
-pub(super) use window::Verdict;
+use crate::{
+    EpochStart, ProducerBatch, ProducerSequence, Published, Refusal, ShardLimit, Spaces, Stamp, Tag,
+};
+use quotas::{Key, QuotaLeft, Quotas, Usage};
 use window::{CHUNK_WINDOWS, Summary, Window};
 
-use crate::{Capacity, Opening, Part, Published, Refusal, Serial, Spaces, Stamp, Tag};
+pub(super) use moved::MovedProducers;
+pub(super) use window::Verdict;
 
 /// An active producer takes about as much memory as this many windows, besides its own.
 const WINDOWS_PER_PRODUCER: usize = 3;
@@ -68,7 +70,7 @@ pub(super) struct Producers {
     summarised: BTreeMap<Key, Producer<Summary>>,
     active_pairs: usize,
     summarised_pairs: usize,
-    owners: Owners,
+    owners: Quotas,
     next_sweep_ms: u64,
     /// No summary has a tag that was retired by this stamp.
     retired_through: Stamp,
@@ -82,7 +84,7 @@ struct Producer<W> {
     windows: W,
 }
 
-fn key_of(part: Part) -> Key {
+fn key_of(part: ProducerBatch) -> Key {
     (part.serial.owner, part.serial.source)
 }
 
@@ -96,7 +98,7 @@ impl Producers {
     #[inline]
     pub fn judge(
         &mut self,
-        (tag, part, time_ms): (Tag, Part, u64),
+        (tag, part, time_ms): (Tag, ProducerBatch, u64),
         now_ms: u64,
         settle: impl FnOnce(Result<Verdict, Refusal>) -> Result<Published, Refusal>,
     ) -> Result<Published, Refusal> {
@@ -129,14 +131,14 @@ impl Producers {
     /// sequence. Otherwise it remembers none. Call [`Self::limit_windows`] first.
     pub fn record_if_all_new(
         &mut self,
-        (tag, parts, time_ms): (Tag, &[Part], u64),
+        (tag, parts, time_ms): (Tag, &[ProducerBatch], u64),
         mut at: Published,
         now_ms: u64,
     ) -> bool {
         // Fetching all the windows first also lets their cache misses overlap.
         let before = Vec::from_iter(parts.iter().map(|&it| self.hear(key_of(it), tag, now_ms)));
         // The item's time is that of its latest part, so it cannot show that another is no retry.
-        let is_in_doubt = |(&part, window): (&Part, &Option<Window>)| {
+        let is_in_doubt = |(&part, window): (&ProducerBatch, &Option<Window>)| {
             window.is_none() && self.doubt_ms(key_of(part)).is_some()
         };
         if parts.iter().zip(&before).any(is_in_doubt) {
@@ -159,7 +161,7 @@ impl Producers {
     }
 
     /// Whether a part that begins an epoch may repeat some records that were stored in other parts.
-    pub fn may_overlap(&self, tag: Tag, part: Part, opening: &Opening) -> bool {
+    pub fn may_overlap(&self, tag: Tag, part: ProducerBatch, opening: &EpochStart) -> bool {
         let key = key_of(part);
         match self.window(key, tag) {
             Some(window) => window.may_overlap(part, opening),
@@ -168,13 +170,13 @@ impl Producers {
     }
 
     /// Whether a part may have been stored whole under an earlier epoch.
-    pub fn may_be_renumbered(&self, tag: Tag, part: Part, time_ms: u64) -> bool {
+    pub fn may_be_renumbered(&self, tag: Tag, part: ProducerBatch, time_ms: u64) -> bool {
         self.window(key_of(part), tag).is_some_and(|it| it.may_be_renumbered(part, time_ms))
     }
 
     /// Whether a part comes behind the first of an epoch in which nothing is known to be stored.
-    pub fn follows_opening(&self, tag: Tag, part: Part) -> bool {
-        let (key, Serial { epoch, first, .. }) = (key_of(part), part.serial);
+    pub fn follows_opening(&self, tag: Tag, part: ProducerBatch) -> bool {
+        let (key, ProducerSequence { epoch, first, .. }) = (key_of(part), part.serial);
         let is_later = match self.window(key, tag) {
             Some(window) => epoch > window.epoch,
             None => epoch > 0 && self.doubt_ms(key).is_some(),
@@ -249,7 +251,12 @@ impl Producers {
         }
     }
 
-    fn check(&self, window: Option<Window>, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
+    fn check(
+        &self,
+        window: Option<Window>,
+        part: ProducerBatch,
+        time_ms: u64,
+    ) -> Result<Verdict, Refusal> {
         if let Some(window) = window {
             return window.check(part, time_ms);
         }
@@ -259,14 +266,14 @@ impl Producers {
         let fits = room.for_pair && (is_known || room.for_producer);
         match (self.doubt_ms(key), part.serial.first) {
             (Some(doubt_ms), _) if time_ms <= doubt_ms => Err(Refusal::MayBeStored),
-            _ if !fits => Err(Refusal::NoRoom(Capacity::Producers)),
+            _ if !fits => Err(Refusal::NoRoom(ShardLimit::Producers)),
             (_, 0) => Ok(Verdict::New),
             (Some(_), _) => Err(Refusal::UnknownProducer),
             (None, _) => Err(Refusal::OutOfOrder),
         }
     }
 
-    fn room(&self, owner: u64) -> Room {
+    fn room(&self, owner: u64) -> QuotaLeft {
         self.owners.room(owner, self.usage(), self.limit())
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Producers;
-use super::owners::{Forgotten, Key};
+use super::quotas::{EvictedBounds, Key};
 use super::window::{Summary, Window};
 use crate::format::encoded_len;
 use crate::{Spaces, Tag};
@@ -20,7 +20,7 @@ pub(in crate::shard) struct MovedProducers {
     summaries: Vec<(Key, Summary)>,
     /// Some of the same again, with their offsets.
     windows: Vec<(Key, Tag, Window)>,
-    forgotten: Vec<(u64, Forgotten)>,
+    forgotten: Vec<(u64, EvictedBounds)>,
 }
 
 impl MovedProducers {

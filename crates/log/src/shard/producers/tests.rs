@@ -7,14 +7,14 @@ mod renumbering;
 
 use std::ops::Range;
 
-use super::forgetting::{CROWDED_PERCENT, ROOMY_PERCENT};
+use super::eviction::{CROWDED_PERCENT, ROOMY_PERCENT};
 use super::*;
 use crate::shard::{ClockReading, Proposal, ShardState};
-use crate::{Answer, Command, Item, Move, NodeId, Serial, ShardId, Stamp};
+use crate::{Answer, Command, Move, NodeId, ProducerSequence, PublishItem, ShardId, Stamp};
 
 const HERE: ShardId = ShardId(1);
 const THERE: ShardId = ShardId(2);
-const FULL: Refusal = Refusal::NoRoom(Capacity::Producers);
+const FULL: Refusal = Refusal::NoRoom(ShardLimit::Producers);
 
 type Fate = Result<u64, Refusal>;
 
@@ -66,8 +66,9 @@ impl Shard {
     /// Sends the producer's batch with this number, of two records, to each partition.
     fn send_all(&mut self, source: u64, batch: u32, partitions: Range<u32>) -> Vec<Fate> {
         let Self { owner, epoch, declared_ms: time_ms, .. } = *self;
-        let (serial, data) = (Some(Serial { source, epoch, first: 2 * batch, owner }), &b"x"[..]);
-        let item = |tag| Item { time_ms, ..Item::new(tag, 2, serial, data) };
+        let (serial, data) =
+            (Some(ProducerSequence { source, epoch, first: 2 * batch, owner }), &b"x"[..]);
+        let item = |tag| PublishItem { time_ms, ..PublishItem::new(tag, 2, serial, data) };
         match self.run(Command::Publish(partitions.map(tag).map(item).collect())) {
             Ok(Answer::Published(fates)) => {
                 fates.into_iter().map(|fate| fate.map(|at| at.offset)).collect()
@@ -215,8 +216,8 @@ fn the_producers_of_retired_tags_are_dropped_rather_than_summarised() {
     shard.run(Command::Retire(Vec::from_iter([100..101, 200..201]).into())).unwrap();
     let (tag, data) = (Tag::local(HERE, 101, 0), &b"x"[..]);
     for source in 2900..10_000 {
-        let serial = Some(Serial { source, epoch: 0, first: 0, owner: 0 });
-        let item = Item::new(tag, 1, serial, data);
+        let serial = Some(ProducerSequence { source, epoch: 0, first: 0, owner: 0 });
+        let item = PublishItem::new(tag, 1, serial, data);
         shard.run(Command::Publish(vec![item])).unwrap();
     }
     assert!(shard.state.producers.pairs() < 2900 * 64);
@@ -231,8 +232,8 @@ proptest::proptest! {
     ) {
         let (mut summary, mut model) = (Summary::new([].into_iter()), BTreeMap::new());
         for (partition, count) in steps {
-            let (serial, mut window) = (Serial { source: 0, epoch: 0, first: 0, owner: 0 }, Window::EMPTY);
-            window.record(Part::new(serial, count), 0, Published { offset: 0, logged_ms: 0 });
+            let (serial, mut window) = (ProducerSequence { source: 0, epoch: 0, first: 0, owner: 0 }, Window::EMPTY);
+            window.record(ProducerBatch::new(serial, count), 0, Published { offset: 0, logged_ms: 0 });
             let window = Summary::new([(tag(0), window)].into_iter()).get(tag(0)).filter(|_| count > 0);
             proptest::prop_assert_eq!(summary.get(tag(partition)), model.remove(&tag(partition)));
             summary.set(tag(partition), window);
@@ -260,9 +261,9 @@ proptest::proptest! {
             };
             let batches = Vec::from_iter(group.iter().map(number));
             let singly = |shard: &mut Shard| Vec::from_iter(batches.iter().map(|&(id, nth)| shard.send(id, nth)));
-            let part = |&(source, nth): &(u64, u32)| Part::new(Serial { source, epoch: 0, first: 2 * nth, owner: 0 }, 2);
+            let part = |&(source, nth): &(u64, u32)| ProducerBatch::new(ProducerSequence { source, epoch: 0, first: 2 * nth, owner: 0 }, 2);
             let parts = Vec::from_iter(batches.iter().map(part));
-            let item = Item { count: 2 * parts.len() as u32, parts, ..Item::new(tag(0), 1, None, &b"x"[..]) };
+            let item = PublishItem { count: 2 * parts.len() as u32, parts, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) };
             let Ok(Answer::Published(fates)) = merging.run(Command::Publish(vec![item])) else { panic!() };
             let fates = match fates[0] {
                 Err(Refusal::SendSingly) => singly(&mut merging),
@@ -278,10 +279,15 @@ proptest::proptest! {
 fn what_follows_a_merged_item_that_is_sent_back_is_sent_back_too() {
     let mut shard = Shard::new(HERE);
     shard.send(1, 0).unwrap();
-    let part = |source| Part::new(Serial { source, epoch: 0, first: 0, owner: 0 }, 2);
-    let plain = |partition| Item::new(tag(partition), 4, None, &b"x"[..]);
-    let items =
-        vec![Item { parts: vec![part(2), part(1)], ..plain(0) }, plain(0), plain(1), plain(1)];
+    let part =
+        |source| ProducerBatch::new(ProducerSequence { source, epoch: 0, first: 0, owner: 0 }, 2);
+    let plain = |partition| PublishItem::new(tag(partition), 4, None, &b"x"[..]);
+    let items = vec![
+        PublishItem { parts: vec![part(2), part(1)], ..plain(0) },
+        plain(0),
+        plain(1),
+        plain(1),
+    ];
     let Ok(Answer::Published(fates)) = shard.run(Command::Publish(items)) else { panic!() };
     let offsets = Vec::from_iter(fates.into_iter().map(|fate| fate.map(|at| at.offset)));
     assert_eq!(offsets, [Err(Refusal::SendSingly), Err(Refusal::SendSingly), Ok(0), Ok(4)]);

@@ -6,8 +6,8 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::unanswered::Unanswered;
-use crate::{FieldSince, Opening, Part, Published, Refusal, Tag, format};
+use super::retry_filter::RetryFilter;
+use crate::{EpochStart, FieldSince, ProducerBatch, Published, Refusal, Tag, format};
 
 /// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
 pub(super) const BATCHES: usize = 5;
@@ -37,9 +37,9 @@ pub(super) struct Window {
     /// The last of those, newest first and with no gap. A place that is unused has a count of zero.
     batches: [Batch; BATCHES],
     /// Set if the batches name their pipelines.
-    unanswered: Option<Unanswered>,
+    unanswered: Option<RetryFilter>,
     /// The checksum of the epoch's contents while it has one batch, if its producer
-    /// [may reuse numbers](Part::may_reuse_numbers). Unlike `batches`, a [`Summary`] keeps it.
+    /// [may reuse numbers](ProducerBatch::may_reuse_numbers). Unlike `batches`, a [`Summary`] keeps it.
     #[serde(with = "FieldSince::<19>")]
     only_batch: Option<NonZeroU32>,
 }
@@ -55,14 +55,14 @@ struct Batch {
 impl Batch {
     /// Whether a part has just its contents, although the checksum of those is the first of one and
     /// the second of the other. That is so if a client names itself on only some of its connections.
-    fn has_contents_of(&self, part: Part) -> bool {
+    fn has_contents_of(&self, part: ProducerBatch) -> bool {
         let pairs = [(self.checksum, part.second_checksum), (self.second_checksum, part.checksum)];
         part.may_reuse_numbers && pairs.iter().any(|(old, new)| old.is_some() && old == new)
     }
 }
 
 /// The checksum of all of a part's contents, if its producer may reuse numbers.
-fn contents(part: Part) -> Option<NonZeroU32> {
+fn contents(part: ProducerBatch) -> Option<NonZeroU32> {
     part.second_checksum.or(part.checksum).filter(|_| part.may_reuse_numbers)
 }
 
@@ -84,8 +84,8 @@ impl Window {
         only_batch: None,
     };
 
-    pub fn check(&self, part: Part, time_ms: u64) -> Result<Verdict, Refusal> {
-        let Part { serial, count, checksum, may_restart, may_reuse_numbers, .. } = part;
+    pub fn check(&self, part: ProducerBatch, time_ms: u64) -> Result<Verdict, Refusal> {
+        let ProducerBatch { serial, count, checksum, may_restart, may_reuse_numbers, .. } = part;
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
         } else if serial.epoch > self.epoch {
@@ -138,7 +138,7 @@ impl Window {
     }
 
     /// Whether a part of a later epoch may be one of the stored batches.
-    pub fn may_be_renumbered(&self, part: Part, time_ms: u64) -> bool {
+    pub fn may_be_renumbered(&self, part: ProducerBatch, time_ms: u64) -> bool {
         let may_be_stored = |checksum| {
             self.batches.iter().any(|batch| batch.checksum == Some(checksum))
                 || self.unanswered.as_ref().is_some_and(|it| it.may_include(checksum, time_ms))
@@ -157,7 +157,11 @@ impl Window {
     }
 
     /// Whether a part that would begin a new epoch may repeat some of the stored records.
-    pub fn may_overlap(&self, part: Part, Opening { first_ms, checksums }: &Opening) -> bool {
+    pub fn may_overlap(
+        &self,
+        part: ProducerBatch,
+        EpochStart { first_ms, checksums }: &EpochStart,
+    ) -> bool {
         let is_listed = |batch: &Batch| {
             batch.checksum.iter().chain(&batch.second_checksum).any(|it| checksums.contains(it))
         };
@@ -174,8 +178,8 @@ impl Window {
         self.batches[BATCHES - 1].count == 0 && known < u64::from(self.stored)
     }
 
-    pub fn record(&mut self, part: Part, time_ms: u64, at: Published) {
-        let Part { serial, count, checksum, second_checksum, .. } = part;
+    pub fn record(&mut self, part: ProducerBatch, time_ms: u64, at: Published) {
+        let ProducerBatch { serial, count, checksum, second_checksum, .. } = part;
         if self.epoch != serial.epoch {
             *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }
@@ -185,8 +189,8 @@ impl Window {
         if let Some((via, checksum)) = part.via.zip(checksum) {
             // A window that was part of a summary has lost its checksums.
             let earlier = || match self.stored {
-                0 => Unanswered::default(),
-                _ => Unanswered::any_until(self.peak_ms),
+                0 => RetryFilter::default(),
+                _ => RetryFilter::any_until(self.peak_ms),
             };
             self.unanswered.get_or_insert_with(earlier).add(via, checksum, time_ms, at.logged_ms);
         }

@@ -5,7 +5,7 @@ use tagline_log::recovery::{Plan, Progress};
 use tagline_sim::{RecoverCommand, Stop, ms};
 
 use super::{save_once, start};
-use crate::stage::{HOME, NODES, Stage};
+use crate::harness::{HOME, NODES, Stage};
 
 const GONE: NodeId = NODES[0];
 const SOURCE: NodeId = NODES[1];

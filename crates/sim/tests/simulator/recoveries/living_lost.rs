@@ -4,7 +4,7 @@ use tagline_log::{NodeId, Position};
 use tagline_sim::{Shape, Stop, ms};
 
 use super::{orders, save_once, start};
-use crate::stage::{HOME, NODES, Stage};
+use crate::harness::{HOME, NODES, Stage};
 
 const LOST: [NodeId; 2] = [NODES[0], NODES[1]];
 const SURVIVOR: NodeId = NODES[2];

@@ -1,12 +1,12 @@
 //! A plan warns of every loss that the nodes can know of, and to look at one changes nothing.
 
 use tagline_log::recovery::Obstacle;
-use tagline_log::store::MemoryDisk;
 use tagline_log::{NodeId, Role, ShardId, Tag};
 use tagline_sim::{Shape, Stop, ms};
+use tagline_store::MemoryDisk;
 
 use super::{save_once, start};
-use crate::stage::{HOME, NODES, ORDERS, Stage, Writer};
+use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 const OTHER: ShardId = ShardId(1);
 const NOTES: Tag = Tag::local(OTHER, 100, 0);

@@ -10,11 +10,11 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use tagline_backup::{Backup, BackupOptions, BackupRun, DiskFiles, Progress};
 use tagline_log::{TICK, Transport};
+use tagline_security::ClusterArg;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, timeout};
 
 use self::report::{Report, progress_bar};
-use crate::ClusterArg;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 /// How long the shards are given to hear that the backup is over. Any others wait out its lease.

@@ -1,7 +1,7 @@
 //! `tagline log explain`: the marker that committed an output.
 
-use tagline_control::{Admin, Catalog};
-use tagline_stream::inspect::{Explanation, explain};
+use tagline_dataflow::inspect::{Explanation, explain};
+use tagline_metadata::{Admin, Catalog};
 
 use crate::output::{self, line, list, table, time};
 

@@ -7,11 +7,11 @@ use std::io::{self, Write};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
-use tagline_control::{Admin, Catalog, Edit};
 use tagline_log::{
     Cursor, Order, Position, ReadSpec, Record, ShardId, Slice, Stamp, Start, Tag, WriterId,
     WriterSpec,
 };
+use tagline_metadata::{Admin, Catalog, Edit};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::mpsc;
 

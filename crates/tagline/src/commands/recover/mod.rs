@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::{join_all, try_join_all};
-use tagline_control::{Admin, Catalog};
-use tagline_log::protocol::{Inquiry, Reply};
+use tagline_log::protocol::{NodeQuery, Reply};
 use tagline_log::recovery::{Order, Plan, PlanId, Progress, Recovery, ShardPlan, Survey};
 use tagline_log::{Client, Command, NodeId};
+use tagline_metadata::{Admin, Catalog};
+use tagline_security::ClusterArg;
 use tokio::time::{sleep, timeout};
 
-use crate::ClusterArg;
 use crate::output::{json, line, list};
 
 /// How long a node has to answer before it counts as silent.
@@ -148,7 +148,7 @@ async fn survey(client: &Client) -> anyhow::Result<(Vec<Survey>, BTreeSet<NodeId
     let (mut surveys, mut silent, mut asked) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     loop {
         let nodes = client.topology().await.nodes.into_keys().filter(|&node| asked.insert(node));
-        let ask = async |node| (node, client.inquire(node, Inquiry::Survey).await);
+        let ask = async |node| (node, client.inquire(node, NodeQuery::Survey).await);
         let replies = join_all(nodes.map(ask)).await;
         if replies.is_empty() {
             ensure!(!surveys.is_empty(), "no node answers");
@@ -236,7 +236,7 @@ async fn carry_out(client: &Client, plan: &Plan, patience: Duration) -> anyhow::
 async fn take_step(client: &Client, (node, order): (NodeId, Order)) -> anyhow::Result<()> {
     let (client, start) = (client.with_patience(NODE_TIMEOUT), Instant::now());
     while start.elapsed() < STEP_TIMEOUT {
-        match client.inquire(node, Inquiry::Recover(order.clone())).await {
+        match client.inquire(node, NodeQuery::Recover(order.clone())).await {
             Ok(Reply::Recovery(Progress::Done)) => return Ok(()),
             Ok(Reply::Recovery(Progress::Pending)) | Err(_) => sleep(PAUSE).await,
             Ok(_) => bail!("node {node} has changed since the plan was made. {RUN_AGAIN}"),

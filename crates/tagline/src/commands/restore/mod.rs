@@ -10,14 +10,15 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::ensure;
 use siphasher::sip128::{Hasher128, SipHasher};
 use tagline_backup::{NewCluster, Restore, RestoreSource};
-use tagline_control::Founder;
+use tagline_controller::InitialNode;
 use tagline_log::ClusterIdentity;
 
 use self::source::Source;
 use self::target::Target;
-pub(super) use self::target::{check_complete, finish_pending};
 use super::backup::report::{self, Report};
 use super::up::shape::{self, Shape};
+
+pub(super) use self::target::{check_complete, finish_pending};
 
 /// A given time that is older than this is probably left over from another restore.
 const MAX_TIME_AGE: Duration = Duration::from_secs(12 * 3600);
@@ -55,7 +56,7 @@ struct Machines {
         value_name = "FOUNDERS",
         conflicts_with_all = ["port", "log_nodes", "workers", "racks", "advertise_port", "secure"]
     )]
-    create: Vec<Founder>,
+    create: Vec<InitialNode>,
     /// The new cluster's name [default: the old one's]
     #[arg(long, requires = "create")]
     name: Option<String>,
@@ -127,7 +128,7 @@ impl Args {
 }
 
 /// Machines that disagree on anything get different ids, so their nodes refuse each other.
-fn shared_id(source: &dyn RestoreSource, founders: &[Founder], options: impl Hash) -> u128 {
+fn shared_id(source: &dyn RestoreSource, founders: &[InitialNode], options: impl Hash) -> u128 {
     let mut founders = Vec::from_iter(founders.iter().map(|it| (it.id, &it.address, &it.rack)));
     founders.sort_unstable();
     let stamps = Vec::from_iter(source.snapshots().values().map(|it| it.last_stamp()));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use tagline_backup::{Backup, BackupError, ColdCopy, DiskFiles, RestoreSource};
 use tagline_log::Stamp;
-use tagline_log::store::{Disk, FileDisk};
+use tagline_store::{Disk, FileDisk};
 
 use super::target::check_finished;
 use crate::commands::up::shape::Shape;

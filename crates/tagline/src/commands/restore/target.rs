@@ -14,9 +14,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tagline_backup::{Bootstrap, Restore};
-use tagline_control::Founder;
+use tagline_controller::InitialNode;
 use tagline_log::NodeId;
-use tagline_log::store::{FileDisk, StoreConfig};
+use tagline_store::{FileDisk, StoreConfig};
 
 use crate::commands::backup::report::progress_bar;
 use crate::commands::up::shape::Shape;
@@ -74,9 +74,9 @@ pub fn finish_pending(dir: &Path, shape: &Shape) -> anyhow::Result<()> {
 
 impl Target {
     /// With `only`, `dir` is that node's own folder.
-    pub fn new(dir: &Path, founders: &[Founder], only: Option<u32>) -> anyhow::Result<Self> {
+    pub fn new(dir: &Path, founders: &[InitialNode], only: Option<u32>) -> anyhow::Result<Self> {
         let folders =
-            Vec::from_iter(founders.iter().filter_map(|&Founder { id, .. }| match only {
+            Vec::from_iter(founders.iter().filter_map(|&InitialNode { id, .. }| match only {
                 Some(only) => (only == id.0).then(|| (id, dir.into())),
                 None => Some((id, dir.join(format!("node-{id}")))),
             }));

@@ -9,8 +9,8 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use serde::Serialize;
-use tagline_control::{Admin, Catalog, Edit, Limit, Retention, Stream};
 use tagline_log::{Client, ShardId, Tag, TagInfo};
+use tagline_metadata::{Admin, Catalog, Edit, Limit, Retention, Stream};
 
 use crate::output::{self, line};
 

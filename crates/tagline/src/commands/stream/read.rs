@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::stream::{BoxStream, SelectAll, StreamExt, try_unfold};
 use tagline_batch::{Batch, Record, Unpacker};
-use tagline_control::{Admin, Catalog, Stream};
 use tagline_log::{
     Client, Cursor, Position, ReadSpec, Seek, ShardId, Slice, Stamp, Start, Tag, TagInfo,
 };
+use tagline_metadata::{Admin, Catalog, Stream};
 
 use crate::output;
 

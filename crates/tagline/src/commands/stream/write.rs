@@ -6,9 +6,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use tagline_batch::{Batch, BatchBuilder};
-use tagline_control::Stream;
 use tagline_kafka::{FIRST_SOURCE, MAX_BATCH_BYTES};
-use tagline_log::{Answer, Client, Command, Item, Part, Refusal, Serial, Tag};
+use tagline_log::{
+    Answer, Client, Command, ProducerBatch, ProducerSequence, PublishItem, Refusal, Tag,
+};
+use tagline_metadata::Stream;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
 /// How much is gathered before it is sent, unless the input pauses first.
@@ -133,10 +135,10 @@ impl Producer {
             let (count, mut data) = (builder.count(), Vec::new());
             builder.finish(None, &mut data);
             let time_ms = Batch::parse(&data)?.max_timestamp_ms() as u64;
-            let item = Item {
+            let item = PublishItem {
                 time_ms,
                 is_input: self.is_input,
-                ..Item::new(tag, count, None, data.into())
+                ..PublishItem::new(tag, count, None, data.into())
             };
             calls.push(publish(client, item, self.source, next));
         }
@@ -149,13 +151,13 @@ impl Producer {
 /// Saves an item under the next numbers, or under a new epoch if the shard has forgotten the source.
 async fn publish(
     client: &Client,
-    mut item: Item,
+    mut item: PublishItem,
     source: u64,
     (epoch, first): &mut (u16, u32),
 ) -> anyhow::Result<()> {
     loop {
-        let serial = Serial { source, epoch: *epoch, first: *first, owner: 0 };
-        item.parts = vec![Part::new(serial, item.count)];
+        let serial = ProducerSequence { source, epoch: *epoch, first: *first, owner: 0 };
+        item.parts = vec![ProducerBatch::new(serial, item.count)];
         let answer = client.call(item.tag.anchor(), Command::Publish(vec![item.clone()])).await?;
         let Answer::Published(fates) = answer else { bail!("the shard gave another answer") };
         match fates[..] {

@@ -10,7 +10,7 @@ use anyhow::{Context, bail};
 use tagline_monitor::print_to_stderr;
 use tokio::process::Command;
 
-use crate::commands::startup::NOT_STARTED;
+use crate::commands::node::startup::NOT_STARTED;
 use crate::parent;
 
 /// The pause before a process that was killed is started again.

@@ -11,9 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use futures::future::{join_all, try_join_all};
-use tagline_control::Admin;
-use tagline_control::status::{NodeStatus, ShardStatus, Status};
 use tagline_log::{Client, Contact, Membership};
+use tagline_metadata::Admin;
+use tagline_metadata::status::{NodeStatus, ShardStatus, Status};
 use tagline_monitor::{flush_stderr, print_to_stderr};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
@@ -235,8 +235,8 @@ async fn patiently<T, E>(attempt: impl Fn() -> Result<T, E>) -> Result<T, E> {
 
 #[cfg(test)]
 mod tests {
-    use tagline_control::status::Role;
     use tagline_log::{NodeId, ShardId};
+    use tagline_metadata::status::Role;
 
     use super::*;
 

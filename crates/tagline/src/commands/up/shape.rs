@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tagline_control::{Founder, genesis};
+use tagline_controller::{InitialNode, genesis};
 use tagline_security::Authority;
-use tagline_stream::program::machine_memory_bytes;
+use tagline_stream::cli::machine_memory_bytes;
 
 use super::child::CommandLine;
 use crate::cores;
@@ -111,10 +111,11 @@ impl Shape {
     }
 
     /// The first log nodes, unless they cannot make a cluster of this shape.
-    pub fn checked_founders(&self) -> anyhow::Result<Vec<Founder>> {
+    pub fn checked_founders(&self) -> anyhow::Result<Vec<InitialNode>> {
         let last = self.port.max(self.advertise_port).checked_add(self.log_nodes - 1);
         ensure!(last.is_some(), "there are not {} ports from {} up", self.log_nodes, self.port);
-        let founders = self.founders().map(|it| it.parse()).collect::<Result<Vec<Founder>, _>>()?;
+        let founders =
+            self.founders().map(|it| it.parse()).collect::<Result<Vec<InitialNode>, _>>()?;
         genesis(&founders, self.shards, self.replicas.into())?;
         Ok(founders)
     }

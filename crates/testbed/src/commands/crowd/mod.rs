@@ -1,8 +1,8 @@
 //! `tagline bench crowd`: billing on clusters of many small processes, each twice the last, to show
 //! whether any process has to grow faster than the cluster does.
 
-mod census;
 mod table;
+mod usage;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde::Serialize;
 
-use self::census::{Census, Costs};
+use self::usage::{ClusterUsage, Costs};
 use super::recovery::{Crash, Recovery, when_ready};
 use super::setup::{Setup, follow, fresh_seed};
 use crate::load::{Load, Mess, Params};
-use crate::trial::{Plan, Report, Trial};
+use crate::run::{LoadRun, Plan, Report};
 
 /// The load runs this long before anything is counted. Lateness is over by then.
 const RUN_IN: Duration = Duration::from_secs(5);
@@ -112,11 +112,11 @@ impl BenchCrowd {
         let start_ms = asked_at.elapsed().as_secs_f64() * 1e3;
 
         let status = when_ready(&cli, &setup)?;
-        let mut trial = Trial::start(cli.address(), Plan::new(load.clone()))?;
+        let mut trial = LoadRun::start(cli.address(), Plan::new(load.clone()))?;
         follow(&trial, RUN_IN);
-        let before = Census::take(&status)?;
+        let before = ClusterUsage::take(&status)?;
         follow(&trial, crash_at);
-        let costs = Census::take(&status)?.since(&before);
+        let costs = ClusterUsage::take(&status)?.since(&before);
 
         let status = when_ready(&cli, &setup)?;
         let recovery = Crash::of_rack(&status).cause(&cli)?;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::Outcome;
-use super::census::{Cost, Kind};
+use super::usage::{Cost, Kind};
 
 /// A figure's name, its decimals, and where to find it.
 type Figure<T> = (&'static str, usize, fn(&T) -> f64);

@@ -11,7 +11,7 @@ use crate::cluster::{Cli, Status, Task};
 use crate::commands::setup::{Setup, follow, fresh_seed, watch};
 use crate::load::{Load, Mess, Params};
 use crate::oracle::{Struck, Summary};
-use crate::trial::{Plan, Report, Trial};
+use crate::run::{LoadRun, Plan, Report};
 
 /// How long after attribution and grace the first impressions have expired, so that state is at full size.
 const FIRST_EXPIRIES: Duration = Duration::from_secs(10);
@@ -74,7 +74,7 @@ impl Options {
         };
         setup.start_billing(cli, &load)?;
         let status = when_ready(cli, setup)?;
-        let mut trial = Trial::start(cli.address(), Plan::new(load.clone()))?;
+        let mut trial = LoadRun::start(cli.address(), Plan::new(load.clone()))?;
         watch(&trial, &status);
         follow(&trial, after);
 

@@ -11,8 +11,8 @@ fn delete(shard: &mut Shard) {
     shard.run(Command::Retire(Vec::from_iter([OLD..OLD + 1, 200..201]).into())).unwrap();
 }
 
-fn part(source: u64, first: u32) -> Part {
-    Part::new(Serial { source, epoch: 0, first, owner: 0 }, 1)
+fn part(source: u64, first: u32) -> ProducerBatch {
+    ProducerBatch::new(ProducerSequence { source, epoch: 0, first, owner: 0 }, 1)
 }
 
 /// Sends a batch of one record to the topic that was made again.
@@ -20,7 +20,11 @@ fn send_to_new(shard: &mut Shard, source: u64, first: u32) -> Fate {
     let (parts, time_ms) = (vec![part(source, first)], shard.declared_ms);
     publish(
         shard,
-        Item { parts, time_ms, ..Item::new(Tag::local(HERE, NEW, 0), 1, None, &b"x"[..]) },
+        PublishItem {
+            parts,
+            time_ms,
+            ..PublishItem::new(Tag::local(HERE, NEW, 0), 1, None, &b"x"[..])
+        },
     )
 }
 
@@ -80,8 +84,8 @@ fn a_producer_is_not_forgotten_early_because_its_topic_was_made_again() {
 #[test]
 fn nor_is_it_forgotten_when_its_first_batch_for_the_new_topic_is_sent_back_unmerged() {
     let shard = &mut known_all_along();
-    let item = Item::new(Tag::local(HERE, NEW, 0), 2, None, &b"x"[..]);
-    let merged = Item { parts: vec![part(0, 0), part(214, 0)], ..item };
+    let item = PublishItem::new(Tag::local(HERE, NEW, 0), 2, None, &b"x"[..]);
+    let merged = PublishItem { parts: vec![part(0, 0), part(214, 0)], ..item };
     assert_eq!(publish(shard, merged), Err(Refusal::SendSingly));
     shard.restart();
     assert_eq!(send_to_new(shard, 0, 0), Ok(15));

@@ -29,8 +29,8 @@ fn the_retry_of_a_forgotten_producer_is_not_stored_under_any_epoch_nor_on_anothe
     old.restart();
     retry(&mut old);
 
-    let serial = Some(Serial { source: 0, epoch: 0, first: 0, owner: 0 });
-    let own = Item::new(Tag::local(THERE, 100, 9), 1, serial, &b"x"[..]);
+    let serial = Some(ProducerSequence { source: 0, epoch: 0, first: 0, owner: 0 });
+    let own = PublishItem::new(Tag::local(THERE, 100, 9), 1, serial, &b"x"[..]);
     new.run(Command::Publish(vec![own])).unwrap();
     new.run(Command::Expect(move_of(2))).unwrap();
     let Ok(Answer::Sealed(handover)) = old.run(Command::Seal(move_of(2))) else { panic!() };
@@ -43,9 +43,10 @@ fn the_retry_of_a_forgotten_producer_does_not_get_in_by_being_merged_with_a_newe
     let mut shard = Shard::small(HERE);
     shard.send(0, 0).unwrap();
     shard.forget();
-    let part = |source| Part::new(Serial { source, epoch: 0, first: 0, owner: 0 }, 2);
+    let part =
+        |source| ProducerBatch::new(ProducerSequence { source, epoch: 0, first: 0, owner: 0 }, 2);
     let (parts, time_ms) = (vec![part(200), part(0)], shard.declared_ms);
-    let merged = Item { parts, time_ms, ..Item::new(tag(0), 4, None, &b"x"[..]) };
+    let merged = PublishItem { parts, time_ms, ..PublishItem::new(tag(0), 4, None, &b"x"[..]) };
     let sent_back = Answer::Published(vec![Err(Refusal::SendSingly)]);
     assert_eq!(shard.run(Command::Publish(vec![merged])), Ok(sent_back));
 }
@@ -85,7 +86,9 @@ fn a_retry_is_recognised_however_far_back_it_is_but_new_records_under_old_number
 
 #[test]
 fn a_retry_is_recognised_across_the_wrap_and_a_batch_that_is_ahead_is_not_taken_for_one() {
-    let part = |first, count| Part::new(Serial { source: 0, epoch: 0, first, owner: 0 }, count);
+    let part = |first, count| {
+        ProducerBatch::new(ProducerSequence { source: 0, epoch: 0, first, owner: 0 }, count)
+    };
     let (mut window, at, last) =
         (Window::EMPTY, Published { offset: 0, logged_ms: 0 }, i32::MAX as u32);
     window.record(part(0, last), 0, at);
@@ -98,15 +101,19 @@ fn a_retry_is_recognised_across_the_wrap_and_a_batch_that_is_ahead_is_not_taken_
 #[test]
 fn a_batch_that_starts_at_zero_because_the_numbers_have_wrapped_is_not_taken_for_a_new_count() {
     let part = |first, count| {
-        let serial = Serial { source: 0, epoch: 0, first, owner: 0 };
-        Part { checksum: NonZeroU32::new(count), may_restart: true, ..Part::new(serial, count) }
+        let serial = ProducerSequence { source: 0, epoch: 0, first, owner: 0 };
+        ProducerBatch {
+            checksum: NonZeroU32::new(count),
+            may_restart: true,
+            ..ProducerBatch::new(serial, count)
+        }
     };
     let (mut window, at) = (Window::EMPTY, Published { offset: 0, logged_ms: 0 });
     for (first, count) in [(0, 1 << 30), (1 << 30, 1 << 30), (0, 10), (10, 5)] {
         window.record(part(first, count), 0, at);
     }
     assert!(matches!(window.check(part(0, 10), 0), Ok(Verdict::Repeat(Some(_)))));
-    let other_contents = Part { checksum: NonZeroU32::new(1), ..part(0, 10) };
+    let other_contents = ProducerBatch { checksum: NonZeroU32::new(1), ..part(0, 10) };
     assert!(matches!(window.check(other_contents, 0), Err(Refusal::OutOfOrder)));
 }
 
@@ -125,11 +132,14 @@ fn one_owner_can_neither_use_the_ids_of_another_nor_take_its_room() {
 
 /// Sends a batch of one record whose contents have this checksum, as franz-go would.
 pub(super) fn send_contents(shard: &mut Shard, (epoch, first): (u16, u32), checksum: u32) -> Fate {
-    let serial = Serial { source: 0, epoch, first, owner: 0 };
-    let part =
-        Part { checksum: checksum.try_into().ok(), may_restart: true, ..Part::new(serial, 1) };
+    let serial = ProducerSequence { source: 0, epoch, first, owner: 0 };
+    let part = ProducerBatch {
+        checksum: checksum.try_into().ok(),
+        may_restart: true,
+        ..ProducerBatch::new(serial, 1)
+    };
     let (parts, time_ms) = (vec![part], shard.declared_ms);
-    publish(shard, Item { parts, time_ms, ..Item::new(tag(0), 1, None, &b"x"[..]) })
+    publish(shard, PublishItem { parts, time_ms, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
 }
 
 /// Sends records as librdkafka would. Each number is a record's checksum, and its time.
@@ -137,16 +147,20 @@ fn send_records(shard: &mut Shard, (epoch, first): (u16, u32), records: Range<u3
     publish(shard, item_of((epoch, first), records))
 }
 
-fn item_of((epoch, first): (u16, u32), records: Range<u32>) -> Item<&'static [u8]> {
-    let (serial, count) = (Serial { source: 0, epoch, first, owner: 0 }, records.len() as u32);
+fn item_of((epoch, first): (u16, u32), records: Range<u32>) -> PublishItem<&'static [u8]> {
+    let (serial, count) =
+        (ProducerSequence { source: 0, epoch, first, owner: 0 }, records.len() as u32);
     let (first_ms, time_ms) = (records.start.into(), u64::from(records.end - 1));
     let checksums = Vec::from_iter(records.filter_map(NonZeroU32::new));
-    let parts = vec![Part { checksum: checksums.last().copied(), ..Part::new(serial, count) }];
-    let opening = (epoch > 0 && first == 0).then(|| Opening { first_ms, checksums }.into());
-    Item { parts, time_ms, opening, ..Item::new(tag(0), count, None, &b"x"[..]) }
+    let parts = vec![ProducerBatch {
+        checksum: checksums.last().copied(),
+        ..ProducerBatch::new(serial, count)
+    }];
+    let opening = (epoch > 0 && first == 0).then(|| EpochStart { first_ms, checksums }.into());
+    PublishItem { parts, time_ms, opening, ..PublishItem::new(tag(0), count, None, &b"x"[..]) }
 }
 
-pub(super) fn publish(shard: &mut Shard, item: Item<&[u8]>) -> Fate {
+pub(super) fn publish(shard: &mut Shard, item: PublishItem<&[u8]>) -> Fate {
     let Ok(Answer::Published(fates)) = shard.run(Command::Publish(vec![item])) else { panic!() };
     fates[0].map(|at| at.offset)
 }
@@ -155,7 +169,7 @@ pub(super) fn publish(shard: &mut Shard, item: Item<&[u8]>) -> Fate {
 fn a_stored_batch_that_comes_again_under_a_new_epoch_is_not_refused_as_one_that_never_was() {
     let mut shard = Shard::new(HERE);
     assert_eq!(send_records(&mut shard, (0, 0), 1..4), Ok(0));
-    let as_question = |records| Item { is_repeat: true, ..item_of((1, 0), records) };
+    let as_question = |records| PublishItem { is_repeat: true, ..item_of((1, 0), records) };
     assert_eq!(publish(&mut shard, as_question(1..4)), Err(Refusal::MayBeStored));
     assert_eq!(publish(&mut shard, as_question(4..6)), Err(Refusal::Forbidden));
 }
@@ -166,8 +180,9 @@ fn a_stored_batch_that_comes_second_under_a_new_epoch_is_not_refused_as_one_that
     let mut shard = Shard::new(HERE);
     assert_eq!(send_records(&mut shard, (0, 0), 1..4), Ok(0));
     assert_eq!(send_records(&mut shard, (0, 3), 4..7), Ok(3));
-    let mut ask =
-        |serial, records| publish(&mut shard, Item { is_repeat: true, ..item_of(serial, records) });
+    let mut ask = |serial, records| {
+        publish(&mut shard, PublishItem { is_repeat: true, ..item_of(serial, records) })
+    };
     assert_eq!(ask((1, 3), 4..7), Err(Refusal::MayBeStored));
     assert_eq!(ask((1, 6), 7..9), Err(Refusal::Forbidden));
     assert_eq!(ask((0, 3), 4..7), Ok(3));
@@ -199,7 +214,7 @@ fn stored_records_that_are_regrouped_under_a_new_epoch_are_not_refused_as_closed
         close(shard);
         // The first record has timed out, and the last is new.
         let mut send = |serial, records| {
-            publish(shard, Item { time_ms: u64::MAX, ..item_of(serial, records) })
+            publish(shard, PublishItem { time_ms: u64::MAX, ..item_of(serial, records) })
         };
         assert_eq!(send((1, 0), 2..5), Err(Refusal::MayBeStored));
         assert_eq!(send((1, 3), 5..8), Err(retry), "two of its records can be read");
@@ -214,7 +229,7 @@ fn a_question_behind_the_first_of_an_epoch_is_compared_record_by_record() {
     assert_eq!(send_records(shard, (0, 3), 4..7), Ok(3));
     let mut ask = |first, records: Range<u32>| {
         let opening = item_of((1, 0), records.clone()).opening;
-        publish(shard, Item { is_repeat: true, opening, ..item_of((1, first), records) })
+        publish(shard, PublishItem { is_repeat: true, opening, ..item_of((1, first), records) })
     };
     assert_eq!(ask(3, 5..8), Err(Refusal::MayBeStored));
     assert_eq!(ask(6, 8..11), Err(Refusal::Forbidden));
@@ -223,7 +238,7 @@ fn a_question_behind_the_first_of_an_epoch_is_compared_record_by_record() {
 fn close(shard: &mut Shard) {
     let space = tag(0).space();
     let closed = Vec::from_iter(std::iter::once(space..space + 1)).into();
-    let policy = crate::Policy { version: 1, closed, ..Default::default() };
+    let policy = crate::CatalogPolicy { version: 1, closed, ..Default::default() };
     shard.run(Command::Enforce(policy.into())).unwrap();
 }
 
@@ -292,7 +307,8 @@ fn a_regrouped_retry_is_judged_by_its_first_time_where_checksums_cannot_tell() {
 
 #[test]
 fn an_absurd_time_shuts_nobody_out_if_a_plausible_one_is_given_for_it() {
-    let absurd = || Item { time_ms: u64::MAX / 2, plausible_ms: Some(3), ..item_of((0, 0), 1..4) };
+    let absurd =
+        || PublishItem { time_ms: u64::MAX / 2, plausible_ms: Some(3), ..item_of((0, 0), 1..4) };
     let shard = &mut Shard::small(HERE);
     publish(shard, absurd()).unwrap();
     summarise(shard);

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use super::*;
-use crate::{Handover, MAX_OPERATION_TAGS, Pipeline};
+use crate::{MAX_OPERATION_TAGS, MovedState, ProducerConnection};
 
 /// The old home and the new one, which expects so many partitions.
 fn homes(mut old: Shard, partitions: u32) -> (Shard, Shard) {
@@ -14,7 +14,11 @@ fn homes(mut old: Shard, partitions: u32) -> (Shard, Shard) {
 }
 
 /// Gives the piece that follows `previous`, or the first.
-fn piece(old: &mut Shard, partitions: u32, previous: Option<&Handover>) -> Option<Box<Handover>> {
+fn piece(
+    old: &mut Shard,
+    partitions: u32,
+    previous: Option<&MovedState>,
+) -> Option<Box<MovedState>> {
     let command = match previous {
         None => Command::Seal(move_of(partitions)),
         Some(previous) => match previous.next_step()? {
@@ -35,7 +39,7 @@ fn carry(
     (old, new): (&mut Shard, &mut Shard),
     partitions: u32,
     mut meanwhile: impl FnMut(&mut Shard, &mut Shard),
-) -> Vec<Handover> {
+) -> Vec<MovedState> {
     let mut pieces = Vec::new();
     while let Some(handover) = piece(old, partitions, pieces.last()) {
         new.run(Command::Adopt(handover.clone())).unwrap();
@@ -47,7 +51,7 @@ fn carry(
     pieces
 }
 
-fn wire_bytes(handover: &Handover) -> usize {
+fn wire_bytes(handover: &MovedState) -> usize {
     crate::format::encode(handover).len()
 }
 
@@ -127,8 +131,9 @@ fn a_move_goes_on_without_a_stream_that_either_home_retires_between_two_pieces()
         what.tags.push(doomed);
         old.serve(0..2000, 64);
         for source in [0, 1999] {
-            let serial = Some(Serial { source, epoch: 0, first: 0, owner: 0 });
-            super::doubts::publish(&mut old, Item::new(doomed, 1, serial, &b"x"[..])).unwrap();
+            let serial = Some(ProducerSequence { source, epoch: 0, first: 0, owner: 0 });
+            super::doubts::publish(&mut old, PublishItem::new(doomed, 1, serial, &b"x"[..]))
+                .unwrap();
         }
         new.run(Command::Expect(what.clone())).unwrap();
         let Ok(Answer::Sealed(mut previous)) = old.run(Command::Seal(what)) else { panic!() };
@@ -172,9 +177,14 @@ fn a_producer_that_either_home_forgets_between_two_pieces_is_in_doubt() {
 fn largest_window() -> Window {
     let (mut window, checksum) = (Window::EMPTY, Some(NonZeroU32::MAX));
     for nth in 0..20 {
-        let serial = Serial { source: 0, epoch: u16::MAX, first: 1 << 30, owner: 0 };
-        let via = Some(Pipeline(u32::MAX - nth / 5));
-        let part = Part { checksum, second_checksum: checksum, via, ..Part::new(serial, 1 << 28) };
+        let serial = ProducerSequence { source: 0, epoch: u16::MAX, first: 1 << 30, owner: 0 };
+        let via = Some(ProducerConnection(u32::MAX - nth / 5));
+        let part = ProducerBatch {
+            checksum,
+            second_checksum: checksum,
+            via,
+            ..ProducerBatch::new(serial, 1 << 28)
+        };
         // The first goes into one filter, and the next four into the other.
         let time_ms = if nth == 0 { 1 << 43 } else { u64::MAX };
         window.record(part, time_ms, Published { offset: 1 << 59, logged_ms: 1 << 43 });
@@ -206,8 +216,8 @@ fn the_producers_in_a_handover_take_at_most_four_mebibytes_however_large_their_w
 /// Has an owner start as many producers as it may on a partition that is the new home's own.
 fn fill(new: &mut Shard, owner: u64, most: u64) -> usize {
     let is_stored = |source: &u64| {
-        let serial = Some(Serial { source: 1000 + source, epoch: 0, first: 0, owner });
-        let item = Item::new(Tag::local(THERE, 100, 0), 1, serial, &b"x"[..]);
+        let serial = Some(ProducerSequence { source: 1000 + source, epoch: 0, first: 0, owner });
+        let item = PublishItem::new(Tag::local(THERE, 100, 0), 1, serial, &b"x"[..]);
         !matches!(super::doubts::publish(new, item), Err(FULL))
     };
     (0..most).take_while(is_stored).count()
@@ -276,7 +286,7 @@ fn a_small_user_that_is_out_of_room_has_its_idle_producers_forgotten_for_its_new
     shard.now_ms = IDLE_MS - 1;
     (0..2).for_each(|owner| _ = fill(&mut shard, owner, counts[owner as usize]));
     shard.now_ms += SWEEP_PAUSE_MS;
-    let serial = Some(Serial { source: 5000, epoch: 0, first: 0, owner: 2 });
-    let item = Item::new(Tag::local(THERE, 100, 0), 1, serial, &b"x"[..]);
+    let serial = Some(ProducerSequence { source: 5000, epoch: 0, first: 0, owner: 2 });
+    let item = PublishItem::new(Tag::local(THERE, 100, 0), 1, serial, &b"x"[..]);
     assert!(super::doubts::publish(&mut shard, item).is_ok());
 }

@@ -4,15 +4,26 @@ use std::num::NonZeroU32;
 
 use super::doubts::{publish, send_contents};
 use super::*;
-use crate::Pipeline;
+use crate::ProducerConnection;
 
 /// Sends a batch of one record whose contents have this checksum, as Java would through this pipeline.
 fn send_via(shard: &mut Shard, pipeline: u32, (epoch, first): (u16, u32), checksum: u32) -> Fate {
-    let (serial, via) = (Serial { source: 0, epoch, first, owner: 0 }, Some(Pipeline(pipeline)));
-    let parts = vec![Part { checksum: checksum.try_into().ok(), via, ..Part::new(serial, 1) }];
+    let (serial, via) = (
+        ProducerSequence { source: 0, epoch, first, owner: 0 },
+        Some(ProducerConnection(pipeline)),
+    );
+    let parts = vec![ProducerBatch {
+        checksum: checksum.try_into().ok(),
+        via,
+        ..ProducerBatch::new(serial, 1)
+    }];
     publish(
         shard,
-        Item { parts, time_ms: shard.declared_ms, ..Item::new(tag(0), 1, None, &b"x"[..]) },
+        PublishItem {
+            parts,
+            time_ms: shard.declared_ms,
+            ..PublishItem::new(tag(0), 1, None, &b"x"[..])
+        },
     )
 }
 
@@ -81,10 +92,14 @@ fn a_batch_is_not_stored_again_if_its_producer_was_summarised_and_has_stored_mor
 }
 
 /// A batch of one record whose checksum is as good as random.
-fn distinct((epoch, first): (u16, u32), pipeline: u32) -> Part {
+fn distinct((epoch, first): (u16, u32), pipeline: u32) -> ProducerBatch {
     let checksum = crc_fast::crc32_iscsi(format!("{epoch} {first} {pipeline}").as_bytes());
-    let (checksum, via) = (NonZeroU32::new(checksum), Some(Pipeline(pipeline)));
-    Part { checksum, via, ..Part::new(Serial { source: 0, epoch, first, owner: 0 }, 1) }
+    let (checksum, via) = (NonZeroU32::new(checksum), Some(ProducerConnection(pipeline)));
+    ProducerBatch {
+        checksum,
+        via,
+        ..ProducerBatch::new(ProducerSequence { source: 0, epoch, first, owner: 0 }, 1)
+    }
 }
 
 /// How many of 1,000 new batches of this time could not begin an epoch.
@@ -115,7 +130,10 @@ fn a_few_times_in_the_future_do_not_have_a_long_lived_producers_new_batches_take
     // A batch that was merged with others was recorded with the latest of their times.
     for (first, own_ms) in (0..5000).flat_map(|it| [(it, time_ms(it)), (it, logged_ms(it))]) {
         let stored = distinct((0, first), first / 5);
-        let retry = Part { serial: Serial { epoch: 1, first: 0, ..stored.serial }, ..stored };
+        let retry = ProducerBatch {
+            serial: ProducerSequence { epoch: 1, first: 0, ..stored.serial },
+            ..stored
+        };
         assert!(window.check(retry, own_ms).is_err(), "it was stored twice");
     }
 }
@@ -138,9 +156,13 @@ fn an_equal_batch_begins_an_epoch_only_if_its_producer_is_done_with_all_that_is_
     let fate = |settled| {
         let shard = &mut Shard::new(HERE);
         assert_eq!([0, 1].map(|first| send_contents(shard, (3, first), 10)), [Ok(0), Ok(1)]);
-        let serial = Serial { source: 0, epoch: 9, first: 0, owner: 0 };
-        let parts = vec![Part { checksum: NonZeroU32::new(10), settled, ..Part::new(serial, 1) }];
-        publish(shard, Item { parts, ..Item::new(tag(0), 1, None, &b"x"[..]) })
+        let serial = ProducerSequence { source: 0, epoch: 9, first: 0, owner: 0 };
+        let parts = vec![ProducerBatch {
+            checksum: NonZeroU32::new(10),
+            settled,
+            ..ProducerBatch::new(serial, 1)
+        }];
+        publish(shard, PublishItem { parts, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
     };
     assert_eq!([Some((3, 2)), Some((4, 0))].map(fate), [Ok(2); 2]);
     let too_early = [None, Some((2, 2)), Some((3, 0)), Some((3, 1))];
@@ -152,10 +174,11 @@ fn after_one_refusal_an_unnamed_clients_batch_is_a_retry_only_if_it_is_equal_in_
     let fate = |whole, exact_before| {
         let shard = &mut Shard::new(HERE);
         let mut send = |epoch, whole, exact_before| {
-            let part = Part::new(Serial { source: 0, epoch, first: 0, owner: 0 }, 1);
+            let part =
+                ProducerBatch::new(ProducerSequence { source: 0, epoch, first: 0, owner: 0 }, 1);
             let (checksum, second_checksum) = (NonZeroU32::new(10), NonZeroU32::new(whole));
-            let parts = vec![Part { checksum, second_checksum, exact_before, ..part }];
-            publish(shard, Item { parts, ..Item::new(tag(0), 1, None, &b"x"[..]) })
+            let parts = vec![ProducerBatch { checksum, second_checksum, exact_before, ..part }];
+            publish(shard, PublishItem { parts, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
         };
         assert_eq!(send(3, 20, None), Ok(0));
         send(9, whole, exact_before)

@@ -1,0 +1,71 @@
+//! Who is asking, and what they may see. Every handler that tells of the cluster takes a
+//! [`Principal`], and reaches streams only through it.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::uri::Authority;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use tagline_metadata::{Catalog, Right, Stream};
+use tagline_monitor::Challenge;
+use tagline_security::Login;
+
+use crate::{Problem, Shared};
+
+pub struct Principal {
+    catalog: Catalog,
+    /// None only if the node is not secured.
+    login: Option<Login>,
+}
+
+impl Principal {
+    /// The streams that they may read.
+    pub fn streams(&self) -> impl Iterator<Item = &Arc<Stream>> {
+        self.catalog.streams.values().filter(|it| self.may_read(&it.name))
+    }
+
+    /// A stream that they may read.
+    pub fn stream(&self, name: &str) -> Result<&Arc<Stream>, Problem> {
+        if !self.may_read(name) {
+            return Err(Problem(
+                StatusCode::FORBIDDEN,
+                format!("you have no right to read {name}"),
+            ));
+        }
+        let unknown = || Problem(StatusCode::NOT_FOUND, format!("there is no stream {name}"));
+        self.catalog.stream(name).ok_or_else(unknown)
+    }
+
+    fn may_read(&self, name: &str) -> bool {
+        self.login.as_ref().is_none_or(|login| login.may(Right::Read, name))
+    }
+}
+
+impl FromRequestParts<Shared> for Principal {
+    type Rejection = Response;
+
+    async fn from_request_parts(request: &mut Parts, console: &Shared) -> Result<Self, Response> {
+        let header = |name| request.headers.get(name).and_then(|it| it.to_str().ok());
+        if let Some(gatekeeper) = &console.host.gatekeeper {
+            let login = gatekeeper.check_basic(header(header::AUTHORIZATION).unwrap_or_default());
+            let login = login.await.map_err(|_| Challenge.into_response())?;
+            return Ok(Self { catalog: console.catalog(), login: Some(login) });
+        }
+        if console.host.is_local && !header(header::HOST).is_none_or(is_unforgeable) {
+            let advice = "this node listens on loopback; call it localhost, or use its IP address";
+            return Err(Problem(StatusCode::FORBIDDEN, advice.into()).into_response());
+        }
+        Ok(Self { catalog: console.catalog(), login: None })
+    }
+}
+
+/// Any web site can point a name of its own at loopback, and then read whatever answers to it.
+fn is_unforgeable(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name == "localhost" || name.parse::<IpAddr>().is_ok()
+    })
+}

@@ -1,0 +1,218 @@
+//! What every log node runs beside the log.
+//!
+//! The agent follows the catalog and gives the log its topology, tells the controller that the node
+//! is alive, applies retention to the shards that the node leads, and is the controller while the
+//! node leads the control shard. With that shard down, it goes on with the catalog that it has.
+
+mod catalog_follower;
+mod catalog_log;
+mod commit_points;
+mod detour;
+mod mover;
+mod new_shards;
+mod redial;
+mod requests;
+mod retention;
+mod rollback_check;
+mod saved_catalog;
+mod ticks;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tagline_log::{Client, ClusterIdentity, NodeId, Role, ShardId, Stamp};
+use tagline_metadata::protocol::{NodeHeartbeat, Reply, Request};
+use tagline_metadata::{Admin, Catalog, Node};
+use tagline_server::Server;
+use tokio::sync::watch;
+use tokio::task::{JoinError, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+const BEAT: Duration = NodeHeartbeat::LEAST_INTERVAL;
+/// The pause before something that needs the control shard is tried again.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// The shards that this node leads, with their terms.
+type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
+
+/// A running agent. Dropping it stops it, and its node.
+pub struct Agent {
+    catalog: watch::Receiver<Catalog>,
+    routing: watch::Receiver<Catalog>,
+    progress: watch::Receiver<catalog_follower::Progress>,
+    tasks: JoinSet<()>,
+}
+
+impl Agent {
+    /// Takes charge of a node of `cluster`, whose folder is `dir`. The current runtime should be one
+    /// that nothing keeps busy: a slow controller is slow to replace workers.
+    ///
+    /// # Panics
+    /// If the server's questions have been taken.
+    pub fn start(mut server: Server, cluster: &ClusterIdentity, dir: PathBuf, node: Node) -> Self {
+        let questions = server.take_questions().expect("the agent answers the node's questions");
+        let (publisher, catalog) = watch::channel(Catalog::default());
+        let (client, leading) = (server.client(), server.leading());
+        let file = saved_catalog::CatalogFile { dir, cluster: cluster.id };
+        let at_start = file.load().unwrap_or_default();
+        let (saver, saved) = watch::channel(at_start.clone());
+        let (router, routing) = watch::channel(Catalog::default());
+        let catalogs = requests::Catalogs {
+            live: publisher.clone(),
+            saved,
+            at_start,
+            routing: routing.clone(),
+        };
+        let was_heard = Arc::new(AtomicBool::new(false));
+        let desk = requests::RequestHandler::new(
+            client.clone(),
+            server.id(),
+            &cluster.name,
+            catalogs,
+            was_heard.clone(),
+        );
+        let mut tasks = JoinSet::new();
+        tasks.spawn(file.keep_up(catalog.clone(), saver.clone()));
+        tasks.spawn(saved_catalog::route(
+            client.clone(),
+            server.id(),
+            catalog.clone(),
+            saver,
+            router,
+        ));
+        let (gap_reporter, gap) = watch::channel(None);
+        tasks.spawn(desk.serve(questions, leading.clone(), gap.clone()));
+        let (in_touch, is_in_touch) = watch::channel(true);
+        let (reporter, progress) = watch::channel(Default::default());
+        tasks.spawn(catalog_follower::follow_log(
+            client.clone(),
+            publisher.clone(),
+            reporter,
+            gap_reporter,
+        ));
+        tasks.spawn(new_shards::tell_log(client.clone(), server.id(), progress.clone()));
+        tasks.spawn(catalog_follower::follow_peers(
+            client.clone(),
+            server.id(),
+            is_in_touch,
+            gap,
+            publisher,
+        ));
+        let admin = Admin::new(client.clone());
+        tasks.spawn(beat(admin, server.id(), node, catalog.clone(), in_touch, was_heard));
+        tasks.spawn(commit_points::tell_log(
+            client.clone(),
+            server.id(),
+            routing.clone(),
+            leading.clone(),
+        ));
+        tasks.spawn(ticks::keep_time(client.clone(), catalog.clone(), leading.clone()));
+        tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
+        tasks.spawn(shape_log(server, client, catalog.clone()));
+        Self { catalog, routing, progress, tasks }
+    }
+
+    /// The newest catalog that this node has from the log, itself or through a peer. Its version is
+    /// zero until it has one.
+    pub fn catalog(&self) -> watch::Receiver<Catalog> {
+        self.catalog.clone()
+    }
+
+    /// The same or, while the control shard has not answered since the nodes started, a copy from
+    /// their disks. That may be old, so it is for finding streams, and never for judging logins.
+    pub fn routing_catalog(&self) -> watch::Receiver<Catalog> {
+        self.routing.clone()
+    }
+
+    /// The stamp of the last entry that this node has read from the catalog's log, and the catalog
+    /// after it. Whoever knows where that log ends can tell whether this is current.
+    pub fn logged_catalog(&self) -> watch::Receiver<(Stamp, Catalog)> {
+        self.progress.clone()
+    }
+
+    /// Waits until a part of the agent has crashed, after which the node should too.
+    pub async fn failed(&mut self) -> JoinError {
+        loop {
+            if let Err(crash) = self.tasks.join_next().await.expect("some parts never end") {
+                return crash;
+            }
+        }
+    }
+}
+
+/// Publishes `catalog` if it is news.
+fn offer(publisher: &watch::Sender<Catalog>, catalog: &Catalog) {
+    if catalog.version > publisher.borrow().version {
+        publisher.send_replace(catalog.clone());
+    }
+}
+
+async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<Catalog>) {
+    let mut version = 0;
+    while let Ok(newer) = catalog.wait_for(|it| it.topology_version() > version).await {
+        let topology = newer.topology();
+        version = topology.version;
+        client.learn(topology.clone());
+        server.set_topology(topology);
+    }
+}
+
+/// Beats for ever, and tells whether the controller has answered the last beat, and whether one ever has.
+async fn beat(
+    admin: Admin,
+    id: NodeId,
+    node: Node,
+    catalog: watch::Receiver<Catalog>,
+    is_in_touch: watch::Sender<bool>,
+    was_heard: Arc<AtomicBool>,
+) {
+    let (mut controller, mut last, mut offers) = (None, None, commit_points::Offers::default());
+    loop {
+        let interval = NodeHeartbeat::interval(catalog.borrow().nodes.len());
+        last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
+        let delivered =
+            timeout(BEAT, send_beat(&admin, &mut controller, &mut last, &mut offers, id, &node))
+                .await;
+        let is_noted = delivered == Ok(Some(Reply::Noted));
+        is_in_touch.send_replace(is_noted);
+        if is_noted {
+            was_heard.store(true, Ordering::Relaxed);
+            sleep(BEAT).await;
+            continue;
+        }
+        (controller, last) = (None, None);
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Sends a beat, unless it would only repeat the `last`, which is recent.
+async fn send_beat(
+    admin: &Admin,
+    controller: &mut Option<NodeId>,
+    last: &mut Option<(Instant, NodeHeartbeat)>,
+    offers: &mut commit_points::Offers,
+    id: NodeId,
+    node: &Node,
+) -> Option<Reply> {
+    let to = match *controller {
+        Some(known) => known,
+        None => *controller.insert(admin.client().leader(ShardId::CONTROL).await.ok()?),
+    };
+    let status = admin.client().status(id).await.ok()?;
+    let node = Node { disk: status.enrolled_disk(), ..node.clone() };
+    let milestones = offers.due(&status);
+    let leads = status.replicas.iter().filter(|it| it.role == Role::Leader);
+    let led = leads.clone().map(|replica| replica.shard).collect();
+    let settled = leads.filter(|replica| replica.learners.is_empty());
+    let voters = settled.map(|replica| (replica.shard, replica.voters.clone())).collect();
+    let (topology_version, symptom) = (status.topology_version, status.symptom);
+    let beat = NodeHeartbeat { id, node, topology_version, voters, symptom, led, milestones };
+    if last.as_ref().is_some_and(|(_, last)| *last == beat) {
+        return Some(Reply::Noted);
+    }
+    *last = Some((Instant::now(), beat.clone()));
+    admin.ask(to, &Request::Node(beat)).await
+}

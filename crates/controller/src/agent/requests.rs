@@ -1,0 +1,387 @@
+//! Where a node's questions are answered: by the controller if the node is that, and otherwise
+//! with what the node knows for itself.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, join_all};
+use tagline_log::{Client, Failure, NodeId, ShardId};
+use tagline_metadata::protocol::{
+    MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
+};
+use tagline_metadata::{Admin, Catalog};
+use tagline_node::ConnectionId;
+use tagline_server::{Presence, Question};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::catalog_follower::Gap;
+use super::catalog_log::CatalogLog;
+use super::{Leading, offer, redial};
+use crate::retention::Sizes;
+use crate::{Asker, TICK};
+
+/// How long a beat shows that its worker is up.
+const SIGHTING: Duration = Duration::from_secs(1);
+/// How long a node that is not the controller keeps the beat of a worker that is looking for one.
+const PARKING: Duration = Duration::from_millis(500);
+/// How long a node that has begun to beat may take to answer at its own address.
+const CALL_BACK: Duration = Duration::from_secs(5);
+const MAX_SIGHTINGS: usize = 20_000;
+
+/// The catalogs that a node has: see [`saved_catalog`](super::saved_catalog).
+pub(super) struct Catalogs {
+    pub live: watch::Sender<Catalog>,
+    pub saved: watch::Receiver<Catalog>,
+    /// What the file held when the node started.
+    pub at_start: Catalog,
+    pub routing: watch::Receiver<Catalog>,
+}
+
+impl Catalogs {
+    /// The routing catalog follows the live one only after a moment, so that is preferred.
+    fn for_clients(&self) -> Catalog {
+        let live = self.live.borrow().clone();
+        if live.version > 0 { live } else { self.routing.borrow().clone() }
+    }
+
+    /// See [`Request::CatalogBeyond`].
+    fn beyond(&self, version: u64, branch: u64) -> Option<Catalog> {
+        let live = self.live.borrow();
+        let later = [&*live, &self.at_start].into_iter().filter(|it| it.version > version);
+        later.filter(|it| !it.has_branch(branch)).max_by_key(|it| it.version).cloned()
+    }
+}
+
+pub(super) struct RequestHandler {
+    client: Client,
+    id: NodeId,
+    cluster: String,
+    catalogs: Catalogs,
+    epoch: Instant,
+    /// Drawn at random.
+    process_id: u64,
+    /// Whether any controller has heard this process. If so, a takeover follows no cold start.
+    was_heard: Arc<AtomicBool>,
+    office: Option<CatalogLog>,
+    /// Questions that are parked, or that the controller has yet to answer.
+    open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
+    /// Beats that wait for this node to become the controller, oldest first.
+    parked: VecDeque<(Instant, Asker, WorkerHeartbeat)>,
+    /// The controller's last question on each connection, whether or not it has been answered.
+    lines: BTreeMap<ConnectionId, (Asker, Presence)>,
+    /// The connections of nodes that have answered at their listed addresses since they first beat.
+    reached: BTreeMap<ConnectionId, Presence>,
+    /// Each gives a connection's first beat back if its node answers.
+    call_backs: JoinSet<Option<Question>>,
+    askers: u64,
+    /// Each worker's last beat, by its name.
+    sightings: BTreeMap<String, (Instant, Asker, WorkerHeartbeat)>,
+    /// Each says whether workers are looking for the controller at other nodes.
+    inquiries: JoinSet<bool>,
+    next_inquiry: Instant,
+    sizes: Sizes,
+}
+
+impl RequestHandler {
+    pub fn new(
+        client: Client,
+        id: NodeId,
+        cluster: &str,
+        catalogs: Catalogs,
+        was_heard: Arc<AtomicBool>,
+    ) -> Self {
+        Self {
+            client,
+            id,
+            cluster: cluster.into(),
+            catalogs,
+            epoch: Instant::now(),
+            process_id: rand::random(),
+            was_heard,
+            office: None,
+            open: BTreeMap::new(),
+            parked: VecDeque::new(),
+            lines: BTreeMap::new(),
+            reached: BTreeMap::new(),
+            call_backs: JoinSet::new(),
+            askers: 0,
+            sightings: BTreeMap::new(),
+            inquiries: JoinSet::new(),
+            next_inquiry: Instant::now(),
+            sizes: Sizes::default(),
+        }
+    }
+
+    /// Runs until the log stops. `gap` says whether this node's read of the catalog has met an
+    /// entry that it cannot decode, and no snapshot since.
+    pub async fn serve(
+        mut self,
+        mut questions: mpsc::Receiver<Question>,
+        mut leading: Leading,
+        mut gap: watch::Receiver<Gap>,
+    ) {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut term = None;
+        let mut takeover = Fuse::terminated();
+        leading.mark_changed();
+        loop {
+            tokio::select! {
+                question = questions.recv() => match question {
+                    Some(question) => self.handle(question),
+                    None => return,
+                },
+                Ok(()) = leading.changed() => {
+                    let now = leading.borrow_and_update().get(&ShardId::CONTROL).copied();
+                    if std::mem::replace(&mut term, now) != now {
+                        takeover = self.start_over(term);
+                    }
+                }
+                Ok(()) = gap.changed(), if self.office.is_some() => {
+                    if let (Some(_), Some(office)) = (*gap.borrow_and_update(), &mut self.office) {
+                        office.controller.handle_undecodable();
+                    }
+                }
+                Some(called) = self.call_backs.join_next() => {
+                    if let Some(beat) = called.expect("a call does not panic") {
+                        self.reached.insert(beat.connection, beat.presence.clone());
+                        self.handle(beat);
+                    }
+                }
+                Some(is_sought) = self.inquiries.join_next() => {
+                    let is_sought = is_sought.expect("a call does not panic");
+                    if let Some(office) = &mut self.office {
+                        office.controller.handle_sought(self.epoch.elapsed(), self.id, is_sought);
+                    }
+                }
+                office = &mut takeover => self.take_office(office),
+                saved = save(&mut self.office) => if let Err(failure) = saved {
+                    tracing::warn!(%failure, "the catalog could not be written");
+                    takeover = self.start_over(term);
+                },
+                _ = ticks.tick(), if self.office.is_some() || !self.parked.is_empty() => {
+                    // A beat that has arrived must not be judged late.
+                    for _ in 0..questions.len() {
+                        questions.try_recv().into_iter().for_each(|it| self.handle(it));
+                    }
+                    self.tick();
+                }
+            }
+            self.flush().await;
+        }
+    }
+
+    /// Stops being the controller, and sets about becoming it again if this node leads in `term`.
+    fn start_over(&mut self, term: Option<u64>) -> Fuse<BoxFuture<'static, CatalogLog>> {
+        if self.office.take().is_some() {
+            for (_, reply) in std::mem::take(&mut self.open) {
+                drop(reply.send(encode(&Reply::NotController)));
+            }
+        }
+        term.map_or(Fuse::terminated(), |term| {
+            let first_branch = (!self.was_heard.load(Ordering::Relaxed)).then_some(self.process_id);
+            let (client, cluster) = (self.client.clone(), self.cluster.clone());
+            CatalogLog::take(client, self.id, cluster, term, self.epoch, first_branch)
+                .boxed()
+                .fuse()
+        })
+    }
+
+    fn take_office(&mut self, mut office: CatalogLog) {
+        office.controller.branch(self.process_id);
+        self.notice_hangups();
+        for (_, asker, beat) in self.parked.drain(..).filter(|it| self.open.contains_key(&it.1)) {
+            office.controller.handle_worker(self.epoch.elapsed(), asker, &beat);
+        }
+        self.office = Some(office);
+    }
+
+    fn handle(&mut self, Question { connection, presence, body, reply }: Question) {
+        self.askers += 1;
+        let asker = Asker(self.askers);
+        if self.office.is_some() {
+            self.lines.insert(connection, (asker, presence.clone()));
+        }
+        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
+        if let Some((shard, command)) = request.as_ref().and_then(Request::shard_command) {
+            let client = self.client.clone();
+            return drop(tokio::spawn(async move {
+                let outcome = client.call(shard, command).await;
+                drop(reply.send(encode(&Reply::Relayed(outcome))));
+            }));
+        }
+        if let Some(Request::Topology(topology)) = request {
+            tokio::spawn(redial::answer(self.client.clone(), topology));
+            return drop(reply.send(encode(&Reply::Noted)));
+        }
+        if let Some(Request::Node(beat)) = &request
+            && self.office.is_some()
+            && !self.reached.contains_key(&connection)
+        {
+            return self.call_back(beat.id, Question { connection, presence, body, reply });
+        }
+        match self.answer(asker, request) {
+            Some(answer) => drop(reply.send(encode(&answer))),
+            None => drop(self.open.insert(asker, reply)),
+        }
+    }
+
+    /// Holds a beat until its node has answered. A copy that runs elsewhere while the node is down
+    /// would otherwise keep the node's replicas from being replaced.
+    fn call_back(&mut self, node: NodeId, beat: Question) {
+        let client = self.client.with_patience(CALL_BACK);
+        self.call_backs.spawn(async move { client.status(node).await.is_ok().then_some(beat) });
+    }
+
+    /// The answer, unless the controller will give it later.
+    fn answer(&mut self, asker: Asker, request: Option<Request>) -> Option<Reply> {
+        let now = self.epoch.elapsed();
+        let controller = self.office.as_mut().map(|office| &mut office.controller);
+        let is_controller = controller.is_some();
+        let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
+        match (request, controller) {
+            (None | Some(Request::Enforce(..) | Request::Tick(..) | Request::Topology(_)), _) => {
+                return Some(Reply::Unreadable);
+            }
+            (Some(Request::CatalogAfter(known)), _) => {
+                let live = self.catalogs.live.borrow().clone();
+                return Some(if live.version > known { show(live) } else { Reply::Noted });
+            }
+            (Some(Request::SavedCatalog { known }), _) => {
+                let saved = self.catalogs.saved.borrow().clone();
+                return Some(if saved.version != known { show(saved) } else { Reply::Noted });
+            }
+            (Some(Request::CatalogBeyond { version, branch }), _) => {
+                return Some(self.catalogs.beyond(version, branch).map_or(Reply::Noted, show));
+            }
+            (Some(Request::Sizes(report)), _) => {
+                return Some(Reply::Budgets(self.sizes.handle_report(now, report)));
+            }
+            (Some(Request::Catalog), _) => return Some(show(self.catalogs.for_clients())),
+            (Some(Request::CatalogFor(user)), _) => {
+                return Some(show(self.catalogs.live.borrow().seen_by(&user)));
+            }
+            (Some(Request::Sightings), _) => return Some(Reply::Sightings(self.sightings())),
+            (Some(Request::Worker(beat)), None)
+                if beat.searching && self.parked.len() < MAX_SIGHTINGS =>
+            {
+                self.parked.push_back((Instant::now(), asker, beat.clone()));
+                self.sight(asker, beat);
+                return None;
+            }
+            (Some(Request::Worker(beat)), controller) => {
+                controller.into_iter().for_each(|it| it.handle_worker(now, asker, &beat));
+                self.sight(asker, beat);
+            }
+            (Some(Request::Node(beat)), Some(it)) => it.handle_node(now, asker, &beat),
+            (Some(Request::Edit { token, edit }), Some(it)) => {
+                it.handle_edit(now, asker, token, &edit)
+            }
+            (Some(Request::EditBy { author, token, edit }), Some(it)) => {
+                it.handle_edit_by(now, asker, &author, token, &edit)
+            }
+            (Some(_), None) => {}
+        }
+        (!is_controller).then_some(Reply::NotController)
+    }
+
+    fn sight(&mut self, asker: Asker, beat: WorkerHeartbeat) {
+        if self.sightings.len() >= MAX_SIGHTINGS {
+            self.sightings.clear();
+        }
+        self.sightings.insert(beat.worker.name.clone(), (Instant::now(), asker, beat));
+    }
+
+    fn sightings(&mut self) -> RecentWorkers {
+        self.notice_hangups();
+        self.sightings.retain(|_, (at, ..)| at.elapsed() < SIGHTING);
+        let aged = |(at, _, beat): &(Instant, _, WorkerHeartbeat)| {
+            (beat.clone(), at.elapsed().as_millis() as u64)
+        };
+        RecentWorkers {
+            pid: std::process::id(),
+            controller: self.office.is_some(),
+            is_placing: self.office.as_ref().is_some_and(|it| it.controller.is_placing()),
+            catalog_version: self.catalogs.live.borrow().version,
+            workers: self.sightings.values().map(aged).collect(),
+        }
+    }
+
+    /// A controller that hears no worker asks the control shard's other replicas whether they do.
+    fn inquire_after_workers(&mut self) {
+        let Some(office) = self.office.as_ref().filter(|_| Instant::now() >= self.next_inquiry)
+        else {
+            return;
+        };
+        self.next_inquiry = Instant::now() + SIGHTING;
+        let catalog = office.controller.catalog();
+        let hears_any = self.sightings.values().any(|(at, ..)| at.elapsed() < SIGHTING);
+        if hears_any || !catalog.jobs.values().any(|job| job.running) {
+            return;
+        }
+        let mut peers = catalog.shards[&ShardId::CONTROL].replicas.clone();
+        peers.retain(|&node| node != self.id);
+        let admin = Admin::new(self.client.with_patience(SIGHTING));
+        self.inquiries.spawn(async move {
+            let replies = join_all(peers.iter().map(|&node| admin.ask(node, &Request::Sightings))).await;
+            replies.iter().any(|reply| {
+                matches!(reply, Some(Reply::Sightings(seen)) if seen.workers.iter().any(|(beat, _)| beat.searching))
+            })
+        });
+    }
+
+    fn tick(&mut self) {
+        self.notice_hangups();
+        self.inquire_after_workers();
+        if let Some(office) = &mut self.office {
+            office.controller.handle_tick(self.epoch.elapsed());
+        }
+        while let Some((_, asker, _)) = self.parked.pop_front_if(|it| it.0.elapsed() > PARKING) {
+            self.reply(asker, &Reply::NotController);
+        }
+    }
+
+    fn notice_hangups(&mut self) {
+        self.reached.retain(|_, presence| !presence.is_over());
+        let lines = self.lines.extract_if(.., |_, it| it.1.is_over()).map(|(_, (asker, _))| asker);
+        let open = self.open.extract_if(.., |_, it| it.is_closed()).map(|(asker, _)| asker);
+        let closed: BTreeSet<_> = lines.chain(open).collect();
+        if let Some(office) = &mut self.office {
+            closed.iter().for_each(|&it| office.controller.handle_hangup(self.epoch.elapsed(), it));
+        }
+        if !closed.is_empty() {
+            self.sightings.retain(|_, (_, asker, _)| !closed.contains(asker));
+        }
+    }
+
+    async fn flush(&mut self) {
+        let Some(office) = &mut self.office else { return };
+        office.flush().await;
+        // First, so that whoever is told of an edit finds it in this node's catalog.
+        offer(&self.catalogs.live, office.controller.catalog());
+        while let Some((asker, answer)) =
+            self.office.as_mut().and_then(|it| it.controller.poll_reply())
+        {
+            self.reply(asker, &answer);
+        }
+    }
+
+    fn reply(&mut self, asker: Asker, answer: &Reply) {
+        if let Some(reply) = self.open.remove(&asker) {
+            drop(reply.send(encode(answer)));
+        }
+    }
+}
+
+async fn save(office: &mut Option<CatalogLog>) -> Result<(), Failure> {
+    match office {
+        Some(office) => office.save().await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,56 @@
+//! Runs [retention](crate::retention) for each shard that this node leads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tagline_log::{Answer, Client, Failure, NodeId, Operation, ShardId, Tag, TagInfo};
+use tagline_metadata::protocol::{Reply, Request};
+use tagline_metadata::{Admin, Catalog};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::Leading;
+use crate::retention::{Cluster, ROUND, Trimmer};
+
+/// A node that takes longer to answer a question is passed over.
+const ASK_PATIENCE: Duration = Duration::from_millis(250);
+
+pub(super) async fn enforce(
+    client: Client,
+    me: NodeId,
+    catalog: watch::Receiver<Catalog>,
+    leading: Leading,
+) {
+    let (client, epoch) = (client.with_patience(3 * ROUND), Instant::now());
+    let mut shards: BTreeMap<ShardId, Trimmer> = BTreeMap::new();
+    loop {
+        tokio::time::sleep(ROUND).await;
+        let (catalog, led) = (catalog.borrow().clone(), leading.borrow().clone());
+        let data = catalog.data_shards().into_iter().filter(|shard| led.contains_key(shard));
+        shards = data.map(|shard| (shard, shards.remove(&shard).unwrap_or_default())).collect();
+        let Ok(status) = client.status(me).await else { continue };
+        let (client, catalog, replicas) = (&client, &catalog, &status.replicas);
+        let rounds = shards.iter_mut().map(|(&shard, trimmer)| async move {
+            let Some(replica) = replicas.iter().find(|it| it.shard == shard) else { return };
+            if let Err(failure) = trimmer.round(epoch.elapsed(), client, catalog, replica).await {
+                tracing::debug!(%shard, %failure, "retention waits for the next round");
+            }
+        });
+        join_all(rounds).await;
+    }
+}
+
+impl Cluster for Client {
+    async fn call(&self, shard: ShardId, operation: Operation) -> Result<Answer, Failure> {
+        Client::call(self, shard, operation).await
+    }
+
+    async fn survey(&self, tags: &[Tag]) -> Result<Vec<TagInfo>, Failure> {
+        Client::survey(&self.with_patience(ROUND), tags).await
+    }
+
+    async fn ask(&self, node: NodeId, request: &Request) -> Option<Reply> {
+        Admin::new(self.with_patience(ASK_PATIENCE)).ask(node, request).await
+    }
+}

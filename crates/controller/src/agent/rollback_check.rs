@@ -1,0 +1,133 @@
+//! Finding out that the control shard was rolled back, from nodes that were not.
+//!
+//! The catalog's [milestones](super::commit_points) go back with it. So the first controller after a
+//! cold start asks every listed node whether it remembers a catalog that follows the one in the log,
+//! and takes that one's milestones. A shard that lacks them then stops, and says so.
+//!
+//! A restore of all nodes leaves no such catalog, since a node that was added after the backup is
+//! not listed. Nor does a disk of the undone history count later on, since the controller branches.
+//!
+//! After a recovery of the control shard, the controller goes on from such a catalog instead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagline_log::protocol::{self, NodeQuery};
+use tagline_log::{Client, Failure, NodeId, ShardId, Topology};
+use tagline_metadata::protocol::{Reply, Request};
+use tagline_metadata::{Admin, Catalog};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+/// How long the controller puts off its first change for nodes that are silent.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
+/// How long it goes on asking them.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct RollbackCheck {
+    answers: JoinSet<Option<Catalog>>,
+    /// The highest version so far.
+    version: u64,
+}
+
+impl RollbackCheck {
+    /// Asks the nodes that `inherited` lists, for a controller that is about to begin `branch`.
+    pub fn ask(client: &Client, inherited: &Catalog, branch: u64) -> Self {
+        let (version, mut answers) = (inherited.version, JoinSet::new());
+        let topology = Arc::new(inherited.topology());
+        for &node in inherited.nodes.keys() {
+            let (admin, topology) = (Admin::new(client.with_patience(PATIENCE)), topology.clone());
+            let request = Request::CatalogBeyond { version, branch };
+            answers.spawn(async move {
+                let catalog = timeout(PATIENCE, persist(&admin, node, &request)).await.ok()??;
+                follows(&catalog, &topology).then_some(catalog)
+            });
+        }
+        Self { answers, version }
+    }
+
+    /// The latest of those that come soon.
+    pub async fn first(&mut self) -> Option<Catalog> {
+        let mut latest = None;
+        let collect = async {
+            while let Some(later) = self.next().await {
+                latest = Some(later);
+            }
+        };
+        _ = timeout(FIRST_WAIT, collect).await;
+        latest
+    }
+
+    /// A later catalog than any so far, or none once all have answered. Cancel-safe.
+    pub async fn next(&mut self) -> Option<Catalog> {
+        loop {
+            let answer = self.answers.join_next().await?.expect("a question does not panic");
+            if let Some(later) = answer.filter(|it| it.version > self.version) {
+                tracing::error!(
+                    version = later.version,
+                    "a node remembers a later catalog, so the control shard has been rolled back"
+                );
+                self.version = later.version;
+                return Some(later);
+            }
+        }
+    }
+}
+
+/// If the control shard, which `node` leads, has been recovered since `catalog` was written, replaces that
+/// with the latest catalog that a node remembers. Gives the id of the branch that must then be begun.
+pub(super) async fn after_recovery(
+    client: &Client,
+    node: NodeId,
+    catalog: &mut Catalog,
+) -> Result<Option<u64>, Failure> {
+    let protocol::Reply::Survey(survey) = client.inquire(node, NodeQuery::Survey).await? else {
+        return Err(Failure::Unknown);
+    };
+    let recoveries = survey.recoveries.iter().filter(|it| it.shard == ShardId::CONTROL);
+    let branch = recoveries.map(|it| it.at_ms).max().filter(|&it| !catalog.has_branch(it));
+    if let Some(branch) = branch
+        && let Some(later) = RollbackCheck::ask(client, catalog, branch).first().await
+    {
+        *catalog = later;
+    }
+    Ok(branch)
+}
+
+async fn persist(admin: &Admin, node: NodeId, request: &Request) -> Option<Catalog> {
+    loop {
+        match admin.ask(node, request).await {
+            Some(Reply::Catalog { catalog, .. }) => return Some(*catalog),
+            Some(_) => return None,
+            None => sleep(PAUSE).await,
+        }
+    }
+}
+
+/// Whether `catalog` has grown from the one whose topology is `own`, and not beside it.
+fn follows(catalog: &Catalog, own: &Topology) -> bool {
+    catalog.topology_version() >= own.version && !catalog.topology().conflicts_with(own)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tagline_metadata::Change;
+
+    fn catalog(branches: &[u64]) -> Catalog {
+        let mut catalog = Catalog::default();
+        branches.iter().for_each(|&id| catalog.apply(&Change::Branch(id)));
+        catalog
+    }
+
+    #[test]
+    fn an_undone_catalog_counts_only_until_the_restored_cluster_has_gone_on() {
+        let [backup, restored] = [catalog(&[1]), catalog(&[1, 3])].map(|it| it.topology());
+        for undone in [catalog(&[1]), catalog(&[1, 2]), catalog(&[1, 2, 4])] {
+            assert!(follows(&undone, &backup));
+            assert!(!follows(&undone, &restored));
+        }
+    }
+}

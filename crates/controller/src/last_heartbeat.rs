@@ -1,0 +1,43 @@
+//! What placement needs of a worker's last beat.
+
+use std::collections::BTreeSet;
+
+use tagline_metadata::protocol::WorkerHeartbeat;
+use tagline_metadata::{JobId, Phase, TaskId, TaskReport};
+
+use super::weights::Usage;
+
+/// No task is believed to take more, so that sums cannot overflow.
+const MAX_BYTES: u64 = 1 << 44;
+
+#[derive(Default)]
+pub(crate) struct LastHeartbeat {
+    /// The tasks with which it has caught up as a standby, each under a revision of its job.
+    pub following: BTreeSet<(TaskId, u32)>,
+    /// The revisions of jobs of which it has a task or standby that has failed lately.
+    pub failing: BTreeSet<(JobId, u32)>,
+    /// What its running tasks take.
+    pub usage: Vec<(TaskId, Usage)>,
+    /// Whether it waits to be rid of its tasks, so that it can stop.
+    pub is_leaving: bool,
+}
+
+impl LastHeartbeat {
+    pub fn of(beat: &WorkerHeartbeat) -> Self {
+        let that = |is_so: fn(&TaskReport) -> bool| {
+            beat.reports.iter().filter(move |it| is_so(&it.1)).map(|it| (it.0, it.1.revision))
+        };
+        let usage = beat.reports.iter().filter_map(|(task, report)| {
+            let millicores = report.millicores.filter(|_| report.phase == Phase::Running)?;
+            // State that its present worker has spilled would want memory on another.
+            let bytes = report.memory_bytes.max(report.state_bytes);
+            Some((*task, [millicores.into(), bytes.min(MAX_BYTES)]))
+        });
+        Self {
+            usage: usage.collect(),
+            following: that(|it| it.phase == Phase::Following && it.hang.is_none()).collect(),
+            failing: that(|it| it.error.is_some()).map(|(task, it)| (task.job, it)).collect(),
+            is_leaving: beat.leaving,
+        }
+    }
+}

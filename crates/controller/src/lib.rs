@@ -1,0 +1,528 @@
+//! The controller: the one writer of the catalog. It does no I/O.
+//!
+//! Its driver fences the catalog's writer, reads the catalog up to the fence, and from then on
+//! appends each [`PendingEntry`] and reports when it is saved. Nothing that a controller says depends on
+//! an unsaved change, so one that has been replaced without knowing it can only be out of date.
+
+mod agent;
+mod assignments;
+mod bootstrap;
+mod catalog_writer;
+mod degraded_hosts;
+mod disconnected_workers;
+mod hangs;
+mod heartbeat_timeout;
+pub mod init;
+mod last_heartbeat;
+mod liveness;
+mod policy_rollout;
+mod registration;
+mod replica_moves;
+mod replica_placement;
+mod restore;
+pub mod retention;
+mod stalls;
+pub mod startup;
+mod task_moves;
+mod task_placement;
+mod weights;
+mod workers_by_load;
+
+pub use agent::Agent;
+pub use bootstrap::{BootstrapError, InitialNode, default_shards, genesis};
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagline_log::{CatalogPolicy, Failure, NodeId, ShardId};
+use tagline_metadata::protocol::{NodeHeartbeat, Reply, SLOW_BEAT, WorkerHeartbeat};
+use tagline_metadata::{Account, Catalog, Change, Edit, JobId, Node, Rejection, TaskId, WorkerId};
+
+use assignments::AssignmentIndex;
+use catalog_writer::{CatalogWriter, ROOM_FOR_EDITS, ROOM_FOR_WORKERS};
+use degraded_hosts::DegradedHosts;
+use disconnected_workers::DisconnectedWorkers;
+use hangs::Hangs;
+use last_heartbeat::LastHeartbeat;
+use liveness::Liveness;
+use policy_rollout::PolicyRollout;
+use replica_placement::ReplicaPlacer;
+use stalls::Stalls;
+use task_placement::{PlacementInputs, Placer};
+use weights::Weights;
+
+pub use catalog_writer::PendingEntry;
+
+/// How often [`Controller::handle_tick`] should be called.
+pub const TICK: Duration = Duration::from_millis(25);
+/// The time between a worker's beats while any task has work.
+const BEAT: Duration = Duration::from_millis(100);
+
+/// Once all workers are idle, the time between beats grows by this part of the time that passes. A
+/// worker looks for another controller if a beat is kept much longer than the one before.
+const SLOWING_DIVISOR: u32 = 8;
+/// In a large cluster beats are spaced out, to keep to this many a second in all.
+const BEATS_PER_SECOND: u32 = 5000;
+/// So many beats may always be answered in one tick.
+const MIN_PROMPTS: usize = 32;
+/// More may be, up to this many times the average, so that a backlog drains.
+const PROMPT_HEADROOM: f64 = 1.25;
+/// How long workers must have stopped coming and going before load is evened out.
+const CALM: Duration = Duration::from_secs(2);
+/// How often placing is looked at again while something is unsettled.
+const PLACE_AGAIN: Duration = Duration::from_millis(100);
+
+/// The driver's name for an unanswered request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Asker(pub u64);
+
+/// A beat whose answer is kept back, so that news can go out the moment there is any.
+struct Held {
+    asker: Asker,
+    until: Duration,
+    incarnation: u64,
+    version: u64,
+    jobs: Vec<(JobId, u64)>,
+}
+
+/// Decides everything in the catalog, for one term of the control shard.
+pub struct Controller {
+    scribe: CatalogWriter,
+    roll: AssignmentIndex,
+    liveness: Liveness,
+    placer: Placer,
+    healer: ReplicaPlacer,
+    hangs: Hangs,
+    stalls: Stalls,
+    enforcement: PolicyRollout,
+    weights: Weights,
+    sick_hosts: DegradedHosts,
+    cut_workers: DisconnectedWorkers,
+    names: BTreeMap<String, WorkerId>,
+    words: BTreeMap<WorkerId, LastHeartbeat>,
+    held: BTreeMap<WorkerId, Held>,
+    /// Each worker's last beat, answered or not, and the same the other way round.
+    last_beats: BTreeMap<WorkerId, Asker>,
+    askers: BTreeMap<Asker, WorkerId>,
+    replies: VecDeque<(Asker, Reply)>,
+    /// When held beats were last looked at.
+    prompted: Duration,
+    /// When a worker last said that it was not idle.
+    busy_at: Duration,
+    /// When a worker last came or went.
+    stirred: Duration,
+    /// When to look at placement next. Never, in a settled cluster.
+    place_at: Option<Duration>,
+}
+
+impl Controller {
+    /// Takes over from `catalog`, which must be the last one that any earlier controller saved.
+    pub fn new(now: Duration, catalog: Catalog) -> Self {
+        Self {
+            liveness: Liveness::new(now, catalog.workers.keys().copied()),
+            names: catalog.workers.iter().map(|(&id, it)| (it.name.clone(), id)).collect(),
+            hangs: Hangs::new(now, &catalog),
+            stalls: Stalls::default(),
+            enforcement: PolicyRollout::new(&catalog),
+            roll: AssignmentIndex::new(catalog.clone()),
+            scribe: CatalogWriter::new(catalog),
+            placer: Placer::default(),
+            weights: Weights::default(),
+            healer: ReplicaPlacer::new(now),
+            sick_hosts: DegradedHosts::default(),
+            cut_workers: DisconnectedWorkers::default(),
+            words: BTreeMap::new(),
+            held: BTreeMap::new(),
+            last_beats: BTreeMap::new(),
+            askers: BTreeMap::new(),
+            replies: VecDeque::new(),
+            prompted: now,
+            busy_at: now,
+            stirred: now,
+            place_at: Some(now),
+        }
+    }
+
+    /// The same for a catalog that was read from a snapshot and then so many bytes of changes.
+    pub fn resume(now: Duration, catalog: Catalog, run_bytes: usize) -> Self {
+        let mut controller = Self::new(now, catalog);
+        controller.scribe.inherit_run(run_bytes);
+        controller
+    }
+
+    /// Begins a branch of the topology, unless this process has before. A restore restarts every
+    /// node, so whatever follows one is on another branch than what it undid.
+    pub fn branch(&mut self, process_id: u64) {
+        if !self.scribe.ahead().has_branch(process_id) {
+            self.scribe.stage([Change::Branch(process_id)]);
+        }
+    }
+
+    /// Gets ahead of whatever a recovery of the control shard has lost. Nodes that ran on through it
+    /// may have had later versions of the catalog, and take no lower one.
+    pub fn branch_after_recovery(&mut self, branch: u64) {
+        const VERSION_JUMP: u64 = 1 << 24;
+        let version = self.scribe.ahead().version + VERSION_JUMP;
+        self.scribe.stage([Change::SkipVersion(version), Change::Branch(branch)]);
+        self.scribe.start_afresh();
+    }
+
+    /// Drafts a snapshot, because the log has an entry that cannot be decoded. Until that is saved,
+    /// no node can read a later change, and no other controller can take over.
+    pub fn handle_undecodable(&mut self) {
+        self.scribe.start_afresh();
+    }
+
+    /// Takes the milestones of a `later` catalog, which the control shard has lost.
+    pub fn adopt_milestones(&mut self, later: &Catalog) {
+        for (&shard, &milestone) in &later.milestones {
+            if self.scribe.ahead().shards.contains_key(&shard) {
+                self.scribe.stage([Change::Milestone(shard, milestone)]);
+            }
+        }
+    }
+
+    /// The latest catalog that is known to be saved.
+    pub fn catalog(&self) -> &Catalog {
+        self.roll.saved()
+    }
+
+    /// Whether tasks, standbys or replicas may yet be moved although nothing more happens.
+    pub fn is_placing(&self) -> bool {
+        self.place_at.is_some() || !self.healer.is_content(self.scribe.ahead())
+    }
+
+    /// The listed nodes that are not beating.
+    pub fn silent_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.catalog().nodes.keys().copied();
+        nodes.filter(|&node| !self.healer.is_alive(self.catalog(), node))
+    }
+
+    /// Makes these random bytes the [decoy key](Catalog::decoy_key), unless there is one.
+    pub fn offer_decoy_key(&mut self, key: [u8; 32]) {
+        if self.scribe.ahead().decoy_key.is_none() {
+            self.scribe.stage([Change::DecoyKey(key)]);
+        }
+    }
+
+    /// Makes or refuses the edit of a user, who logged in when the account was `author`.
+    pub fn handle_edit_by(
+        &mut self,
+        now: Duration,
+        asker: Asker,
+        author: &Account,
+        token: u64,
+        edit: &Edit,
+    ) {
+        let catalog = self.scribe.ahead();
+        let is_allowed = catalog.present_account(author).is_some_and(|it| it.may_edit(edit));
+        // The edit that is sent again may be the very one that changed the account.
+        if is_allowed || catalog.has_served(token) || self.scribe.is_backlogged() {
+            return self.handle_edit(now, asker, token, edit);
+        }
+        self.scribe.reply_when_saved(asker, Reply::Edited(Err(Rejection::Forbidden)));
+    }
+
+    /// Makes or refuses an edit.
+    pub fn handle_edit(&mut self, now: Duration, asker: Asker, token: u64, edit: &Edit) {
+        if self.scribe.is_backlogged() {
+            return self.replies.push_back((asker, Reply::NotController));
+        }
+        let verdict = if self.scribe.ahead().has_served(token) {
+            Ok(())
+        } else {
+            let judged = self.scribe.ahead().judge(edit);
+            if let Ok(changes) = &judged
+                && let Some(shard) = self.scribe.ahead().unaware_of_predecessor(changes)
+            {
+                return self.replies.push_back((asker, Reply::Unconfirmed(shard)));
+            }
+            judged.and_then(|changes| {
+                let room = if edit.is_upkeep() { ROOM_FOR_WORKERS } else { ROOM_FOR_EDITS };
+                if !self.scribe.fits(&changes, room) {
+                    return Err(Rejection::Full);
+                }
+                self.scribe.stage(changes.into_iter().chain([Change::Served(token)]));
+                Ok(())
+            })
+        };
+        if matches!(
+            edit,
+            Edit::StartJob { .. }
+                | Edit::StopJob(_)
+                | Edit::RemoveJob(_)
+                | Edit::Configure(_)
+                | Edit::Drain(..)
+                | Edit::UpgradeJob { .. }
+                | Edit::RollBackJob { .. }
+                | Edit::EvolveJob { .. }
+        ) {
+            self.place_at = Some(now);
+        }
+        if let (&Edit::Forget(id), Ok(())) = (edit, &verdict) {
+            self.names.retain(|_, it| it.0 != id);
+            self.drop_worker(WorkerId(id));
+        }
+        self.enforcement.handle_edit(now, asker, edit.subjects());
+        let version = self.scribe.ahead().version;
+        self.scribe.reply_when_saved(asker, Reply::Edited(verdict.map(|()| version)));
+    }
+
+    /// Takes a worker's beat. The reply comes when there is news or the next beat is due.
+    pub fn handle_worker(&mut self, now: Duration, asker: Asker, beat: &WorkerHeartbeat) {
+        let Some(id) = self.admit(now, &beat.worker) else {
+            return self.replies.push_back((asker, Reply::NotController));
+        };
+        if !beat.idle {
+            self.busy_at = now;
+        }
+        let interval = self.beat_interval(now);
+        let (catalog, mut missed) = (self.scribe.ahead(), beat.missed_nodes.clone());
+        missed.retain(|&node| self.healer.is_alive(catalog, node));
+        if self.liveness.heard(now, id, interval)
+            | self.cut_workers.handle_beat(now, catalog, id, missed)
+        {
+            self.stir(now);
+        }
+        self.words.insert(id, LastHeartbeat::of(beat));
+        self.hangs.handle_beat(now, id, beat);
+        self.stalls.handle_worker(now, self.scribe.ahead(), id, beat);
+        if !self.scribe.is_backlogged() {
+            self.scribe.stage(restore::catch_up(self.scribe.ahead(), beat));
+        }
+        self.answer(id, Reply::Noted);
+        if beat.leaving {
+            self.place_at.get_or_insert(now);
+            if !self.has_heirs(now, id) {
+                self.liveness.hung_up(now, id);
+                self.stir(now);
+                return self.replies.push_back((asker, Reply::Dismissed));
+            }
+        }
+        let (incarnation, version) = (beat.worker.incarnation, beat.version);
+        let until = now + interval - TICK / 2;
+        self.held.insert(id, Held { asker, until, incarnation, version, jobs: beat.jobs.clone() });
+        self.last_beats.insert(id, asker).and_then(|earlier| self.askers.remove(&earlier));
+        self.askers.insert(asker, id);
+        self.send_news(id);
+    }
+
+    /// Takes a log node's beat. One from another address is from a second process with that id.
+    pub fn handle_node(&mut self, now: Duration, asker: Asker, beat: &NodeHeartbeat) {
+        let known = self.scribe.ahead().nodes.get(&beat.id);
+        let known = known.filter(|known| known.address == beat.node.address);
+        if let Some(known) = known.filter(|_| !self.scribe.is_backlogged()) {
+            let node = Node { disk: beat.node.disk.or(known.disk), ..beat.node.clone() };
+            if **known != node {
+                self.scribe.stage([Change::Node(beat.id, Arc::new(node))]);
+            }
+            self.stalls.handle_node(now, beat);
+            let settled = self.healer.handle_beat(self.scribe.ahead(), beat);
+            self.scribe.stage(settled);
+            for &(shard, checked, newer) in &beat.milestones {
+                // A shard that was rolled back must not wipe out the evidence before it has seen it.
+                let catalog = self.scribe.ahead();
+                if catalog.shards.contains_key(&shard)
+                    && catalog.milestones.get(&shard) == checked.as_ref()
+                {
+                    self.scribe.stage([Change::Milestone(shard, newer)]);
+                }
+            }
+            if self.sick_hosts.handle_beat(now, beat) {
+                self.stir(now);
+            }
+        }
+        self.replies.push_back((asker, Reply::Noted));
+    }
+
+    /// Notes whether workers look for the controller at other nodes, while none reaches its `own`.
+    pub fn handle_sought(&mut self, now: Duration, own: NodeId, is_sought: bool) {
+        self.cut_workers.handle_sought(now, own, is_sought);
+    }
+
+    /// Notes that one of [`Catalog::moves`] has been made, or else refused by the log.
+    pub fn handle_moved(&mut self, now: Duration, number: u64, is_made: bool) {
+        self.scribe.stage([Change::MoveEnded(number, is_made)]);
+        self.stir(now);
+    }
+
+    /// Notes that the connection on which a request came has closed, before or after its reply.
+    pub fn handle_hangup(&mut self, now: Duration, asker: Asker) {
+        if let Some(id) = self.askers.remove(&asker) {
+            self.held.remove(&id);
+            self.liveness.hung_up(now, id);
+        }
+    }
+
+    /// Lets time pass. Call it every [`TICK`].
+    pub fn handle_tick(&mut self, now: Duration) {
+        let lost = self.liveness.tick(now);
+        if !lost.is_empty() {
+            let ids = Vec::from_iter(lost.iter().map(|it| it.0));
+            match lost.iter().all(|id| self.words.get(id).is_some_and(|word| word.is_leaving)) {
+                true => tracing::info!(workers = ?ids, "stopped"),
+                false => {
+                    let patience = self.liveness.patience();
+                    tracing::warn!(workers = ?ids, ?patience, "gone silent");
+                }
+            }
+            self.words.retain(|id, _| !lost.contains(id));
+            lost.iter().for_each(|&id| self.hangs.forget(id));
+            lost.iter().for_each(|&id| _ = self.cut_workers.forget(id));
+            self.stir(now);
+        }
+        self.prompt(now);
+        self.replies.extend(self.enforcement.handle_tick(now, self.roll.saved()));
+        if self.scribe.is_backlogged() {
+            return;
+        }
+        let mut hung = self.hangs.overdue(now, self.scribe.ahead());
+        if let Some(task) = self.stalls.poll_overdue(now, self.scribe.ahead()) {
+            hung.entry(task).or_insert(false);
+        }
+        if !hung.is_empty() {
+            self.stir(now);
+        }
+        // Placing looks too, so that a new controller does not move tasks before it has weights.
+        let is_due = self.weights.is_due(now) || self.place_at.is_some_and(|at| at <= now);
+        if is_due && self.weights.review(now, self.scribe.ahead(), &self.words) {
+            self.place_at = Some(now);
+        }
+        if self.place_at.is_some_and(|at| at <= now) {
+            self.place(now, &hung);
+        }
+        self.scribe.stage(self.hangs.forgive(now));
+        let steps =
+            self.healer.handle_tick(now, self.scribe.ahead(), self.cut_workers.shunned(now));
+        if !steps.is_empty() {
+            self.scribe.stage(steps);
+            self.place_at = Some(now);
+        }
+    }
+
+    /// Notes that the oldest unsaved [`PendingEntry`] has been saved.
+    pub fn handle_saved(&mut self) {
+        let (catalog, replies) = self.scribe.saved();
+        self.replies.extend(self.enforcement.handle_saved(&catalog, replies));
+        for id in self.roll.advance(catalog) {
+            self.send_news(id);
+        }
+    }
+
+    /// The next slice to append to the catalog's tag.
+    pub fn poll_draft(&mut self) -> Option<PendingEntry> {
+        self.scribe.poll_draft()
+    }
+
+    /// The next policy that a shard is to [enforce](tagline_log::Command::Enforce).
+    pub fn poll_policy(&mut self) -> Option<(ShardId, CatalogPolicy)> {
+        self.enforcement.poll_policy(self.roll.saved())
+    }
+
+    /// Takes what came of the last policy for `shard`.
+    pub fn handle_enforced(&mut self, shard: ShardId, outcome: Result<(), Failure>) {
+        let change = self.enforcement.handle_outcome(self.scribe.ahead(), shard, outcome);
+        self.scribe.stage(change);
+    }
+
+    /// The next reply to send.
+    pub fn poll_reply(&mut self) -> Option<(Asker, Reply)> {
+        self.replies.pop_front()
+    }
+
+    /// Whether another worker could take over a task that this one runs.
+    fn has_heirs(&self, now: Duration, id: WorkerId) -> bool {
+        let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
+        let (hung, (sick_hosts, cut_workers)) = (&BTreeMap::new(), Default::default());
+        let scene = PlacementInputs {
+            now,
+            catalog,
+            liveness,
+            words,
+            hung,
+            sick_hosts,
+            cut_workers,
+            calm: false,
+        };
+        let mut jobs = self.roll.jobs_run_by(id).into_iter().filter_map(|it| catalog.jobs.get(&it));
+        let is_heir = |it, job| scene.can_take(it, job) && !scene.is_draining(it);
+        jobs.any(|job| catalog.workers.keys().any(|&it| is_heir(it, job)))
+    }
+
+    fn beat_interval(&self, now: Duration) -> Duration {
+        if !self.scribe.ahead().jobs.values().any(|job| job.running) {
+            return SLOW_BEAT;
+        }
+        let spaced = Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND;
+        let slowed = now.saturating_sub(self.busy_at) / SLOWING_DIVISOR;
+        spaced.max(slowed).clamp(BEAT, SLOW_BEAT)
+    }
+
+    /// Answers the beats that are due, but not many more than are on average. News for everyone
+    /// puts all workers in step, and their beats would go on coming as a wall.
+    fn prompt(&mut self, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.prompted, now);
+        let mean = self.names.len() as f64 * elapsed.div_duration_f64(self.beat_interval(now));
+        let due = self.held.iter().filter(|(_, held)| held.until <= now);
+        let due = BTreeSet::from_iter(due.map(|(&id, held)| (held.until, id)));
+        for (turn, (_, id)) in due.into_iter().enumerate() {
+            self.liveness.prompted(now, id);
+            if turn < MIN_PROMPTS.max((PROMPT_HEADROOM * mean) as usize) {
+                self.answer(id, Reply::Noted);
+            }
+        }
+    }
+
+    fn stir(&mut self, now: Duration) {
+        self.stirred = now;
+        self.place_at = Some(now);
+    }
+
+    fn place(&mut self, now: Duration, hung: &BTreeMap<TaskId, bool>) {
+        // Evening out and building standbys are work too, which a strained cluster can do without.
+        let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
+        let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
+        let sick_hosts = self.sick_hosts.avoided(catalog);
+        let cut_workers = self.cut_workers.avoided(words.keys().copied());
+        let scene =
+            PlacementInputs { now, catalog, liveness, words, hung, sick_hosts, cut_workers, calm };
+        for job in catalog.jobs.values().filter(|job| job.running) {
+            let is_able =
+                |&id: &WorkerId| scene.can_take(id, job) && !catalog.draining.contains(&id.0);
+            self.cut_workers.shun_if_stranded(
+                now,
+                words.keys().copied().filter(is_able),
+                words.len(),
+            );
+        }
+        let mut changes = self.placer.place(&scene, &self.weights);
+        for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
+            if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {
+                tracing::warn!(?task, "replacing a task that hangs");
+                changes.insert(0, self.hangs.blame(now, catalog, task));
+            }
+        }
+        let settled = calm && changes.is_empty() && !self.placer.is_moving();
+        self.place_at = (!settled).then_some(now + PLACE_AGAIN);
+        self.scribe.stage(changes);
+    }
+
+    fn send_news(&mut self, id: WorkerId) {
+        let Some(held) = self.held.get(&id) else { return };
+        let saved = self.roll.saved();
+        let version = saved.version;
+        // Until its arrival is saved, what the roll says is meant for an earlier incarnation.
+        if saved.workers.get(&id).is_some_and(|it| it.incarnation == held.incarnation)
+            && let Some(duties) = self.roll.news(id, held.version, &held.jobs)
+        {
+            self.answer(id, Reply::Duties { version, duties });
+        }
+    }
+
+    fn answer(&mut self, id: WorkerId, reply: Reply) {
+        if let Some(held) = self.held.remove(&id) {
+            self.replies.push_back((held.asker, reply));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Listing workers in the catalog, and dropping dead ones from it.
+//!
+//! A worker without a name of its own is a new one after each restart, so a fleet in a crash loop
+//! leaves many behind. They are kept for a while for `status` to show, but never keep a living
+//! worker out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagline_metadata::{Change, Worker, WorkerId};
+
+use super::Controller;
+use super::catalog_writer::ROOM_FOR_WORKERS;
+use super::liveness::WorkerState;
+
+/// A worker that has been down so long is dropped from the catalog.
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// One that has been silent so long gives up its place if there is no other.
+const DISPLACE_AFTER: Duration = Duration::from_secs(10);
+/// So many are displaced at once, the longest silent first.
+const DISPLACED_AT_ONCE: usize = 100;
+const MAX_WORKERS: usize = 10_000;
+
+impl Controller {
+    /// The worker's id, unless another process is beating under its name or there is no room.
+    pub(super) fn admit(&mut self, now: Duration, worker: &Worker) -> Option<WorkerId> {
+        let catalog = self.scribe.ahead();
+        let id = match self.names.get(&worker.name) {
+            Some(&id) if catalog.workers[&id].incarnation == worker.incarnation => return Some(id),
+            Some(&id) if self.liveness.is_beating(now, id) => return None,
+            Some(&id) => id,
+            None => catalog.next_worker(),
+        };
+        if self.scribe.is_backlogged() {
+            return None;
+        }
+        let arrival = [Change::Worker(id, Arc::new(worker.clone()))];
+        let is_crowded = !self.names.contains_key(&worker.name) && self.names.len() >= MAX_WORKERS;
+        if is_crowded || !self.scribe.fits(&arrival, ROOM_FOR_WORKERS) {
+            // Dead workers that still have tasks stay listed, until a living one has taken those.
+            let mut silent = self.silent_workers(now);
+            let is_full = is_crowded && self.names.len() - silent.len() >= MAX_WORKERS;
+            silent.retain(|&it| it != id && self.roll.is_idle(it));
+            silent.into_iter().take(DISPLACED_AT_ONCE).for_each(|it| self.forget(it));
+            if is_full || !self.scribe.fits(&arrival, ROOM_FOR_WORKERS) {
+                return None;
+            }
+        }
+        tracing::info!(worker = %id, name = worker.name, rack = worker.rack, "a worker has joined");
+        self.names.insert(worker.name.clone(), id);
+        self.liveness.forget(id);
+        self.scribe.stage(arrival);
+        self.forget_the_long_gone(now);
+        Some(id)
+    }
+
+    /// Those that may be displaced, the longest silent first. They need not have been given up,
+    /// since that takes another worker as a witness.
+    fn silent_workers(&self, now: Duration) -> Vec<WorkerId> {
+        let due = self.names.values().filter_map(|&id| Some((self.liveness.expected(id)?, id)));
+        let mut silent = Vec::from_iter(due.filter(|&(at, _)| now >= at + DISPLACE_AFTER));
+        silent.sort_unstable();
+        silent.into_iter().map(|(_, id)| id).collect()
+    }
+
+    fn forget_the_long_gone(&mut self, now: Duration) {
+        let is_gone = |&id: &WorkerId| {
+            let long = |since| now >= since + FORGET_AFTER && self.roll.is_idle(id);
+            matches!(self.liveness.standing(id), WorkerState::Down(since) if long(since))
+        };
+        for id in Vec::from_iter(self.names.values().copied().filter(is_gone)) {
+            self.forget(id);
+        }
+    }
+
+    fn forget(&mut self, id: WorkerId) {
+        self.names.remove(&self.scribe.ahead().workers[&id].name);
+        self.scribe.stage([Change::WorkerGone(id)]);
+        self.drop_worker(id);
+    }
+
+    /// Drops all but the name of a worker that the catalog no longer has.
+    pub(super) fn drop_worker(&mut self, id: WorkerId) {
+        self.words.remove(&id);
+        self.hangs.forget(id);
+        self.cut_workers.forget(id);
+        self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
+        self.liveness.forget(id);
+        self.roll.forget(id);
+    }
+}

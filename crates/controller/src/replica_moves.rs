@@ -1,0 +1,239 @@
+//! Chooses the next moves of replicas and preferred leaders, for all shards in one pass.
+//!
+//! Every dead replica is replaced at once, and so is a leader that workers cannot reach. Other moves
+//! are not urgent. They wait until all replicas are alive, and then run side by side as long as no
+//! node takes part in two.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagline_log::{NodeId, Placement, ShardId};
+use tagline_metadata::Catalog;
+
+use crate::bootstrap::control_replicas;
+
+/// No node has this id.
+const NOBODY: NodeId = NodeId(0);
+
+/// Which nodes the controller takes to be alive, and which dead. Any other is in doubt.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct NodeHealth {
+    pub fresh: BTreeSet<NodeId>,
+    pub dead: BTreeSet<NodeId>,
+    /// Those that should not lead, because [workers cannot reach them](super::disconnected_workers).
+    pub shunned: BTreeSet<NodeId>,
+    /// The shards that the fresh nodes lead.
+    pub led: BTreeSet<ShardId>,
+}
+
+/// The shards whose placement should change now, each with the new one.
+pub(super) fn plan(catalog: &Catalog, health: &NodeHealth) -> BTreeMap<ShardId, Placement> {
+    let mut planner = Planner::new(catalog, health);
+    if let Some((shard, place)) = planner.narrower_control_shard() {
+        planner.record(shard, place);
+    }
+    planner.apply(Planner::replacement);
+    planner.apply(Planner::reachable_leader);
+    if all_replicas_are_fresh(catalog, health) {
+        planner.apply_where_free(Planner::evacuation);
+        let wider = planner.wider_control_shard().map(|(_, place)| place);
+        planner.apply_where_free(|_, shard, _| wider.clone().filter(|_| shard == ShardId::CONTROL));
+        planner.apply_where_free(Planner::better_leader);
+        planner.apply_where_free(Planner::better_replica);
+    }
+    planner.steps
+}
+
+pub(super) fn all_replicas_are_fresh(catalog: &Catalog, health: &NodeHealth) -> bool {
+    catalog.shards.values().flat_map(|place| &place.replicas).all(|id| health.fresh.contains(id))
+}
+
+/// What a node has, with the steps so far. The least is the best to be given a replica.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Load {
+    replicas: usize,
+    /// Whether it is a wanted replica of a shard that is moving.
+    is_busy: bool,
+}
+
+struct Planner<'a> {
+    catalog: &'a Catalog,
+    fresh: &'a BTreeSet<NodeId>,
+    dead: &'a BTreeSet<NodeId>,
+    shunned: &'a BTreeSet<NodeId>,
+    led: &'a BTreeSet<ShardId>,
+    loads: BTreeMap<NodeId, Load>,
+    /// Of how many data shards each node is the preferred leader.
+    leads: BTreeMap<NodeId, usize>,
+    /// The nodes that may be given a replica, by rack. So a search need not look at every node.
+    spares: BTreeMap<&'a str, BTreeSet<(Load, NodeId)>>,
+    steps: BTreeMap<ShardId, Placement>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, shunned, led }: &'a NodeHealth) -> Self {
+        let (loads, leads, spares, steps) = Default::default();
+        let mut planner = Self { catalog, fresh, dead, shunned, led, loads, leads, spares, steps };
+        catalog.nodes.keys().for_each(|&node| planner.change_load(node, |_| {}));
+        for (&shard, place) in &catalog.shards {
+            planner.count(shard, place, !place.leaving.is_empty());
+        }
+        planner
+    }
+
+    fn change_load(&mut self, node: NodeId, change: impl FnOnce(&mut Load)) {
+        let is_spare = self.fresh.contains(&node) && !self.is_draining(node);
+        let load = self.loads.entry(node).or_default();
+        let before = *load;
+        change(load);
+        if let Some(known) = self.catalog.nodes.get(&node).filter(|_| is_spare) {
+            let rack = self.spares.entry(&known.rack).or_default();
+            rack.remove(&(before, node));
+            rack.insert((*load, node));
+        }
+    }
+
+    fn count(&mut self, shard: ShardId, place: &Placement, is_moving: bool) {
+        for &node in &place.replicas {
+            self.change_load(node, |load| {
+                load.replicas += 1;
+                load.is_busy |= is_moving;
+            });
+        }
+        *self.leads.entry(place.replicas[0]).or_default() += usize::from(shard != ShardId::CONTROL);
+    }
+
+    /// Adds a step, so that the later ones allow for it.
+    fn record(&mut self, shard: ShardId, place: Placement) {
+        let old = &self.catalog.shards[&shard];
+        old.replicas.iter().for_each(|&node| self.change_load(node, |load| load.replicas -= 1));
+        *self.leads.entry(old.replicas[0]).or_default() -= usize::from(shard != ShardId::CONTROL);
+        self.count(shard, &place, true);
+        self.steps.insert(shard, place);
+    }
+
+    /// Takes the step that `rule` gives for each shard that has none yet.
+    fn apply(&mut self, rule: impl Fn(&Self, ShardId, &Placement) -> Option<Placement>) {
+        for (&shard, place) in &self.catalog.shards {
+            if !self.steps.contains_key(&shard)
+                && let Some(step) = rule(self, shard, place)
+            {
+                self.record(shard, step);
+            }
+        }
+    }
+
+    /// The same, but only for steps whose nodes are in no other move.
+    fn apply_where_free(&mut self, rule: impl Fn(&Self, ShardId, &Placement) -> Option<Placement>) {
+        self.apply(|planner, shard, place| {
+            let is_free =
+                |step: &Placement| step.replicas.iter().all(|id| !planner.loads[id].is_busy);
+            place.leaving.is_empty().then(|| rule(planner, shard, place))?.filter(is_free)
+        });
+    }
+
+    /// How many replicas other than `except` share a rack with `node`.
+    fn rack_mates(&self, place: &Placement, except: NodeId, node: NodeId) -> usize {
+        let rack = |id| self.catalog.nodes.get(&id).map(|node| &node.rack);
+        place.replicas.iter().filter(|&&it| it != except && rack(it) == rack(node)).count()
+    }
+
+    /// The best node to take the place of `old`.
+    fn spare(&self, place: &Placement, old: NodeId) -> Option<NodeId> {
+        let is_free = |(_, id): &&(Load, NodeId)| !place.replicas.contains(id);
+        let best_of_racks = self.spares.values().filter_map(|rack| rack.iter().find(is_free));
+        let best =
+            best_of_racks.min_by_key(|&&(load, id)| (self.rack_mates(place, old, id), load, id));
+        best.map(|&(_, id)| id)
+    }
+
+    /// A dead replica can only be voted out by a living majority. After a recovery that may be one node.
+    fn replacement(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
+        let old = *place.replicas.iter().find(|id| self.dead.contains(id))?;
+        let alive = place.holders().filter(|id| self.fresh.contains(id)).count();
+        let has_majority = alive > place.replicas.len() / 2 || self.led.contains(&shard);
+        let new = self.spare(place, old).filter(|_| has_majority)?;
+        Some(replaced(place, old, new))
+    }
+
+    fn is_usable(&self, node: NodeId) -> bool {
+        !self.dead.contains(&node) && !self.is_draining(node)
+    }
+
+    fn control_replicas(&self) -> usize {
+        let usable = self.catalog.nodes.iter().filter(|&(&id, _)| self.is_usable(id));
+        control_replicas(self.catalog.data_replicas(), usable.map(|(_, node)| node.rack.as_str()))
+    }
+
+    fn wider_control_shard(&self) -> Option<(ShardId, Placement)> {
+        let mut place = self.catalog.shards.get(&ShardId::CONTROL)?.clone();
+        let lacking =
+            self.control_replicas().checked_sub(place.replicas.len()).filter(|&it| it > 0);
+        for _ in 0..lacking? {
+            place.replicas.push(self.spare(&place, NOBODY)?);
+        }
+        Some((ShardId::CONTROL, place))
+    }
+
+    /// With too few nodes left, it keeps the best of its replicas. All of those must be alive.
+    fn narrower_control_shard(&self) -> Option<(ShardId, Placement)> {
+        let mut place = self.catalog.shards.get(&ShardId::CONTROL)?.clone();
+        let surplus =
+            place.replicas.len().checked_sub(self.control_replicas()).filter(|&it| it > 0);
+        for _ in 0..surplus? {
+            let fault = |&id: &NodeId| {
+                (!self.is_usable(id), !self.fresh.contains(&id), self.rack_mates(&place, id, id))
+            };
+            let worst = place.replicas.iter().copied().max_by_key(fault)?;
+            place.replicas.retain(|&id| id != worst);
+            place.leaving.push(worst);
+        }
+        place.replicas.iter().all(|id| self.fresh.contains(id)).then_some((ShardId::CONTROL, place))
+    }
+
+    fn is_draining(&self, node: NodeId) -> bool {
+        self.catalog.draining.contains(&node.0)
+    }
+
+    fn evacuation(&self, _: ShardId, place: &Placement) -> Option<Placement> {
+        let old = *place.replicas.iter().find(|&&id| self.is_draining(id))?;
+        Some(replaced(place, old, self.spare(place, old)?))
+    }
+
+    fn better_replica(&self, _: ShardId, place: &Placement) -> Option<Placement> {
+        place.replicas.iter().rev().find_map(|&old| {
+            let new = self.spare(place, old)?;
+            let cost =
+                |id, more| (self.rack_mates(place, old, id), self.loads[&id].replicas + more);
+            (cost(new, 1) < cost(old, 0)).then(|| replaced(place, old, new))
+        })
+    }
+
+    /// A leader hands over to any fit replica that comes before it, so the shunned go last.
+    fn reachable_leader(&self, _: ShardId, place: &Placement) -> Option<Placement> {
+        let is_shunned = |id: &NodeId| self.shunned.contains(id);
+        let mut place = (!place.replicas.is_sorted_by_key(is_shunned)).then(|| place.clone())?;
+        place.replicas.sort_by_key(is_shunned);
+        Some(place)
+    }
+
+    fn better_leader(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
+        let leads = |at: usize| self.leads.get(&place.replicas[at]).copied().unwrap_or(0);
+        let able =
+            (0..place.replicas.len()).filter(|&at| !self.shunned.contains(&place.replicas[at]));
+        let best = able.min_by_key(|&at| leads(at))?;
+        let is_better = shard != ShardId::CONTROL && leads(best) + 1 < leads(0);
+        let mut place = is_better.then(|| place.clone())?;
+        place.replicas.swap(0, best);
+        Some(place)
+    }
+}
+
+/// The newcomer goes last, so that it is not asked to lead before it has caught up.
+fn replaced(place: &Placement, old: NodeId, new: NodeId) -> Placement {
+    let mut place = place.clone();
+    place.replicas.retain(|&it| it != old);
+    place.replicas.push(new);
+    place.leaving.retain(|&it| it != new);
+    place.leaving.push(old);
+    place
+}

@@ -1,0 +1,364 @@
+//! One look at one shard: what each of its partitions has too much of, by age or by size.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tagline_log::{
+    Answer, Command, Failure, HolderId, MAX_OPERATION_TAGS, Query, Seek, ShardId, SliceMeta, Stamp,
+    Tag, TagInfo,
+};
+use tagline_metadata::{Access, Catalog, JobId, Retention, Stream, StreamSize};
+
+use super::sizes::{Usage, level};
+use super::{Cluster, ROUND};
+
+/// On a shard that does not change, records may outlive their limit by one part in this many. The
+/// log knows their ages no better.
+const AGE_PRECISION: u32 = 32;
+/// How often such a shard is looked at while it has slices of tags that have left.
+const REMNANT_PAUSE: Duration = Duration::from_secs(5);
+/// How many searches one shard is given at once.
+const SEEKS_AT_ONCE: usize = 128;
+/// A partition that is kept for no more than this many rounds is trimmed by its
+/// [`Partition::ends`].
+const REMEMBERED_ROUNDS: u32 = 64;
+
+/// For each tag whose trim is put off because its offset cannot be looked up: its last slice when that
+/// began. The shard's state gave that one's offset, so the tag is trimmed through it once it is due.
+/// An index that stays damaged therefore delays expiry, but does not stop it.
+pub(super) type Delays = BTreeMap<Tag, SliceMeta>;
+
+/// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can
+/// tell from it that there is nothing to search for. With it go the [`Partition::ends`].
+pub(super) type Floors = BTreeMap<Tag, (Retention, SliceMeta, VecDeque<SliceMeta>)>;
+
+pub(super) struct Round<'a, C> {
+    pub cluster: &'a C,
+    pub catalog: &'a Catalog,
+    pub shard: ShardId,
+    /// For each limit on age, in milliseconds, the stamp through which records have reached it.
+    pub expired: BTreeMap<u64, Stamp>,
+}
+
+/// As in [`Command::Expire`]. Its offset is zero until it is known.
+type Trim = (Tag, Stamp, u64);
+
+/// A partition that has slices.
+struct Partition<'a> {
+    stream: &'a Stream,
+    info: &'a TagInfo,
+    last: SliceMeta,
+    floor: SliceMeta,
+    /// Its last slice in each recent round, oldest first. One of them soon marks what has grown too
+    /// old, to within a round, which spares a search on disk for every partition in every round.
+    ends: VecDeque<SliceMeta>,
+}
+
+impl Partition<'_> {
+    /// Notes where it ends now, and gives the last end that is at or below `expired`.
+    fn last_expired_end(&mut self, expired: Stamp) -> Option<SliceMeta> {
+        let kept = Duration::from_millis(self.stream.retention.ms?);
+        if kept <= REMEMBERED_ROUNDS * ROUND && self.ends.back() != Some(&self.last) {
+            self.ends.push_back(self.last);
+        }
+        let too_old = self.ends.partition_point(|end| end.stamp <= expired);
+        let surplus = self.ends.len().saturating_sub(2 * REMEMBERED_ROUNDS as usize);
+        self.ends.drain(..surplus.max(too_old.saturating_sub(1)));
+        self.ends.front().copied().filter(|end| end.stamp <= expired)
+    }
+}
+
+impl<C: Cluster> Round<'_, C> {
+    pub async fn run(
+        &self,
+        tags: &[TagInfo],
+        floors: &mut Floors,
+        usage: &mut Usage,
+        delays: &mut Delays,
+    ) -> Result<(), Failure> {
+        let releases: Vec<_> = tags.iter().flat_map(|info| self.needless_holds(info)).collect();
+        for some in releases.chunks(MAX_OPERATION_TAGS) {
+            self.cluster.call(self.shard, Command::Release(some.to_vec()).into()).await?;
+        }
+        let (remnants, mut trims) = (self.remnants(tags).await, Vec::new());
+
+        let (mut partitions, mut outcome) = (Vec::new(), Ok(()));
+        for some in tags.chunks(SEEKS_AT_ONCE) {
+            let found = join_all(some.iter().map(|info| self.partition(info, floors))).await;
+            outcome = outcome.and(self.first_failure(&found).await?);
+            for (info, found) in some.iter().zip(found) {
+                match found {
+                    Ok(partition) => partitions.extend(partition),
+                    Err(_) => trims.extend(self.trim_by_age(info)),
+                }
+            }
+        }
+        // Tags are ordered by space first, so this brings each stream's partitions together.
+        partitions.sort_by_key(|it| it.info.tag);
+        // The budgets are asked for after the listing, so that they are no older than what they cut.
+        usage.report(self.cluster, self.catalog, self.shard, self.sizes(&partitions)).await;
+        for stream in partitions.chunk_by_mut(|a, b| a.stream.space == b.stream.space) {
+            let cap = self.size_cap(stream, usage);
+            for some in stream.chunks_mut(SEEKS_AT_ONCE) {
+                let found = join_all(some.iter_mut().map(|it| self.find_trim(it, cap))).await;
+                outcome = outcome.and(self.first_failure(&found).await?);
+                for (partition, found) in some.iter().zip(found) {
+                    trims.extend(found.unwrap_or_else(|_| self.trim_by_age(partition.info)));
+                }
+            }
+        }
+        usage.note_trimmed(self.sizes(&partitions));
+        *floors = partitions
+            .into_iter()
+            .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
+            .collect();
+        let mut unnamed = Vec::from_iter(trims.iter_mut().filter(|(.., offset)| *offset == 0));
+        let mut failed = Delays::new();
+        for some in unnamed.chunks_mut(SEEKS_AT_ONCE) {
+            let named = join_all(some.iter_mut().map(|trim| self.name_offset(trim))).await;
+            outcome = outcome.and(self.first_failure(&named).await?);
+            for ((tag, end, offset), _) in some.iter_mut().zip(named).filter(|it| it.1.is_err()) {
+                let last = tags.iter().find(|it| it.tag == *tag).and_then(|it| it.last);
+                let known = [last, delays.get(tag).copied()].into_iter().flatten();
+                match known.clone().find(|it| it.stamp <= *end) {
+                    Some(due) => (*end, *offset) = (due.stamp, due.end_offset()),
+                    None => failed.extend(known.last().map(|it| (*tag, it))),
+                }
+            }
+        }
+        *delays = failed;
+        trims.retain(|(tag, ..)| !delays.contains_key(tag));
+        trims.extend(remnants);
+        for some in trims.chunks(MAX_OPERATION_TAGS) {
+            let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };
+            self.cluster.call(self.shard, expire.into()).await?;
+        }
+        outcome
+    }
+
+    /// A search fails if it runs into damage, which must not keep other partitions from being
+    /// trimmed. So this itself fails only if the shard does not answer at all.
+    async fn first_failure<T>(
+        &self,
+        results: &[Result<T, Failure>],
+    ) -> Result<Result<(), Failure>, Failure> {
+        let Some(&failure) = results.iter().find_map(|it| it.as_ref().err()) else {
+            return Ok(Ok(()));
+        };
+        self.cluster.call(self.shard, Query::Time.into()).await?;
+        Ok(Err(failure))
+    }
+
+    /// The trim that needs no search.
+    fn trim_by_age(&self, info: &TagInfo) -> Option<Trim> {
+        let stream = self.catalog.stream_in(info.tag.space())?;
+        let end = self.expired[&stream.retention.ms?].min(info.last?.stamp);
+        Some((info.tag, self.allowed_end(stream, info, end)?, 0))
+    }
+
+    async fn seek(&self, tag: Tag, seek: Seek) -> Result<Option<SliceMeta>, Failure> {
+        match self.cluster.call(self.shard, Query::Seek(tag, seek).into()).await? {
+            Answer::Found(mark) => Ok(mark),
+            _ => Err(Failure::Unknown),
+        }
+    }
+
+    /// How soon to look at a tag again although this shard has not changed, if that can matter.
+    pub fn pause(&self, info: &TagInfo) -> Option<Duration> {
+        let last = info.last.filter(|last| last.stamp > info.trimmed)?;
+        let limit = self.catalog.stream_in(info.tag.space()).and_then(|it| it.retention.ms);
+        let limit = limit.filter(|ms| last.stamp > self.expired[ms]).map(Duration::from_millis);
+        let by_age = limit.map(|limit| limit / AGE_PRECISION);
+        by_age.into_iter().chain(info.moved_to.map(|_| REMNANT_PAUSE)).min()
+    }
+
+    /// The trims for tags that have left, and have been trimmed since on their later homes.
+    async fn remnants(&self, tags: &[TagInfo]) -> Vec<Trim> {
+        let left = Vec::from_iter(tags.iter().filter(|it| it.moved_to.is_some()).map(|it| it.tag));
+        // Another shard's trouble must not keep this one from trimming the rest.
+        let wholes = self.cluster.survey(&left).await.unwrap_or_default();
+        let here = |tag| tags.binary_search_by_key(&tag, |it| it.tag).map(|at| tags[at].trimmed);
+        let overtaken = wholes.iter().filter(|it| here(it.tag).is_ok_and(|here| here < it.trimmed));
+        overtaken.map(|it| (it.tag, it.trimmed, 0)).collect()
+    }
+
+    fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
+        let needless = |holder| self.catalog.is_removed(JobId::of_holder(holder));
+        info.holds.iter().filter(|it| needless(it.0)).map(|it| (it.0, info.tag)).collect()
+    }
+
+    async fn partition<'a>(
+        &'a self,
+        info: &'a TagInfo,
+        floors: &Floors,
+    ) -> Result<Option<Partition<'a>>, Failure> {
+        let (Some(stream), Some(last)) = (self.catalog.stream_in(info.tag.space()), info.last)
+        else {
+            return Ok(None);
+        };
+        // This shard may not have been told of changes that were made before the partition came.
+        let tag = info.tag;
+        if stream.tag(tag.index()) != Some(tag) || !self.catalog.has_been_on(tag, self.shard) {
+            return Ok(None);
+        }
+        let (floor, ends) = match floors.get(&info.tag) {
+            Some((policy, floor, ends)) if *policy == stream.retention => {
+                (Some(*floor), ends.clone())
+            }
+            _ => {
+                let first = self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?;
+                let mut first = first.or(info.first_lost.and(info.last));
+                // Slices before it may have been given up, which is no reason for a trim.
+                if let Some(first) = &mut first {
+                    first.offset = info.arrival_offset;
+                }
+                (first, VecDeque::new())
+            }
+        };
+        Ok(floor.map(|floor| Partition { stream, info, last, floor, ends }))
+    }
+
+    /// The most that any of these partitions, all of one stream, may keep.
+    fn size_cap(&self, partitions: &[Partition], usage: &Usage) -> u64 {
+        let Stream { retention, space, .. } = partitions[0].stream;
+        let share = retention.stream_bytes.map(|limit| {
+            let sizes = self.resident_sizes(partitions).map(|bytes| (bytes, 1));
+            level(sizes.collect(), usage.budget(*space).unwrap_or(limit))
+        });
+        share.into_iter().chain(retention.partition_bytes).min().unwrap_or(u64::MAX)
+    }
+
+    /// What this shard keeps of each stream whose limit it shares with other shards.
+    fn sizes(&self, partitions: &[Partition]) -> Vec<StreamSize> {
+        let size = |partitions: &[Partition]| {
+            let stream = partitions[0].stream;
+            let (space, limit) = (stream.space, stream.retention.stream_bytes?);
+            let sizes = Vec::from_iter(self.resident_sizes(partitions));
+            let (bytes, partitions) = (sizes.iter().sum(), sizes.len() as u32);
+            let is_shared = stream.tags().any(|tag| self.catalog.home(tag) != self.shard);
+            is_shared.then_some(StreamSize { space, limit, bytes, partitions })
+        };
+        partitions.chunk_by(|a, b| a.stream.space == b.stream.space).filter_map(size).collect()
+    }
+
+    fn resident_sizes(&self, partitions: &[Partition]) -> impl Iterator<Item = u64> {
+        let residents = partitions.iter().filter(|it| self.is_resident(it.info));
+        // If another leader has trimmed meanwhile, a floor can lie beyond the listing.
+        residents.map(|it| it.info.total_bytes.saturating_sub(it.floor.bytes_before))
+    }
+
+    /// Whether the shard and the catalog agree that a partition lives here.
+    fn is_resident(&self, info: &TagInfo) -> bool {
+        info.moved_to.is_none() && self.catalog.home(info.tag) == self.shard
+    }
+
+    async fn find_trim(
+        &self,
+        partition: &mut Partition<'_>,
+        cap: u64,
+    ) -> Result<Option<Trim>, Failure> {
+        let due = self.raise_floor(partition, cap).await?;
+        let Partition { stream, info, last, floor, ends } = &*partition;
+        let Some(end) = self.allowed_end(stream, info, due) else { return Ok(None) };
+        let offset = match [last].into_iter().chain(ends.front()).find(|it| it.stamp == end) {
+            Some(mark) => mark.end_offset(),
+            None if floor.stamp == end.plus(1) => floor.offset,
+            None => 0,
+        };
+        Ok(Some((info.tag, end, offset)))
+    }
+
+    /// Gives a trim the offset after the last slice that it removes. Damage beyond that is no hindrance.
+    async fn name_offset(&self, (tag, end, offset): &mut Trim) -> Result<(), Failure> {
+        match self.cluster.call(self.shard, Query::LastThrough(*tag, *end).into()).await? {
+            Answer::Found(last) => *offset = last.map_or(0, |it| it.end_offset()),
+            _ => return Err(Failure::Unknown),
+        }
+        Ok(())
+    }
+
+    /// Moves the floor past what is too old or too much, and returns the last stamp that may go.
+    /// Size alone never takes a partition's last slice.
+    async fn raise_floor(&self, partition: &mut Partition<'_>, cap: u64) -> Result<Stamp, Failure> {
+        let expired = partition.stream.retention.ms.map_or(Stamp::ZERO, |ms| self.expired[&ms]);
+        let aged = partition.last_expired_end(expired);
+        let Partition { info, last, floor, .. } = partition;
+        if last.stamp <= expired {
+            *floor = *last;
+            return Ok(last.stamp);
+        }
+        let cap = if self.is_resident(info) { cap } else { u64::MAX };
+        let surplus = info.total_bytes.saturating_sub(cap).min(last.bytes_before);
+        *floor = aged.filter(|it| it.stamp > floor.stamp).unwrap_or(*floor);
+        // Searches pass over records that were given up. Trimmed early, they would pass for expired.
+        // The listing knows what earlier rounds passed over, but a loss may have been accepted since.
+        let mut maybe_lost = info.first_lost;
+        let by_age = Seek::Stamp(expired.plus(1));
+        let searches_by_age = aged.is_none() && !by_age.is_met_by(floor);
+        if searches_by_age {
+            *floor = self.seek_listed(info, by_age, *last).await?.unwrap_or(*floor);
+            maybe_lost = Some(expired.plus(1));
+        }
+        let by_size = Seek::BytesBefore(surplus);
+        if !by_size.is_met_by(floor) {
+            let found = self.seek_listed(info, by_size, *last).await?.unwrap_or(*floor);
+            maybe_lost = self.gap_before(info.tag, *floor, found).await?;
+            *floor = found;
+        } else if !searches_by_age
+            && let Some(lost) = info.first_lost.filter(|&lost| lost < floor.stamp)
+            && let Some(sound) = self.seek(info.tag, Seek::Stamp(lost)).await?
+            && sound.stamp < floor.stamp
+        {
+            // An earlier round passed this slice too, but its trim failed or was held back.
+            maybe_lost = self.gap_before(info.tag, sound, *floor).await?;
+        }
+        // A trim to just before the first slice here would end what earlier homes have.
+        let end =
+            if floor.offset == info.arrival_offset { Stamp::ZERO } else { floor.stamp.previous() };
+        let end = maybe_lost.map_or(end, |lost| end.min(lost.previous().max(expired)));
+        Ok(aged.map_or(end, |aged| aged.stamp.max(end)))
+    }
+
+    /// A search that stops at `last`. What came after the listing is left to the next round.
+    /// It stops there too if the partition ends in a loss, where it finds nothing.
+    async fn seek_listed(
+        &self,
+        info: &TagInfo,
+        seek: Seek,
+        last: SliceMeta,
+    ) -> Result<Option<SliceMeta>, Failure> {
+        let found = self.seek(info.tag, seek).await?.or(info.first_lost.map(|_| last));
+        Ok(found.map(|it| if it.stamp < last.stamp { it } else { last }))
+    }
+
+    /// If the offsets just before `next` are missing, the stamp after the last slice before them.
+    /// `before` is any earlier slice. Where none are missing, the first search of the bisection ends it.
+    async fn gap_before(
+        &self,
+        tag: Tag,
+        mut before: SliceMeta,
+        next: SliceMeta,
+    ) -> Result<Option<Stamp>, Failure> {
+        let (mut missing_from, mut offset) = (next.offset, next.offset.saturating_sub(1));
+        while before.end_offset() < missing_from {
+            match self.seek(tag, Seek::Offset(offset)).await? {
+                Some(found) if found.stamp < next.stamp => before = found,
+                _ => missing_from = offset,
+            }
+            offset = before.end_offset().midpoint(missing_from);
+        }
+        Ok((before.end_offset() < next.offset).then_some(before.stamp.plus(1)))
+    }
+
+    /// How far to trim, given the holds, if that would change anything.
+    fn allowed_end(&self, stream: &Stream, info: &TagInfo, end: Stamp) -> Option<Stamp> {
+        let end = info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min);
+        let holds = |job| info.holds.iter().any(|&(holder, _)| JobId::of_holder(holder) == job);
+        let mut readers = self.catalog.users(stream).filter(|&(_, access)| access == Access::Read);
+        (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some(end)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,170 @@
+//! Dividing a limit on a whole stream among the shards that hold it.
+//!
+//! In each round, every leader reports what its shard keeps of such streams to one node, and is
+//! told its budgets in return. That node is the first of the control shard's replicas to answer, so
+//! the control shard needs no majority for it. A shard that has not reported lately counts as
+//! empty. So a failure can leave a stream above its limit for a while, and never far below it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_log::ShardId;
+use tagline_metadata::protocol::{Reply, Request};
+use tagline_metadata::{Catalog, SizeReport, StreamSize};
+
+use super::Cluster;
+
+/// How long a report counts.
+const REPORT_LIFE: Duration = Duration::from_secs(5);
+/// How many nodes are tried with one report.
+const MAX_COLLECTORS: usize = 8;
+/// A report must fit in a request. Each shard may keep the whole limit of any further streams.
+const MAX_STREAMS: usize = 30_000;
+
+/// The latest reports that a node has been sent, each with the time at which it came.
+#[derive(Default)]
+pub struct Sizes(BTreeMap<ShardId, (Duration, SizeReport)>);
+
+impl Sizes {
+    /// Gives the shard's budget for each stream in its report. It is no lower than what the shard
+    /// keeps unless the stream is over its limit.
+    pub fn handle_report(&mut self, now: Duration, report: SizeReport) -> Vec<u64> {
+        self.0.retain(|_, (at, _)| now < *at + REPORT_LIFE);
+        let others = self.0.values().map(|it| &it.1).filter(|it| it.shard != report.shard);
+        let budget = |mine: &StreamSize| {
+            let theirs =
+                others.clone().filter_map(|it| Some(&it.streams[find(&it.streams, mine.space)?]));
+            let sizes = theirs.chain([mine]).map(|it| (it.bytes, u64::from(it.partitions)));
+            level(sizes.collect(), mine.limit)
+                .saturating_mul(mine.partitions.into())
+                .min(mine.limit)
+        };
+        let budgets = report.streams.iter().map(budget).collect();
+        if self.0.get(&report.shard).is_none_or(|(_, known)| known.term <= report.term) {
+            self.0.insert(report.shard, (now, report));
+        }
+        budgets
+    }
+}
+
+/// A leader's side of it.
+#[derive(Default)]
+pub(super) struct Usage {
+    pub term: u64,
+    streams: Vec<StreamSize>,
+    /// The budget that each of those was last trimmed to. Empty if no node answered.
+    budgets: Vec<u64>,
+}
+
+impl Usage {
+    pub fn budget(&self, space: u32) -> Option<u64> {
+        self.budgets.get(find(&self.streams, space)?).copied()
+    }
+
+    /// Reports these sizes, and takes the budgets for them.
+    pub async fn report(
+        &mut self,
+        cluster: &impl Cluster,
+        catalog: &Catalog,
+        shard: ShardId,
+        streams: Vec<StreamSize>,
+    ) {
+        // An empty report is needed only to replace an earlier one.
+        if !(streams.is_empty() && self.streams.is_empty()) {
+            self.note_trimmed(streams);
+            self.budgets = self.ask(cluster, catalog, shard).await;
+        }
+    }
+
+    pub fn note_trimmed(&mut self, streams: Vec<StreamSize>) {
+        self.streams = streams;
+        self.streams.truncate(MAX_STREAMS);
+    }
+
+    /// Reports the same sizes again, and says whether others have grown so that this shard must trim.
+    pub async fn is_squeezed(
+        &self,
+        cluster: &impl Cluster,
+        catalog: &Catalog,
+        shard: ShardId,
+    ) -> bool {
+        if self.streams.is_empty() {
+            return false;
+        }
+        let budgets = self.ask(cluster, catalog, shard).await;
+        self.streams.iter().zip(budgets).any(|(stream, budget)| {
+            budget < stream.bytes && self.budget(stream.space).is_none_or(|last| budget < last)
+        })
+    }
+
+    async fn ask(&self, cluster: &impl Cluster, catalog: &Catalog, shard: ShardId) -> Vec<u64> {
+        let request =
+            Request::Sizes(SizeReport { shard, term: self.term, streams: self.streams.clone() });
+        let first = &catalog.shards[&ShardId::CONTROL].replicas;
+        let rest = catalog.nodes.keys().filter(|node| !first.contains(node));
+        let collectors = Vec::from_iter(first.iter().chain(rest).take(MAX_COLLECTORS).copied());
+        for node in collectors {
+            if let Some(Reply::Budgets(budgets)) = cluster.ask(node, &request).await {
+                return budgets;
+            }
+        }
+        Vec::new()
+    }
+}
+
+fn find(streams: &[StreamSize], space: u32) -> Option<usize> {
+    streams.binary_search_by_key(&space, |it| it.space).ok()
+}
+
+/// The greatest size for each partition to which the larger of these groups can be cut, for all to
+/// fit in `budget`. A group is so many bytes in so many partitions.
+pub(super) fn level(mut groups: Vec<(u64, u64)>, mut budget: u64) -> u64 {
+    groups.retain(|&(_, partitions)| partitions > 0);
+    let times = |a: u64, b: u64| u128::from(a) * u128::from(b);
+    groups.sort_unstable_by(|a, b| times(a.0, b.1).cmp(&times(b.0, a.1)));
+    let mut left: u64 = groups.iter().map(|&(_, partitions)| partitions).sum();
+    for (bytes, partitions) in groups {
+        if times(bytes, left) > times(budget, partitions) {
+            return budget / left;
+        }
+        (budget, left) = (budget - bytes, left - partitions);
+    }
+    u64::MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hot_partition_may_use_what_the_cold_ones_leave() {
+        let level = |sizes: [u64; 3], budget| level(sizes.map(|it| (it, 1)).into(), budget);
+        assert_eq!(level([5, 500, 5], 100), 90);
+        assert_eq!(level([70, 500, 10], 100), 45);
+        assert_eq!(level([5, 90, 5], 100), u64::MAX);
+    }
+
+    fn budget(sizes: &mut Sizes, seconds: u64, (shard, term): (u16, u64), bytes: u64) -> u64 {
+        let streams = vec![StreamSize { space: 64, limit: 100, bytes, partitions: 2 }];
+        let report = SizeReport { shard: ShardId(shard), term, streams };
+        sizes.handle_report(Duration::from_secs(seconds), report)[0]
+    }
+
+    #[test]
+    fn a_shard_is_cut_only_once_the_whole_stream_is_over_its_limit() {
+        let sizes = &mut Sizes::default();
+        assert_eq!(budget(sizes, 0, (1, 1), 90), 100);
+        assert_eq!(budget(sizes, 0, (2, 1), 10), 100);
+        assert_eq!(budget(sizes, 1, (2, 1), 30), 70);
+        assert_eq!(budget(sizes, 1, (1, 1), 90), 70);
+    }
+
+    #[test]
+    fn an_old_report_or_one_of_a_deposed_leader_takes_no_room_from_others() {
+        let sizes = &mut Sizes::default();
+        budget(sizes, 0, (1, 2), 10);
+        budget(sizes, 0, (1, 1), 90);
+        assert_eq!(budget(sizes, 0, (2, 1), 90), 100);
+        assert_eq!(budget(sizes, 5, (1, 2), 90), 100);
+    }
+}

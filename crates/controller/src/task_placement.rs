@@ -1,0 +1,335 @@
+//! Who runs which task.
+//!
+//! A task without a worker goes to one of its standbys, or else to the least loaded worker, and
+//! only ever to one that has its job's present code. Standbys are replaced, on other racks, once
+//! workers have stopped coming and going. Tasks that have a worker [move](super::task_moves) gently.
+//!
+//! One thing outweighs evenness: a task beside its home shard's leader saves network hops, so the
+//! workers there may carry up to half as much again as the mean. Machines that only hold followers
+//! are left out of that mean. They are given the standbys, which can read from them over loopback
+//! and are beside a likely next leader.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tagline_log::ShardId;
+use tagline_metadata::{Catalog, Change, Job, TaskId, WorkerId};
+
+use super::last_heartbeat::LastHeartbeat;
+use super::liveness::{Liveness, WorkerState};
+use super::task_moves::Moves;
+use super::weights::{Weight, Weights};
+use super::workers_by_load::WorkersByLoad;
+
+/// When workers start together, the first must not get everything.
+const GATHER: Duration = Duration::from_millis(200);
+
+/// What placing needs to know.
+pub(crate) struct PlacementInputs<'a> {
+    pub now: Duration,
+    pub catalog: &'a Catalog,
+    pub liveness: &'a Liveness,
+    pub words: &'a BTreeMap<WorkerId, LastHeartbeat>,
+    /// Tasks to be replaced because their thread hangs, each with whether it is the culprit.
+    pub hung: &'a BTreeMap<TaskId, bool>,
+    /// The machines whose workers count as draining.
+    pub sick_hosts: BTreeSet<&'a str>,
+    /// Workers that count as draining because they cannot reach some node.
+    pub cut_workers: BTreeSet<WorkerId>,
+    /// Whether workers have stopped coming and going.
+    pub calm: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Placer {
+    moves: Moves,
+    /// Whether a rollout is unfinished.
+    is_waiting: bool,
+}
+
+/// A task and its workers, as they will be.
+pub(super) struct TaskPlacement {
+    pub task: TaskId,
+    home: ShardId,
+    /// The sum of `parts`.
+    pub weight: u64,
+    pub parts: Weight,
+    pub worker: Option<WorkerId>,
+    /// Whether it needs a new claim.
+    pub moved: bool,
+    /// Whether it runs an earlier revision of its job.
+    pub is_outdated: bool,
+    /// Whether it has hung lately. Moving it for evenness would cut its backoff short.
+    pub has_hung: bool,
+    pub standbys: Vec<WorkerId>,
+}
+
+/// For each shard, the workers on its preferred leader's machine, and the most that they may carry.
+pub(super) struct Locality {
+    workers: BTreeMap<ShardId, Vec<WorkerId>>,
+    /// The workers on the machines of its other replicas, if those lead nothing.
+    followers: BTreeMap<ShardId, Vec<WorkerId>>,
+    pub cap: u64,
+}
+
+impl Locality {
+    /// Nobody is near anything if all of `candidates` are on one machine.
+    fn new(catalog: &Catalog, candidates: &[WorkerId], total_weight: u64) -> Self {
+        let mut hosts: BTreeMap<&str, Vec<WorkerId>> = BTreeMap::new();
+        candidates
+            .iter()
+            .for_each(|&id| hosts.entry(&catalog.workers[&id].host).or_default().push(id));
+        let shards = catalog.shards.iter().filter(|_| catalog.settings.colocate && hosts.len() > 1);
+        let (mut workers, mut followers) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (&shard, place) in shards {
+            let nodes = place.replicas.iter().filter_map(|node| catalog.nodes.get(node));
+            // If the first has no worker, its machine may be dead, and the next will lead.
+            let mut beside = nodes.filter_map(|node| hosts.get(node.host.as_str()));
+            if shard != ShardId::CONTROL || catalog.shards.len() == 1 {
+                workers.extend(beside.next().map(|first| (shard, first.clone())));
+            }
+            followers.insert(shard, beside.flatten().copied().collect());
+        }
+        let leading: BTreeSet<_> = workers.values().flatten().copied().collect();
+        followers.values_mut().for_each(|all| all.retain(|worker| !leading.contains(worker)));
+        let following: BTreeSet<_> = followers.values().flatten().collect();
+        let count = (candidates.len() - following.len()).max(1) as u64;
+        let cap = (total_weight * 3 / 2 / count).max(total_weight.div_ceil(count));
+        Self { workers, followers, cap }
+    }
+
+    /// Where workers have only a task or two each, half again the mean may not be a whole task.
+    fn fit_whole_tasks(&mut self, seats: &[TaskPlacement]) {
+        let heaviest = seats.iter().map(|seat| seat.weight).fold(1, u64::max);
+        self.cap = self.cap.max((self.cap * 2 / 3).max(1).next_multiple_of(heaviest));
+    }
+
+    pub fn is_near(&self, seat: &TaskPlacement, worker: WorkerId) -> bool {
+        self.workers.get(&seat.home).is_some_and(|near| near.contains(&worker))
+    }
+
+    /// The least loaded worker near the task's home, if it has room for the task.
+    pub fn best(&self, seat: &TaskPlacement, pool: &WorkersByLoad) -> Option<WorkerId> {
+        let lightest =
+            self.workers.get(&seat.home)?.iter().copied().min_by_key(|&it| pool.load(it));
+        lightest.filter(|&it| pool.load(it) + seat.weight <= self.cap)
+    }
+}
+
+impl PlacementInputs<'_> {
+    fn is_down(&self, worker: WorkerId) -> bool {
+        matches!(self.liveness.standing(worker), WorkerState::Down(_))
+            || !self.catalog.workers.contains_key(&worker)
+    }
+
+    pub fn is_draining(&self, worker: WorkerId) -> bool {
+        let host = || self.catalog.workers.get(&worker).map(|worker| worker.host.as_str());
+        self.catalog.draining.contains(&worker.0)
+            || self.cut_workers.contains(&worker)
+            || !self.sick_hosts.is_empty() && host().is_some_and(|it| self.sick_hosts.contains(it))
+    }
+
+    fn is_leaving(&self, worker: WorkerId) -> bool {
+        self.words.get(&worker).is_some_and(|word| word.is_leaving)
+    }
+
+    pub fn wants_out(&self, worker: WorkerId) -> bool {
+        self.is_draining(worker) || self.is_leaving(worker)
+    }
+
+    /// Whether the worker has the job's code, and is neither down nor about to be.
+    pub fn can_take(&self, worker: WorkerId, job: &Job) -> bool {
+        !self.is_down(worker)
+            && !self.is_leaving(worker)
+            && self.catalog.workers[&worker].codes.contains(&job.plan.release.code)
+    }
+
+    pub fn follows(&self, worker: WorkerId, task: TaskId) -> bool {
+        let revision = self.catalog.jobs[&task.job].revision;
+        self.words.get(&worker).is_some_and(|word| word.following.contains(&(task, revision)))
+    }
+
+    /// Whether the job's present revision fails on any of these workers.
+    fn is_failing(&self, job: &Job, workers: &[WorkerId]) -> bool {
+        let mut words = workers.iter().filter_map(|it| self.words.get(it));
+        words.any(|word| word.failing.contains(&(job.id, job.revision)))
+    }
+
+    fn rack(&self, worker: WorkerId) -> &str {
+        self.catalog.workers.get(&worker).map_or("", |it| &it.rack)
+    }
+
+    /// The workers that can take the job's tasks, one from each rack in turn.
+    fn candidates(&self, job: &Job) -> Vec<WorkerId> {
+        let mut per_rack = BTreeMap::new();
+        let mut ranked = Vec::new();
+        let mut gathered = false;
+        for (&id, worker) in &self.catalog.workers {
+            if let WorkerState::Up(since) = self.liveness.standing(id)
+                && self.can_take(id, job)
+            {
+                gathered |= self.now >= since + GATHER;
+                ranked
+                    .push((*per_rack.entry(&worker.rack).and_modify(|n| *n += 1).or_insert(0), id));
+            }
+        }
+        let is_staying = |&(_, id): &(_, WorkerId)| !self.is_draining(id);
+        if ranked.iter().any(is_staying) {
+            ranked.retain(is_staying);
+        }
+        ranked.sort_unstable();
+        ranked.into_iter().filter(|_| gathered).map(|(_, id)| id).collect()
+    }
+
+    fn seats(&self, job: &Job, weights: &Weights) -> Vec<TaskPlacement> {
+        let seats = job.tasks().map(|(task, plan)| {
+            let now = self.catalog.assignments.get(&task);
+            let valid = now.filter(|it| self.catalog.is_current(it.worker, it.claim));
+            let valid = valid.filter(|_| !self.hung.contains_key(&task));
+            let standbys = now.iter().flat_map(|it| &it.standbys).copied();
+            // If one that keeps hanging counted, each attempt would displace a healthy task.
+            let keeps_hanging = now.is_some_and(|it| it.hangs > 1);
+            let parts =
+                if keeps_hanging { Weight::default() } else { weights.of(task, plan.weight) };
+            TaskPlacement {
+                task,
+                home: self.catalog.home(job.changelog(task.index)),
+                weight: parts.total(),
+                parts,
+                worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
+                moved: false,
+                is_outdated: now.is_some_and(|it| it.revision != job.revision),
+                has_hung: now.is_some_and(|it| it.hangs > 0),
+                standbys: standbys.filter(|&it| !self.is_down(it)).collect(),
+            }
+        });
+        let mut seats: Vec<_> = seats.collect();
+        seats.sort_by_key(|seat| Reverse(seat.weight));
+        seats
+    }
+}
+
+impl Placer {
+    pub fn is_moving(&self) -> bool {
+        !self.moves.is_empty() || self.is_waiting
+    }
+
+    /// The changes that bring every running job closer to where it should be.
+    pub fn place(&mut self, scene: &PlacementInputs, weights: &Weights) -> Vec<Change> {
+        self.moves.review(scene);
+        self.is_waiting = false;
+        let running = scene.catalog.jobs.values().filter(|job| job.running);
+        let mut jobs: Vec<_> = running.map(|job| (job, scene.seats(job, weights))).collect();
+        let mut loads = BTreeMap::<_, Weight>::new();
+        for seat in jobs.iter().flat_map(|(_, seats)| seats) {
+            if let Some(worker) = seat.worker {
+                let bound_for = self.moves.target(seat.task).unwrap_or(worker);
+                loads.entry(bound_for).or_default().add(seat.parts, 1);
+            }
+        }
+        let total_weight = jobs.iter().flat_map(|(_, seats)| seats).map(|seat| seat.weight).sum();
+        for (job, seats) in &mut jobs {
+            let candidates = scene.candidates(job);
+            let mut near = Locality::new(scene.catalog, &candidates, total_weight);
+            near.fit_whole_tasks(seats);
+            let mut pool = WorkersByLoad::new(&candidates, &mut loads);
+            let starting = seats.iter().all(|it| !scene.catalog.assignments.contains_key(&it.task));
+            self.seat_orphans(scene, seats, &near, &mut pool);
+            self.moves.finish(scene, seats);
+            let is_halted = scene.is_failing(job, &candidates);
+            self.moves.start(scene, seats, &near, &mut pool, is_halted);
+            self.is_waiting |= seats.iter().any(|seat| seat.is_outdated);
+            if scene.calm || starting {
+                let wanted = job.plan.standbys as usize;
+                Self::choose_standbys(scene, seats, &near, &candidates, wanted);
+            }
+            seats.iter_mut().for_each(|seat| seat.warm_up(self.moves.target(seat.task)));
+        }
+        let seats = jobs.into_iter().flat_map(|(_, seats)| seats);
+        seats.filter_map(|seat| seat.into_change(scene.catalog)).collect()
+    }
+
+    fn seat_orphans(
+        &mut self,
+        scene: &PlacementInputs,
+        seats: &mut [TaskPlacement],
+        near: &Locality,
+        pool: &mut WorkersByLoad,
+    ) {
+        // Tasks that have a reason to be somewhere choose first.
+        for anywhere in [false, true] {
+            for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
+                self.moves.cancel(seat.task);
+                let standbys = seat.standbys.iter().copied().filter(|&it| pool.contains(it));
+                // The cause of a hang may be in its worker.
+                let is_culprit = scene.hung.get(&seat.task) == Some(&true);
+                let shunned = is_culprit.then(|| scene.catalog.assignments[&seat.task].worker);
+                let chosen = standbys
+                    .min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)))
+                    .or_else(|| shunned.and_then(|id| pool.lightest_first().find(|&it| it != id)))
+                    .or_else(|| near.best(seat, pool))
+                    .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
+                if let Some(worker) = chosen {
+                    pool.add(worker, seat.parts, 1);
+                    seat.give_to(worker);
+                }
+            }
+        }
+    }
+
+    fn choose_standbys(
+        scene: &PlacementInputs,
+        seats: &mut [TaskPlacement],
+        near: &Locality,
+        all: &[WorkerId],
+        wanted: usize,
+    ) {
+        let mut loads = BTreeMap::<_, Weight>::new();
+        for seat in &*seats {
+            seat.standbys.iter().for_each(|&it| loads.entry(it).or_default().add(seat.parts, 1));
+        }
+        let mut pool = WorkersByLoad::new(all, &mut loads);
+        let many_racks = all.iter().any(|&it| scene.rack(it) != scene.rack(all[0]));
+        // One worker's tasks are dealt in a row, so that its loss is shared among many.
+        seats.sort_by_key(|seat| seat.worker);
+        for seat in seats {
+            let Some(worker) = seat.worker.filter(|_| !seat.is_outdated) else { continue };
+            let apart = |it| it != worker && !(many_racks && scene.rack(it) == scene.rack(worker));
+            seat.standbys.retain(|&it| apart(it) && !scene.wants_out(it));
+            seat.standbys.truncate(wanted);
+            while seat.standbys.len() < wanted {
+                let free = |&it: &WorkerId| apart(it) && !seat.standbys.contains(&it);
+                let in_cell = near.followers.get(&seat.home).into_iter().flatten().copied();
+                let in_cell = in_cell.filter(|&it| pool.load(it) + seat.weight <= near.cap);
+                let Some(standby) = in_cell.chain(pool.lightest_first()).find(free) else { break };
+                pool.add(standby, seat.parts, 1);
+                seat.standbys.push(standby);
+            }
+        }
+    }
+}
+
+impl TaskPlacement {
+    pub fn give_to(&mut self, worker: WorkerId) {
+        self.standbys.retain(|&it| it != worker);
+        self.worker = Some(worker);
+        (self.moved, self.is_outdated) = (true, false);
+    }
+
+    /// Makes the task's next worker a standby. An outdated task has no other, or all would read
+    /// their state again at once, for the new code.
+    fn warm_up(&mut self, target: Option<WorkerId>) {
+        self.standbys.retain(|_| !self.is_outdated);
+        self.standbys.extend(target.filter(|it| !self.standbys.contains(it)));
+    }
+
+    fn into_change(self, catalog: &Catalog) -> Option<Change> {
+        let worker = self.worker?;
+        if self.moved {
+            return Some(Change::Assign(self.task, worker, self.standbys));
+        }
+        let changed = catalog.assignments.get(&self.task)?.standbys != self.standbys;
+        changed.then_some(Change::Standbys(self.task, self.standbys))
+    }
+}

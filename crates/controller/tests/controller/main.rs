@@ -1,0 +1,17 @@
+//! The controller's decisions, with no sockets and no real time.
+
+mod disconnected_workers;
+mod edits;
+mod hangs;
+mod large;
+mod policies;
+mod restores;
+mod rollouts;
+mod shards;
+mod size;
+mod tasks;
+mod ticks;
+mod users;
+mod weights;
+mod worker_session;
+mod world;

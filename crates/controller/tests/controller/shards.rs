@@ -1,0 +1,174 @@
+//! Where the controller keeps replicas as log nodes join, die, return and are drained.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagline_controller::{InitialNode, default_shards, genesis};
+use tagline_log::{NodeId, ShardId};
+use tagline_metadata::{Catalog, Edit, Node};
+
+use crate::world::{World, millis};
+
+fn replicas_per_node(catalog: &Catalog) -> Vec<usize> {
+    let holds = |id| catalog.shards.values().filter(|it| it.holders().any(|it| it == id)).count();
+    catalog.nodes.keys().copied().map(holds).collect()
+}
+
+/// Eleven shards of three replicas and one of five, on six nodes.
+fn assert_even(catalog: &Catalog) {
+    let mut counts = replicas_per_node(catalog);
+    counts.sort_unstable();
+    assert_eq!(counts, [6, 6, 6, 6, 7, 7]);
+}
+
+fn assert_on_three_racks(catalog: &Catalog) {
+    let usable = catalog.nodes.len() - catalog.draining.len();
+    for (&shard, place) in &catalog.shards {
+        let racks: BTreeSet<_> = place.replicas.iter().map(|id| &catalog.nodes[id].rack).collect();
+        let replicas = if shard == ShardId::CONTROL && usable >= 5 { 5 } else { 3 };
+        assert_eq!((racks.len(), place.holders().count()), (3, replicas));
+    }
+}
+
+#[test]
+fn a_new_cluster_is_even_and_stays_as_it_is() {
+    let mut world = World::new(0);
+    world.run(millis(60_000));
+    assert_on_three_racks(&world.catalog);
+    assert_even(&world.catalog);
+    assert_eq!(world.catalog.topology_version(), 1);
+}
+
+#[test]
+fn a_node_that_stays_dead_is_replaced_on_its_rack_and_used_again_when_it_returns() {
+    let mut world = World::new(0);
+    let node = world.live_nodes.remove(&NodeId(2)).unwrap();
+    world.run(millis(29_000));
+    assert_eq!(world.catalog.topology_version(), 1);
+    world.run(millis(15_000));
+    assert_on_three_racks(&world.catalog);
+    assert_eq!(replicas_per_node(&world.catalog), [7, 0, 6, 6, 12, 7]);
+
+    world.live_nodes.insert(NodeId(2), node);
+    world.run(millis(30_000));
+    assert_on_three_racks(&world.catalog);
+    assert_even(&world.catalog);
+    let mut leads = BTreeMap::new();
+    for place in world.catalog.shards.values().skip(1) {
+        *leads.entry(place.replicas[0]).or_insert(0) += 1;
+    }
+    assert!(leads.len() == 6 && leads.values().all(|&count| count <= 2), "{leads:?}");
+}
+
+/// The lost rack may return at any moment. If another dies just then, only that one is down.
+#[test]
+#[should_panic(expected = "one rack holds a majority of these shards")]
+fn known_issue_healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {
+    let mut world = World::new(0);
+    assert_on_three_racks(&world.catalog);
+    world.live_nodes.retain(|_, node| node.rack != "rack-0");
+    world.run(millis(60_000));
+
+    let Catalog { nodes, shards, .. } = &world.catalog;
+    assert!(shards.values().all(|place| place.leaving.is_empty()), "a move has not ended");
+    let exposed = shards.iter().filter(|(_, place)| {
+        let held_by = |rack| place.replicas.iter().filter(|&id| nodes[id].rack == rack).count();
+        ["rack-1", "rack-2"].into_iter().any(|rack| held_by(rack) > place.replicas.len() / 2)
+    });
+    let exposed = Vec::from_iter(exposed.map(|(shard, _)| shard.0));
+    assert!(exposed.is_empty(), "one rack holds a majority of these shards: {exposed:?}");
+}
+
+#[test]
+fn a_long_pause_of_the_controller_kills_no_node() {
+    let mut world = World::new(0);
+    world.now += millis(600_000);
+    world.run(millis(5000));
+    assert_eq!(world.catalog.topology_version(), 1);
+}
+
+#[test]
+fn a_shard_without_its_majority_is_left_for_its_replicas_to_return() {
+    let mut world = World::new(0);
+    let (shard, place) = world.catalog.shards.get_max().unwrap().clone();
+    world.live_nodes.retain(|id, _| !place.replicas[..2].contains(id));
+    world.run(millis(60_000));
+    assert_eq!(world.catalog.shards[&shard], place);
+}
+
+#[test]
+fn a_node_joins_only_under_an_id_and_an_address_of_its_own() {
+    let mut world = World::new(0);
+    assert!(world.edit(Edit::AddNode(NodeId(1), Node::at("host:7"))).is_err());
+    assert!(world.edit(Edit::AddNode(NodeId(7), Node::at("host:1"))).is_err());
+    assert!(world.edit(Edit::AddNode(NodeId(7), Node::at("host:7"))).is_ok());
+    assert!(world.edit(Edit::AddNode(NodeId(7), Node::at("host:7"))).is_ok());
+    assert_eq!(world.catalog.topology().nodes.len(), 7);
+}
+
+#[test]
+fn nodes_can_be_drained_until_each_shard_needs_all_that_are_left() {
+    let mut world = World::new(0);
+    (1..=3).for_each(|id| _ = world.edit(Edit::Drain(id, true)).unwrap());
+    assert!(world.edit(Edit::Drain(4, true)).is_err());
+    world.run(millis(60_000));
+    assert_on_three_racks(&world.catalog);
+    assert_eq!(replicas_per_node(&world.catalog), [0, 0, 0, 12, 12, 12]);
+
+    (1..=3).for_each(|id| _ = world.edit(Edit::Drain(id, false)).unwrap());
+    world.run(millis(60_000));
+    assert_even(&world.catalog);
+}
+
+#[test]
+fn the_control_shard_has_five_replicas_only_while_five_nodes_live() {
+    let mut world = World::new(0);
+    let holders = |world: &World| world.catalog.shards[&ShardId::CONTROL].holders().count();
+    let dead = [NodeId(2), NodeId(3)].map(|id| (id, world.live_nodes.remove(&id).unwrap()));
+    world.run(millis(60_000));
+    assert_eq!(holders(&world), 3);
+    world.live_nodes.extend(dead);
+    world.run(millis(60_000));
+    assert_eq!(holders(&world), 5);
+}
+
+#[test]
+fn the_control_shard_stays_at_three_where_five_would_put_a_majority_on_one_rack() {
+    let control = |racks: &str| {
+        let founder = |(id, rack)| format!("{id}=host:{id}@{rack}").parse().unwrap();
+        let founders = Vec::from_iter((1..).zip(racks.chars()).map(founder));
+        genesis(&founders, 4, 3).unwrap().shards[&ShardId::CONTROL].replicas.len()
+    };
+    assert_eq!(["aaabc", "aabbc", "aaaaa", "abcd"].map(control), [3, 5, 5, 3]);
+}
+
+#[test]
+fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_all_racks() {
+    for nodes in [48_u32, 100, 220, 1000] {
+        // Each rack's nodes are numbered in a row.
+        let rack = |id: u32| (id - 1) * 8 / nodes;
+        let founder = |id| format!("{id}=host:{id}@{}", rack(id)).parse().unwrap();
+        let founders: Vec<InitialNode> = (1..=nodes).map(founder).collect();
+        let topology = genesis(&founders, default_shards(founders.len()), 3).unwrap();
+        let (mut holders, mut leaders_on_rack) = (BTreeSet::new(), [0; 8]);
+        for place in topology.shards.values() {
+            let racks = BTreeSet::from_iter(place.replicas.iter().map(|node| rack(node.0)));
+            assert_eq!(racks.len(), place.replicas.len());
+            assert!(place.replicas.iter().all(|&node| holders.insert(node)), "{nodes} nodes");
+            leaders_on_rack[rack(place.replicas[0].0) as usize] += 1;
+        }
+        leaders_on_rack.sort_unstable();
+        assert!(
+            leaders_on_rack[7] - leaders_on_rack[0] <= 1 && holders.len() + 4 >= founders.len()
+        );
+    }
+}
+
+/// A node sends this edit at each start at which the topology does not list it.
+#[test]
+fn a_removed_node_that_is_switched_on_cannot_enrol_itself_again() {
+    let mut world = World::new(0);
+    let enrolment = || Edit::AddNode(NodeId(77), Node::at("host:77"));
+    world.edit(enrolment()).unwrap();
+    world.edit(Edit::Forget(77)).unwrap();
+    assert!(world.edit(enrolment()).is_err(), "the removed node is a member again");
+}

@@ -1,0 +1,100 @@
+//! A version of a kind of job, and the releases that parameters make of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::catch_unwind;
+
+use tagline_metadata::{CodeVersion, Release};
+use tagline_state::encoding::put;
+
+use super::job::Job;
+use crate::graph::Graph;
+use crate::plan::PlanError;
+
+/// Changing it would make every worker a stranger to every job.
+const FINGERPRINT_SEED: u64 = 0;
+
+/// A job's parameters, as given on the command line.
+pub type Params = BTreeMap<String, String>;
+
+/// A kind of job: a name, and a function that says what such a job does.
+///
+/// The function is run when the job is planned and again for every task, so it must build the
+/// same thing from the same parameters, and do nothing else.
+#[derive(Clone, Copy, Debug)]
+pub struct Definition {
+    kind: &'static str,
+    version: u32,
+    define: fn(&mut Job),
+}
+
+impl Definition {
+    /// Version 1 of the kind of job that is started by this name.
+    pub const fn new(kind: &'static str, define: fn(&mut Job)) -> Self {
+        Self { kind, version: 1, define }
+    }
+
+    /// The same with another number. Raise it whenever the job's behaviour changes, so that the
+    /// new code runs only once it is rolled out. A program may have several versions of one kind.
+    pub const fn version(self, version: u32) -> Self {
+        Self { version, ..self }
+    }
+
+    /// Its name.
+    pub fn kind(&self) -> &'static str {
+        self.kind
+    }
+
+    /// This version of a kind among `definitions`, or the newest if none is named.
+    pub fn find(definitions: &[Self], kind: &str, version: Option<u32>) -> Option<Self> {
+        let is_wanted = |it: &&Self| it.kind == kind && version.is_none_or(|v| v == it.version);
+        definitions.iter().filter(is_wanted).max_by_key(|it| it.version).copied()
+    }
+
+    /// What a worker that has it declares. The fingerprint is of the job with no parameters given,
+    /// and is zero if it cannot be built so.
+    pub fn code(&self) -> CodeVersion {
+        let fingerprint = |graph: Graph| {
+            let mut bytes = Vec::new();
+            put(&mut bytes, &(graph.shape(), first_outputs(&graph), &graph.fixed));
+            murmur2::murmur64a(&bytes, FINGERPRINT_SEED)
+        };
+        let fingerprint = catch_unwind(|| self.build(&Params::new()).map_or(0, fingerprint));
+        CodeVersion {
+            kind: self.kind.into(),
+            version: self.version,
+            fingerprint: fingerprint.unwrap_or(0),
+        }
+    }
+
+    /// What the cluster needs to know of it, to run it with these parameters.
+    pub fn release(&self, params: &Params) -> Result<Release, PlanError> {
+        let graph = self.build(params)?;
+        for (subject, stored) in graph.stored_types() {
+            (stored.check)().map_err(|reason| PlanError::Unstorable { subject, reason })?;
+        }
+        if let Some(part) = graph.anatomies().into_iter().find_map(|it| Some(it.0 + &it.2?)) {
+            return Err(PlanError::HiddenPart(part));
+        }
+        let (shape, params) = (graph.shape(), params.clone());
+        let first_outputs = first_outputs(&graph);
+        Ok(Release { code: self.code(), params, fixed: graph.fixed, shape, first_outputs })
+    }
+
+    /// The `changes`, and those `earlier` parameters that this version still has.
+    pub fn inherit(&self, earlier: &Params, changes: Vec<(String, String)>) -> Params {
+        let changes = Params::from_iter(changes);
+        let mut params = earlier.clone();
+        params.extend(changes.clone());
+        let job = Job::define(self.define, &params);
+        params.retain(|name, _| job.knows(name) || changes.contains_key(name));
+        params
+    }
+
+    pub fn build(&self, params: &Params) -> Result<Graph, PlanError> {
+        Job::define(self.define, params).into_graph()
+    }
+}
+
+fn first_outputs(graph: &Graph) -> BTreeSet<String> {
+    graph.written_by(0).map(String::from).collect()
+}

@@ -1,0 +1,122 @@
+//! Finding the JSON in a record's value, behind or inside what Kafka's usual serializers add to it.
+//!
+//! ```text
+//! value    = [0, schema id: u32], [byte order mark], (json | envelope)
+//! envelope = {"schema": anything, "payload": json}
+//! ```
+//!
+//! No JSON text starts with either prefix, so a bare value is never taken for a framed one.
+
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+
+use super::source::Message;
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+impl<'a> Message<'a> {
+    /// Its value, for a decoder of JSON: without a schema registry's five bytes or a byte order mark,
+    /// and only the `payload` if it is Kafka Connect's envelope. The JSON itself is not checked.
+    #[inline]
+    pub fn json(&self) -> Option<&'a [u8]> {
+        let whole = without_prefixes(self.value?);
+        Some(connect_payload(whole).unwrap_or(whole))
+    }
+}
+
+/// Deserializes [`Message::json`]. A type that describes the envelope itself is given all of it.
+pub(crate) fn from_json<T: DeserializeOwned>(message: &Message<'_>) -> Result<T, String> {
+    let whole = without_prefixes(message.value.ok_or("the value is null")?);
+    let event = match connect_payload(whole) {
+        Some(payload) => serde_json::from_slice(payload)
+            .or_else(|error| serde_json::from_slice(whole).map_err(|_| error)),
+        None => serde_json::from_slice(whole),
+    };
+    event.map_err(|error| error.to_string())
+}
+
+#[inline]
+fn without_prefixes(value: &[u8]) -> &[u8] {
+    let value = match value {
+        [0, _, _, _, _, rest @ ..] => rest,
+        _ => value,
+    };
+    value.strip_prefix(BYTE_ORDER_MARK).unwrap_or(value)
+}
+
+/// The start of the first name tells nearly every bare event from an envelope.
+#[inline]
+fn connect_payload(json: &[u8]) -> Option<&[u8]> {
+    match json.trim_ascii_start().strip_prefix(b"{")?.trim_ascii_start() {
+        [b'"', b's', b'c' | b'\\', ..] | [b'"', b'p', b'a' | b'\\', ..] | [b'"', b'\\', ..] => {
+            parse_envelope(json)
+        }
+        _ => None,
+    }
+}
+
+#[cold]
+fn parse_envelope(json: &[u8]) -> Option<&[u8]> {
+    let first_name = json.split(|&byte| byte == b'"').nth(1)?;
+    if !(matches!(first_name, b"schema" | b"payload") || first_name.contains(&b'\\')) {
+        return None;
+    }
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(json).ok()?;
+    let payload = *fields.get("payload")?;
+    (fields.len() == 2 && fields.contains_key("schema")).then(|| payload.get().as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+    use serde::Deserialize;
+    use serde_json::Value;
+
+    use super::*;
+
+    fn message(value: &[u8]) -> Message<'_> {
+        Message { key: None, value: Some(value), partition: 0, offset: 0, logged: 0 }
+    }
+
+    #[test]
+    fn an_object_is_unwrapped_just_if_its_only_fields_are_schema_and_payload() {
+        let names = ["schema", "payload", r"\u0073chema", r"p\u0061yload", r"sch\u0065ma", "page"];
+        let prefixes: [&[u8]; 4] =
+            [b"", b"\0\0\0{\"", b"\xef\xbb\xbf", b"\0\0\0\0\x07\xef\xbb\xbf"];
+        let (mut rng, mut envelopes) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..10_000 {
+            let space = ["", " ", "\r\n\t"].choose(&mut rng).unwrap();
+            let fields = Vec::from_iter((0..rng.random_range(0..4)).map(|_| {
+                let value = ["null", "7", r#"{"schema":1,"payload":2}"#].choose(&mut rng).unwrap();
+                format!("\"{}\":{space}{value}", names.choose(&mut rng).unwrap())
+            }));
+            let text = format!("{space}{{{space}{}}}{space}", fields.join(","));
+            let mut expected: Value = serde_json::from_str(&text).unwrap();
+            let object = expected.as_object().unwrap();
+            if object.len() == 2 && ["schema", "payload"].iter().all(|it| object.contains_key(*it))
+            {
+                (expected, envelopes) = (expected["payload"].take(), envelopes + 1);
+            }
+            let value = [prefixes.choose(&mut rng).unwrap(), text.as_bytes()].concat();
+            assert_eq!(from_json(&message(&value)), Ok(expected), "{text}");
+            let cut = rng.random_range(0..value.trim_ascii_end().len());
+            assert!(from_json::<Value>(&message(&value[..cut])).is_err(), "{text}");
+        }
+        assert!(envelopes > 1000, "{envelopes}");
+    }
+
+    #[test]
+    fn a_type_may_describe_the_envelope_itself() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Envelope {
+            payload: u8,
+        }
+        let message = message(br#"{"schema":null,"payload":7}"#);
+        assert_eq!(from_json(&message), Ok(Envelope { payload: 7 }));
+        assert_eq!(message.json(), Some(&b"7"[..]));
+    }
+}

@@ -1,0 +1,137 @@
+//! Where a job's definition starts: its parameters and its sources.
+
+use std::cell::RefCell;
+use std::fmt::Display;
+use std::rc::Rc;
+use std::str::FromStr;
+use std::time::Duration;
+
+use super::definition::Params;
+use super::sink::align_sinks;
+use super::source::{Reject, Source};
+use super::stream::Stream;
+use crate::graph::{Downstream, Graph};
+use crate::input_meter::InputMeter;
+use crate::plan::PlanError;
+use crate::watermark::{Watermark, millis};
+
+/// A job while it is being defined.
+///
+/// Every job has the parameter `marker-interval`. If it is set, tasks commit at that interval
+/// instead of as soon as they have output, which trades latency for fewer, larger markers.
+/// It also has `history`: how long its markers are kept beyond need, for
+/// [`inspect`](crate::inspect). Both are [adjustable](Job::adjustable).
+pub struct Job {
+    pub(super) graph: Rc<RefCell<Graph>>,
+    rejects: Downstream<Reject>,
+    params: Params,
+    /// The parameters that were asked for, with their values.
+    known: Vec<(String, String)>,
+    adjustable: Vec<String>,
+    error: Option<PlanError>,
+}
+
+impl Job {
+    /// Runs a job's function.
+    pub(super) fn define(define: fn(&mut Self), params: &Params) -> Self {
+        let mut job = Self {
+            graph: Rc::default(),
+            rejects: Downstream::new(),
+            params: params.clone(),
+            known: Vec::new(),
+            adjustable: vec!["marker-interval".into(), "history".into()],
+            error: None,
+        };
+        define(&mut job);
+        align_sinks(&job.graph);
+        let interval = job.duration("marker-interval", Duration::ZERO);
+        job.graph.borrow_mut().marker_interval = Some(interval).filter(|it| !it.is_zero());
+        job.graph.borrow_mut().history = job.duration("history", Duration::ZERO);
+        job
+    }
+
+    pub(super) fn knows(&self, parameter: &str) -> bool {
+        self.known.iter().any(|(name, _)| name == parameter)
+    }
+
+    pub(super) fn into_graph(mut self) -> Result<Graph, PlanError> {
+        if let Some(name) = self.params.keys().find(|name| !self.knows(name)).cloned() {
+            let known = self.known.into_iter().map(|(name, _)| name).collect();
+            return Err(PlanError::UnknownParameter { name, known });
+        }
+        self.known.retain(|(name, _)| !self.adjustable.contains(name));
+        let mut graph = self.graph.take();
+        graph.check_partitioners()?;
+        graph.choose_serial_shuffles();
+        graph.complete_groups();
+        if graph.mark_partly_followed_groups() {
+            graph.choose_serial_shuffles();
+            graph.complete_groups();
+        }
+        graph.separate_carriers();
+        graph.choose_row_stamps();
+        graph.order_sources();
+        graph.fixed = self.known.into_iter().collect();
+        self.error.map_or(Ok(graph), Err)
+    }
+
+    /// The value of `--param name=...`. If it does not parse, the job is refused.
+    ///
+    /// It is fixed for as long as the job keeps its state, unless it is [`Job::adjustable`].
+    pub fn param<T: FromStr<Err: Display> + Display>(&mut self, name: &str, default: T) -> T {
+        let value = match self.params.get(name).map(|text| (text, text.parse::<T>())) {
+            None => default,
+            Some((_, Ok(value))) => value,
+            Some((text, Err(error))) => {
+                let (name, value, reason) = (name.into(), text.clone(), error.to_string());
+                self.error.get_or_insert(PlanError::BadParameter { name, value, reason });
+                default
+            }
+        };
+        self.known.push((name.into(), value.to_string()));
+        value
+    }
+
+    /// Lets an upgrade change a parameter: what the job has stored means the same for any value.
+    pub fn adjustable(&mut self, name: &str) {
+        self.adjustable.push(name.into());
+    }
+
+    /// A parameter that is written like `250ms` or `10m`.
+    pub fn duration(&mut self, name: &str, default: Duration) -> Duration {
+        self.param(name, humantime::Duration::from(default)).into()
+    }
+
+    /// How long the job waits for events from producers that are behind the others. The default is an
+    /// hour, and an upgrade may change it.
+    ///
+    /// State that the watermark has passed is held for this long, by the log's own count of time, which
+    /// no producer can advance. With zero, the watermark alone lets it go.
+    pub fn grace(&mut self, grace: Duration) {
+        self.graph.borrow().grace.set(millis(grace));
+    }
+
+    /// The events of a stream. It is created when the job starts, if it does not exist.
+    pub fn read<T: 'static>(&mut self, source: Source<T>) -> Stream<T> {
+        let (clock, inlet) = (Watermark::behind(Vec::new()), self.graph.borrow().inlets.len());
+        let events =
+            Stream::new(self.graph.clone(), Watermark::behind(vec![clock.clone()]), vec![inlet]);
+        self.graph.borrow_mut().source_clocks.push(events.clock.clone());
+        let meter = Rc::new(InputMeter::new(self.graph.borrow().grace.clone()));
+        let inlet = source.into_inlet(clock, meter, events.outlet.clone(), self.rejects.clone());
+        self.graph.borrow_mut().inlets.push(inlet);
+        events
+    }
+
+    /// The records of all sources that could not be decoded. A job that does not take them stops
+    /// at such a record, and shows it in `tagline status`.
+    pub fn rejects(&mut self) -> Stream<Reject> {
+        let timeless = Stream::new(self.graph.clone(), Watermark::least(Vec::new()), Vec::new());
+        Stream { outlet: self.rejects.clone(), ..timeless }
+    }
+
+    /// Names the job's tasks: first those that read its sources, then those after each shuffle.
+    pub fn name_stages<const N: usize>(&mut self, names: [&str; N]) {
+        self.graph.borrow_mut().stage_names = names.map(String::from).into();
+    }
+}

@@ -1,0 +1,29 @@
+//! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
+
+mod aged_timers;
+mod chores;
+mod definition;
+mod evolution;
+mod framing;
+mod job;
+mod keyed;
+pub(crate) mod movable;
+mod process;
+pub(crate) mod sink;
+mod source;
+mod stream;
+mod timers;
+
+pub use aged_timers::{AgedTimers, Birth};
+pub use chores::Chores;
+pub use definition::{Definition, Params};
+pub use job::Job;
+pub use keyed::Keyed;
+pub use movable::Movable;
+pub(crate) use movable::Pass;
+pub use process::{Out, Process, State};
+pub use sink::Sink;
+pub(crate) use source::WatermarkCap;
+pub use source::{Decoded, Message, Reject, Source};
+pub use stream::{Either, Stream};
+pub use timers::{Side, Timers};

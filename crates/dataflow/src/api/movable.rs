@@ -1,0 +1,167 @@
+//! Moving a process's state to its keys' own partitions, when a running job begins to check its keys.
+//!
+//! Until then a key's events were handled wherever producers had put them, so several partitions may
+//! have state for one key. Only the process knows how to merge that. An entry is removed in the commit
+//! that sends it, so a task that takes over just goes through the keys again. The order of the steps
+//! across tasks is in `task/forwarding`.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tagline_state::encoding::spell;
+use tagline_state::schema::codec::Codec;
+use tagline_state::schema::stored_type::StoredType;
+use tagline_state::{Data, Key, Keys, ProgressCounter, Time};
+
+use super::keyed::Keyed;
+use super::process::{Out, Process, Running, State};
+use super::stream::Stream;
+use crate::graph::OperatorContext;
+use crate::shuffle::Receiver;
+use crate::shuffle::forward::{ItemHeader, ItemKind};
+
+/// A [`Process`] whose state can move between partitions. It is run by [`Keyed::process_movable`].
+///
+/// This lets a running job be upgraded from [`Keyed::already_partitioned`] to [`Keyed::partitioned_by`].
+/// Each partition gives up the entries of the keys that are not its own. No task takes input, and no timer
+/// fires, until all have arrived. Timers and chores are not copied: [`Movable::on_entry`] sets those that
+/// an entry needs, and the old ones find nothing when their time comes.
+pub trait Movable: Process {
+    /// A piece of state on its way. A key may have any number of them.
+    type Entry: Data;
+
+    /// Every key that has state. A key may come more than once.
+    fn keys(&self) -> Keys<Self::Key>;
+
+    /// Removes the next entry of a key that belongs elsewhere, until it has none.
+    fn take_entry(&mut self, key: &Self::Key) -> Option<Self::Entry>;
+
+    /// Removes what belongs to no key, so that every partition gets it, this one included.
+    fn take_entry_for_all(&mut self, _partition: u32) -> Option<Self::Entry> {
+        None
+    }
+
+    /// Merges an entry into what this partition has. Those from one partition keep their order.
+    /// `logged` is when the entry was sent, by the clock of [`Message::logged`](super::source::Message::logged).
+    fn on_entry(&mut self, entry: Self::Entry, logged: Time);
+
+    /// Is called for each key once all entries have arrived, so that those that have met can be acted on.
+    /// It may be called again for the same key.
+    fn on_moved(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+}
+
+/// One of the two passes over a process's keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pass {
+    Send,
+    Reconcile,
+}
+
+/// Goes on with a pass as far as the turn allows, and says whether it has come to the end.
+type Advance = Box<dyn FnMut(&mut OperatorContext, Pass) -> bool>;
+
+/// A movable process, as its task sees it.
+pub struct Mover {
+    pub advance: Advance,
+    pub receive: Receiver,
+    pub entry: StoredType,
+    pub(crate) codec: Codec,
+}
+
+impl<K: Key, T: Data> Keyed<K, T> {
+    /// As [`Keyed::process`], for a process whose state can move to its keys' own partitions.
+    pub fn process_movable<P>(self, make: impl FnOnce(&mut State<K>) -> P) -> Stream<P::Out>
+    where
+        P: Movable<Key = K, In = T>,
+    {
+        let (graph, clock) = (self.stream.graph.clone(), self.stream.clock.clone());
+        let is_in_first_stage = self.shuffle.is_none() && self.stream.stage == 0;
+        let (next, running) = self.start_process(|state| state.in_order(make));
+        let mut graph = graph.borrow_mut();
+        let Some(forward) = graph.forward_before(&clock).filter(|_| is_in_first_stage) else {
+            return next;
+        };
+        let (partitioner, route) = (forward.partitioner, forward.route.clone());
+        let kind = ItemKind::Entry(graph.movers.len());
+        let codec = Codec::default();
+        let mut walk = Walk { running: running.clone(), kind, codec: codec.clone(), pass: None };
+        let advance = Box::new(move |step: &mut OperatorContext, pass| {
+            let (partitions, mut text) = (route.get().expect("it was set").partitions, Vec::new());
+            walk.advance(step, pass, partitions, |key| {
+                spell(&mut text, key);
+                partitioner.partition(&text, partitions)
+            })
+        });
+        let decoder = codec.clone();
+        let receive = Box::new(move |step: Option<&mut OperatorContext>, input: &mut &[u8]| {
+            let entry = decoder.take_with_form(input)?;
+            if let Some(step) = step {
+                let logged = step.time;
+                running.borrow_mut().call(step, |process, _| process.on_entry(entry, logged));
+            }
+            Ok(())
+        });
+        graph.movers.push(Mover { advance, receive, entry: StoredType::of::<P::Entry>(), codec });
+        next
+    }
+}
+
+/// One lane's way through the keys of one process.
+struct Walk<P: Movable> {
+    running: Rc<RefCell<Running<P>>>,
+    kind: ItemKind,
+    codec: Codec,
+    /// The last pass that was begun, and the keys that it has not finished.
+    pass: Option<(Pass, std::iter::Peekable<Keys<P::Key>>)>,
+}
+
+impl<P: Movable> Walk<P> {
+    fn advance(
+        &mut self,
+        step: &mut OperatorContext,
+        pass: Pass,
+        partitions: u32,
+        mut partition_of: impl FnMut(&P::Key) -> u32,
+    ) -> bool {
+        let (mut running, here, kind) = (self.running.borrow_mut(), step.outbox.lane(), self.kind);
+        self.pass.take_if(|(begun, _)| *begun != pass);
+        let (_, keys) = self.pass.get_or_insert_with(|| {
+            if pass == Pass::Send
+                && here < partitions
+                && let Some(entry) =
+                    running.call(step, |process, _| process.take_entry_for_all(here))
+            {
+                (0..partitions)
+                    .for_each(|partition| send(step, partition, kind, &self.codec, &entry));
+            }
+            (pass, running.call(step, |process, _| process.keys()).peekable())
+        });
+        while let Some(key) = keys.peek() {
+            if !step.spend(1) {
+                return false;
+            }
+            ProgressCounter::beat();
+            if pass == Pass::Reconcile {
+                running.call(step, |process, out| process.on_moved(key, out));
+            } else if let Some(partition) = Some(partition_of(key)).filter(|&it| it != here)
+                && let Some(entry) = running.call(step, |process, _| process.take_entry(key))
+            {
+                send(step, partition, kind, &self.codec, &entry);
+                continue;
+            }
+            keys.next();
+        }
+        true
+    }
+}
+
+fn send<E: Data>(
+    step: &mut OperatorContext,
+    partition: u32,
+    kind: ItemKind,
+    codec: &Codec,
+    entry: &E,
+) {
+    let header = ItemHeader { partition, kind, logged: step.age.logged };
+    step.outbox.forward(header, |out| codec.put_with_form(out, entry));
+}

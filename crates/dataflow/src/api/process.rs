@@ -1,0 +1,502 @@
+//! Processes: a job's own logic, with state and timers.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tagline_state::{
+    BlockStore, Data, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
+    OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View,
+};
+
+use super::aged_timers::{AgedTimers, Birth, YoungTimers};
+use super::chores::Chores;
+use super::keyed::Keyed;
+use super::stream::Stream;
+use super::timers::{Side, Timers};
+use crate::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
+use crate::graph::{Downstream, Due, Graph, Operator, OperatorContext};
+use crate::watermark::{Watermark, millis};
+
+/// The fuel that dropping one block of expiring state takes.
+const BLOCK_FUEL: usize = 16;
+/// The fuel that one step of moving cold state out of memory takes.
+const COOLING_FUEL: usize = 64;
+/// The fuel that one chore takes.
+const CHORE_FUEL: usize = 128;
+
+/// Logic that runs for each event of a [`Keyed`] stream, and when its timers fire.
+///
+/// All that one call does, to state and as output, is committed together or not at all. Only what
+/// came from the [`State`] is saved: any other field is as new after a restart.
+///
+/// Before each event, every timer that the watermark has reached fires and every entry that it has
+/// passed expires. So that this depends only on the input, a process with timers or expiring state that
+/// is fed by several partitions takes their events in the order of those partitions' watermarks. An event
+/// then waits until every partition's watermark is above the one that its own had before it.
+pub trait Process: 'static {
+    /// What its events are grouped by.
+    type Key: Key;
+    /// The events that it takes.
+    type In;
+    /// The events that it makes.
+    type Out: 'static;
+
+    /// Handles one event.
+    fn on_event(&mut self, key: &Self::Key, event: Self::In, out: &mut Out<'_, Self::Out>);
+
+    /// Handles a timer. [`Out::time`] is the last millisecond before the one it was set for.
+    fn on_timer(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+
+    /// Does one of its [`Chores`].
+    fn on_chore(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+
+    /// Announces the keys that handling this event will use in maps and tables that are
+    /// [on demand](Expiring::on_demand), by calling their [`prefetch`](Expiring::prefetch).
+    ///
+    /// It is called, perhaps more than once, before each event while some entries are still only in the
+    /// log. The event is handled once those that it named are here. Using a key that was not announced
+    /// is safe but slow: the task starts again, and reads all of its state first.
+    fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
+}
+
+/// Takes the events that a [`Process`] makes.
+pub struct Out<'a, T> {
+    step: &'a mut OperatorContext,
+    outlet: &'a Downstream<T>,
+    input: &'a Watermark,
+    /// How far time has come for the timer that is being handled, if one is.
+    firing: Option<Time>,
+}
+
+impl<T> Out<'_, T> {
+    /// The event time of what is being handled.
+    pub fn time(&self) -> Time {
+        self.step.time
+    }
+
+    /// When what is being handled was logged, by the clock that [aged timers](AgedTimers) follow.
+    pub fn birth(&self) -> Birth {
+        Birth(self.step.birth())
+    }
+
+    /// The watermark of all the process's input, as of this very record or timer.
+    ///
+    /// Without timers or expiring state, events from several partitions do not wait for each other, so
+    /// it is then only as far as the task has heard from all of them.
+    pub fn watermark(&self) -> Time {
+        self.input.get().min(self.firing.unwrap_or(Time::MAX))
+    }
+
+    /// Makes an event with the time of what is being handled.
+    pub fn emit(&mut self, event: T) {
+        ProgressCounter::beat();
+        self.outlet.push(self.step, event);
+    }
+
+    /// Makes an event with a time and a [stamp](OperatorContext::stamp) of its own.
+    pub(crate) fn emit_stamped(&mut self, time: Time, stamp: Time, event: T) {
+        let origin = self.step.origin;
+        self.step.origin.iter_mut().for_each(|it| it.stamp = Some(stamp));
+        ProgressCounter::beat();
+        self.step.with_row_stamp(stamp, |step| self.outlet.push_at(step, time, event));
+        self.step.origin = origin;
+    }
+
+    /// Makes an event with a time of its own.
+    pub fn emit_at(&mut self, time: Time, event: T) {
+        ProgressCounter::beat();
+        self.outlet.push_at(self.step, time, event);
+    }
+}
+
+/// Gives a new [`Process`] its state. Each piece has a name, by which a later version of the job
+/// is checked against the state that it would inherit.
+pub struct State<K> {
+    graph: Rc<RefCell<Graph>>,
+    stage: usize,
+    clock: Watermark,
+    sides: Option<[Watermark; 2]>,
+    /// The clocks that its timers and expiry follow.
+    followed: Vec<Watermark>,
+    firing: Rc<Cell<Option<Time>>>,
+    timers: Vec<Timers<K>>,
+    young_timers: Vec<Rc<RefCell<YoungTimers<K>>>>,
+    chores: Vec<Chores<K>>,
+    arenas: Vec<Rc<RefCell<BlockStore>>>,
+    evictors: Vec<Evictor>,
+    floors: Vec<Rc<RefCell<Floor>>>,
+    pub(crate) moment: Rc<Cell<Moment>>,
+}
+
+impl<K: Key> State<K> {
+    /// A map whose entries stay until they are removed.
+    pub fn table<Q: Data, V: Data>(&mut self, name: &str) -> Table<Q, V> {
+        let mut table = Table::new();
+        let overflow = self.add_overflow(&mut table);
+        self.keep::<Q, V>("a table", name, table.store(), table.view());
+        self.keep_overflow(overflow);
+        table
+    }
+
+    /// A queue for each key, whose items stay until they are taken.
+    pub fn queues<Q: Data + Clone, V: Data>(&mut self, name: &str) -> Queues<Q, V> {
+        let mut queues = Queues::new();
+        let overflow = self.add_overflow(&mut queues.items);
+        self.keep::<Q, V>("queues", name, queues.items.store(), queues.view());
+        self.keep_overflow(overflow);
+        let overflow = self.add_overflow(&mut queues.spans);
+        let (name, spans) = (format!("{name} spans"), &queues.spans);
+        self.keep::<Q, ()>("queues", &name, spans.store(), spans.view());
+        self.keep_overflow(overflow);
+        queues
+    }
+
+    /// A compact map whose entries expire with the watermark of all the process's input. Each is held
+    /// for the job's [grace](super::job::Job::grace) after that has passed it, and after it was written.
+    pub fn expiring<Q: Data, V: Data>(&mut self, name: &str) -> Expiring<Q, V> {
+        let arena = self.keep_arena::<Q, V>(name, 0, ExpireBy::Watermark);
+        Expiring::new(arena, None, self.moment.clone())
+    }
+
+    /// The same for keys that must be taken only once, however late they come again. Its
+    /// [floor](Expiring::floor) rises only to the expiries of entries that it lets go, so that input
+    /// at or below it can be refused.
+    ///
+    /// An entry is held until the watermark has passed it, and for `lifetime` and the job's
+    /// [grace](super::job::Job::grace) after it was written.
+    pub fn expiring_once<Q: Data, V: Data>(
+        &mut self,
+        name: &str,
+        lifetime: Duration,
+    ) -> Expiring<Q, V> {
+        let arena = self.keep_arena::<Q, V>(name, millis(lifetime), ExpireBy::Floor);
+        let floor = Floor::new(arena.clone());
+        let (name, offers) = (format!("{name} floor"), &floor.offers);
+        self.keep::<OfferKey, Offer>("a floor", &name, offers.store(), offers.view());
+        self.floors.push(Rc::new(RefCell::new(floor)));
+        Expiring::new(arena, self.floors.last().cloned(), self.moment.clone())
+    }
+
+    /// A list for each key. Its items are held for `lifetime` and the grace, as well as until they expire.
+    pub(crate) fn expiring_lists<Q: Data + Clone, V: Data>(
+        &mut self,
+        name: &str,
+        lifetime: Time,
+    ) -> ExpiringLists<Q, V> {
+        let (queues, grace) = (self.queues(name), self.graph.borrow().grace.clone());
+        self.graph.borrow_mut().read_age(self.stage);
+        self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
+        ExpiringLists::new(queues, &grace, lifetime, &self.moment)
+    }
+
+    fn keep_arena<Q: Data, V: Data>(
+        &mut self,
+        name: &str,
+        lifetime: Time,
+        expire_by: ExpireBy,
+    ) -> Rc<RefCell<BlockStore>> {
+        let arena = Rc::new(RefCell::new(BlockStore::new()));
+        arena.borrow_mut().hold_for(self.graph.borrow().grace.clone(), lifetime, expire_by);
+        self.graph.borrow_mut().read_age(self.stage);
+        self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
+        self.followed.push(self.clock.clone());
+        self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
+        self.arenas.push(arena.clone());
+        arena
+    }
+
+    /// Timers that follow the watermark of all the process's input.
+    pub fn timers(&mut self, name: &str) -> Timers<K> {
+        self.timers_by(name, self.clock.clone())
+    }
+
+    /// Timers that follow the watermark of one side alone, if the input has two.
+    ///
+    /// What they find of the other side depends on the order of the records in the log. So if a shuffle comes
+    /// before them, every earlier stage has only one task, which keeps that order.
+    pub fn timers_on(&mut self, name: &str, side: Side) -> Timers<K> {
+        let clock = self.sides.as_ref().map_or(&self.clock, |sides| &sides[side as usize]);
+        if self.sides.is_some() {
+            clock.follow_alone();
+        }
+        self.timers_by(name, clock.clone())
+    }
+
+    /// Timers that wait for what `timers` wait for, and for the job's [grace](super::job::Job::grace) as well.
+    pub fn aged_timers(&mut self, name: &str, timers: Timers<K>) -> AgedTimers<K> {
+        self.graph.borrow_mut().read_age(self.stage);
+        let grace = self.graph.borrow().grace.clone();
+        let young = YoungTimers::new(self.queues(name), timers, grace, self.moment.clone());
+        let (periods, view) = (young.periods.clone(), TimeQueue::view(young.periods.clone()));
+        self.keep::<(), ()>("timers", &format!("{name} periods"), periods, view);
+        let (name, agenda) = (format!("{name} backdated"), young.backdated.clone());
+        self.keep::<(K, Time), ()>("timers", &name, agenda.clone(), TimeQueue::view(agenda));
+        let young = Rc::new(RefCell::new(young));
+        self.young_timers.push(young.clone());
+        AgedTimers(young)
+    }
+
+    /// The keys for which the process has put work off, so that no one call does too much.
+    pub fn chores(&mut self, name: &str) -> Chores<K> {
+        let agenda = Rc::new(RefCell::new(TimeQueue::new()));
+        self.keep::<K, ()>("chores", name, agenda.clone(), TimeQueue::view(agenda.clone()));
+        self.chores.push(Chores(agenda.clone()));
+        Chores(agenda)
+    }
+
+    /// Makes a process, and asks for its events in the order of the clocks that its state follows.
+    pub(super) fn in_order<P>(&mut self, make: impl FnOnce(&mut Self) -> P) -> P {
+        let process = make(self);
+        self.followed.iter().for_each(Watermark::demand_order);
+        process
+    }
+
+    fn timers_by(&mut self, name: &str, clock: Watermark) -> Timers<K> {
+        let agenda = Rc::new(RefCell::new(TimeQueue::new()));
+        self.followed.push(clock.clone());
+        self.keep::<K, ()>("timers", name, agenda.clone(), TimeQueue::view(agenda.clone()));
+        let firing = self.firing.clone();
+        let own = Timers { agenda: agenda.clone(), clock: clock.clone(), firing: firing.clone() };
+        self.timers.push(own);
+        Timers { agenda, clock, firing }
+    }
+
+    fn add_overflow<Q: Data, V: Data>(&mut self, table: &mut Table<Q, V>) -> SharedStore {
+        let arena = Rc::new(RefCell::new(BlockStore::new()));
+        self.evictors.push(table.overflow_to(arena.clone()));
+        self.arenas.push(arena.clone());
+        arena
+    }
+
+    /// Makes it part of the store that was kept last.
+    fn keep_overflow(&mut self, overflow: SharedStore) {
+        self.graph.borrow_mut().stores.last_mut().expect("one was kept").overflow = Some(overflow);
+    }
+
+    fn keep<Q: Data, V: Data>(&mut self, kind: &str, name: &str, store: SharedStore, view: View) {
+        self.graph.borrow_mut().keep::<Q, V>((self.stage, kind, name), store, view);
+    }
+}
+
+pub(super) struct Running<P: Process> {
+    process: P,
+    timers: Vec<Timers<P::Key>>,
+    young_timers: Vec<Rc<RefCell<YoungTimers<P::Key>>>>,
+    chores: Vec<Chores<P::Key>>,
+    arenas: Vec<Rc<RefCell<BlockStore>>>,
+    /// Whether no arena has anything that is only in the log. A running task's never get more of that.
+    is_all_here: bool,
+    is_after_shuffle: bool,
+    evictors: Vec<Evictor>,
+    floors: Vec<Rc<RefCell<Floor>>>,
+    moment: Rc<Cell<Moment>>,
+    /// The watermark and the age that the arenas were last given.
+    expired_to: Option<(Time, Time)>,
+    input: Watermark,
+    output: Watermark,
+    outlet: Downstream<P::Out>,
+    firing: Rc<Cell<Option<Time>>>,
+}
+
+impl<P: Process> Running<P> {
+    /// Handles an event, or defers it if its state is being fetched or another event waits.
+    #[inline]
+    fn push(this: &Rc<RefCell<Self>>, step: &mut OperatorContext, key: P::Key, event: P::In) {
+        let running = &mut *this.borrow_mut();
+        running.show_stores(step);
+        if running.is_ready_for(&key, &event) && !step.is_deferring() {
+            let Self { process, outlet, input, .. } = running;
+            return process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
+        }
+        let this = this.clone();
+        step.defer(Action::Call(Box::new(move |step| Self::push(&this, step, key, event))));
+    }
+
+    /// Tells its stores what is about to be handled.
+    #[inline]
+    fn show_stores(&self, step: &OperatorContext) {
+        self.moment.set(Moment { time: step.time, logged: step.age.logged, birth: step.birth() });
+    }
+
+    /// Calls the process for something other than an event. All of its state must be here.
+    pub fn call<R>(
+        &mut self,
+        step: &mut OperatorContext,
+        call: impl FnOnce(&mut P, &mut Out<'_, P::Out>) -> R,
+    ) -> R {
+        step.time = Time::MIN;
+        self.show_stores(step);
+        let Self { process, outlet, input, .. } = self;
+        call(process, &mut Out { step, outlet, input, firing: None })
+    }
+
+    /// Whether the event's state is here. What is not is asked for.
+    #[inline]
+    fn is_ready_for(&mut self, key: &P::Key, event: &P::In) -> bool {
+        self.is_all_here =
+            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
+        if self.is_all_here {
+            return true;
+        }
+        self.process.prefetch(key, event);
+        self.arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() == 0
+    }
+
+    /// The time of the first timer that is due, and which of the timers have it.
+    #[inline]
+    fn next_timer(&self) -> Option<(Time, usize)> {
+        let due = |it: &Timers<_>| it.agenda.borrow().due_by(it.clock.get());
+        self.timers.iter().enumerate().filter_map(|(at, it)| Some((due(it)?, at))).min()
+    }
+}
+
+impl<P: Process> Operator for Running<P> {
+    fn poll(&mut self, step: &mut OperatorContext) -> Option<Due> {
+        let next = self.next_timer().map(|(time, _)| time);
+        let due = Due::holding_back(next, &self.input, &self.output);
+        // Expiry follows the output, so that a timer still finds whatever had not expired by its time.
+        let (watermark, age) = (self.output.get(), step.age.settled);
+        if self.expired_to.replace((watermark, age)) != self.expired_to {
+            self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark, age));
+            self.floors.iter().for_each(|floor| floor.borrow_mut().advance());
+        }
+        let mut has_aged = false;
+        self.young_timers.iter().for_each(|young| has_aged |= young.borrow_mut().poll(age));
+        due.or(has_aged.then_some(Due { time: watermark, is_overdue: false }))
+    }
+
+    fn fire(&mut self, step: &mut OperatorContext) {
+        let Some((time, at)) = self.next_timer() else {
+            let has_aged = self.young_timers.iter().any(|young| young.borrow_mut().promote());
+            return assert!(has_aged, "a timer is due, or has come of age");
+        };
+        let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
+        // How far the watermark has run beyond the timer depends on when the task heard of it.
+        let firing = Some(time.max(self.output.get()));
+        self.firing.set(firing);
+        step.time = time.saturating_sub(1);
+        self.show_stores(step);
+        let (outlet, input) = (&self.outlet, &self.input);
+        let count = || self.timers.iter().map(|it| it.agenda.borrow().len()).sum::<usize>();
+        let before = count();
+        let has_stamp = self.is_after_shuffle && self.output.needs_row_stamps();
+        step.with_row_stamp(if has_stamp { self.output.get() } else { Time::MIN }, |step| {
+            self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
+        });
+        step.has_repeating_timers |= count() > before;
+        self.firing.set(None);
+    }
+
+    fn may_have_much_due(&self, _: &OperatorContext) -> bool {
+        self.timers.iter().any(|Timers { agenda, clock, .. }| {
+            let (agenda, ceiling) = (agenda.borrow(), clock.ceiling());
+            // The first limit is for the timers that deferred events will set.
+            ceiling.saturating_sub(clock.get()) > MAX_DEFERRED_SPAN_MS
+                || agenda.has_more_due_than(MAX_DEFERRED_DUE, ceiling)
+                || agenda.is_further_behind_than(MAX_DEFERRED_SPAN_MS, ceiling)
+        })
+    }
+
+    fn do_chore(&mut self, step: &mut OperatorContext) -> bool {
+        let first = self.chores.iter().find_map(|it| Some((it.next()?, it)));
+        let Some((time, chores)) = first.filter(|_| step.spend(CHORE_FUEL)) else { return false };
+        let (key, ()) = chores.0.borrow_mut().pop();
+        step.time = time;
+        self.show_stores(step);
+        let (outlet, input) = (&self.outlet, &self.input);
+        self.process.on_chore(&key, &mut Out { step, outlet, input, firing: None });
+        true
+    }
+
+    fn advance(&mut self, step: &mut OperatorContext) {
+        for arena in &self.arenas {
+            while arena.borrow_mut().drop_expired_block() && step.spend(BLOCK_FUEL) {}
+            while arena.borrow_mut().cool() && step.spend(COOLING_FUEL) {}
+        }
+        for evict in &mut self.evictors {
+            while evict() && step.spend(1) {}
+        }
+    }
+}
+
+impl<K: Key, T: Data> Keyed<K, T> {
+    /// Runs the [`Process`] that `make` returns. There is one for each partition, not each key.
+    pub fn process<P>(self, make: impl FnOnce(&mut State<K>) -> P) -> Stream<P::Out>
+    where
+        P: Process<Key = K, In = T>,
+    {
+        self.process_in_any_order(|state| state.in_order(make))
+    }
+
+    /// The same for a process that makes the same events in whatever order its own and its timers
+    /// come. Its events need not wait for the watermark.
+    pub(crate) fn process_in_any_order<P>(
+        self,
+        make: impl FnOnce(&mut State<K>) -> P,
+    ) -> Stream<P::Out>
+    where
+        P: Process<Key = K, In = T>,
+    {
+        self.start_process(make).0
+    }
+
+    pub(super) fn start_process<P>(
+        self,
+        make: impl FnOnce(&mut State<K>) -> P,
+    ) -> (Stream<P::Out>, Rc<RefCell<Running<P>>>)
+    where
+        P: Process<Key = K, In = T>,
+    {
+        let Self { stream, key_of, sides, .. } = self.gathered();
+        let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
+        let (followed, firing, timers, chores, arenas, evictors) = Default::default();
+        let clock = input.clone();
+        let mut state = State {
+            graph,
+            stage,
+            clock,
+            sides,
+            followed,
+            firing,
+            timers,
+            chores,
+            arenas,
+            evictors,
+            young_timers: Vec::new(),
+            floors: Vec::new(),
+            moment: Rc::default(),
+        };
+        let process = make(&mut state);
+        let State { graph, followed, firing, timers, chores, arenas, evictors, .. } = state;
+        followed.iter().for_each(|clock| graph.borrow_mut().read_time(clock, 1));
+        // Any process may ask for `Out::watermark`.
+        input.observe();
+
+        let output = Watermark::behind(vec![input.clone()]);
+        let next = Stream { clock: output.clone(), ..stream.sibling() };
+        let outlet = next.outlet.clone();
+        let running = Running {
+            process,
+            timers,
+            chores,
+            arenas,
+            is_all_here: false,
+            is_after_shuffle: stage > 0,
+            evictors,
+            young_timers: state.young_timers,
+            floors: state.floors,
+            moment: state.moment,
+            expired_to: None,
+            input,
+            output,
+            outlet,
+            firing,
+        };
+        let running = Rc::new(RefCell::new(running));
+        graph.borrow_mut().operators.push((stage, running.clone()));
+        let this = running.clone();
+        stream.outlet.attach(move |step, event| Running::push(&this, step, key_of(&event), event));
+        (next, running)
+    }
+}

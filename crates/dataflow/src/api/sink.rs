@@ -1,0 +1,112 @@
+//! Sinks: how events become the records of an output stream.
+
+use std::cell::RefCell;
+use std::fmt::Display;
+
+use serde::Serialize;
+use tagline_state::encoding::spell;
+
+use super::stream::Stream;
+use crate::graph::{Graph, InputGroup, Output};
+
+type Encoder<T> = Box<dyn FnMut(&T, &mut Vec<u8>)>;
+
+/// A stream to [write](Stream::write), and how.
+pub struct Sink<T> {
+    stream: String,
+    value: Encoder<T>,
+    key: Option<Encoder<T>>,
+}
+
+impl<T: 'static> Sink<T> {
+    /// A stream whose values `encode` writes into an empty buffer.
+    pub fn new(stream: &str, encode: impl FnMut(&T, &mut Vec<u8>) + 'static) -> Self {
+        Self { stream: stream.into(), value: Box::new(encode), key: None }
+    }
+
+    /// A stream of JSON values.
+    pub fn json(stream: &str) -> Self
+    where
+        T: Serialize,
+    {
+        Self::new(stream, |event, out| {
+            serde_json::to_writer(out, event).expect("the event can be written as JSON");
+        })
+    }
+
+    /// Gives each record the text of this as its key, instead of none.
+    pub fn keyed_by<K: Display>(self, key_of: impl Fn(&T) -> K + 'static) -> Self {
+        Self { key: Some(Box::new(move |event, out| spell(out, &key_of(event)))), ..self }
+    }
+}
+
+impl<T: 'static> Stream<T> {
+    /// Writes each event as a record, stamped with its event time. The stream is created when the
+    /// job starts, and only the job can write it.
+    ///
+    /// Writing never moves an event. Before any shuffle it goes to the partition with the number
+    /// of the one that it came from, modulo their number. After a shuffle by the record's key, it
+    /// goes where Kafka's Java client would have put that key.
+    pub fn write(self, mut sink: Sink<T>) {
+        let number = self.graph.borrow().outputs.len();
+        let output = Output { stage: self.stage, stream: sink.stream, shuffle: self.shuffle };
+        self.graph.borrow_mut().outputs.push(output);
+        let detour: ForwardedRecords = self.sibling();
+        let records = detour.outlet.clone();
+        self.graph.borrow_mut().detours.push(detour);
+        self.clock.mark_prompt();
+        for &inlet in &self.origins {
+            self.graph.borrow_mut().inlets[inlet].is_awaited = true;
+        }
+        let (mut key, mut value) = (Vec::new(), Vec::new());
+        self.outlet.attach_in_order(move |step, event| {
+            value.clear();
+            (sink.value)(&event, &mut value);
+            let has_key = sink.key.as_mut().map(|encode| encode(&event, &mut key)).is_some();
+            let key = has_key.then_some(&key[..]);
+            let partition = step.outbox.partition_for(key);
+            match records.is_attached() {
+                true => records.push(step, (partition, key.map(Vec::from), value.clone())),
+                false => step.outbox.write((number, partition), step.time, key, &value),
+            }
+        });
+    }
+}
+
+/// A sink's records, each a partition, a key and a value, in case a later stage has to write them.
+pub(crate) type ForwardedRecords = Stream<(u32, Option<Vec<u8>>, Vec<u8>)>;
+
+/// Keeps the order of an input's events that several sinks write to one stream. The last of their stages
+/// writes them all, and their shuffles form one group.
+pub(super) fn align_sinks(graph: &RefCell<Graph>) {
+    let detours = std::mem::take(&mut graph.borrow_mut().detours);
+    let streams = Vec::from_iter(graph.borrow().outputs.iter().map(|it| it.stream.clone()));
+    let mut stages = Vec::from_iter(detours.iter().map(|it| it.stage));
+    let sinks = || 0..streams.len();
+    let pairs = || sinks().flat_map(|one| sinks().map(move |other| (one, other)));
+    let pairs = || pairs().filter(|&(one, other)| streams[one] == streams[other]);
+    let share_an_input = |one: usize, other: usize| {
+        detours[one].origins.iter().any(|inlet| detours[other].origins.contains(inlet))
+    };
+    while let Some((one, other)) =
+        pairs().find(|&(one, other)| stages[one] < stages[other] && share_an_input(one, other))
+    {
+        stages[one] = stages[other];
+    }
+    for (number, (detour, stage)) in detours.into_iter().zip(stages).enumerate() {
+        if detour.stage < stage {
+            let records = detour.relayed_to(stage, InputGroup::Ordered, |_, record| record.0);
+            records.clock.mark_prompt();
+            let output = &mut graph.borrow_mut().outputs[number];
+            (output.stage, output.shuffle) = (stage, records.shuffle);
+            records.outlet.attach_in_order(move |step, (partition, key, value)| {
+                step.outbox.write((number, partition), step.time, key.as_deref(), &value);
+            });
+        }
+    }
+    let mut graph = graph.borrow_mut();
+    for (one, other) in pairs() {
+        let [one, other] = [one, other].map(|it| graph.outputs[it].shuffle);
+        graph.unite(one, other);
+    }
+}

@@ -1,0 +1,110 @@
+//! Fitting a program's build of a job to the job's history, so that tasks can be made from it.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tagline_metadata::Job;
+use tagline_state::schema::codec::{Codec, Translator};
+use tagline_state::schema::conversion::{DeclaredConversion, MissingFunction};
+use tagline_state::schema::facts::{escaped, values_of};
+use tagline_state::{SharedStore, dropped_store};
+
+use super::SchemaHistory;
+use super::history::Place;
+use crate::api::Definition;
+use crate::graph::{Graph, NamedStore};
+use crate::task::TaskError;
+
+/// What the tasks of one release need of the history. It is worked out once for all on a thread.
+#[derive(Default)]
+pub struct Binding {
+    /// The places that the job started with, and those that upgrades have added. None if it has no history.
+    places: Option<[Vec<Place>; 2]>,
+    /// By the subject of each type that has changed.
+    translators: BTreeMap<String, Rc<Translator>>,
+}
+
+impl Binding {
+    pub fn of(job: &Job, definition: &Definition) -> Result<Self, TaskError> {
+        let Some(history) = SchemaHistory::of(job)? else { return Ok(Self::default()) };
+        Self::new(&history, &definition.build(&job.plan.release.params)?)
+            .map_err(TaskError::Reshaped)
+    }
+
+    /// Fails if the job lacks a function that its old values need.
+    pub(super) fn new(history: &SchemaHistory, graph: &Graph) -> Result<Self, String> {
+        let conversions = DeclaredConversion::resolve(&graph.conversions)?;
+        let on_trial = history.trial.as_ref().map(|_| history.version);
+        let mut translators = BTreeMap::new();
+        for (subject, changes) in &history.changes {
+            let explain = |MissingFunction(from, to)| {
+                format!(
+                    "an old {subject} may still need the function from {from} to {to}; keep it, with \
+                     its types stored as they were"
+                )
+            };
+            let translator = Translator::new(changes, on_trial, &conversions).map_err(explain)?;
+            translators.insert(subject.clone(), Rc::new(translator));
+        }
+        let (first, added) = history.places.split_at(history.first_places);
+        Ok(Self { places: Some([first.into(), added.into()]), translators })
+    }
+
+    /// Tells a new graph's stores and shuffles the earlier forms of their types.
+    pub fn apply(&self, graph: &Graph) {
+        for state in &graph.stores {
+            if let Some(translator) = self.translators.get(&values_of(&escaped(&state.name))) {
+                for store in state.parts() {
+                    store.borrow().codec().expect("a job's stores have codecs").bind(translator);
+                }
+            }
+        }
+        for (subject, codec) in event_codecs(graph) {
+            self.translators.get(&subject).inspect(|translator| codec.bind(translator));
+        }
+    }
+
+    /// The stores of a task's lanes as its changelog numbers them: those that the job started with, and
+    /// those that upgrades have added. Each lane is given by its stage, and its states.
+    pub fn stores(&self, lanes: &[(usize, &[NamedStore])]) -> [Vec<SharedStore>; 2] {
+        let Some([first_places, added_places]) = &self.places else {
+            let states = lanes.iter().flat_map(|&(_, states)| states);
+            return [states.flat_map(NamedStore::parts).cloned().collect(), Vec::new()];
+        };
+        let mut unplaced =
+            Vec::from_iter(lanes.iter().map(|&(stage, it)| (stage, Vec::from_iter(it))));
+        let (mut first, mut added) = (Vec::new(), Vec::new());
+        for (stage, states) in &mut unplaced {
+            first_places.iter().for_each(|place| first.extend(fill(place, *stage, states)));
+        }
+        // Place by place, so that a further one changes no earlier one's numbers.
+        for place in added_places {
+            unplaced
+                .iter_mut()
+                .for_each(|(stage, states)| added.extend(fill(place, *stage, states)));
+        }
+        assert!(unplaced.iter().all(|(_, states)| states.is_empty()), "each state has a place");
+        [first, added]
+    }
+}
+
+/// What a lane of this stage has in a place. That state is taken from `states`.
+fn fill(place: &Place, stage: usize, states: &mut Vec<&NamedStore>) -> Vec<SharedStore> {
+    if place.stage != stage {
+        return Vec::new();
+    }
+    let stores: Vec<_> = match states.iter().position(|it| Some(escaped(&it.name)) == place.name) {
+        Some(at) => states.remove(at).parts().cloned().collect(),
+        None => (0..place.stores).map(|_| dropped_store()).collect(),
+    };
+    assert_eq!(stores.len(), place.stores, "a kind of state always has the same stores");
+    stores
+}
+
+/// The subject and the codec of each type that is shuffled or forwarded.
+pub(super) fn event_codecs(graph: &Graph) -> impl Iterator<Item = (String, &Codec)> {
+    let shuffles = graph.shuffles.iter().enumerate();
+    shuffles
+        .map(|(number, it)| (format!("shuffle {number} event"), &it.codec))
+        .chain(graph.forwarding_codecs())
+}

@@ -1,0 +1,18 @@
+//! What a job stores, and how that may change from one release to the next.
+//!
+//! A release describes its states and shuffled events in its [shape](tagline_metadata::Release::shape).
+//! Each upgrade that changes them gives the job's state a new version, and the job's [`SchemaHistory`] in
+//! the catalog says how each version's values become the next one's. A task turns that into a [`Codec`]
+//! for each state and shuffle. Nothing is converted ahead of need, so an upgrade costs a takeover no more
+//! than any other move of a task, and a job that has never changed has no history at all.
+
+mod binding;
+mod history;
+mod rollout;
+mod succession;
+
+pub(crate) use binding::Binding;
+
+use history::SchemaHistory;
+
+pub use rollout::Rollout;

@@ -1,0 +1,117 @@
+//! What to ask of the controller, to upgrade a job, to roll it back, or to end that possibility.
+
+use tagline_metadata::{Edit, Evolution, Job, Rejection, Release};
+use tagline_state::schema::conversion::DeclaredConversion;
+
+use super::succession::evolve;
+use super::{Binding, SchemaHistory};
+use crate::api::{Definition, Params};
+use crate::plan::PlanError;
+
+/// A refusal gives at most this many reasons.
+const MAX_REASONS: usize = 4;
+
+/// A change of a job's release that has been found to fit its state. Nothing has happened yet.
+#[derive(Clone, Debug)]
+pub struct Rollout {
+    /// What the controller must be asked.
+    pub edit: Edit,
+    /// What it changes about what is stored, in words.
+    pub changes: Vec<String>,
+}
+
+impl Rollout {
+    /// Has the job go on with this code and these parameters.
+    pub fn upgrade(job: &Job, definition: &Definition, params: &Params) -> Result<Self, PlanError> {
+        let (release, graph) = (definition.release(params)?, definition.build(params)?);
+        let (name, now) = (&job.plan.name, &job.plan.release);
+        let mut history = SchemaHistory::of(job).map_err(misfit)?;
+        let check_functions = |history: &_| Binding::new(history, &graph).map(drop).map_err(misfit);
+        DeclaredConversion::resolve(&graph.conversions).map_err(misfit)?;
+        if release.shape == now.shape {
+            job.check_upgrade(&release).map_err(misfit)?;
+            history.iter().try_for_each(check_functions)?;
+            let edit =
+                Edit::UpgradeJob { name: name.clone(), from: (job.id, job.revision), release };
+            return Ok(Self { edit, changes: Vec::new() });
+        } else if let Some(mut history) = history.take_if(|it| it.trial.is_some()) {
+            let rollout = Self::undo(job, release, &mut history)?;
+            return check_functions(&history).map(|()| rollout);
+        }
+        let (history, changes) = evolve(history, [now, &release], &graph).map_err(summarize)?;
+        check_functions(&history)?;
+        let step = if history.trial.is_some() { Evolution::OnTrial } else { Evolution::Final };
+        Ok(Self { edit: edit(job, release, &history, step), changes })
+    }
+
+    /// Has the job go on with the release that it had before. That takes none of its code.
+    pub fn rollback(job: &Job) -> Result<Self, PlanError> {
+        let name = &job.plan.name;
+        let reason = match job.revision {
+            1 => format!("{name} was never upgraded"),
+            _ => format!("the last upgrade of {name} is final, and cannot be undone"),
+        };
+        let previous = job.previous.clone().ok_or(PlanError::Unfit(reason))?;
+        match SchemaHistory::of(job).map_err(misfit)? {
+            Some(mut history) if previous.shape != job.plan.release.shape => {
+                Self::undo(job, previous, &mut history)
+            }
+            _ => {
+                let edit = Edit::RollBackJob { name: name.clone(), from: (job.id, job.revision) };
+                Ok(Self { edit, changes: Vec::new() })
+            }
+        }
+    }
+
+    /// Has the job stop writing what only a rollback would need. Gives none if it writes nothing such.
+    pub fn finalize(job: &Job) -> Result<Option<Self>, PlanError> {
+        Ok(SchemaHistory::of(job).map_err(misfit)?.and_then(|mut history| {
+            let changes = history.trial.take()?.differences;
+            let release = job.plan.release.clone();
+            Some(Self { edit: edit(job, release, &history, Evolution::Final), changes })
+        }))
+    }
+
+    /// Whether the job's state gets another version, and if so on what terms.
+    pub fn evolution(&self) -> Option<Evolution> {
+        match self.edit {
+            Edit::EvolveJob { step, .. } => Some(step),
+            _ => None,
+        }
+    }
+
+    /// Takes back the upgrade that is on trial. Until that is finalized, no other may change what is stored.
+    fn undo(job: &Job, release: Release, history: &mut SchemaHistory) -> Result<Self, PlanError> {
+        let trial = history.roll_back().filter(|trial| trial.is_undone_by(&release));
+        let trial = trial.ok_or_else(|| {
+            misfit(format!(
+                "it changes what is stored, and so did an upgrade that can still be rolled back; \
+                 first run `tagline job finalize {}`, or roll that back",
+                job.plan.name
+            ))
+        })?;
+        if job.previous.as_ref() != Some(&release) {
+            let now = Release { shape: release.shape.clone(), ..job.plan.release.clone() };
+            now.check_successor(&release).map_err(misfit)?;
+        }
+        let changes = trial.differences.iter().map(|it| format!("undone: {it}")).collect();
+        Ok(Self { edit: edit(job, release, history, Evolution::Rollback), changes })
+    }
+}
+
+fn edit(job: &Job, release: Release, history: &SchemaHistory, step: Evolution) -> Edit {
+    let (name, from) = (job.plan.name.clone(), (job.id, job.revision));
+    Edit::EvolveJob { name, from, release, schema_history: history.to_bytes(), step }
+}
+
+fn misfit(reason: impl ToString) -> PlanError {
+    PlanError::Unfit(Rejection::Misfit(reason.to_string()).to_string())
+}
+
+fn summarize(mut reasons: Vec<String>) -> PlanError {
+    if reasons.len() > MAX_REASONS {
+        let rest = reasons.split_off(MAX_REASONS).len();
+        reasons.push(format!("and {rest} more"));
+    }
+    misfit(reasons.join("\n  "))
+}

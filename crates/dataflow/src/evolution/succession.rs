@@ -1,0 +1,228 @@
+//! The rules for what a new release may change.
+//!
+//! An upgrade that only adds and converts is *on trial*: it can be rolled back until it is finalized. One
+//! that discards or moves anything is final at once.
+
+use tagline_metadata::Release;
+use tagline_state::schema::change::Comparison;
+use tagline_state::schema::conversion::{Conversion, DeclaredConversion};
+use tagline_state::schema::facts::{DeclaredState, below, escaped, states, values_of};
+use tagline_state::schema::shape::Shape;
+
+use super::SchemaHistory;
+use super::binding::event_codecs;
+use super::history::{Place, Trial};
+use crate::graph::Graph;
+
+/// How the operators that have several states name them after the name that the job gave.
+const NAME_PREFIX: &str = "pieces of ";
+const NAME_SUFFIXES: [&str; 7] =
+    [" spans", " floor", " left", " right", " expiries", " panes", " ends"];
+
+/// A history on its way to a new release.
+struct Successor<'a> {
+    old: &'a Release,
+    new: &'a Release,
+    graph: &'a Graph,
+    conversions: Vec<Conversion>,
+    history: SchemaHistory,
+    differences: Vec<String>,
+    refusals: Vec<String>,
+    is_final: bool,
+}
+
+/// The history for the release `new`, which built `graph`, and what changes in words. Or else all the
+/// reasons against that.
+pub(super) fn evolve(
+    history: Option<SchemaHistory>,
+    [old, new]: [&Release; 2],
+    graph: &Graph,
+) -> Result<(SchemaHistory, Vec<String>), Vec<String>> {
+    let conversions = DeclaredConversion::resolve(&graph.conversions).map_err(|it| vec![it])?;
+    let mut history = history.unwrap_or_else(|| first_history(old, graph));
+    let places_before = history.places.len();
+    history.version += 1;
+    let (differences, refusals) = Default::default();
+    let mut successor =
+        Successor { old, new, graph, conversions, history, differences, refusals, is_final: false };
+    successor.compare_states();
+    event_codecs(graph).for_each(|(subject, _)| successor.compare_type(&subject));
+    successor.compare_the_rest();
+    let Successor { mut history, differences, refusals, is_final, .. } = successor;
+    history.trial = (!is_final).then(|| Trial {
+        code_version_before: old.code.version,
+        shape_before: old.shape.clone(),
+        places_before,
+        differences: differences.clone(),
+    });
+    if refusals.is_empty() { Ok((history, differences)) } else { Err(refusals) }
+}
+
+/// The history of a job whose state is still as its first release had it.
+fn first_history(release: &Release, graph: &Graph) -> SchemaHistory {
+    let all = states(&release.shape);
+    let places = Vec::from_iter(all.iter().map(|state| place_for(state, &all, graph)));
+    let (first_places, changes) = (places.len(), Default::default());
+    SchemaHistory { version: 0, places, first_places, changes, trial: None }
+}
+
+fn place_for(state: &DeclaredState<'_>, all: &[DeclaredState<'_>], graph: &Graph) -> Place {
+    let in_stage = graph.stores.iter().filter(|it| it.stage == state.stage);
+    let earlier_namesakes = all
+        .iter()
+        .take_while(|it| *it != state)
+        .filter(|it| (it.name, it.stage) == (state.name, state.stage));
+    let built =
+        in_stage.filter(|it| escaped(&it.name) == state.name).nth(earlier_namesakes.count());
+    let stores = built.map_or_else(|| stores_of_dropped(state, all), |it| it.parts().count());
+    Place { name: Some(state.name.into()), stage: state.stage, stores }
+}
+
+/// Tables and queues have a second store for their overflow, but for the two tables that a window keeps.
+fn stores_of_dropped(state: &DeclaredState<'_>, all: &[DeclaredState<'_>]) -> usize {
+    let window = state.name.strip_suffix(" stamps of late events");
+    let window = window.or(state.name.strip_prefix(NAME_PREFIX));
+    let is_of_window = all.iter().any(|it| Some(it.name) == window && it.kind.starts_with("panes"));
+    1 + usize::from(state.kind == "queues" || state.kind == "a table" && !is_of_window)
+}
+
+impl Successor<'_> {
+    fn compare_states(&mut self) {
+        let (old, new) = (states(&self.old.shape), states(&self.new.shape));
+        let mut names = Vec::new();
+        for DeclaredState { name, .. } in old.iter().chain(&new) {
+            if names.contains(name) {
+                continue;
+            }
+            names.push(*name);
+            // States that share a name are told apart only by their order, so they come and go together.
+            let [was, would_be] = [&old, &new].map(|all| {
+                let named = all.iter().filter(|state| state.name == *name);
+                Vec::from_iter(named.map(|it| format!("{} in stage {}", it.kind, it.stage)))
+                    .join(" and ")
+            });
+            if was.is_empty() {
+                let added = new.iter().filter(|state| state.name == *name);
+                self.history.places.extend(added.map(|state| place_for(state, &new, self.graph)));
+                self.differences.push(format!("state \"{name}\" is added"));
+            } else if would_be.is_empty() {
+                self.drop_state(name);
+            } else {
+                self.carry_over(name, &was, &would_be);
+            }
+        }
+    }
+
+    fn carry_over(&mut self, name: &str, was: &str, would_be: &str) {
+        let subject = format!("state \"{name}\" key");
+        let [old_key, new_key] =
+            [self.old, self.new].map(|it| Shape::of_subject(&it.shape, &subject));
+        let change = if was != would_be {
+            format!("state \"{name}\" was {was} and would be {would_be}")
+        } else if old_key != new_key {
+            first_difference(&subject, &old_key, &new_key)
+        } else {
+            return self.compare_type(&values_of(name));
+        };
+        self.refusals.push(format!(
+            "{change}; keep it as it was, or drop the state with Job::drop_state and start an empty \
+             one under another name"
+        ));
+    }
+
+    /// A state must be dropped by name, or renaming one would empty it without a word.
+    fn drop_state(&mut self, name: &str) {
+        let mut names = std::iter::successors(Some(name), |longer| {
+            let shorter = NAME_SUFFIXES.iter().find_map(|suffix| longer.strip_suffix(suffix));
+            shorter.or(longer.strip_prefix(NAME_PREFIX))
+        });
+        if !names.any(|name| self.graph.dropped_states.iter().any(|it| escaped(it) == name)) {
+            self.refusals.push(format!(
+                "state \"{name}\" would be gone; keep its name, or say job.drop_state(\"{name}\")"
+            ));
+        }
+        for place in &mut self.history.places {
+            place.name.take_if(|its_name| its_name == name);
+        }
+        self.history.changes.remove(&values_of(name));
+        self.differences.push(format!("state \"{name}\" is dropped"));
+        self.is_final = true;
+    }
+
+    fn compare_type(&mut self, subject: &str) {
+        let [old, new] = [self.old, self.new].map(|it| Shape::of_subject(&it.shape, subject));
+        if old == new || !self.old.shape.contains_key(subject) {
+            return;
+        }
+        let stored = self.graph.stored_types().find(|(its_subject, _)| its_subject == subject);
+        let (_, stored) = stored.expect("the release was made from the graph");
+        let default_at = |path: &str| {
+            let samples = (stored.samples_without)(path);
+            samples.iter().find_map(|sample| new.find(path, sample)).map(Vec::from)
+        };
+        let mut comparison = Comparison {
+            subject,
+            conversions: &self.conversions,
+            default_at: &default_at,
+            dropped_fields: &self.graph.dropped_fields,
+            aliased: &(stored.findings)().aliased,
+            differences: Vec::new(),
+        };
+        match comparison.compare("", &old, &new) {
+            Ok(change) => {
+                self.is_final |= change.drops_a_field();
+                let changes = self.history.changes.entry(subject.into()).or_default();
+                changes.push((self.history.version, change));
+            }
+            Err(refusal) => self.refusals.push(refusal),
+        }
+        self.differences.extend(comparison.differences);
+    }
+
+    /// Inputs, outputs, shuffles, windows and fixed parameters must stay as they are.
+    fn compare_the_rest(&mut self) {
+        let (was, would_be) = (&self.old.shape, &self.new.shape);
+        let begins_forwarding =
+            !was.contains_key(Release::FORWARDING) && would_be.contains_key(Release::FORWARDING);
+        let may_differ = |subject: &str| {
+            let is_in_both = was.contains_key(subject) && would_be.contains_key(subject);
+            subject.starts_with("state \"")
+                || event_codecs(self.graph)
+                    .any(|(it, _)| was.contains_key(&it) && below(subject, &it).is_some())
+                || !is_in_both
+                    && (subject.starts_with("window \"") || subject.starts_with("join \""))
+                || begins_forwarding
+                    && subject.starts_with(Release::FORWARDING)
+                    && subject != Release::IMMOVABLE_STATE
+        };
+        let [mut old, mut new] = [self.old.clone(), self.new.clone()];
+        for shape in [&mut old.shape, &mut new.shape] {
+            shape.retain(|subject, _| !may_differ(subject));
+        }
+        for (subject, fact) in old.shape.iter_mut().filter(|(it, _)| it.starts_with("input ")) {
+            if let Some(at) = fact.find(", and paced with ")
+                && new.shape.get(subject) != Some(fact)
+            {
+                fact.truncate(at);
+                self.differences.push(format!("{subject} is no longer paced"));
+                self.is_final = true;
+            }
+        }
+        if begins_forwarding {
+            self.differences.push("misplaced events and state go to their keys' partitions".into());
+            self.is_final = true;
+        }
+        self.refusals.extend(old.check_successor(&new).err());
+    }
+}
+
+/// Says where two shapes first differ, and how.
+fn first_difference(subject: &str, old: &Shape, new: &Shape) -> String {
+    if let (Shape::Parts(_, old_parts), Shape::Parts(_, new_parts)) = (old, new)
+        && old.to_string() == new.to_string()
+        && let Some(((step, old), (_, new))) = old_parts.iter().zip(new_parts).find(|(a, b)| a != b)
+    {
+        return first_difference(&format!("{subject}{step}"), old, new);
+    }
+    format!("{subject} was {old} and would be {new}")
+}

@@ -1,0 +1,396 @@
+//! What a job's definition builds: inlets, operators, stores, and the shuffles between stages.
+//!
+//! A *stage* is everything that lies the same number of shuffles from the sources. Every task
+//! builds the whole graph, for each of its partitions, and runs only its own stage of it. So a
+//! job's closures need not be `Send` or `Clone`, and operators own their state outright.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tagline_metadata::Priority;
+use tagline_state::schema::conversion::DeclaredConversion;
+use tagline_state::schema::probe::Schema;
+use tagline_state::schema::stored_type::StoredType;
+use tagline_state::schema::unreached_parts::Findings;
+use tagline_state::{Age, Data, Grace, SharedStore, Time, View};
+
+use crate::api::movable::Mover;
+use crate::api::sink::ForwardedRecords;
+use crate::api::{Message, Params, WatermarkCap};
+use crate::blocked_events::BlockedEvent;
+use crate::input_meter::InputMeter;
+use crate::shuffle::Shuffle;
+use crate::shuffle::forward::Forward;
+use crate::task::{InlineWatermarkSender, Origin, Outbox};
+use crate::watermark::Watermark;
+
+/// What operators share while a task runs them.
+pub struct OperatorContext {
+    /// The event time of whatever is being pushed.
+    pub time: Time,
+    /// The record that it came from.
+    pub origin: Option<Origin>,
+    /// The [stamp](OperatorContext::stamp) of what comes from a window or a timer, or else `Time::MIN`.
+    pub row_stamp: Time,
+    /// The task's age clock, as of whatever is being pushed.
+    pub age: Age,
+    /// The worker's monotonic time. It may affect only when things happen.
+    pub now: Duration,
+    /// How much more work fits in this turn, in units of about one event.
+    pub fuel: usize,
+    /// When an operator that left work undone wants to go on.
+    pub wake: Option<Duration>,
+    /// The lane that is being run.
+    pub lane: usize,
+    /// An event that waits for its state, and all that is to happen after it. Their input counts as
+    /// read, so the task must not commit until there is none.
+    pub deferred: VecDeque<BlockedEvent>,
+    /// Whether a timer has set another since the task last went on with what is deferred.
+    pub has_repeating_timers: bool,
+    /// How long this task puts off what all of its stage would otherwise send at once.
+    pub stagger: Duration,
+    /// How many lanes the task's stage has in all of its tasks. Lanes that send serial shuffles count as one.
+    pub stage_lanes: usize,
+    pub serial_announcers: Vec<InlineWatermarkSender>,
+    pub outbox: Outbox,
+}
+
+impl OperatorContext {
+    /// The watermark that the event's own partition had before it. After a shuffle, `clock` is behind
+    /// that by as much as the slowest sender happens to be.
+    #[inline]
+    pub fn stamp(&self, clock: &Watermark) -> Time {
+        clock.get().max(self.origin.and_then(|origin| origin.stamp).unwrap_or(self.row_stamp))
+    }
+
+    /// The age by which the event was logged. [`Age::logged`] never goes back, so it is far later than
+    /// this once a task that is ahead has forwarded anything.
+    #[inline]
+    pub fn birth(&self) -> Time {
+        self.origin.and_then(|origin| origin.birth).unwrap_or(self.age.logged)
+    }
+
+    /// Takes fuel for one piece of work. If the turn is over, asks for another instead.
+    pub fn spend(&mut self, fuel: usize) -> bool {
+        let may = self.fuel > 0 && !self.outbox.is_full();
+        match may {
+            true => self.fuel = self.fuel.saturating_sub(fuel),
+            false => self.wake_at(self.now),
+        }
+        may
+    }
+
+    pub fn wake_at(&mut self, at: Duration) {
+        self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
+    }
+}
+
+type Consumer<T> = Box<dyn FnMut(&mut OperatorContext, T)>;
+
+/// Where an operator's events go. Its consumer is attached later; without one they are dropped.
+pub(crate) struct Downstream<T>(Rc<RefCell<Option<Consumer<T>>>>);
+
+impl<T> Downstream<T> {
+    pub fn new() -> Self {
+        Self(Rc::default())
+    }
+
+    pub fn attach(&self, consumer: impl FnMut(&mut OperatorContext, T) + 'static) {
+        *self.0.borrow_mut() = Some(Box::new(consumer));
+    }
+
+    pub fn is_attached(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    /// Pushes an event that has `time`, and everything that follows from it.
+    #[inline]
+    pub fn push_at(&self, step: &mut OperatorContext, time: Time, event: T) {
+        if let Some(consumer) = &mut *self.0.borrow_mut() {
+            let before = std::mem::replace(&mut step.time, time);
+            consumer(step, event);
+            step.time = before;
+        }
+    }
+
+    #[inline]
+    pub fn push(&self, step: &mut OperatorContext, event: T) {
+        self.push_at(step, step.time, event);
+    }
+}
+
+impl<T> Clone for Downstream<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+/// Something that acts when event time passes.
+pub trait Operator {
+    /// Raises its own watermark as far as what it has done allows, and says what its input's watermark
+    /// has made due next. All of that is done before the lane takes another event.
+    fn poll(&mut self, step: &mut OperatorContext) -> Option<Due>;
+
+    /// Does the one thing that [`Operator::poll`] has just named.
+    fn fire(&mut self, _step: &mut OperatorContext) {}
+
+    /// Whether too much may fall due in the work that is [deferred](OperatorContext::deferred) to put it all in one
+    /// commit. The answer affects only when things happen.
+    fn may_have_much_due(&self, _: &OperatorContext) -> bool {
+        false
+    }
+
+    /// Does one of its [chores](crate::api::Chores), if it has any and the turn allows. Says whether it did.
+    fn do_chore(&mut self, _step: &mut OperatorContext) -> bool {
+        false
+    }
+
+    /// At the end of a turn, does what no event has to wait for, as far as [`OperatorContext::spend`] allows.
+    fn advance(&mut self, step: &mut OperatorContext);
+}
+
+/// A timer or a window that the watermark has reached.
+#[derive(Clone, Copy)]
+pub struct Due {
+    pub time: Time,
+    /// Whether it was set for a time that its operator's own watermark had passed. No commit may come
+    /// before it, since a successor works out that watermark from what is still due.
+    pub is_overdue: bool,
+}
+
+impl Due {
+    /// Raises `output` to `input`, or to just before what is due.
+    #[inline]
+    pub fn holding_back(time: Option<Time>, input: &Watermark, output: &Watermark) -> Option<Self> {
+        output.raise(input.get().min(time.map_or(Time::MAX, |time| time.saturating_sub(1))));
+        time.map(|time| Self { time, is_overdue: time <= output.get() })
+    }
+}
+
+/// A task reads all its inputs of one feed together, so they keep the log's order among them.
+/// Earlier feeds are served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum InputGroup {
+    /// In the total order.
+    Ordered,
+    /// Each shard's records as they come.
+    Ahead,
+    /// Like `Ahead`, for what other tasks of the first stage [forward](crate::api::Keyed::partitioned_by).
+    Forwarded,
+    /// Like `Ahead`, for partial aggregates, which must not delay anything else.
+    Bulk,
+}
+
+/// A stream that the job reads.
+pub struct SourceNode {
+    pub stream: String,
+    pub meter: Rc<InputMeter>,
+    pub feed: InputGroup,
+    /// The feed that the job asked for: see `Graph::order_sources`.
+    pub asked_feed: InputGroup,
+    pub clock: Watermark,
+    /// What `clock` would show, if a leap of the clocks did not hold it back.
+    pub uncapped: Watermark,
+    /// Whether its records wait after a leap of the clocks, until that is believed or taken back.
+    pub has_probation: bool,
+    pub push: Intake,
+    pub peek: Peek,
+    /// What the job said with [`Source::priority`](crate::api::Source::priority).
+    pub stated_priority: Option<Priority>,
+    /// Whether its events can reach a sink without passing through a window.
+    pub is_awaited: bool,
+}
+
+impl SourceNode {
+    /// The watermark that it has yet to catch up with, if any.
+    pub fn held_back_from(&self) -> Option<Time> {
+        Some(self.uncapped.get()).filter(|&uncapped| uncapped > self.clock.get())
+    }
+
+    pub fn priority(&self) -> Priority {
+        let derived = if self.is_awaited { Priority::Urgent } else { Priority::Bulk };
+        self.stated_priority.unwrap_or(derived)
+    }
+}
+
+/// Decodes one record, and pushes it on.
+pub(crate) type Intake = Box<dyn FnMut(&mut OperatorContext, &Message<'_>, WatermarkCap)>;
+
+/// Decodes one record only for the watermark that it brings. A record that would be rejected has none.
+pub(crate) type Peek = Box<dyn Fn(&Message<'_>, WatermarkCap) -> Option<Time>>;
+
+/// A stream that a stage writes. There is one for each sink.
+pub struct Output {
+    pub stage: usize,
+    pub stream: String,
+    /// One of the shuffles that brought its events to the stage.
+    pub shuffle: Option<usize>,
+}
+
+/// One piece of a stage's state.
+pub struct NamedStore {
+    pub stage: usize,
+    pub name: String,
+    pub store: SharedStore,
+    /// Where a table keeps all but its newest entries.
+    pub overflow: Option<SharedStore>,
+    pub view: View,
+}
+
+impl NamedStore {
+    pub fn parts(&self) -> impl Iterator<Item = &SharedStore> {
+        [&self.store].into_iter().chain(&self.overflow)
+    }
+}
+
+type OptionalStore = Box<dyn FnOnce(&mut Graph)>;
+
+#[derive(Default)]
+pub struct Graph {
+    pub inlets: Vec<SourceNode>,
+    /// Each inlet's watermark as operators see it, which is behind the inlet's own while events are
+    /// [deferred](OperatorContext::deferred).
+    pub source_clocks: Vec<Watermark>,
+    pub shuffles: Vec<Shuffle>,
+    pub forwards: Vec<Forward>,
+    pub movers: Vec<Mover>,
+    /// How many operators rely on forwarding to bring each key's events together, movable or not.
+    pub(crate) keyed_by_forwarding: usize,
+    /// The stages that have only one task, since events pass through them between two shuffles, or since they
+    /// send a serial one.
+    pub narrow_stages: BTreeSet<usize>,
+    pub outputs: Vec<Output>,
+    /// One for each output, until the job's function has returned.
+    pub(crate) detours: Vec<ForwardedRecords>,
+    /// Each with its stage, upstream first.
+    pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
+    pub stores: Vec<NamedStore>,
+    /// Each may add a store once the job's function has returned.
+    pub(crate) optional_stores: Vec<OptionalStore>,
+    /// The clock of each place where two streams meet.
+    pub(crate) merges: Vec<Watermark>,
+    /// The clock of each window and join that asks for [stamps](OperatorContext::stamp).
+    pub(crate) stamp_readers: Vec<Watermark>,
+    /// The clock of each window, set of timers or other step that acts on event time.
+    pub(crate) time_readers: Vec<Watermark>,
+    /// Sets of inlets whose partitions are joined one to one.
+    pub aligned: Vec<Vec<usize>>,
+    pub stage_names: Vec<String>,
+    /// `None` to mark whenever there is output.
+    pub marker_interval: Option<Duration>,
+    /// How long changelogs are kept after a takeover has stopped needing them.
+    pub history: Duration,
+    pub grace: Grace,
+    /// Age is sent through shuffles as far as this stage.
+    pub last_aged_stage: usize,
+    /// Whether anything in any stage waits for age.
+    pub reads_age: bool,
+    /// For each state that is held for the grace: its stage, and for how much longer it is held.
+    pub lifetimes: Vec<(usize, Time)>,
+    /// The values of the parameters that are not adjustable.
+    pub fixed: Params,
+    /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
+    pub constants: Vec<(String, String)>,
+    /// What the job has said about the state that it inherits.
+    pub conversions: Vec<DeclaredConversion>,
+    pub dropped_states: Vec<String>,
+    pub dropped_fields: Vec<String>,
+    /// The types of the stores' keys and values, each under its subject.
+    types: Vec<(String, StoredType)>,
+}
+
+impl Graph {
+    /// Adds a store of this `kind`, with keys `K` and values `V`.
+    pub fn keep<K: Data, V: Data>(
+        &mut self,
+        (stage, kind, name): (usize, &str, &str),
+        store: SharedStore,
+        view: View,
+    ) {
+        let number = 1 + self.stores.iter().filter(|it| it.stage == stage).count();
+        let subject = format!("state {name:?}");
+        self.types.push((format!("{subject} key"), StoredType::of::<K>()));
+        self.types.push((format!("{subject} value"), StoredType::of::<V>()));
+        self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
+        self.stores.push(NamedStore { stage, name: name.into(), store, overflow: None, view });
+    }
+
+    /// Notes that something in this stage waits for age.
+    pub fn read_age(&mut self, stage: usize) {
+        self.reads_age = true;
+        self.last_aged_stage = self.last_aged_stage.max(stage);
+    }
+
+    /// The streams that a stage writes.
+    pub fn written_by(&self, stage: usize) -> impl Iterator<Item = &str> {
+        self.outputs.iter().filter(move |it| it.stage == stage).map(|it| it.stream.as_str())
+    }
+
+    pub fn stages(&self) -> usize {
+        self.shuffles.iter().map(|shuffle| shuffle.to + 1).max().unwrap_or(1)
+    }
+
+    /// The types of all state and shuffled events, each under its subject.
+    pub fn stored_types(&self) -> impl Iterator<Item = (String, StoredType)> {
+        let shuffles = self.shuffles.iter().enumerate();
+        let events = shuffles.map(|(number, it)| (format!("shuffle {number} event"), it.event));
+        self.types.iter().cloned().chain(events).chain(self.forwarded_types())
+    }
+
+    /// How each of those is stored, and the path of a part of it for which that is not known.
+    pub fn anatomies(&self) -> Vec<(String, Schema, Option<String>)> {
+        let all = Vec::from_iter(self.stored_types().map(|(_, it)| (it.findings)()));
+        let complete = |((subject, _), findings): (_, &Findings)| {
+            let (anatomy, unknown) = findings.complete(&all);
+            (subject, anatomy, unknown.map(String::from))
+        };
+        self.stored_types().zip(&all).map(complete).collect()
+    }
+
+    /// What must stay the same for a job's cursors and state to keep their meaning.
+    pub fn shape(&self) -> BTreeMap<String, String> {
+        let mut facts = self.constants.clone();
+        for SourceNode { stream, asked_feed: feed, .. } in &self.inlets {
+            facts.push((format!("input {stream}"), format!("read {feed:?}")));
+        }
+        for (number, it) in self.shuffles.iter().enumerate() {
+            let Shuffle { from, to, feed, .. } = it;
+            let time = if it.received.grain().is_some() { "with" } else { "without" };
+            let mut fact = format!("from stage {from} to {to}, read {feed:?}, {time} watermarks");
+            if it.received.needs_order() {
+                fact += ", in their order";
+            }
+            if it.received.needs_stamps() {
+                fact += ", with each event's own";
+            }
+            if it.is_serial {
+                fact += ", and every rise of them in line";
+            }
+            if it.apart_after.is_some() {
+                fact += ", apart from those that other shuffles feed";
+            }
+            if it.group != number {
+                fact += &format!(", together with shuffle {}", it.group);
+            }
+            facts.push((format!("shuffle {number}"), fact));
+        }
+        facts.extend(self.forwarding_facts());
+        for stage in &self.narrow_stages {
+            facts.push((format!("stage {stage}"), "run by one task".into()));
+        }
+        for Output { stage, stream, .. } in self.outputs.iter().filter(|it| it.stage > 0) {
+            facts.push((format!("output {stream}"), format!("written by stage {stage}")));
+        }
+        for (subject, anatomy, _) in self.anatomies() {
+            facts.extend(anatomy.into_iter().map(|(path, fact)| (subject.clone() + &path, fact)));
+        }
+        // Two stores may share a name, and two sinks a stream.
+        let mut shape = BTreeMap::<_, String>::new();
+        for (subject, fact) in facts {
+            shape.entry(subject).and_modify(|it| *it += &format!(", and {fact}")).or_insert(fact);
+        }
+        shape
+    }
+}

@@ -1,0 +1,106 @@
+//! What a source counts in one partition, for `status` and the metrics. No result depends on it.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use tagline_metadata::{Incident, Incidents, InputReport, KeyPlacement, PartitionWatermark};
+use tagline_state::{Grace, Time};
+
+use crate::api::Message;
+use crate::graph::SourceNode;
+
+/// A warning quotes no more of a decoder's error than this.
+const MAX_DETAIL_BYTES: usize = 200;
+/// A watermark beyond this comes from a heartbeat of `Time::MAX`, or stands for a partition that
+/// the stream does not have.
+const ENDED: Time = Time::MAX / 2;
+
+pub struct InputMeter {
+    events: Cell<u64>,
+    earliest_event: Cell<Time>,
+    rejects: RefCell<Counter<String>>,
+    grace: Grace,
+    /// Each with how long after its time it was logged.
+    late_events: RefCell<Counter<Time>>,
+}
+
+/// Records with one kind of fault, and what is known of the last.
+#[derive(Default)]
+struct Counter<T> {
+    count: u64,
+    read_at: Duration,
+    offset: u64,
+    detail: T,
+}
+
+impl InputMeter {
+    pub fn new(grace: Grace) -> Self {
+        Self {
+            events: Cell::new(0),
+            earliest_event: Cell::new(Time::MAX),
+            rejects: RefCell::default(),
+            grace,
+            late_events: RefCell::default(),
+        }
+    }
+
+    #[inline]
+    pub fn note_event(&self, now: Duration, message: &Message<'_>, time: Time) {
+        self.events.set(self.events.get() + 1);
+        self.earliest_event.set(self.earliest_event.get().min(time));
+        let delay = message.logged.saturating_sub(time);
+        if delay > self.grace.get() {
+            self.late_events.borrow_mut().note(now, message, delay);
+        }
+    }
+
+    pub fn note_reject(&self, now: Duration, message: &Message<'_>, error: &str) {
+        let error = &error[..error.floor_char_boundary(MAX_DETAIL_BYTES)];
+        self.rejects.borrow_mut().note(now, message, error.into());
+    }
+}
+
+impl<T> Counter<T> {
+    fn note(&mut self, now: Duration, message: &Message<'_>, detail: T) {
+        *self = Self { count: self.count + 1, read_at: now, offset: message.offset, detail };
+    }
+
+    fn report(&self, now: Duration, partition: u32, describe: fn(&T) -> String) -> Incidents {
+        let last = (self.count > 0).then(|| Incident {
+            ago_ms: now.saturating_sub(self.read_at).as_millis() as u64,
+            partition,
+            offset: self.offset,
+            detail: describe(&self.detail),
+        });
+        Incidents { count: self.count, last }
+    }
+}
+
+impl SourceNode {
+    /// What it has seen in the lane of this `partition`.
+    pub fn report(&self, now: Duration, partition: u32, placement: KeyPlacement) -> InputReport {
+        let (meter, watermark) = (&self.meter, self.clock.get());
+        let watermark_ms = (watermark > Time::MIN).then_some(watermark);
+        let own = (watermark < ENDED).then_some(PartitionWatermark { watermark_ms, partition });
+        InputReport {
+            stream: self.stream.clone(),
+            events: meter.events.get(),
+            earliest_event_ms: (meter.events.get() > 0).then(|| meter.earliest_event.get()),
+            rejects: meter.rejects.borrow().report(now, partition, String::clone),
+            placement,
+            // A late event does no harm where nothing goes by event time.
+            late_events: match self.clock.is_awaited() {
+                true => meter.late_events.borrow().report(now, partition, describe_delay),
+                false => Incidents::default(),
+            },
+            is_awaited: self.clock.is_awaited(),
+            slowest: own,
+            fastest: own,
+        }
+    }
+}
+
+fn describe_delay(delay_ms: &Time) -> String {
+    let delay = humantime::format_duration(Duration::from_secs(delay_ms.unsigned_abs() / 1000));
+    format!("it was logged {delay} after it happened")
+}

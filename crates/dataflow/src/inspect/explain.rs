@@ -1,0 +1,172 @@
+//! Where an output came from. It shares its position with the marker that committed it, so the
+//! marker is the slice with that stamp in a changelog.
+
+use serde::Serialize;
+use tagline_log::{Client, Failure, Position, Seek, ShardId, SliceMeta, Tag};
+use tagline_metadata::{Catalog, Job, Stream};
+
+use super::{InspectError, as_text, replay};
+use crate::plan::PlannedJob;
+use crate::task::{OffsetReader, TaskError};
+
+/// The marker that committed an output.
+#[derive(Clone, Debug, Serialize)]
+pub struct Explanation {
+    /// Its position, which is also the output's.
+    #[serde(serialize_with = "as_text")]
+    pub position: Position,
+    /// When it was logged, in milliseconds since the Unix epoch.
+    pub logged_ms: u64,
+    /// The job.
+    pub job: String,
+    /// The task.
+    pub task: String,
+    /// The instance of that task.
+    pub instance: u64,
+    /// The first offset that it wrote in the output's partition, and the one after its last.
+    pub output: [u64; 2],
+    /// What the task read between its commit before and this one.
+    pub inputs: Vec<InputRange>,
+    /// False if the task's earlier markers are trimmed so close that inputs may be missing.
+    pub complete: bool,
+}
+
+/// Consecutive records of one input.
+#[derive(Clone, Debug, Serialize)]
+pub struct InputRange {
+    /// A stream's name, or for a shuffle, its number and the stage that sends it.
+    pub input: String,
+    /// The stream's partition, if it is one.
+    pub partition: Option<u32>,
+    /// The shard that stores them. A shuffle has offsets of its own on each.
+    pub shard: ShardId,
+    /// The first offset, unless the marker that knew it has been trimmed, or this is the task's first
+    /// reading of a partition whose beginning has been.
+    pub from: Option<u64>,
+    /// The offset after the last.
+    pub to: u64,
+}
+
+/// Finds the marker that committed a record of a job's output.
+pub async fn explain(
+    client: &Client,
+    catalog: &Catalog,
+    stream: &str,
+    partition: u32,
+    offset: u64,
+) -> Result<Explanation, InspectError> {
+    let unknown = InspectError::Unknown;
+    let found = catalog.stream(stream).ok_or(unknown(format!("there is no stream {stream}")))?;
+    let tag = found.tag(partition);
+    let tag = tag.ok_or(unknown(format!("{stream} has no partition {partition}")))?;
+    let job = found.owner.and_then(|job| catalog.jobs.get(&job));
+    let job = job.ok_or(unknown(format!("no job writes {stream}, so it has no markers")))?;
+    let mark = client.seek(tag.anchor(), tag, Seek::Offset(offset)).await?;
+    let mark = mark.filter(|mark| mark.offset <= offset).ok_or(unknown(format!(
+        "{stream} partition {partition} has no offset {offset}; \
+         `tagline stream describe {stream}` shows what is kept"
+    )))?;
+    let mut homes = client.trace(&[tag]).await?.into_iter().flatten();
+    let home = homes.find(|(_, info)| info.last.is_some_and(|it| it.end_offset() > offset));
+    let position = Position { stamp: mark.stamp, shard: home.ok_or(Failure::Unknown)?.0 };
+
+    let wiring = PlannedJob::new(job.clone())?;
+    let writers = writers(&wiring, found, partition);
+    let name = |index: u32| job.plan.tasks[index as usize].name.clone();
+    for &index in &writers {
+        let changelog = wiring.changelog(index);
+        let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
+        if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
+            let explanation = retrace(client, &wiring, index, mark, position).await;
+            let mut explanation =
+                explanation.ok_or(InspectError::NotRetained { position, task: name(index) })?;
+            doubt_beginnings(client, job, &mut explanation.inputs).await?;
+            return Ok(explanation);
+        }
+    }
+    let task = Vec::from_iter(writers.into_iter().map(name)).join(" or ");
+    Err(InspectError::NotRetained { position, task })
+}
+
+/// A task begins at the oldest record that is retained, and no marker says which that was. So it is
+/// known to have begun at zero only while nothing has been deleted.
+async fn doubt_beginnings(
+    client: &Client,
+    job: &Job,
+    inputs: &mut [InputRange],
+) -> Result<(), Failure> {
+    for input in inputs.iter_mut().filter(|it| it.from == Some(0)) {
+        let Some(tag) = input.partition.and_then(|it| job.tag(&input.input, it)) else { continue };
+        let first = client.seek(tag.anchor(), tag, Seek::Offset(0)).await?;
+        input.from = first.filter(|mark| mark.bytes_before == 0).map(|mark| mark.offset);
+    }
+    Ok(())
+}
+
+/// The tasks that may write a partition. If an input is wider than the stream, several may.
+fn writers(wiring: &PlannedJob, stream: &Stream, partition: u32) -> Vec<u32> {
+    let leads_there = |own: &u32| own % stream.partitions() == partition;
+    let stages = wiring.layout.stages.iter().zip(&wiring.layout.outline.stages);
+    let writing = stages.filter(|(_, outline)| outline.writes.contains(&stream.name));
+    let tasks = writing.flat_map(|(stage, _)| {
+        let owners = (0..stage.tasks).filter(|&it| stage.partitions_of(it).iter().any(leads_there));
+        owners.map(|task| stage.first_task + task)
+    });
+    tasks.collect()
+}
+
+/// Gives nothing if the marker's commit is not retained, or not all of it.
+async fn retrace(
+    client: &Client,
+    wiring: &PlannedJob,
+    index: u32,
+    mark: SliceMeta,
+    position: Position,
+) -> Option<Explanation> {
+    let changelog = wiring.changelog(index);
+    let begin = || Ok((OffsetReader::new(changelog), None));
+    let follow = replay(client, changelog, mark.stamp, begin, |(trail, marker), slice| {
+        match slice.mark.stamp == mark.stamp {
+            true => *marker = Some(slice.clone()),
+            false => trail.pass(slice)?,
+        }
+        Ok::<_, TaskError>(())
+    });
+    let (trail, marker) = follow.await.ok()?;
+    let (instance, stride) = trail.finish(&marker?).ok()?;
+    let range = |((tag, shard), from, to)| {
+        let (input, partition) = name_input(wiring, tag);
+        InputRange { input, partition, shard, from, to }
+    };
+    Some(Explanation {
+        position,
+        logged_ms: mark.logged_ms,
+        job: wiring.job.plan.name.clone(),
+        task: wiring.job.plan.tasks[index as usize].name.clone(),
+        instance,
+        output: [mark.offset, mark.end_offset()],
+        inputs: stride.moves.into_iter().map(range).collect(),
+        complete: stride.is_whole,
+    })
+}
+
+fn name_input(wiring: &PlannedJob, tag: Tag) -> (String, Option<u32>) {
+    let (Job { plan, stream_spaces, .. }, outline) = (&*wiring.job, &wiring.layout.outline);
+    if let Some(at) = stream_spaces.iter().position(|&space| space == tag.space()) {
+        return (plan.streams[at].name.clone(), Some(tag.index()));
+    }
+    if tag.space() == wiring.job.first_space && tag.is_shared() {
+        let is_events = tag.index() < wiring.layout.stages[0].tasks;
+        return (
+            if is_events { "forwarded events" } else { "progress of forwarding" }.into(),
+            None,
+        );
+    }
+    let names = outline.shuffles.iter().enumerate().find_map(|(shuffle, &(from, to))| {
+        let name = format!("shuffle {shuffle} from {}", outline.stages[from].name);
+        let is_events = tag.space() == wiring.events(shuffle, to, 0).space();
+        let is_watermarks = tag == wiring.watermarks(shuffle, to);
+        is_watermarks.then(|| format!("watermarks of {name}")).or(is_events.then_some(name))
+    });
+    (names.unwrap_or_else(|| format!("tag {tag}")), None)
+}

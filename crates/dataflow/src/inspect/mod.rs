@@ -1,0 +1,85 @@
+//! Looking into a job from outside, by reading its changelogs. No worker is asked or disturbed.
+//!
+//! A changelog is trimmed as soon as a takeover no longer needs it, which on a busy job is within
+//! seconds or minutes. The job's parameter `history` keeps it longer.
+
+mod explain;
+mod outline;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use tagline_log::{Client, Failure, Position, ReadSpec, Slice, Stamp, Tag};
+use tagline_state::encoding::DecodeError;
+
+use crate::task::TaskError;
+
+pub use explain::{Explanation, InputRange, explain};
+pub use outline::{Outline, StageOutline};
+pub use state::{StateEntry, StateQuery, StateView, state};
+
+/// How often a changelog is read, if trims keep overtaking the read.
+const READS: usize = 3;
+
+/// Why a question about a job has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InspectError {
+    /// It names something that there is not.
+    #[error("{0}")]
+    Unknown(String),
+    /// The markers that would answer it have been trimmed.
+    #[error(
+        "position {position} is no longer retained by task {task}; to keep more of the past, \
+         start the job with a parameter such as history=10m"
+    )]
+    NotRetained {
+        /// The position that was asked about.
+        position: Position,
+        /// A task whose changelog does not go back so far.
+        task: String,
+    },
+    /// The markers are not what this program's version of the job would have written.
+    #[error("{0}")]
+    Unreadable(String),
+    /// A shard did not answer.
+    #[error(transparent)]
+    Log(#[from] Failure),
+}
+
+impl From<TaskError> for InspectError {
+    fn from(fault: TaskError) -> Self {
+        Self::Unreadable(fault.to_string())
+    }
+}
+
+impl From<DecodeError> for InspectError {
+    fn from(misfit: DecodeError) -> Self {
+        TaskError::from(misfit).into()
+    }
+}
+
+/// Folds what is retained of a changelog, up to a stamp.
+///
+/// A trim that overtakes the read may have dropped nothing that is wanted, so the read begins again.
+async fn replay<T>(
+    client: &Client,
+    changelog: Tag,
+    through: Stamp,
+    begin: impl Fn() -> Result<T, TaskError>,
+    take: impl Fn(&mut T, &Slice) -> Result<(), TaskError>,
+) -> Result<T, TaskError> {
+    for _ in 0..READS {
+        let spec = ReadSpec { through: Some(through), ..ReadSpec::new([changelog]) };
+        let (mut folded, mut reader) = (begin()?, client.reader(spec));
+        while let Ok(batch) = reader.next().await {
+            let Some(batch) = batch else { return Ok(folded) };
+            batch.slices.iter().try_for_each(|slice| take(&mut folded, slice))?;
+        }
+    }
+    Err(TaskError::Lost(changelog))
+}
+
+/// A position in the form that the command line takes.
+fn as_text<S: serde::Serializer>(position: &Position, out: S) -> Result<S::Ok, S::Error> {
+    out.collect_str(position)
+}

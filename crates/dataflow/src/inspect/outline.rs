@@ -1,0 +1,66 @@
+//! A job's stages and what joins them, for anyone who has its plan and none of its code.
+
+use serde::{Deserialize, Serialize};
+use tagline_metadata::Job;
+use tagline_state::encoding::take;
+use tagline_state::schema::facts::state_names;
+
+use crate::graph::Graph;
+use crate::plan::Layout;
+
+/// A job as a picture would show it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// Upstream first. A stage's tasks are named after it.
+    pub stages: Vec<StageOutline>,
+    /// For each shuffle, the stage that sends and the one that receives.
+    pub shuffles: Vec<(usize, usize)>,
+}
+
+/// Everything in a job that lies the same number of shuffles from its sources.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageOutline {
+    /// Its name.
+    pub name: String,
+    /// The streams that it reads.
+    pub reads: Vec<String>,
+    /// The streams that it writes.
+    pub writes: Vec<String>,
+    /// The names of its state.
+    pub stores: Vec<String>,
+}
+
+impl Outline {
+    /// The outline of a job that this library planned. That of any other is empty.
+    pub fn of(job: &Job) -> Self {
+        let Ok(Layout { mut outline, .. }) = take(&mut &job.plan.layout[..]) else {
+            return Self::default();
+        };
+        if let Some(StageOutline { writes, .. }) = outline.stages.first_mut() {
+            let added = job.plan.release.first_outputs.iter().filter(|it| !writes.contains(it));
+            writes.extend(Vec::from_iter(added.cloned()));
+        }
+        if !job.schema_history.is_empty() {
+            for (number, stage) in outline.stages.iter_mut().enumerate() {
+                stage.stores = state_names(&job.plan.release.shape, number);
+            }
+        }
+        outline
+    }
+
+    pub(crate) fn draw(graph: &Graph) -> Self {
+        let stage = |number: usize| {
+            let default = if number == 0 { "read".into() } else { format!("stage{number}") };
+            let inlets = graph.inlets.iter().filter(|_| number == 0);
+            let stores = graph.stores.iter().filter(|store| store.stage == number);
+            StageOutline {
+                name: graph.stage_names.get(number).cloned().unwrap_or(default),
+                reads: inlets.map(|inlet| inlet.stream.clone()).collect(),
+                writes: graph.written_by(number).map(String::from).collect(),
+                stores: stores.map(|store| store.name.clone()).collect(),
+            }
+        };
+        let shuffles = graph.shuffles.iter().map(|it| (it.from, it.to)).collect();
+        Self { stages: (0..graph.stages()).map(stage).collect(), shuffles }
+    }
+}

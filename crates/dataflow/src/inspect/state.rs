@@ -1,0 +1,166 @@
+//! A job's committed state as of one position.
+//!
+//! A marker's position is above that of every input that it covers. So the markers at or below
+//! any position are a consistent cut: no task has seen an effect whose cause is outside it.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures::future::try_join_all;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use tagline_log::{Client, Failure, Position, ShardId, Tag, TagInfo};
+use tagline_metadata::Job;
+use tagline_state::Time;
+
+use super::{InspectError, as_text, replay};
+use crate::api::Definition;
+use crate::plan::PlannedJob;
+use crate::task::{Task, TaskError};
+
+/// How often the present is tried for, if the job trims it away while it is being read.
+const ATTEMPTS: usize = 3;
+
+/// Which state is wanted.
+#[derive(Clone, Debug, Default)]
+pub struct StateQuery {
+    /// Only the entries with this key, written as in JSON. A string needs no quotes.
+    pub key: Option<String>,
+    /// The stage whose tasks are read. By default the last that has state.
+    pub stage: Option<String>,
+    /// By default, a position above every commit that has been acknowledged.
+    pub at: Option<Position>,
+}
+
+/// What a stage's tasks had committed at a position.
+#[derive(Debug, Serialize)]
+pub struct StateView {
+    /// The position.
+    #[serde(serialize_with = "as_text")]
+    pub position: Position,
+    /// By store, then by the key's text, shorter first.
+    pub entries: Vec<StateEntry>,
+}
+
+/// One entry of a table, a window or a set of timers.
+#[derive(Debug, Serialize)]
+pub struct StateEntry {
+    /// The name that the job gave its state.
+    pub store: String,
+    /// The task that has it.
+    pub task: String,
+    /// Its key.
+    pub key: Box<RawValue>,
+    /// The event time at which it falls due or expires, if it does.
+    pub until_ms: Option<Time>,
+    /// Its value.
+    pub value: Box<RawValue>,
+}
+
+/// Rebuilds the state of one stage of `job`, in this process, from its markers.
+pub async fn state(
+    client: &Client,
+    definition: &Definition,
+    job: &Arc<Job>,
+    query: &StateQuery,
+) -> Result<StateView, InspectError> {
+    let wiring = Rc::new(PlannedJob::new(job.clone())?);
+    let number = choose_stage(&wiring, query.stage.as_deref())?;
+    let stage = &wiring.layout.stages[number];
+    let tasks = stage.first_task..stage.first_task + stage.tasks;
+    let mut attempts = 1..ATTEMPTS;
+    loop {
+        let changelogs =
+            client.trace(&Vec::from_iter(tasks.clone().map(|it| wiring.changelog(it)))).await?;
+        let position = choose_position(&changelogs.concat(), query.at)?;
+        let read = |index| read_task(client, definition, &wiring, number, index, position, query);
+        match try_join_all(tasks.clone().map(read)).await {
+            Ok(entries) => {
+                let mut entries: Vec<_> = entries.into_iter().flatten().collect();
+                entries.sort_by(|a, b| a.order().cmp(&b.order()));
+                return Ok(StateView { position, entries });
+            }
+            Err(InspectError::NotRetained { .. })
+                if query.at.is_none() && attempts.next().is_some() => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+impl StateEntry {
+    fn order(&self) -> (&str, usize, &str, Option<Time>) {
+        (&self.store, self.key.get().len(), self.key.get(), self.until_ms)
+    }
+}
+
+fn choose_stage(wiring: &PlannedJob, name: Option<&str>) -> Result<usize, InspectError> {
+    let stages = super::Outline::of(&wiring.job).stages;
+    let Some(name) = name else {
+        return Ok(stages.iter().rposition(|it| !it.stores.is_empty()).unwrap_or(0));
+    };
+    stages.iter().position(|stage| stage.name == name).ok_or_else(|| {
+        let names = Vec::from_iter(stages.iter().map(|stage| stage.name.as_str())).join(", ");
+        InspectError::Unknown(format!("the job has no stage {name}; it has {names}"))
+    })
+}
+
+fn choose_position(
+    changelogs: &[(ShardId, TagInfo)],
+    at: Option<Position>,
+) -> Result<Position, InspectError> {
+    let last = |(shard, it): &(_, TagInfo)| Some(Position { stamp: it.last?.stamp, shard: *shard });
+    let last = changelogs.iter().filter_map(last).max().unwrap_or_default();
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    match at {
+        Some(at) if at > last && u128::from(at.stamp.0) > now.as_nanos() => {
+            Err(InspectError::Unknown(format!("position {at} is in the future")))
+        }
+        at => Ok(at.unwrap_or(last)),
+    }
+}
+
+async fn read_task(
+    client: &Client,
+    definition: &Definition,
+    wiring: &Rc<PlannedJob>,
+    stage: usize,
+    index: u32,
+    position: Position,
+    query: &StateQuery,
+) -> Result<Vec<StateEntry>, InspectError> {
+    let name = &wiring.job.plan.tasks[index as usize].name;
+    let changelog = wiring.changelog(index);
+    let begin = || Ok((Task::new(definition, wiring.clone(), index)?, 0));
+    let replayed = replay(client, changelog, position.stamp, begin, |(task, markers), slice| {
+        if slice.position() > position {
+            return Ok(());
+        }
+        *markers += 1;
+        task.replay(slice)
+    });
+    let not_retained = || InspectError::NotRetained { position, task: name.clone() };
+    let explain = |fault| match fault {
+        TaskError::Lost(_) => not_retained(),
+        other => other.into(),
+    };
+    let (mut task, markers) = replayed.await.map_err(explain)?;
+    // With no marker to go by, the task either had made none yet, or has trimmed them all.
+    if markers == 0 && has_trimmed(client, changelog).await? {
+        return Err(not_retained());
+    }
+    task.resume(0, None).map_err(explain)?;
+    let entry = |(store, (key, until_ms, value))| StateEntry {
+        store,
+        task: name.clone(),
+        key,
+        until_ms,
+        value,
+    };
+    Ok(task.view(stage, query.key.as_deref()).into_iter().map(entry).collect())
+}
+
+async fn has_trimmed(client: &Client, changelog: Tag) -> Result<bool, Failure> {
+    let info = client.survey(&[changelog]).await?.pop().ok_or(Failure::Unknown)?;
+    Ok(client.first(&info).await?.map_or(info.end_offset(), |mark| mark.offset) > info.gaps.skip(0))
+}

@@ -1,0 +1,27 @@
+//! Defining, planning and running a job, without sockets.
+
+#![allow(missing_docs, reason = "much is public only for the crates above")]
+
+mod api;
+mod blocked_events;
+mod evolution;
+pub mod graph;
+mod input_meter;
+pub mod inspect;
+mod operators;
+pub mod plan;
+mod shuffle;
+pub mod task;
+mod test_driver;
+mod watermark;
+
+pub use api::{
+    AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, Message, Movable, Out,
+    Params, Process, Reject, Side, Sink, Source, State, Stream, Timers,
+};
+pub use evolution::Rollout;
+pub use operators::session::Sessions;
+pub use operators::window::{Window, Windowed};
+pub use plan::{JobSpec, PlanError};
+pub use test_driver::{Rehearsal, Scheduler, Written};
+pub use watermark::millis;

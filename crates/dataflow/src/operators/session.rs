@@ -1,0 +1,130 @@
+//! Session windows: runs of one key's events with no long gap in them.
+//!
+//! Events that share a pane shorter than the gap must share a session, so they too are aggregated
+//! before the shuffle. Panes are then taken in the order of their partitions' watermarks, so which
+//! sessions a late event finds open does not depend on timing.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tagline_state::{Data, Key, Table, Time};
+
+use super::window::{LateEvent, Window};
+use crate::api::{Keyed, Out, Process, Stream, Timers};
+use crate::watermark::{floor, millis};
+
+const PANES_PER_GAP: Time = 4;
+
+/// A keyed stream cut into sessions.
+#[must_use = "events that go nowhere are dropped"]
+pub struct Sessions<K, T> {
+    keyed: Keyed<K, T>,
+    gap: Time,
+}
+
+impl<K: Key, T: 'static> Keyed<K, T> {
+    /// Windows that last for as long as each event is less than `gap` after the one before.
+    pub fn sessions(self, gap: Duration) -> Sessions<K, T> {
+        Sessions { keyed: self, gap: millis(gap).max(1) }
+    }
+}
+
+impl<K: Key, T: 'static> Sessions<K, T> {
+    /// One aggregate for each session, as in [`Windowed::aggregate`](super::window::Windowed::aggregate).
+    ///
+    /// A session ends `gap` after its last event, and is emitted by the time the watermark is a
+    /// quarter of the gap beyond that. So its row's event time, unlike a fixed window's, may be up
+    /// to that much after its end. An event that comes later starts a session of its own.
+    pub fn aggregate<A: Data + Default>(
+        self,
+        name: &str,
+        add: impl Fn(&mut A, T) + 'static,
+        merge: impl Fn(&mut A, &A) + 'static,
+    ) -> Stream<Window<K, A>> {
+        let gap = self.gap;
+        let span = (format!("window {name:?}"), format!("sessions with a gap of {gap} ms"));
+        self.keyed.stream.graph.borrow_mut().constants.push(span);
+        let width = (gap / PANES_PER_GAP).max(1);
+        let late = LateEvent::JoinsItsPane;
+        let panes = self.keyed.panes(name, width, late, move |run: &mut Run<A>, time, event| {
+            run.cover(time, time.saturating_add(gap));
+            add(&mut run.value, event);
+        });
+        let panes = panes.map(|(key, (run, _))| (key, run));
+        let keyed = panes.key_by(|(key, _): &(K, _)| key.clone()).already_partitioned();
+        keyed.process(|state| Sessionize {
+            open: state.table(name),
+            ends: state.timers(&format!("{name} ends")),
+            width,
+            merge: Box::new(merge),
+        })
+    }
+
+    /// How many events each session had.
+    pub fn count(self, name: &str) -> Stream<Window<K, u64>> {
+        self.aggregate(name, |count, _| *count += 1, |count, more| *count += more)
+    }
+}
+
+/// Events that belong to one session.
+#[derive(Serialize, Deserialize)]
+struct Run<A> {
+    start: Time,
+    end: Time,
+    value: A,
+}
+
+impl<A: Default> Default for Run<A> {
+    fn default() -> Self {
+        Self { start: Time::MAX, end: Time::MIN, value: A::default() }
+    }
+}
+
+impl<A> Run<A> {
+    fn cover(&mut self, start: Time, end: Time) {
+        (self.start, self.end) = (self.start.min(start), self.end.max(end));
+    }
+
+    /// The watermark by which every pane that could extend the run has arrived.
+    fn settled_at(&self, width: Time) -> Time {
+        floor(self.end.saturating_sub(1), width).saturating_add(width)
+    }
+}
+
+type Merge<A> = Box<dyn Fn(&mut A, &A)>;
+
+struct Sessionize<K, A> {
+    open: Table<K, Vec<Run<A>>>,
+    ends: Timers<K>,
+    width: Time,
+    merge: Merge<A>,
+}
+
+impl<K: Key, A: Data + Default> Process for Sessionize<K, A> {
+    type Key = K;
+    type In = (K, Run<A>);
+    type Out = Window<K, A>;
+
+    fn on_event(&mut self, key: &K, (_, mut run): Self::In, _: &mut Out<'_, Self::Out>) {
+        let (mut open, start, end) = (self.open.entry(key), run.start, run.end);
+        for other in open.extract_if(.., |other| other.start < end && start < other.end) {
+            run.cover(other.start, other.end);
+            (self.merge)(&mut run.value, &other.value);
+        }
+        self.ends.set(key, run.settled_at(self.width));
+        open.push(run);
+    }
+
+    fn on_timer(&mut self, key: &K, out: &mut Out<'_, Self::Out>) {
+        let Some(mut open) = self.open.remove(key) else { return };
+        let reached = out.time() + 1;
+        for Run { start, end, value } in
+            open.extract_if(.., |it| it.settled_at(self.width) <= reached)
+        {
+            out.emit(Window { key: key.clone(), start, end, value });
+        }
+        if !open.is_empty() {
+            self.open.insert(key, open);
+        }
+    }
+}

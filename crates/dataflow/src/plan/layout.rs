@@ -1,0 +1,149 @@
+//! A planned job as its tasks see it: who owns what, and under which tags.
+//!
+//! ```text
+//! the job's first space      changelogs, one for each task
+//!                            forwarded events and progress, in shared tags
+//! then, for each shuffle     its events, a tag for each receiving task
+//!                            its watermarks, one tag that all receiving tasks read
+//!                            its senders' ages, another such tag
+//! ```
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::Tag;
+use tagline_metadata::{Job, MAX_TASKS};
+use tagline_state::encoding::{DecodeError, take};
+
+use crate::api::Definition;
+use crate::evolution::Binding;
+use crate::inspect::Outline;
+use crate::task::TaskError;
+
+/// What the planner tells the workers, in [`Plan::layout`](tagline_metadata::Plan::layout).
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub stages: Vec<Stage>,
+    pub outline: Outline,
+}
+
+/// The tasks of one stage. They are numbered from zero within it.
+#[derive(Serialize, Deserialize)]
+pub struct Stage {
+    /// The index in the job of its task 0.
+    pub first_task: u32,
+    pub tasks: u32,
+    /// The task that has each partition. If there are more tasks than partitions, task `t` shares
+    /// partition `t` modulo their number.
+    pub owners: Vec<u32>,
+}
+
+impl Stage {
+    pub fn partitions(&self) -> u32 {
+        self.owners.len() as u32
+    }
+
+    /// The task for a key's hash: always one that has the partition for that hash.
+    pub fn task_for(&self, hash: u32) -> u32 {
+        let partitions = self.partitions();
+        let partition = hash % partitions;
+        if self.tasks <= partitions {
+            return self.owners[partition as usize];
+        }
+        let sharers = (self.tasks - partition).div_ceil(partitions);
+        partition + hash / partitions % sharers * partitions
+    }
+
+    /// A task's partitions, in order. There is at least one.
+    pub fn partitions_of(&self, task: u32) -> Vec<u32> {
+        if self.tasks >= self.partitions() {
+            return vec![task % self.partitions()];
+        }
+        (0..self.partitions()).filter(|&it| self.owners[it as usize] == task).collect()
+    }
+}
+
+/// Which of a job's own spaces has the events of a shuffle.
+pub(super) fn events_space(shuffle: usize) -> u32 {
+    1 + 2 * shuffle as u32
+}
+
+/// A job and its layout, shared by its tasks on one thread.
+pub struct PlannedJob {
+    pub job: Arc<Job>,
+    pub layout: Layout,
+    binding: OnceCell<Result<Binding, TaskError>>,
+}
+
+impl PlannedJob {
+    pub fn new(job: Arc<Job>) -> Result<Self, DecodeError> {
+        Ok(Self { layout: take(&mut &job.plan.layout[..])?, job, binding: OnceCell::new() })
+    }
+
+    /// How the code from which its tasks are made fits the job's state.
+    pub fn bind(&self, definition: &Definition) -> Result<&Binding, TaskError> {
+        let release = &self.job.plan.release;
+        let bind = || {
+            release
+                .check_successor(&definition.release(&release.params)?)
+                .map_err(TaskError::Reshaped)?;
+            Binding::of(&self.job, definition)
+        };
+        self.binding.get_or_init(bind).as_ref().map_err(TaskError::clone)
+    }
+
+    /// The stages that the job's task with this index runs, and its number within them. That is one
+    /// stage, or all of them for a job's only task.
+    pub fn locate(&self, index: u32) -> (Range<usize>, u32) {
+        let stages = &self.layout.stages;
+        let start = stages.partition_point(|stage| stage.first_task + stage.tasks <= index);
+        let end = stages.partition_point(|stage| stage.first_task <= index);
+        (start..end, index - stages[start].first_task)
+    }
+
+    pub fn changelog(&self, index: u32) -> Tag {
+        self.job.changelog(index)
+    }
+
+    /// On how many shards the plan puts the tasks with these indices.
+    pub fn shards_of(&self, tasks: Range<u32>) -> usize {
+        BTreeSet::from_iter(tasks.map(|index| self.changelog(index).anchor())).len()
+    }
+
+    /// How many partitions one of the job's streams has.
+    pub fn partitions_of(&self, stream: &str) -> u32 {
+        let used = self.job.plan.streams.iter().find(|it| it.name == stream);
+        used.expect("the plan has all of the job's streams").homes.len() as u32
+    }
+
+    /// Where task 0 tells a task of the first stage how far all of them have forwarded.
+    pub fn progress_summaries(&self, task: u32) -> Tag {
+        Tag::shared(self.changelog(0).anchor(), self.job.first_space, MAX_TASKS + task)
+    }
+
+    /// Where each of them tells task 0.
+    pub fn progress_reports(&self) -> Tag {
+        Tag::shared(self.changelog(0).anchor(), self.job.first_space, 2 * MAX_TASKS)
+    }
+
+    /// Where `task` of stage `to` gets the events of a shuffle.
+    pub fn events(&self, shuffle: usize, to: usize, task: u32) -> Tag {
+        let anchor = self.changelog(self.layout.stages[to].first_task + task).anchor();
+        Tag::shared(anchor, self.job.first_space + events_space(shuffle), task)
+    }
+
+    /// Sorts after the shuffle's events, so within a marker too a watermark follows what it covers.
+    pub fn watermarks(&self, shuffle: usize, to: usize) -> Tag {
+        let events = self.events(shuffle, to, 0);
+        Tag::shared(events.anchor(), events.space() + 1, 0)
+    }
+
+    /// Where a shuffle's senders say their ages. It sorts after their events too.
+    pub fn ages(&self, shuffle: usize, to: usize) -> Tag {
+        let watermarks = self.watermarks(shuffle, to);
+        Tag::shared(watermarks.anchor(), watermarks.space(), 1)
+    }
+}

@@ -1,0 +1,197 @@
+//! Planning: how many tasks each stage gets, and on which shards they and their streams live.
+//!
+//! A task can write a stream only on its home shard, so each partition is put on the shard of the
+//! task that owns it. The first stage's inputs go there too, if they are new.
+//!
+//! Clients often make a job's streams before it starts. Inputs are taken as they are, however wide.
+//! So are outputs, once `fitting` has made them suit the job.
+
+mod existing_outputs;
+mod layout;
+mod planner;
+
+use tagline_metadata::{Access, Catalog, Plan, StreamUse, TaskPlan};
+use tagline_state::encoding::put;
+use tagline_state::round_trip::ADVICE;
+
+use crate::api::{Definition, Params};
+use crate::inspect::Outline;
+use layout::{Stage, events_space};
+use planner::{Planner, Use, deal};
+
+pub(crate) use layout::Layout;
+pub use layout::PlannedJob;
+
+/// How a job is to be started.
+#[derive(Clone, Debug, Default)]
+pub struct JobSpec {
+    /// Its name, if that is not its kind.
+    pub name: Option<String>,
+    /// The partitions of its outputs, and of those inputs that do not exist. By default as many as
+    /// its outputs have already, or else its inputs, or one for each task of the first stage.
+    pub partitions: Option<u32>,
+    /// How many tasks it has in all. By default one for each partition, and some for each later
+    /// stage.
+    pub tasks: Option<u32>,
+    /// How many other workers follow each task's state.
+    pub standbys: u32,
+    /// Its parameters.
+    pub params: Params,
+}
+
+/// Why a job cannot be started as asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    /// The job does not ask for this parameter.
+    #[error("the job has no parameter {name}; it has {}", known.join(", "))]
+    UnknownParameter {
+        /// What was given.
+        name: String,
+        /// What it asks for.
+        known: Vec<String>,
+    },
+    /// A parameter's value does not parse.
+    #[error("{value:?} is not a value for {name}: {reason}")]
+    BadParameter {
+        /// The parameter.
+        name: String,
+        /// What was given.
+        value: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A type that the job shuffles or keeps could not be read back.
+    #[error("its {subject} cannot be stored: {reason}; {ADVICE}")]
+    Unstorable {
+        /// Where the job uses the type.
+        subject: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// How this part of a stored type is stored cannot be found out.
+    #[error(
+        "its {0} follows a part that refuses every made-up value, so no upgrade could be checked \
+         against it; use a struct with named fields instead of the tuple, or put that part last"
+    )]
+    HiddenPart(String),
+    /// The numbers of tasks and partitions do not fit the job or the streams that exist.
+    #[error("{0}")]
+    Unfit(String),
+}
+
+impl JobSpec {
+    fn has_size_of(&self, plan: &Plan) -> bool {
+        let mut outputs = plan.streams.iter().filter(|used| used.access == Access::Write);
+        self.tasks.is_none_or(|tasks| tasks as usize == plan.tasks.len())
+            && self
+                .partitions
+                .is_none_or(|count| outputs.all(|it| it.homes.len() == count as usize))
+    }
+}
+
+fn unfit<T>(reason: String) -> Result<T, PlanError> {
+    Err(PlanError::Unfit(reason))
+}
+
+impl Definition {
+    /// What to ask of the cluster that has `catalog`, to run a job of this kind.
+    ///
+    /// A job that exists keeps its plan, unless `spec` gives other numbers of tasks or partitions.
+    pub fn plan(&self, spec: &JobSpec, catalog: &Catalog) -> Result<Plan, PlanError> {
+        match catalog.job(spec.name.as_deref().unwrap_or(self.kind())) {
+            Some(job) if spec.has_size_of(&job.plan) => self.resume(spec, &job.plan),
+            _ => self.plan_freely(spec, catalog, |_| false),
+        }
+    }
+
+    /// A job's state makes sense only under its first plan, which planning may not arrive at again.
+    fn resume(&self, spec: &JobSpec, stored: &Plan) -> Result<Plan, PlanError> {
+        let (graph, release) = (self.build(&spec.params)?, self.release(&spec.params)?);
+        let mut plan = Plan { release, standbys: spec.standbys, ..stored.clone() };
+        for used in &mut plan.streams {
+            let inlet = graph.inlets.iter().find(|inlet| inlet.stream == used.name);
+            used.priority = inlet.map(|inlet| inlet.priority()).unwrap_or_default();
+        }
+        Ok(plan)
+    }
+
+    /// The plan if the outputs that `is_free` picks could have any partitions, on any shards.
+    fn plan_freely(
+        &self,
+        spec: &JobSpec,
+        catalog: &Catalog,
+        is_free: impl Fn(&str) -> bool,
+    ) -> Result<Plan, PlanError> {
+        let graph = self.build(&spec.params)?;
+        let name = spec.name.as_deref().unwrap_or(self.kind());
+        let mut planner = Planner::new(&graph, catalog, name)?;
+        let tasks = spec.tasks.or(catalog.job(name).map(|job| job.plan.tasks.len() as u32));
+        let partitions = spec.partitions.or(planner.free_outputs(&is_free));
+        let (partitions, counts) = planner.size(partitions, tasks)?;
+        planner.check_partitions(partitions)?;
+
+        // The smallest stage first: it can use the fewest shards, and may share an output.
+        let mut order: Vec<usize> = (0..counts.len()).collect();
+        order.sort_by_key(|&stage| counts[stage]);
+        let mut homes = vec![Vec::new(); counts.len()];
+        for stage in order {
+            homes[stage] = planner.place(stage, counts[stage], partitions)?;
+        }
+
+        // If an input is wider than the outputs, several of its partitions share one of theirs.
+        let lanes = planner.widest(Access::Read).unwrap_or(0).max(partitions);
+        homes[0] = homes[0].iter().copied().cycle().take(lanes as usize).collect();
+
+        // A job's only task runs every stage, and shuffles to itself.
+        let is_lone = tasks == Some(1);
+        if is_lone && homes.iter().flatten().any(|&it| it != homes[0][0]) {
+            return unfit("the job's outputs are on different shards; use more tasks".into());
+        }
+
+        let (mut stages, mut tasks, outline) = (Vec::new(), Vec::new(), Outline::draw(&graph));
+        for (number, (&count, homes)) in counts.iter().zip(&homes).enumerate() {
+            let first_task = if is_lone { 0 } else { tasks.len() as u32 };
+            let stage = Stage { first_task, tasks: count, owners: deal(homes, count) };
+            let name = &outline.stages[number].name;
+            let streams = planner.streams_of(|stage| is_lone || stage == number);
+            let shuffles = || graph.shuffles.iter().enumerate();
+            let carriers = || shuffles().filter(|&(at, _)| graph.carrier(at) == at);
+            let received = || carriers().filter(|(_, shuffle)| is_lone || shuffle.to == number);
+            tasks.extend((0..count).filter(|_| number == 0 || !is_lone).map(|task| {
+                let partitions = stage.partitions_of(task);
+                let home = homes[partitions[0] as usize];
+                TaskPlan {
+                    name: format!("{name}-{task}"),
+                    home,
+                    weight: 1,
+                    partitions,
+                    streams: streams.clone(),
+                    shuffles: received().map(|(at, _)| (events_space(at), task)).collect(),
+                }
+            }));
+            stages.push(stage);
+        }
+        let mut layout = Vec::new();
+        put(&mut layout, &Layout { stages, outline });
+        let stream = |(&name, Use { access, homes: known }): (&&str, &Use)| {
+            let beside_tasks = || homes[0][..planner.width(name, partitions) as usize].to_vec();
+            // A plan names partitions by their first homes.
+            let is_fixed = *access == Access::Read || !is_free(name);
+            let moved = catalog.stream(name).filter(|it| is_fixed && catalog.has_moved(it));
+            let homes =
+                moved.map(|it| &it.homes).or(known.as_ref()).cloned().unwrap_or_else(beside_tasks);
+            let inlet = graph.inlets.iter().find(|inlet| inlet.stream == name);
+            let priority = inlet.map(|inlet| inlet.priority()).unwrap_or_default();
+            StreamUse { name: name.into(), access: *access, homes, priority }
+        };
+        Ok(Plan {
+            name: name.into(),
+            release: self.release(&spec.params)?,
+            streams: planner.streams.iter().map(stream).collect(),
+            spaces: 1 + 2 * graph.shuffles.len() as u32,
+            tasks,
+            standbys: spec.standbys,
+            layout,
+        })
+    }
+}

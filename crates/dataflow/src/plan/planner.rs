@@ -1,0 +1,248 @@
+//! The arithmetic of a plan: numbers of tasks and partitions, and their shards.
+//!
+//! Streams that exist decide first. Whatever cannot be made to fit them is refused with the reason.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagline_log::ShardId;
+use tagline_metadata::{Access, Catalog, MAX_PARTITIONS, MAX_TASKS};
+
+use super::{PlanError, unfit};
+use crate::graph::Graph;
+
+/// For a job that is told neither number, and finds no stream to go by.
+const DEFAULT_PARTITIONS: u32 = 4;
+/// The tasks of a later stage, in every hundred of a large job. They only see what is shuffled.
+const LATER_STAGE_PERCENT: u32 = 12;
+/// From this many shards on, later stages have some to themselves. Their machines then hear from
+/// every shard of the first stage but from no producer, and consumers have few leaders to ask.
+const MIN_SHARDS_TO_DIVIDE: usize = 16;
+/// They get one shard in so many.
+const LATER_STAGE_SHARD_RATIO: usize = 4;
+
+pub(super) struct Planner<'a> {
+    graph: &'a Graph,
+    /// The shards that the first stage may use, and those for the later ones.
+    first_shards: Vec<ShardId>,
+    later_shards: Vec<ShardId>,
+    /// Each stream that the job uses, in the order that the plan will have.
+    pub streams: BTreeMap<&'a str, Use>,
+}
+
+/// What the job does with a stream, and where that is.
+pub(super) struct Use {
+    pub access: Access,
+    /// Each partition's shard, if the stream exists or has been placed.
+    pub homes: Option<Vec<ShardId>>,
+}
+
+impl<'a> Planner<'a> {
+    /// A job that exists is planned for the cluster as it found it, and so comes out the same.
+    pub fn new(graph: &'a Graph, catalog: &Catalog, job: &str) -> Result<Self, PlanError> {
+        let reads = graph.inlets.iter().map(|inlet| (&inlet.stream, Access::Read));
+        let writes = graph.outputs.iter().map(|output| (&output.stream, Access::Write));
+        let mut streams = BTreeMap::new();
+        for (name, access) in reads.chain(writes) {
+            let homes = catalog.stream(name).map(|stream| catalog.homes_as_planned(job, stream));
+            let earlier = streams.insert(name.as_str(), Use { access, homes });
+            if earlier.is_some_and(|it| it.access == Access::Read) {
+                return unfit(format!(
+                    "the job may read stream {name} once, and not also write it"
+                ));
+            }
+        }
+        match (graph.inlets.is_empty(), catalog.shards_as_planned(job)) {
+            (true, _) => unfit("the job reads no stream".into()),
+            (_, shards) if shards.is_empty() => unfit("the cluster has no shards yet".into()),
+            (_, shards) => {
+                let (first_shards, later_shards) = divide(shards, graph.stages(), &streams);
+                Ok(Self { graph, first_shards, later_shards, streams })
+            }
+        }
+    }
+
+    fn homes(&self, stream: &str) -> Option<&Vec<ShardId>> {
+        self.streams[stream].homes.as_ref()
+    }
+
+    /// The most partitions that a stream has, of those that exist and are used in this way.
+    pub fn widest(&self, access: Access) -> Option<u32> {
+        let used = self.streams.values().filter(|it| it.access == access);
+        used.filter_map(|it| Some(it.homes.as_ref()?.len() as u32)).max()
+    }
+
+    /// A stream's partitions. A new one has `partitions`, unless it is joined to one that exists.
+    pub fn width(&self, stream: &str, partitions: u32) -> u32 {
+        let name = |&inlet: &usize| self.graph.inlets[inlet].stream.as_str();
+        let joins = self.graph.aligned.iter().filter(|it| it.iter().any(|it| name(it) == stream));
+        let mut models = [stream].into_iter().chain(joins.flatten().map(name));
+        models.find_map(|it| self.homes(it)).map_or(partitions, |it| it.len() as u32)
+    }
+
+    /// Forgets where the free outputs are. Gives the partitions that the job has by default.
+    pub fn free_outputs(&mut self, is_free: impl Fn(&str) -> bool) -> Option<u32> {
+        let widest = self.widest(Access::Write);
+        for (name, Use { access, homes }) in &mut self.streams {
+            homes.take_if(|_| *access == Access::Write && is_free(name));
+        }
+        self.widest(Access::Write).or(widest).or(self.widest(Access::Read))
+    }
+
+    /// The places in the plan of the streams that some stages read or write.
+    pub fn streams_of(&self, is_chosen: impl Fn(usize) -> bool) -> Vec<u32> {
+        let outputs = || self.graph.outputs.iter().filter(|it| is_chosen(it.stage));
+        let used = (0..).zip(&self.streams).filter(|&(_, (&name, used))| match used.access {
+            Access::Read => is_chosen(0),
+            Access::Write => outputs().any(|it| it.stream == name),
+        });
+        used.map(|(place, _)| place).collect()
+    }
+
+    /// The number of partitions, and of each stage's tasks.
+    pub fn size(
+        &self,
+        partitions: Option<u32>,
+        tasks: Option<u32>,
+    ) -> Result<(u32, Vec<u32>), PlanError> {
+        let (stages, shards) = (self.graph.stages() as u32, self.first_shards.len() as u32);
+        let later_shards = self.later_shards.len() as u32;
+        let inputs = self.widest(Access::Read).unwrap_or(0);
+        if partitions.is_some_and(|it| !(1..=MAX_PARTITIONS).contains(&it)) {
+            return unfit(format!("a stream has 1 to {MAX_PARTITIONS} partitions"));
+        }
+        // Even a small later stage gets a task on each of its shards, if that leaves enough for the first.
+        let later = |tasks: u32| {
+            (tasks * LATER_STAGE_PERCENT).div_ceil(100).max(later_shards).min(tasks / stages)
+        };
+        // By default, the fewest that give the first stage a task for each partition.
+        let tasks = tasks.unwrap_or_else(|| {
+            let first = partitions.unwrap_or(DEFAULT_PARTITIONS.max(shards)).max(inputs);
+            let mut totals =
+                (first.max(stages)..MAX_TASKS).filter(|&it| it - (stages - 1) * later(it) >= first);
+            totals.next().unwrap_or(MAX_TASKS)
+        });
+        if tasks == 1 {
+            return Ok((partitions.unwrap_or(1), vec![1; stages as usize]));
+        } else if !(stages..=MAX_TASKS).contains(&tasks) {
+            return unfit(format!(
+                "the job needs one task, or from {stages} (one for each of its stages) to {MAX_TASKS}"
+            ));
+        }
+        // The first stage cannot use more tasks than it has partitions, so later ones get the rest.
+        let first = tasks - (stages - 1) * later(tasks);
+        let partitions = partitions.unwrap_or(first);
+        let narrow = &self.graph.narrow_stages;
+        let first = if narrow.contains(&0) { 1 } else { first.min(partitions.max(inputs)) };
+        let rest = tasks - first;
+        if stages == 1 && rest > 0 {
+            return unfit(format!(
+                "the job has no shuffle, so {first} partitions can occupy only as many tasks"
+            ));
+        }
+        // The last stage is never narrow.
+        let narrow = Vec::from_iter(narrow.range(1..).copied());
+        let (rest, wide) = (rest - narrow.len() as u32, stages - 1 - narrow.len() as u32);
+        let mut counts = vec![first];
+        counts.extend((0..wide).map(|stage| (rest + stage) / wide));
+        narrow.iter().for_each(|&stage| counts.insert(stage, 1));
+        Ok((partitions, counts))
+    }
+
+    pub fn check_partitions(&self, partitions: u32) -> Result<(), PlanError> {
+        let width = |stream: &str| self.width(stream, partitions);
+        for inlets in &self.graph.aligned {
+            let streams: Vec<_> = inlets.iter().map(|&it| &self.graph.inlets[it].stream).collect();
+            if let Some([a, b]) = streams.array_windows().find(|[a, b]| width(a) != width(b)) {
+                return unfit(format!(
+                    "streams {a} and {b} are joined partition by partition, but have {} and {}",
+                    width(a),
+                    width(b)
+                ));
+            }
+        }
+        let mut fixed = self.streams.iter().filter(|(_, it)| it.access == Access::Write);
+        match fixed.find(|(stream, _)| width(stream) != partitions) {
+            Some((stream, _)) => unfit(format!(
+                "stream {stream} is in use with {} partitions, and the job is to have {partitions}",
+                width(stream)
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// The home of each of a stage's partitions, which its outputs take on.
+    pub fn place(
+        &mut self,
+        stage: usize,
+        tasks: u32,
+        partitions: u32,
+    ) -> Result<Vec<ShardId>, PlanError> {
+        let graph = self.graph;
+        let outputs = || graph.written_by(stage);
+        let Some((first, homes)) = outputs().find_map(|it| Some((it, self.homes(it)?.clone())))
+        else {
+            let shards = if stage == 0 { &self.first_shards } else { &self.later_shards };
+            let shards = shards.iter().copied().take(tasks as usize);
+            let homes: Vec<_> = shards.cycle().take(partitions as usize).collect();
+            self.settle(outputs(), &homes);
+            return Ok(homes);
+        };
+        let advice = "delete it, and the job will create it where it belongs";
+        if let Some(other) = outputs().find(|it| self.homes(it).is_some_and(|it| *it != homes)) {
+            return unfit(format!(
+                "one task writes streams {first} and {other}, but {other} is on other shards; {advice}"
+            ));
+        }
+        if homes.iter().collect::<BTreeSet<_>>().len() > tasks as usize {
+            return unfit(format!(
+                "stream {first} is on more shards than the {tasks} tasks that would write it; use more tasks, or {advice}"
+            ));
+        }
+        self.settle(outputs(), &homes);
+        Ok(homes)
+    }
+
+    fn settle(&mut self, streams: impl Iterator<Item = &'a str>, homes: &[ShardId]) {
+        let placed = || Use { access: Access::Write, homes: Some(homes.to_vec()) };
+        self.streams.extend(streams.map(|name| (name, placed())));
+    }
+}
+
+/// The shards for the first stage and for the later ones. Both get all of them in a small cluster,
+/// and if an input is already on one that would be set aside.
+fn divide(
+    shards: Vec<ShardId>,
+    stages: usize,
+    streams: &BTreeMap<&str, Use>,
+) -> (Vec<ShardId>, Vec<ShardId>) {
+    let (first, later) = shards.split_at(shards.len() - shards.len() / LATER_STAGE_SHARD_RATIO);
+    let inputs = streams.values().filter(|used| used.access == Access::Read);
+    let mut input_homes = inputs.flat_map(|input| input.homes.iter().flatten());
+    let is_wanted = stages > 1 && shards.len() >= MIN_SHARDS_TO_DIVIDE;
+    match is_wanted && input_homes.all(|home| later.binary_search(home).is_err()) {
+        true => (first.to_vec(), later.to_vec()),
+        false => (shards.clone(), shards),
+    }
+}
+
+/// Each partition's task, such that a task's partitions share a shard, and none has no partition.
+pub(super) fn deal(homes: &[ShardId], tasks: u32) -> Vec<u32> {
+    if tasks as usize >= homes.len() {
+        return (0..homes.len() as u32).collect();
+    }
+    // Shards take turns: every shard's first partition, then every shard's second, and so on.
+    let mut seen = BTreeMap::<ShardId, usize>::new();
+    let rank = |home| *seen.entry(home).and_modify(|rank| *rank += 1).or_default();
+    let mut turns: Vec<_> = homes.iter().copied().map(rank).zip(0..).collect();
+    turns.sort_unstable();
+    let mut owners = vec![0; homes.len()];
+    let mut residents = BTreeMap::<ShardId, Vec<u32>>::new();
+    for (turn, (rank, partition)) in (0..).zip(turns) {
+        let residents = residents.entry(homes[partition]).or_default();
+        if turn < tasks {
+            residents.push(turn);
+        }
+        owners[partition] = residents[rank % residents.len()];
+    }
+    owners
+}

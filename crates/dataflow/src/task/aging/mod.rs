@@ -1,0 +1,193 @@
+//! A task's readings of its job's [age clock](tagline_metadata::ticker).
+//!
+//! The first stage reads [ticks] among its records, so a backlog, a replay and a takeover see the same
+//! age at each record. A later stage is told by its [senders].
+//!
+//! A tick alone causes no commit: a successor reads it again.
+
+mod senders;
+mod ticks;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{ShardId, Slice, Stamp, Tag};
+use tagline_state::{Age, SharedStore, Table, Time};
+
+use super::inputs::{Input, Inputs};
+use super::operator_chain::{OperatorChain, settle};
+use super::{Part, Task, TaskError};
+use crate::graph::InputGroup;
+use crate::plan::PlannedJob;
+use senders::{AgeAnnouncer, Senders};
+use ticks::Ticks;
+
+/// An idle task commits after this much age, so that the ticks that it has read can be trimmed.
+const IDLE_COMMIT_MS: Time = 300_000;
+
+pub(super) struct Aging {
+    ticks: Ticks,
+    senders: Senders,
+    announcers: Vec<AgeAnnouncer>,
+    /// Brought up to date just before a commit.
+    saved: Table<(), Saved>,
+    is_saved: bool,
+    /// The first lane's age at the last commit.
+    committed: Age,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    ticks: Ticks,
+    /// The logged and the settled age of each stage.
+    stages: Vec<(Time, Time)>,
+}
+
+impl Aging {
+    /// For the task with this `number` in its stage. Adds the tags of its senders' ages to `inputs`.
+    pub fn new(
+        wiring: &PlannedJob,
+        lanes: &[OperatorChain],
+        number: u32,
+        inputs: &mut Inputs,
+    ) -> Self {
+        let (graph, mut senders, mut announcers) = (&lanes[0].graph, Senders::new(), Vec::new());
+        let lane_of = |stage| lanes.iter().position(|lane| lane.stage == stage);
+        for (shuffle, it) in graph.shuffles.iter().enumerate() {
+            if it.received.grain().is_none() {
+                continue;
+            }
+            let tag = wiring.ages(shuffle, it.to);
+            if let Some(lane) = lane_of(it.to) {
+                inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
+                senders.add(tag, lane, wiring.layout.stages[it.from].tasks);
+            }
+            let sending = lane_of(it.from).filter(|_| it.to <= graph.last_aged_stage);
+            announcers.extend(sending.map(|lane| AgeAnnouncer::new(tag, number, lane)));
+        }
+        let (ticks, committed) = Default::default();
+        Self { ticks, senders, announcers, saved: Table::new(), is_saved: true, committed }
+    }
+
+    pub fn stores(&self) -> [SharedStore; 2] {
+        [self.saved.store(), self.senders.store()]
+    }
+
+    /// The next record of the task's own partitions was logged no later than this.
+    pub fn birth(&self) -> Time {
+        self.ticks.bound
+    }
+
+    /// The tags in which it tells later stages its age.
+    pub fn destinations(&self) -> impl Iterator<Item = Tag> {
+        self.announcers.iter().map(|announcer| announcer.tag)
+    }
+
+    /// Whether the tag brings the ages of senders.
+    pub fn hears(&self, tag: Tag) -> bool {
+        self.senders.has(tag)
+    }
+
+    /// Takes a slice of such a tag for the lane with this index. Says whether the task must commit
+    /// before it takes more, to pass its age on.
+    pub fn receive(
+        &mut self,
+        slice: &Slice,
+        index: usize,
+        lane: &mut OperatorChain,
+    ) -> Result<bool, TaskError> {
+        self.is_saved = false;
+        self.senders.receive(slice, lane)?;
+        Ok(self.announcers.iter().any(|it| it.lane == index && it.is_due(lane.age)))
+    }
+
+    /// Called just before a commit. Gives the slices that announce the task's age.
+    pub fn commit(&mut self, lanes: &[OperatorChain]) -> impl Iterator<Item = Part> {
+        if !std::mem::replace(&mut self.is_saved, true) {
+            let ages = lanes.chunk_by(|a, b| a.stage == b.stage).map(|stage| stage[0].age);
+            let stages = ages.map(|age| (age.logged, age.settled)).collect();
+            self.saved.insert(&(), Saved { ticks: self.ticks.clone(), stages });
+        }
+        self.committed = lanes[0].age;
+        self.announcers
+            .iter_mut()
+            .filter_map(|announcer| announcer.announce(lanes[announcer.lane].age))
+    }
+}
+
+impl Task {
+    pub(super) fn resume_aging(&mut self) {
+        let Self { aging, lanes, .. } = self;
+        if let Some(saved) = aging.saved.get(&()) {
+            aging.ticks = saved.ticks.clone();
+            let stages = lanes.chunk_by_mut(|a, b| a.stage == b.stage);
+            for (stage, &(logged, settled)) in stages.zip(&saved.stages) {
+                stage.iter_mut().for_each(|lane| lane.age = Age { logged, settled });
+            }
+        }
+        aging.committed = lanes[0].age;
+        aging.senders.resume();
+        self.show_ticks();
+    }
+
+    /// Takes the tick at the front of a feed, once all that was due before it is done. Says no if the
+    /// turn was over first.
+    pub(super) fn take_tick(&mut self, feed: InputGroup, tick: &Slice) -> Result<bool, TaskError> {
+        for index in 0..self.lanes.partition_point(|lane| lane.stage == 0) {
+            if !self.settle_other_lanes(index) {
+                return Ok(false);
+            }
+            let (lane, step) = (&mut self.lanes[index], &mut self.step);
+            lane.wake = Some(Duration::ZERO);
+            lane.enter(index, step);
+            lane.show_source_clocks(step);
+            if !settle(&lane.graph, step) || step.is_deferring() {
+                return Ok(false);
+            }
+        }
+        self.aging.ticks.take(feed, tick)?;
+        (self.aging.is_saved, self.reading_lane) = (false, None);
+        self.show_ticks();
+        self.cadence.is_wanted |=
+            self.lanes[0].age.logged - self.aging.committed.logged >= IDLE_COMMIT_MS;
+        Ok(true)
+    }
+
+    /// Has the next commit keep an age that forwarded input has raised.
+    pub(super) fn note_forwarded_age(&mut self) {
+        self.aging.is_saved &= self.lanes[0].age == self.aging.committed;
+        self.announce_age_if_due();
+    }
+
+    /// Gives the lanes of the first stage the age that follows from the ticks, as far as all that other
+    /// tasks have to forward has arrived.
+    pub(super) fn show_ticks(&mut self) {
+        let mut age = self.aging.ticks.age(&self.inputs);
+        self.forwarding.iter_mut().for_each(|it| age.settled = it.limit_age(age.settled));
+        for lane in self.lanes.iter_mut().take_while(|lane| lane.stage == 0) {
+            lane.raise_age(age);
+        }
+        self.announce_age_if_due();
+    }
+
+    /// Gives later stages the age that their senders have reached, unless earlier events still wait.
+    pub(super) fn follow_senders(&mut self) {
+        if !self.step.is_deferring() {
+            self.aging.is_saved &= !self.aging.senders.settle(&mut self.lanes);
+        }
+        self.announce_age_if_due();
+    }
+
+    /// The task takes no more input until it has said how old that input can be.
+    fn announce_age_if_due(&mut self) {
+        self.cadence.is_forced |=
+            self.aging.announcers.iter().any(|it| it.is_due(self.lanes[it.lane].age));
+    }
+
+    /// The stamp above which it needs ticks kept, on each shard that may have some for it.
+    pub(super) fn tick_holds(&self) -> impl Iterator<Item = (ShardId, Stamp)> {
+        let mut holds = Vec::new();
+        self.aging.saved.for_each(|(), saved| holds = saved.ticks.holds(&self.inputs));
+        holds.into_iter()
+    }
+}

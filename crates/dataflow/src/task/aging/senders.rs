@@ -1,0 +1,143 @@
+//! Age across a shuffle.
+//!
+//! A receiver cannot go by ticks, since an event that was logged long ago may still be with a sender that
+//! is behind. So each sender announces its own age, behind the events that it covers. The receiver lets
+//! state go by the least of those, and dates what it keeps by the greatest.
+//!
+//! ```text
+//! slice = sender, an age that none of its events exceeds until its next slice, its settled age
+//! ```
+
+use tagline_log::{Slice, Tag};
+use tagline_state::encoding::{DecodeError, put, take};
+use tagline_state::{Age, SharedStore, Table, Time};
+
+use crate::task::marker::Part;
+use crate::task::operator_chain::OperatorChain;
+use crate::task::sorter::Sorter;
+
+/// How much age passes between a sender's slices. Each goes to every receiver, and costs a commit.
+const GRAIN_MS: Time = 2_000;
+
+/// One task's age for one shuffle. It is not saved: a new instance just says it again.
+pub(super) struct AgeAnnouncer {
+    pub tag: Tag,
+    /// The task's number in its stage.
+    sender: u32,
+    /// One of the lanes that send.
+    pub lane: usize,
+    announced: Age,
+}
+
+impl AgeAnnouncer {
+    pub fn new(tag: Tag, sender: u32, lane: usize) -> Self {
+        Self { tag, sender, lane, announced: Age::default() }
+    }
+
+    pub fn is_due(&self, Age { logged, settled }: Age) -> bool {
+        logged > self.announced.logged || settled - self.announced.settled > GRAIN_MS
+    }
+
+    pub fn announce(&mut self, age: Age) -> Option<Part> {
+        self.is_due(age).then(|| {
+            let mut data = Vec::new();
+            self.announced = Age { logged: age.logged.saturating_add(GRAIN_MS), ..age };
+            put(&mut data, &(self.sender, self.announced.logged, self.announced.settled));
+            Part { tag: self.tag, count: 1, data: data.into() }
+        })
+    }
+}
+
+/// The settled ages of all who shuffle to a task.
+pub(super) struct Senders {
+    shuffles: Vec<Shuffle>,
+    saved: Table<(Tag, u32), Time>,
+    awaited: Vec<Awaited>,
+    /// Whether the least of them may be above a lane's.
+    has_news: bool,
+}
+
+struct Shuffle {
+    tag: Tag,
+    lane: usize,
+    /// By sender.
+    settled: Vec<Time>,
+}
+
+/// An age that all of a lane's senders have reached, but that events before it have not: they wait
+/// in the lane's sorters.
+struct Awaited {
+    lane: usize,
+    settled: Time,
+}
+
+impl Senders {
+    pub fn new() -> Self {
+        Self { shuffles: Vec::new(), saved: Table::new(), awaited: Vec::new(), has_news: true }
+    }
+
+    pub fn add(&mut self, tag: Tag, lane: usize, senders: u32) {
+        self.shuffles.push(Shuffle { tag, lane, settled: vec![0; senders as usize] });
+    }
+
+    pub fn has(&self, tag: Tag) -> bool {
+        self.shuffles.iter().any(|it| it.tag == tag)
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.saved.store()
+    }
+
+    pub fn resume(&mut self) {
+        for Shuffle { tag, settled, .. } in &mut self.shuffles {
+            for (sender, settled) in (0..).zip(settled) {
+                *settled = self.saved.get(&(*tag, sender)).map_or(0, |it| *it);
+            }
+        }
+    }
+
+    pub fn receive(&mut self, slice: &Slice, lane: &mut OperatorChain) -> Result<(), DecodeError> {
+        let (sender, logged, settled): (u32, Time, Time) = take(&mut &slice.data[..])?;
+        let shuffle = self.shuffles.iter_mut().find(|it| it.tag == slice.tag).ok_or(DecodeError)?;
+        let known = shuffle.settled.get_mut(sender as usize).ok_or(DecodeError)?;
+        if settled > *known {
+            (*known, self.has_news) = (settled, true);
+            self.saved.insert(&(slice.tag, sender), settled);
+        }
+        lane.raise_age(Age { logged, ..lane.age });
+        Ok(())
+    }
+
+    /// Raises each lane's settled age as far as its senders and sorters allow. Says whether any rose.
+    pub fn settle(&mut self, lanes: &mut [OperatorChain]) -> bool {
+        let mut has_risen = self.end_waits(lanes);
+        if std::mem::take(&mut self.has_news) {
+            for (index, lane) in lanes.iter_mut().enumerate() {
+                let shuffles = self.shuffles.iter().filter(|it| it.lane == index);
+                if let Some(&settled) = shuffles.flat_map(|it| &it.settled).min()
+                    && settled > lane.age.settled
+                    && self.awaited.iter().all(|it| it.lane != index)
+                {
+                    lane.sorters.iter_mut().for_each(Sorter::mark_waiting);
+                    self.awaited.push(Awaited { lane: index, settled });
+                }
+            }
+            has_risen |= self.end_waits(lanes);
+        }
+        has_risen
+    }
+
+    fn end_waits(&mut self, lanes: &mut [OperatorChain]) -> bool {
+        let before = self.awaited.len();
+        self.awaited.retain(|&Awaited { lane, settled }| {
+            let lane = &mut lanes[lane];
+            let must_wait = lane.sorters.iter().any(Sorter::has_marked);
+            if !must_wait {
+                lane.raise_age(Age { settled, ..lane.age });
+            }
+            must_wait
+        });
+        self.has_news |= self.awaited.len() < before;
+        self.awaited.len() < before
+    }
+}

@@ -1,0 +1,64 @@
+//! The ticks that a task of the first stage has read.
+//!
+//! Each feed of partitions also has the ticks of the shards on which those live. Whatever is read next
+//! was logged no later than the furthest tick allows, and all that the slowest feed's tick counts has
+//! been read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{ShardId, Slice, Stamp};
+use tagline_metadata::ticker::Reading;
+use tagline_state::encoding::{DecodeError, take};
+use tagline_state::{Age, Time};
+
+use crate::graph::InputGroup;
+use crate::task::inputs::Inputs;
+
+/// How far a tick says that the clock has come, and its stamp.
+type Passed = (Time, Stamp);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Ticks {
+    /// The greatest [`Reading::bound_ms`].
+    pub bound: Time,
+    /// The last tick from each shard in the ordered feed. Each follows all records before it.
+    ordered: BTreeMap<ShardId, Passed>,
+    /// The same for the feed that runs ahead, where each follows only its own shard's records.
+    ahead: BTreeMap<ShardId, Passed>,
+}
+
+impl Ticks {
+    pub fn take(&mut self, feed: InputGroup, tick: &Slice) -> Result<(), DecodeError> {
+        let Reading { passed_ms, bound_ms } = take(&mut &tick.data[..])?;
+        let time = |ms| Time::try_from(ms).map_err(|_| DecodeError);
+        let by_shard =
+            if feed == InputGroup::Ordered { &mut self.ordered } else { &mut self.ahead };
+        let last = by_shard.entry(tick.shard).or_default();
+        *last = (last.0.max(time(passed_ms)?), last.1.max(tick.mark.stamp));
+        self.bound = self.bound.max(time(bound_ms)?);
+        Ok(())
+    }
+
+    /// A task that has no partition holds nobody back.
+    pub fn age(&self, inputs: &Inputs) -> Age {
+        Age { logged: self.bound, settled: self.slowest(inputs).map_or(Time::MAX, |it| it.0) }
+    }
+
+    /// The stamp above which ticks are still needed, for each shard that may have some for the task.
+    pub fn holds(&self, inputs: &Inputs) -> Vec<(ShardId, Stamp)> {
+        let mut shards = BTreeSet::from_iter(inputs.partitions().map(|(tag, _)| tag.anchor()));
+        shards.extend(self.ordered.keys().chain(self.ahead.keys()));
+        let (_, stamp) = self.slowest(inputs).unwrap_or_default();
+        shards.into_iter().map(|shard| (shard, stamp)).collect()
+    }
+
+    /// The last tick that every partition has been read up to.
+    fn slowest(&self, inputs: &Inputs) -> Option<Passed> {
+        let passed = inputs.partitions().map(|(tag, feed)| match feed {
+            InputGroup::Ordered => self.ordered.values().max(),
+            _ => self.ahead.get(&inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home)),
+        });
+        passed.map(|it| it.copied().unwrap_or_default()).min()
+    }
+}

@@ -1,0 +1,231 @@
+//! Waiting to see whether a leap of the clocks was an outage or an error.
+//!
+//! After an outage a plain source's watermark must leap, or timers would fire between other events than
+//! they would have. After wrong clocks it must not, or later events would be late. The log is the same for
+//! both until the clocks are put right. So at the first record that would carry a watermark over a leap, its
+//! feed stops and reads on for the slices' marks alone. Once they show that the clocks have gone back, or
+//! have stayed for a while, the feed is read again from where it stopped.
+//!
+//! The feed may be quiet, so a wait that runs out ends with a question to the shard.
+//!
+//! Nothing here is saved. A successor finds the same marks, or waits again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::{Position, ShardClocks, ShardId, Slice, SliceMeta, Stamp};
+use tagline_state::Time;
+
+use super::inputs::Input;
+use super::{Task, TaskError};
+use crate::api::{Message, WatermarkCap};
+use crate::graph::InputGroup;
+use crate::watermark::millis;
+
+/// Clocks that keep their lead for this long are believed.
+const PROBATION: Duration = Duration::from_secs(30);
+/// The least time that a feed is given to deliver the marks that follow.
+const MIN_WAIT: Duration = Duration::from_secs(1);
+/// Well above the rounding of a mark's leads, and well below the least leap.
+const TOLERANCE_MS: Time = 20_000;
+
+#[derive(Default)]
+pub(super) struct ClockJumpCheck {
+    trials: BTreeMap<InputGroup, HeldSlice>,
+    /// The [level] of the last leap that was believed on each shard.
+    believed: BTreeMap<ShardId, Time>,
+    /// The records of each shard's last leap that was taken back.
+    disproved: BTreeMap<ShardId, Range<Stamp>>,
+    /// The level of each shard's last leap and when it was first seen, so that shards share one wait.
+    sighted: BTreeMap<ShardId, (Time, Duration)>,
+}
+
+/// A slice that waits.
+struct HeldSlice {
+    shard: ShardId,
+    mark: SliceMeta,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy)]
+enum Wait {
+    /// For later slices, until this time.
+    Until(Duration),
+    /// For the shard's answer.
+    ForAnswer,
+}
+
+impl HeldSlice {
+    fn is_asking(&self) -> bool {
+        matches!(self.wait, Wait::ForAnswer)
+    }
+
+    fn position(&self) -> Position {
+        Position { stamp: self.mark.stamp, shard: self.shard }
+    }
+}
+
+fn steady(mark: &SliceMeta) -> Time {
+    (mark.logged_ms as Time).saturating_sub(1000 * Time::from(mark.lead.logged_s))
+}
+
+/// What the nodes' clocks showed, or the steady time if that is later.
+fn wall(mark: &SliceMeta) -> Time {
+    steady(mark).saturating_add(1000 * Time::from(mark.lead.wall_s))
+}
+
+/// Stays the same while the steady time catches up with one leap at double speed, and rises with the next.
+fn level(mark: &SliceMeta) -> Time {
+    wall(mark) - steady(mark) / 2
+}
+
+impl ClockJumpCheck {
+    /// Whether the clocks by which this slice was logged are known to have been ahead.
+    pub fn is_disproved(&self, slice: &Slice) -> bool {
+        self.disproved.get(&slice.shard).is_some_and(|it| it.contains(&slice.mark.stamp))
+    }
+
+    /// When a shard will be asked about a leap, if no further slice comes.
+    pub fn deadline(&self) -> Option<Duration> {
+        let deadline = |trial: &HeldSlice| match trial.wait {
+            Wait::Until(deadline) => Some(deadline),
+            Wait::ForAnswer => None,
+        };
+        self.trials.values().filter_map(deadline).min()
+    }
+
+    fn is_in_doubt(&self, slice: &Slice) -> bool {
+        let covers = |believed: &Time| level(&slice.mark) <= believed + TOLERANCE_MS;
+        slice.mark.lead.wall_s > 0
+            && !self.believed.get(&slice.shard).is_some_and(covers)
+            && !self.is_disproved(slice)
+    }
+
+    /// Gives the time at which the leap in this slice was first seen.
+    fn sight(&mut self, slice: &Slice, now: Duration) -> Duration {
+        let new = (level(&slice.mark), now);
+        let known = self.sighted.entry(slice.shard).or_insert(new);
+        if new.0 > known.0 + TOLERANCE_MS {
+            *known = new;
+        }
+        known.1
+    }
+
+    /// Ends the feed's trial if this later slice decides it, and says whether it did.
+    fn hear(&mut self, feed: InputGroup, slice: &Slice, now: Duration) -> bool {
+        if self.is_in_doubt(slice) {
+            self.sight(slice, now);
+        }
+        let trial = self.trials.get(&feed).expect("the feed waits");
+        if slice.shard != trial.shard || slice.mark.stamp <= trial.mark.stamp {
+            return false;
+        }
+        let gain = wall(&slice.mark) - wall(&trial.mark);
+        if gain < -TOLERANCE_MS {
+            self.disprove(feed, slice.mark.stamp);
+        } else if gain >= millis(PROBATION) || slice.mark.lead.wall_s == 0 {
+            self.believe(feed);
+        }
+        !self.trials.contains_key(&feed)
+    }
+
+    /// Takes back the leap of the records from the one that waits up to `end`.
+    fn disprove(&mut self, feed: InputGroup, end: Stamp) {
+        let HeldSlice { shard, mark, .. } = self.trials.remove(&feed).expect("the feed waits");
+        self.sighted.remove(&shard);
+        self.disproved.insert(shard, mark.stamp..end);
+    }
+
+    fn believe(&mut self, feed: InputGroup) {
+        let HeldSlice { shard, mark, .. } = self.trials.remove(&feed).expect("the feed waits");
+        let believed = self.believed.entry(shard).or_insert(Time::MIN);
+        *believed = level(&mark).max(*believed);
+    }
+}
+
+impl Task {
+    /// Says whether the slice at the front of a feed has to wait, or is behind one that does. It is
+    /// then dropped, and will be offered again.
+    pub(super) fn is_on_probation(
+        &mut self,
+        feed: InputGroup,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<bool, TaskError> {
+        let now = self.step.now;
+        if self.probation.trials.contains_key(&feed) {
+            if self.probation.hear(feed, slice, now) {
+                self.inputs.rewind();
+            }
+            return Ok(true);
+        }
+        if !(self.probation.is_in_doubt(slice) && self.would_leap(slice, unpacker)?) {
+            return Ok(false);
+        }
+        let deadline = (self.probation.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
+        let (task, shard, mark) = (self.id, slice.shard, slice.mark);
+        tracing::info!(?task, %shard, "the clocks have leapt; waiting to see whether they stay");
+        let trial = HeldSlice { shard, mark, wait: Wait::Until(deadline) };
+        self.probation.trials.insert(feed, trial);
+        Ok(true)
+    }
+
+    /// Has the shard asked about each leap that no slice has decided in time.
+    pub(super) fn end_probations(&mut self) {
+        for (feed, trial) in &mut self.probation.trials {
+            if matches!(trial.wait, Wait::Until(deadline) if deadline <= self.step.now)
+                && self.inputs.queues.get(feed).is_none_or(|queue| queue.is_empty())
+            {
+                trial.wait = Wait::ForAnswer;
+            }
+        }
+    }
+
+    /// A slice that waits until the task [hears of the clocks](Task::hear_of_clocks) of its shard.
+    pub fn clock_question(&self) -> Option<Position> {
+        self.probation.trials.values().find(|it| it.is_asking()).map(HeldSlice::position)
+    }
+
+    /// Takes a shard's answer, if it gave one. The leap is believed unless the clocks have gone back.
+    pub fn hear_of_clocks(&mut self, question: Position, clocks: Option<ShardClocks>) {
+        let is_answered = |trial: &HeldSlice| trial.position() == question && trial.is_asking();
+        let Some((&feed, trial)) = self.probation.trials.iter().find(|it| is_answered(it.1)) else {
+            return;
+        };
+        match clocks.filter(|it| (it.wall_ms as Time) < wall(&trial.mark) - TOLERANCE_MS) {
+            Some(clocks) => {
+                self.probation.disprove(feed, clocks.last_stamp.max(question.stamp).plus(1))
+            }
+            None => self.probation.believe(feed),
+        }
+        self.inputs.rewind();
+    }
+
+    /// Whether a new record of the slice takes a watermark that results wait for beyond the steady time.
+    fn would_leap(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<bool, TaskError> {
+        let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&slice.tag) else {
+            return Ok(false);
+        };
+        let inlet = &self.lanes[lane].graph.inlets[inlet];
+        if !(inlet.has_probation && inlet.clock.is_awaited()) {
+            return Ok(false);
+        }
+        self.step.origin = None;
+        let (mark, partition) = (slice.mark, slice.tag.index());
+        let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
+        let records = (mark.offset..).zip(unpacker.records(Batch::parse(&slice.data)?)?);
+        for (offset, record) in records.filter(|&(offset, _)| offset >= start) {
+            let (record, logged) = (record?, mark.logged_ms as Time);
+            let message =
+                Message { key: record.key, value: record.value, partition, offset, logged };
+            let believed = (inlet.peek)(&message, WatermarkCap::new(&mark, record.timestamp_ms));
+            let capped = (inlet.peek)(&message, WatermarkCap::new(&mark, 0).disproved(true));
+            if believed > capped.max(Some(inlet.clock.get())) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,123 @@
+//! When a task marks.
+//!
+//! Output is marked at once, unless too many markers are in flight, so under load markers grow
+//! instead of multiplying. Mere progress is marked slowly: losing it costs only work done again.
+
+use std::time::Duration;
+
+use tagline_log::Position;
+use tagline_metadata::lag::Progress;
+
+use super::Task;
+use super::forwarding::Forwarding;
+use super::marker::Marker;
+
+/// How long progress without output waits for a marker.
+const PROGRESS_DELAY: Duration = Duration::from_millis(500);
+/// The least time between a task's watermarks.
+const WATERMARK_PERIOD: Duration = Duration::from_millis(100);
+
+pub(super) struct CommitPolicy {
+    /// The fixed time between commits, if there is one.
+    interval: Option<Duration>,
+    /// With a fixed interval, the time of the next commit.
+    next_commit: Duration,
+    next_watermark: Duration,
+    /// Since when there have been changes that no marker has.
+    changed_at: Option<Duration>,
+    /// The job is new and the task has had no watermark yet. All get their first at once, so that
+    /// is staggered like the end of a window.
+    pub is_opening: bool,
+    /// The task does nothing more until it has committed.
+    pub is_forced: bool,
+    /// A commit is due even if nothing has changed.
+    pub is_wanted: bool,
+}
+
+impl CommitPolicy {
+    pub fn new(interval: Option<Duration>) -> Self {
+        let (next_commit, next_watermark) = (Duration::ZERO, Duration::ZERO);
+        Self {
+            interval,
+            next_commit,
+            next_watermark,
+            changed_at: None,
+            is_opening: false,
+            is_forced: false,
+            is_wanted: false,
+        }
+    }
+}
+
+impl Task {
+    /// The next record to append, if one is due. Call it after every turn, until it gives none.
+    pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
+        self.pinning.pass_time_if_young(now);
+        if self.has_changes() || self.cadence.is_wanted {
+            self.cadence.changed_at.get_or_insert(now);
+        }
+        if self.cadence.is_opening && self.announcers.iter().any(|it| it.has_news()) {
+            (self.cadence.is_opening, self.cadence.next_watermark) =
+                (false, now + self.step.stagger);
+        }
+        if !self.markers.has_queued() && self.commit_due().is_some_and(|due| due <= now) {
+            self.commit(now);
+        }
+        self.markers.poll()
+    }
+
+    /// Notes that the oldest marker in flight was saved at this position.
+    pub fn saved(&mut self, position: Position) {
+        self.markers.saved(position, &self.changelog);
+        self.meter.note_saved(position.stamp, |place| self.markers.is_saved_to(place));
+    }
+
+    /// When it next needs a turn or has a marker, unless slices come or a marker is saved first.
+    pub fn due(&self) -> Option<Duration> {
+        self.turn_due().into_iter().chain(self.commit_due()).min()
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        self.step.outbox.state_bytes > 0 || !self.step.outbox.is_empty()
+    }
+
+    fn commit_due(&self) -> Option<Duration> {
+        if !self.markers.has_room() || self.step.is_deferring() {
+            return None;
+        } else if self.is_blocked() {
+            return Some(Duration::ZERO);
+        }
+        let CommitPolicy { interval, next_commit, next_watermark, changed_at, .. } = self.cadence;
+        let is_prompt = interval.is_some() || !self.step.outbox.is_empty();
+        let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
+        let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
+        let progress = self.forwarding.as_ref().and_then(Forwarding::commit_due);
+        changes.into_iter().chain(watermark).chain(progress).min().map(|due| due.max(next_commit))
+    }
+
+    fn commit(&mut self, now: Duration) {
+        let (mut outputs, cadence) = (self.step.outbox.take(), &mut self.cadence);
+        if now >= cadence.next_watermark {
+            for announcer in self.announcers.iter_mut().filter(|it| it.has_news()) {
+                outputs.push(announcer.announce());
+                cadence.next_watermark = now + WATERMARK_PERIOD;
+            }
+        }
+        if let Some(forwarding) = &mut self.forwarding {
+            forwarding.announce(now, &self.wiring, &self.lanes, &mut outputs);
+        }
+        if let Some(interval) = cadence.interval {
+            // On the beat, so that a driver's coarse timer does not stretch every interval.
+            let on_beat = cadence.next_commit + interval;
+            cadence.next_commit =
+                if on_beat > now { on_beat.min(now + interval) } else { now + interval };
+        }
+        (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
+        let progress = Progress::new(self.inputs.consumed);
+        outputs.extend(self.aging.commit(&self.lanes));
+        self.save_trim_point();
+        self.markers.commit(&mut self.changelog, outputs, progress);
+        self.meter.note_commit(self.markers.end());
+        self.note_commit();
+    }
+}

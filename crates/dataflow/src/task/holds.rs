@@ -1,0 +1,202 @@
+//! What a task lets the log forget.
+//!
+//! Pins are worked out at a commit, and given out a whole sweep after that commit was saved. So
+//! they are safe whoever runs the task next, and a standby that is a little behind is not cut off.
+//!
+//! An instance may end before its second sweep. So its successor trims the changelog as far as the
+//! commit that it restored allows, as soon as it has saved a marker of its own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tagline_log::{HolderId, Position, ShardId, Stamp, Tag};
+use tagline_metadata::TaskId;
+
+use super::Task;
+use super::delayed_trims::SavedTrims;
+use super::inputs::Input;
+use super::watermark_catch_up::MAX_GAP;
+
+/// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
+const LAST_REPEAT_SWEEPS: u32 = 32;
+/// Until a task has run for this long, it does not rely on sweeps to tell it the time.
+const YOUTH: Duration = Duration::from_secs(1);
+
+/// Holds to place, and then trims to make.
+#[derive(Default)]
+pub struct HoldsAndTrims {
+    pub holds: Vec<(ShardId, HolderId, Tag, Stamp)>,
+    pub trims: Vec<(ShardId, Tag, Stamp)>,
+}
+
+impl HoldsAndTrims {
+    fn add(&mut self, more: &Self) {
+        self.holds.extend(&more.holds);
+        self.trims.extend(&more.trims);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct HoldTracker {
+    /// Pins, with the place in the changelog up to which markers must be saved first.
+    prepared: Option<(u64, HoldsAndTrims)>,
+    /// The place at which pins were last prepared.
+    prepared_at: Option<u64>,
+    /// No pins are given out until markers are saved up to this place.
+    withheld_until: u64,
+    /// Pins are to be prepared at the next commit.
+    is_wanted: bool,
+    /// The offset up to which each tag of watermarks has been pinned, on each shard.
+    watermarks: BTreeMap<(Tag, ShardId), u64>,
+    /// The last trim of each such tag. Another reader's hold may have risen only after it was made.
+    repeats: BTreeMap<(Tag, ShardId), HoldsAndTrims>,
+    idle_sweeps: u32,
+    /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
+    delayed: VecDeque<(Duration, Position)>,
+    /// The clock for those. It leaves out the leaps of the worker's.
+    running_time: Duration,
+    /// What the worker's clock showed when that was last moved on.
+    last_look: Option<Duration>,
+    /// The trim of the changelog that earlier instances may not have lived to make, with the place
+    /// up to which markers must be saved first.
+    inherited: Option<(u64, Position)>,
+    pub saved_trims: SavedTrims,
+}
+
+impl HoldTracker {
+    pub fn pass_time(&mut self, now: Duration) {
+        let last_look = self.last_look.replace(now).unwrap_or(now);
+        self.running_time += now.saturating_sub(last_look).min(MAX_GAP);
+    }
+
+    /// Moves the clock on whenever that doubles it, so that half of even the shortest life counts.
+    pub fn pass_time_if_young(&mut self, now: Duration) {
+        let doubles = |last_look| now.saturating_sub(last_look) > self.running_time;
+        if self.running_time < YOUTH && self.last_look.is_none_or(doubles) {
+            self.pass_time(now);
+        }
+    }
+
+    /// What to give out in a sweep that has no new pins.
+    fn repeat(&mut self) -> Option<HoldsAndTrims> {
+        self.idle_sweeps = self.idle_sweeps.saturating_add(1);
+        let is_due = (2..=LAST_REPEAT_SWEEPS).contains(&self.idle_sweeps)
+            && self.idle_sweeps.is_power_of_two()
+            && self.prepared.is_none();
+        (is_due && !self.repeats.is_empty()).then(|| {
+            let mut pins = HoldsAndTrims::default();
+            self.repeats.values().for_each(|repeat| pins.add(repeat));
+            pins
+        })
+    }
+
+    /// Takes a trim that is safe now, and gives the last one that has been safe for `history`.
+    fn delay(&mut self, history: Duration, trim: Option<Position>) -> Option<Position> {
+        let now = self.running_time;
+        self.delayed.extend(trim.map(|it| (now.saturating_add(history), it)));
+        let due = self.delayed.partition_point(|&(at, _)| at <= now);
+        self.delayed.drain(..due).next_back().map(|(_, trim)| trim)
+    }
+}
+
+impl Task {
+    /// Takes over the trims of earlier instances. Called when the replay has ended, so that all that
+    /// the task knows is in saved markers.
+    pub(super) fn inherit_trims(&mut self) {
+        let (history, pinning) = (self.lanes[0].graph.history, &mut self.pinning);
+        pinning.delayed = pinning.saved_trims.resume(history).collect();
+        let trim = match history.is_zero() {
+            true => self.markers.trim_point(self.changelog.needed_from()),
+            false => pinning.delayed.iter().rfind(|it| it.0.is_zero()).map(|it| it.1),
+        };
+        pinning.inherited = trim.map(|trim| (self.markers.end() + 1, trim));
+    }
+
+    /// Gives the inherited trim once, when a saved marker shows that the log has what was replayed.
+    pub fn poll_inherited_trim(&mut self) -> Option<(ShardId, Tag, Stamp)> {
+        let HoldTracker { inherited, withheld_until, .. } = &mut self.pinning;
+        let (_, trim) =
+            inherited.take_if(|(place, _)| self.markers.is_saved_to(*place.max(withheld_until)))?;
+        Some((trim.shard, self.markers.tag(), trim.stamp))
+    }
+
+    /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
+    pub fn sweep(&mut self) -> Option<HoldsAndTrims> {
+        if !self.markers.is_saved_to(self.pinning.withheld_until) {
+            return None;
+        }
+        let ready = self.pinning.prepared.take_if(|(place, _)| self.markers.is_saved_to(*place));
+        let has_moved = self.pinning.prepared_at != Some(self.markers.end());
+        self.pinning.is_wanted = has_moved && self.pinning.prepared.is_none();
+        if !self.has_changes() {
+            self.note_commit();
+        }
+        let Some((_, pins)) = ready else { return self.pinning.repeat() };
+        self.pinning.idle_sweeps = 0;
+        Some(pins)
+    }
+
+    /// Has it commit soon, whether or not anything has changed, and give out no pins until that is
+    /// saved. Those that it has given out are taken to be lost.
+    pub fn confirm_with_marker(&mut self) {
+        self.cadence.is_wanted = true;
+        self.pinning.withheld_until = self.markers.end() + 1;
+        self.pinning.watermarks.clear();
+    }
+
+    /// Called just before a commit.
+    pub(super) fn save_trim_point(&mut self) {
+        let (now, history) = (self.pinning.running_time, self.lanes[0].graph.history);
+        let trim = || self.markers.trim_point(self.changelog.needed_from());
+        self.pinning.saved_trims.note(now, history, trim);
+    }
+
+    /// Called when all that the task has done is in markers.
+    pub(super) fn note_commit(&mut self) {
+        if std::mem::take(&mut self.pinning.is_wanted) {
+            self.pinning.prepared_at = Some(self.markers.end());
+            self.pinning.prepared = Some((self.markers.end(), self.pins()));
+        }
+    }
+
+    fn pins(&mut self) -> HoldsAndTrims {
+        let (stages, number) = self.wiring.locate(self.id.index);
+        let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
+        let mut pins = HoldsAndTrims::default();
+        self.inputs.reached.for_each(|(tag, shard), reached| {
+            let (feed, input) = self.inputs.roles[&tag];
+            let stamp = cursors[&feed].on(shard);
+            let own = (shard, self.id.holder(), tag, stamp);
+            match input {
+                // The stream's retention trims it, and the hold keeps that behind the job.
+                Input::Source { .. } => pins.holds.push(own),
+                Input::Events { .. } | Input::Forwarded(_) => pins.trims.push((shard, tag, stamp)),
+                // On each shard one reader trims, having made sure that all have a hold, so the
+                // slowest decides.
+                Input::Watermarks { .. } => {
+                    let before = self.pinning.watermarks.insert((tag, shard), reached.offset);
+                    if before == Some(reached.offset) {
+                        return;
+                    }
+                    pins.holds.push(own);
+                    let readers = self.wiring.layout.stages[stages.start].tasks;
+                    if u32::from(shard.0) % readers == number {
+                        let indices = (self.id.index - number..).take(readers as usize);
+                        let holders = indices.map(|index| TaskId { index, ..self.id }.holder());
+                        let holds = holders.map(|it| (shard, it, tag, Stamp::ZERO)).collect();
+                        let trim = HoldsAndTrims { holds, trims: vec![(shard, tag, stamp)] };
+                        pins.add(&trim);
+                        self.pinning.repeats.insert((tag, shard), trim);
+                    }
+                }
+            }
+        });
+        let (holder, ticks) = (self.id.holder(), self.wiring.job.ticks());
+        pins.holds.extend(self.tick_holds().map(|(shard, stamp)| (shard, holder, ticks, stamp)));
+        let (tag, trim) =
+            (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
+        let trim = self.pinning.delay(self.lanes[0].graph.history, trim);
+        pins.trims.extend(trim.map(|it| (it.shard, tag, it.stamp)));
+        pins
+    }
+}

@@ -1,0 +1,182 @@
+//! A task's inputs, and how far it has come in each.
+//!
+//! Progress is state like any other, so a marker commits it with everything else. It is kept as an
+//! offset for each tag on each shard. A read resumes just before the last record that was touched,
+//! and whatever lies below an offset is skipped, so a commit may fall in the middle of a slice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tagline_log::{Cursor, OffsetGaps, Position, ShardId, Slice, Stamp, Tag};
+use tagline_state::{SharedStore, Table, Time};
+
+use super::alignment_backlog::Backlog;
+use super::forwarding::Channel;
+use crate::graph::InputGroup;
+
+/// What a tag is to a task.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Input {
+    /// A partition of a stream.
+    Source { lane: usize, inlet: usize },
+    /// The events of the shuffle with this number, and of those that it carries.
+    Events { lane: usize, shuffle: usize },
+    /// Its senders' watermarks.
+    Watermarks { lane: usize, shuffle: usize },
+    /// What the tasks of the first stage send each other.
+    Forwarded(Channel),
+}
+
+impl Input {
+    /// The lane that takes it, or the first of several.
+    pub fn lane(self) -> usize {
+        match self {
+            Self::Source { lane, .. }
+            | Self::Events { lane, .. }
+            | Self::Watermarks { lane, .. } => lane,
+            Self::Forwarded(_) => 0,
+        }
+    }
+
+    /// Whether it has records or events, as opposed to word of progress.
+    pub fn has_records(self) -> bool {
+        matches!(self, Self::Source { .. } | Self::Events { .. } | Self::Forwarded(Channel::Items))
+    }
+}
+
+/// How far a task has come in one tag on one shard.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct InputPosition {
+    /// The first offset that has not been processed.
+    pub offset: u64,
+    /// The stamp of the last slice of which anything has.
+    pub stamp: Stamp,
+    /// A source partition's watermark.
+    pub watermark: Option<Time>,
+    /// What that would be, if a leap of the clocks did not hold it back.
+    pub uncapped: Option<Time>,
+}
+
+pub(super) struct Inputs {
+    pub roles: FxHashMap<Tag, (InputGroup, Input)>,
+    /// For each feed that has tags, the slices that have been taken from the log and not finished.
+    pub queues: BTreeMap<InputGroup, VecDeque<Slice>>,
+    pub reached: Table<(Tag, ShardId), InputPosition>,
+    pub backlogs: Table<Tag, Backlog>,
+    /// See [`Progress::consumed`](tagline_metadata::lag::Progress::consumed).
+    pub consumed: u64,
+    /// Whether the feeds have been emptied to be read again, and the driver has not heard.
+    pub is_rewound: bool,
+    /// The skipped offsets of the partitions that have any. Every read tells of them afresh.
+    pub gaps: BTreeMap<Tag, OffsetGaps>,
+}
+
+impl Inputs {
+    pub fn new() -> Self {
+        let (roles, queues, gaps) = Default::default();
+        Self {
+            roles,
+            queues,
+            reached: Table::new(),
+            consumed: 0,
+            backlogs: Table::new(),
+            is_rewound: false,
+            gaps,
+        }
+    }
+
+    /// The first of a tag's offsets from `offset` on that was not skipped.
+    #[inline]
+    pub fn skip_gap(&self, tag: Tag, offset: u64) -> u64 {
+        self.gaps.get(&tag).map_or(offset, |gaps| gaps.skip(offset))
+    }
+
+    /// Whether a cursor at `offset`, which `next` follows, has read records that are now part of a gap,
+    /// because a recovery has lost them.
+    #[inline]
+    pub fn is_inside_gap(&self, tag: Tag, offset: u64, next: &tagline_log::SliceMeta) -> bool {
+        (1..next.offset).contains(&offset) && self.skip_gap(tag, offset - 1) > offset
+    }
+
+    /// How many records a tag has at these offsets.
+    #[inline]
+    pub fn count(&self, tag: Tag, offsets: std::ops::Range<u64>) -> u64 {
+        let dense = offsets.end.saturating_sub(offsets.start);
+        self.gaps.get(&tag).map_or(dense, |gaps| gaps.count(offsets))
+    }
+
+    pub fn add(&mut self, tag: Tag, feed: InputGroup, input: Input) {
+        self.roles.insert(tag, (feed, input));
+        self.queues.entry(feed).or_default();
+    }
+
+    /// Empties the feeds, so that they are read again from their cursors.
+    pub fn rewind(&mut self) {
+        self.queues.values_mut().for_each(VecDeque::clear);
+        self.is_rewound = true;
+    }
+
+    /// Whether the feed reads this tag.
+    pub fn is_in(&self, tag: Tag, feed: InputGroup) -> bool {
+        feed == self.roles[&tag].0
+    }
+
+    /// The feed that is served after this one, or first.
+    pub fn feed_after(&self, feed: Option<InputGroup>) -> Option<InputGroup> {
+        let from = feed.map_or(Bound::Unbounded, Bound::Excluded);
+        self.queues.range((from, Bound::Unbounded)).next().map(|(&feed, _)| feed)
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.reached.store()
+    }
+
+    pub fn tags(&self, feed: InputGroup) -> Vec<Tag> {
+        self.roles.keys().copied().filter(|&tag| self.is_in(tag, feed)).collect()
+    }
+
+    /// The partitions of streams, each with its feed.
+    pub fn partitions(&self) -> impl Iterator<Item = (Tag, InputGroup)> {
+        let sources = self.roles.iter().filter(|(_, role)| matches!(role.1, Input::Source { .. }));
+        sources.map(|(&tag, role)| (tag, role.0))
+    }
+
+    /// A point in the feed behind which everything has been processed.
+    pub fn cursor(&self, feed: InputGroup) -> Cursor {
+        let (mut cursor, limit) =
+            (Cursor::default(), self.backlog_start(feed).unwrap_or(Stamp::MAX));
+        self.reached.for_each(|(tag, shard), reached| {
+            if self.is_in(tag, feed) {
+                cursor.advance(Position { stamp: reached.stamp.min(limit).previous(), shard });
+            }
+        });
+        cursor
+    }
+
+    /// How far a partition has been processed on any of its homes, and the last of them on which
+    /// it was read, if it has been.
+    pub fn furthest(&self, partition: Tag) -> Option<(InputPosition, ShardId)> {
+        let mut furthest: Option<(InputPosition, ShardId)> = None;
+        self.reached.for_each(|(tag, shard), &reached| {
+            let is_further =
+                |(other, home): (InputPosition, _)| (other.offset, home) < (reached.offset, shard);
+            if tag == partition && furthest.is_none_or(is_further) {
+                furthest = Some((reached, shard));
+            }
+        });
+        furthest
+    }
+
+    pub fn offer(&mut self, feed: InputGroup, mut slices: Vec<Slice>) {
+        // Within a record, a watermark must come after the events that it covers.
+        let records = slices.chunk_by_mut(|a, b| a.position() == b.position());
+        records.for_each(|record| record.sort_unstable_by_key(|slice| slice.tag));
+        self.queues.get_mut(&feed).expect("only the task's feeds are read").extend(slices);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.queues.values().any(|queue| !queue.is_empty())
+    }
+}

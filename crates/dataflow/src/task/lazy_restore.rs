@@ -1,0 +1,121 @@
+//! Taking over without reading all of the state, and getting the rest when it is needed.
+//!
+//! The last marker says [where the recent ones start](Task::recent_start). The task replays those, and
+//! then [fetches](Task::poll_fetch) the sealed indexes of its large stores. From then on it runs. An
+//! event whose entry is not here is deferred, with all that comes after it, and the task takes no more
+//! input and does not commit until the entries have been [supplied](Task::supply). All that one turn's
+//! input lacks is fetched at once, so that costs one round trip to the task's own shard.
+
+use std::time::Duration;
+
+use tagline_log::{Slice, Stamp};
+use tagline_state::{Changelog, Fetch, Memory};
+
+use super::marker::{commits_in, whole_commit};
+use super::{Task, TaskError};
+
+/// The most blocks that one store moves to the cache in a sweep.
+const SWEEP_SPILL_BLOCKS: usize = 512;
+
+impl Task {
+    /// Has a task that has no state yet use a worker's budget and cache.
+    pub fn attach(&mut self, memory: &Memory) {
+        self.changelog.attach(memory);
+    }
+
+    /// Whether it has any store that is fetched on demand.
+    pub fn can_start_early(&self) -> bool {
+        self.changelog.arenas().any(|arena| arena.is_on_demand)
+    }
+
+    /// Given the changelog's last marker, gives the first that has to be replayed, unless all do.
+    pub fn recent_start(&mut self, last: &Slice) -> Result<Option<Stamp>, TaskError> {
+        let start = whole_commit(last)?.map(Changelog::recent_start).transpose()?.flatten();
+        self.markers.is_recent_only = start.is_some();
+        if let Some(start) = start {
+            tracing::debug!(task = ?self.id, %start, "replaying only the recent markers");
+        }
+        Ok(start)
+    }
+
+    /// Asks for the indexes that lie before the start of a replay that has come to the last marker.
+    pub fn fetch_indexes(&mut self) {
+        self.changelog.arenas().for_each(|mut arena| arena.fetch_indexes());
+    }
+
+    /// The next part of its changelog that it wants read.
+    pub fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.changelog.poll_fetch()
+    }
+
+    /// Whether it has asked for anything that it has not been given.
+    pub fn is_fetching(&self) -> bool {
+        self.changelog.arenas().any(|arena| arena.is_fetching())
+    }
+
+    /// Hands it what was read, which is nothing if that has been trimmed. It may no longer need it.
+    pub fn supply(&mut self, fetch: Fetch, slices: &[Slice]) -> Result<(), TaskError> {
+        self.lanes.iter_mut().for_each(|lane| lane.wake = Some(Duration::ZERO));
+        self.restored_slices += slices.len() as u64;
+        let is_enough = self.changelog.supply(fetch, &commits_in(slices)?)?;
+        is_enough.then_some(()).ok_or(TaskError::Lost(self.changelog()))
+    }
+
+    /// Moves some state to the cache if the worker is over its budget. A task that is written to does
+    /// so by itself.
+    pub fn spill(&mut self) {
+        self.changelog.arenas().for_each(|mut arena| arena.spill(SWEEP_SPILL_BLOCKS));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use tagline_batch::Unpacker;
+
+    use super::*;
+    use crate::api::{Definition, Job, Sink, Source};
+    use crate::test_driver::Rehearsal;
+    use tagline_state::UnnamedFile;
+    use tagline_state::{Budget, Sizes};
+
+    fn fussy(job: &mut Job) {
+        let numbers = job.read(Source::<u32>::json("numbers")).key_by(u32::clone);
+        let firsts =
+            numbers.already_partitioned().scan("seen", |seen: &mut String, number, out| {
+                assert!(seen.is_empty(), "{number} came twice");
+                *seen = "seen ".repeat(20);
+                out.emit(number);
+            });
+        firsts.write(Sink::json("firsts"));
+    }
+
+    #[test]
+    fn a_panic_in_an_event_that_waited_for_its_state_is_blamed_on_its_own_record() {
+        let cache = Box::new(UnnamedFile::new(std::env::temp_dir()));
+        let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };
+        let memory = Memory::new(Budget::new(usize::MAX), cache, sizes, 7);
+        let mut job = Rehearsal::new(Definition::new("fussy", fussy)).with_memory(memory);
+        for tens in 0..100 {
+            (0..10).for_each(|ones| job.send("numbers", "", &(10 * tens + ones)));
+            job.run();
+        }
+        job.crash();
+        [1000, 700, 1001].iter().for_each(|number| job.send("numbers", "", number));
+        let log = Vec::from_iter(job.stored().cloned());
+        let mut task = job.into_first_task();
+        let turn = |task: &mut Task| task.turn(Duration::ZERO, &mut Unpacker::new());
+
+        turn(&mut task).unwrap();
+        assert!(task.step.deferred.iter().filter(|it| it.origin.is_some()).count() >= 2);
+        while let Some(fetch) = task.poll_fetch() {
+            let (tag, stamps) = (task.changelog(), fetch.span.from..=fetch.span.through);
+            let wanted = log.iter().filter(|it| it.tag == tag && stamps.contains(&it.mark.stamp));
+            task.supply(fetch, &Vec::from_iter(wanted.cloned())).unwrap();
+        }
+        assert!(catch_unwind(AssertUnwindSafe(|| turn(&mut task))).is_err());
+        let culprit = task.culprit().map(|(_, name)| name);
+        assert_eq!(culprit.as_deref(), Some("numbers partition 0 offset 1001"));
+    }
+}

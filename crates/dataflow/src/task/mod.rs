@@ -1,0 +1,465 @@
+//! A task: one stage of a job, for some of its partitions or keys. No I/O, and no clock.
+//!
+//! A task first [replays](Task::replay) its changelog and [resumes](Task::resume). From then on it
+//! is [offered](Task::offer) slices, processes them a [turn](Task::turn) at a time, and gives out
+//! [markers](Task::poll_marker). Each marker holds all that has happened since the one before, and
+//! the log saves only a prefix of them, so processing never waits for one to be saved.
+
+mod aging;
+mod alignment_backlog;
+mod clock_jump;
+mod commit;
+mod delayed_trims;
+mod forwarding;
+mod holds;
+mod inline_watermarks;
+mod inputs;
+mod lazy_restore;
+mod marker;
+mod meter;
+mod offset_reader;
+mod operator_chain;
+mod outbox;
+mod sorter;
+mod truncation_check;
+mod turn;
+mod watermark_catch_up;
+mod watermarks;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
+use tagline_metadata::TaskId;
+use tagline_state::encoding::DecodeError;
+use tagline_state::{Age, Changelog, Shown, Table, Time, Viewer};
+
+use crate::api::Definition;
+use crate::graph::{InputGroup, NamedStore, OperatorContext, Output};
+use crate::plan::{PlanError, PlannedJob};
+use crate::watermark::Watermark;
+use aging::Aging;
+use clock_jump::ClockJumpCheck;
+use commit::CommitPolicy;
+use forwarding::Forwarding;
+use holds::HoldTracker;
+use inputs::{Input, Inputs};
+use marker::Markers;
+use meter::Meter;
+use operator_chain::OperatorChain;
+use sorter::Sorter;
+use watermark_catch_up::CatchUp;
+use watermarks::{WatermarkMerger, WatermarkSender, stagger};
+
+pub use holds::HoldsAndTrims;
+pub(crate) use inline_watermarks::InlineWatermarkSender;
+pub(crate) use marker::Part;
+pub(crate) use offset_reader::OffsetReader;
+pub(crate) use outbox::Outbox;
+pub use truncation_check::TruncationCheck;
+
+const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or remove the \
+                                   job and start it afresh (see \"Backups\" in docs/operations.md)";
+
+/// Why a task cannot go on. Nothing of the step that met it is committed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum TaskError {
+    #[error(transparent)]
+    Misfit(#[from] DecodeError),
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    #[error("this program's build of the job does not fit its state: {0}")]
+    Reshaped(String),
+    #[error(
+        "slices of tag {0} that the task needs are no longer in the log. If nodes were restored \
+         from backups, the task's shard is older than the one that it reads: {AFTER_A_BAD_RESTORE}"
+    )]
+    Lost(Tag),
+    #[error(
+        "{name} is not the input that this task read: shard {shard} has lost records that the task \
+         has processed, as when `tagline recover` gave them up, or it was put back from an old copy. To \
+         go on would skip or double events, so the task has stopped: {AFTER_A_BAD_RESTORE}"
+    )]
+    Diverged { name: String, shard: ShardId },
+    #[error(
+        "records of {0} were lost and given up before the task had read them. To go on would skip \
+         events, so the task has stopped. To do without them, remove the job, and start it with \
+         --reprocess once that part of the stream has been trimmed"
+    )]
+    GivenUp(String),
+    #[error("a batch cannot be read: {0}")]
+    Batch(#[from] tagline_batch::BatchError),
+    #[error(transparent)]
+    Read(ReadError),
+}
+
+impl From<ReadError> for TaskError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Trimmed(tag) => Self::Lost(tag),
+            other => Self::Read(other),
+        }
+    }
+}
+
+/// One input of the task: a record, or a shuffled event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    tag: Tag,
+    shard: ShardId,
+    offset: u64,
+    /// The record of a stream that it is, or was made from. What a window or a timer made has none.
+    pub record: Option<StreamRecord>,
+    /// The [stamp](OperatorContext::stamp) that it brought through a shuffle.
+    #[serde(skip)]
+    pub stamp: Option<Time>,
+    /// Its [birth](OperatorContext::birth), unless it has come through a shuffle.
+    #[serde(skip)]
+    pub birth: Option<Time>,
+}
+
+impl Origin {
+    fn new(tag: Tag, shard: ShardId, offset: u64) -> Self {
+        Self { tag, shard, offset, record: None, stamp: None, birth: None }
+    }
+}
+
+/// One record of a stream that the job reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamRecord {
+    inlet: u32,
+    partition: u32,
+    offset: u64,
+}
+
+pub struct Task {
+    id: TaskId,
+    wiring: Rc<PlannedJob>,
+    lanes: Vec<OperatorChain>,
+    /// If it sends serial shuffles, the only lane of the first stage that may have something due. At first any may.
+    reading_lane: Option<usize>,
+    step: OperatorContext,
+    inputs: Inputs,
+    aging: Aging,
+    announcers: Vec<WatermarkSender>,
+    gatherers: BTreeMap<usize, WatermarkMerger>,
+    /// The watermark of each shuffle whose events bring watermarks of their own.
+    received: Table<usize, Time>,
+    forwarding: Option<Forwarding>,
+    changelog: Changelog,
+    markers: Markers,
+    cadence: CommitPolicy,
+    pinning: HoldTracker,
+    catch_up: CatchUp,
+    probation: ClockJumpCheck,
+    meter: Meter,
+    /// The record at which the last instance failed. What comes before it is committed first.
+    suspect: Option<Origin>,
+    /// How many slices of its changelog it has replayed or fetched.
+    pub restored_slices: u64,
+}
+
+impl Task {
+    /// A task with no state yet.
+    pub fn new(
+        definition: &Definition,
+        wiring: Rc<PlannedJob>,
+        index: u32,
+    ) -> Result<Self, TaskError> {
+        let binding = wiring.bind(definition)?;
+        let (stages, number) = wiring.locate(index);
+        let partitions = wiring.layout.stages[stages.start].partitions_of(number);
+        let stage = &wiring.layout.stages[stages.start];
+        let stage_lanes = if stages.start == 0 { stage.partitions() } else { stage.tasks } as usize;
+        let mut lanes = Vec::new();
+        for stage in stages {
+            for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
+                lanes.push(OperatorChain::new(definition, &wiring, (stage, number), writable)?);
+            }
+        }
+
+        let mut inputs = Inputs::new();
+        for (lane, OperatorChain { graph, stage, writable, .. }) in lanes.iter().enumerate() {
+            for (inlet, it) in graph.inlets.iter().enumerate().filter(|_| *stage == 0) {
+                match wiring.job.tag(&it.stream, writable[0]) {
+                    Some(tag) => inputs.add(tag, it.feed, Input::Source { lane, inlet }),
+                    None => it.clock.raise(Time::MAX),
+                }
+            }
+        }
+        let (mut announcers, mut gatherers) = (Vec::new(), BTreeMap::new());
+        let mut wait = Duration::ZERO;
+        for (shuffle, it) in lanes[0].graph.shuffles.iter().enumerate() {
+            let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
+            if let Some(lane) = lanes.iter().position(|lane| lane.stage == it.to) {
+                let events = wiring.events(shuffle, it.to, number);
+                if lanes[0].graph.carrier(shuffle) == shuffle {
+                    inputs.add(events, it.feed, Input::Events { lane, shuffle });
+                }
+                if grain.is_some() {
+                    inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
+                    let senders = wiring.layout.stages[it.from].tasks;
+                    let OperatorChain { graph, sorters, .. } = &lanes[lane];
+                    let sorted = sorters.iter().find_map(|it| it.announced(shuffle));
+                    let clock = sorted.unwrap_or(&graph.shuffles[shuffle].received);
+                    gatherers.insert(shuffle, WatermarkMerger::new(senders, clock.clone()));
+                }
+            }
+            let sending = lanes.iter().filter(|lane| lane.stage == it.from);
+            let sent = Vec::from_iter(sending.map(|it| it.graph.shuffles[shuffle].sent.clone()));
+            if let (false, Some(grain)) = (sent.is_empty() || it.is_serial, grain) {
+                announcers.push(WatermarkSender::new(tag, number, Watermark::least(sent), grain));
+                let [senders, receivers] =
+                    [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
+                wait = wait.max(stagger(number, senders, receivers));
+            }
+        }
+
+        let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
+        let aging = Aging::new(&wiring, &lanes, number, &mut inputs);
+
+        let own =
+            [inputs.store()].into_iter().chain(gatherers.values().map(WatermarkMerger::store));
+        let states = Vec::from_iter(lanes.iter().map(|lane| (lane.stage, &lane.graph.stores[..])));
+        let [jobs, added] = binding.stores(&states);
+        let received = Table::new();
+        let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
+        let stores =
+            own.chain(jobs).chain([inputs.backlogs.store(), received.store()]).chain(sorted);
+        let pinning = HoldTracker::default();
+        let stores = stores.chain([pinning.saved_trims.store()]).chain(aging.stores());
+        let changelog =
+            Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect(), added);
+        let streams = &wiring.job.plan.streams;
+        let place = |output: &Output| {
+            streams.iter().position(|it| it.name == output.stream).ok_or(DecodeError)
+        };
+        let sinks = lanes[0].graph.outputs.iter().map(place).collect::<Result<_, _>>()?;
+        let serial_announcers = InlineWatermarkSender::all(&lanes);
+        let outbox = Outbox::new(wiring.clone(), sinks);
+        Ok(Self {
+            id: TaskId { job: wiring.job.id, index },
+            step: OperatorContext {
+                time: Time::MIN,
+                origin: None,
+                row_stamp: Time::MIN,
+                age: Age::default(),
+                now: Duration::ZERO,
+                fuel: 0,
+                wake: None,
+                lane: 0,
+                deferred: VecDeque::new(),
+                has_repeating_timers: false,
+                stagger: wait,
+                stage_lanes: if serial_announcers.is_empty() { stage_lanes } else { 1 },
+                serial_announcers,
+                outbox,
+            },
+            markers: Markers::new(wiring.changelog(index)),
+            cadence: CommitPolicy::new(lanes[0].graph.marker_interval),
+            catch_up: CatchUp::default(),
+            probation: ClockJumpCheck::default(),
+            meter: Meter::default(),
+            suspect: None,
+            reading_lane: None,
+            restored_slices: 0,
+            wiring,
+            lanes,
+            inputs,
+            aging,
+            announcers,
+            gatherers,
+            received,
+            forwarding,
+            changelog,
+            pinning,
+        })
+    }
+
+    pub fn changelog(&self) -> Tag {
+        self.markers.tag()
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.changelog.live_bytes()
+    }
+
+    /// Applies the next slice of the task's changelog.
+    pub fn replay(&mut self, slice: &Slice) -> Result<(), TaskError> {
+        if !self.markers.is_next(slice) {
+            return Err(self.diverged(slice.tag, slice.shard));
+        }
+        self.restored_slices += 1;
+        Ok(self.markers.replay(slice, &mut self.changelog)?)
+    }
+
+    /// Ends the replay. `suspect` is the record at which the last instance failed, if any.
+    pub fn resume(&mut self, instance: u64, suspect: Option<Origin>) -> Result<(), TaskError> {
+        self.markers.resume(instance, &self.changelog)?;
+        self.changelog.resume();
+        self.inputs.consumed = self.markers.progress().consumed;
+        self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
+        for lane in &mut self.lanes {
+            lane.sorters.iter_mut().for_each(Sorter::resume);
+            self.received.for_each(|shuffle, &to| lane.graph.shuffles[shuffle].received.raise(to));
+        }
+        self.inputs.reached.for_each(|(tag, _), reached| {
+            if let (Some(watermark), (_, Input::Source { lane, inlet })) =
+                (reached.watermark, self.inputs.roles[&tag])
+            {
+                let inlet = &self.lanes[lane].graph.inlets[inlet];
+                inlet.clock.raise(watermark);
+                inlet.uncapped.raise(reached.uncapped.unwrap_or(watermark));
+            }
+        });
+        self.resume_aging();
+        self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
+        self.inherit_trims();
+        self.suspect = suspect;
+        self.cadence.is_opening = instance == 1;
+        Ok(())
+    }
+
+    pub fn feeds(&self) -> impl Iterator<Item = InputGroup> {
+        self.inputs.queues.keys().copied()
+    }
+
+    /// The tags of a feed, and where to go on reading them. Slices may be offered again.
+    pub fn subscription(&self, feed: InputGroup) -> (Vec<Tag>, Cursor) {
+        let mut tags = self.inputs.tags(feed);
+        if self.inputs.partitions().any(|(_, its_feed)| its_feed == feed) {
+            tags.push(self.wiring.job.ticks());
+        }
+        (tags, self.inputs.cursor(feed))
+    }
+
+    /// Whether it has dropped all that it was offered since this was last asked. If so, every feed must
+    /// be subscribed to afresh.
+    pub fn poll_rewound(&mut self) -> bool {
+        std::mem::take(&mut self.inputs.is_rewound)
+    }
+
+    /// Whether it has finished all that it was offered of this feed.
+    pub fn wants(&self, feed: InputGroup) -> bool {
+        self.inputs.queues[&feed].is_empty() && self.reads(feed)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.inputs.has_backlog()
+    }
+
+    /// Whether it has shuffled events left over from its last turn, other than partial aggregates.
+    pub fn is_swamped(&self) -> bool {
+        let mut queues = self.inputs.queues.iter();
+        self.lanes[0].stage > 0
+            && queues.any(|(&feed, it)| feed != InputGroup::Bulk && !it.is_empty())
+    }
+
+    /// Hands it the feed's next slices. A record's slices must come together.
+    pub fn offer(&mut self, feed: InputGroup, slices: Vec<Slice>) {
+        self.inputs.offer(feed, slices);
+    }
+
+    /// The tags that it shuffles to.
+    pub fn destinations(&self) -> Vec<Tag> {
+        let (stages, _) = self.wiring.locate(self.id.index);
+        let graph = &self.lanes[0].graph;
+        let shuffles = graph.shuffles.iter().enumerate().filter(|&(at, _)| graph.carrier(at) == at);
+        let events =
+            shuffles.filter(|(_, it)| stages.contains(&it.from)).flat_map(|(shuffle, it)| {
+                let tasks = 0..self.wiring.layout.stages[it.to].tasks;
+                tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
+            });
+        let watermarks = self.announcers.iter().map(|announcer| announcer.tag);
+        events.chain(watermarks).chain(self.aging.destinations()).collect()
+    }
+
+    /// On how many shards the plan puts the tasks of earlier stages.
+    pub fn upstream_shards(&self) -> usize {
+        let (_, number) = self.wiring.locate(self.id.index);
+        self.wiring.shards_of(0..self.id.index - number)
+    }
+
+    /// Whether it is the first task of its stage that the plan puts on its shard.
+    pub fn is_pioneer(&self) -> bool {
+        let ((_, number), index) = (self.wiring.locate(self.id.index), self.id.index);
+        let home = |index| self.wiring.changelog(index).anchor();
+        (index - number..index).all(|other| home(other) != home(index))
+    }
+
+    /// The first unprocessed offset of each input, on each shard that is known to have some of it.
+    pub fn offsets(&self) -> BTreeMap<(Tag, ShardId), u64> {
+        let mut offsets: BTreeMap<_, _> =
+            self.inputs.roles.keys().map(|&tag| ((tag, tag.anchor()), 0)).collect();
+        self.inputs.reached.for_each(|input, reached| offsets.extend([(input, reached.offset)]));
+        // A partition that has moved is still one run of offsets, so only its last home counts.
+        let mut furthest = BTreeMap::new();
+        for (&(tag, _), &offset) in &offsets {
+            furthest.entry(tag).and_modify(|it| *it = offset.max(*it)).or_insert(offset);
+        }
+        offsets.retain(|(tag, _), offset| tag.is_shared() || furthest[tag] == *offset);
+        offsets
+    }
+
+    /// The same without the tags of watermarks, which are not records to be behind with.
+    pub fn record_offsets(&self) -> impl Iterator<Item = ((Tag, ShardId), u64)> {
+        self.offsets().into_iter().filter(|((tag, _), _)| self.inputs.roles[tag].1.has_records())
+    }
+
+    /// The least watermark that matters among its inputs, and the partition that has it, if one
+    /// does.
+    pub fn watermark(&self) -> Option<(Time, Option<String>)> {
+        let clock = |input| match input {
+            Input::Source { lane, inlet } => Some(&self.lanes[lane].graph.inlets[inlet].clock),
+            Input::Watermarks { lane, shuffle } => {
+                Some(&self.lanes[lane].graph.shuffles[shuffle].received)
+            }
+            Input::Events { .. } | Input::Forwarded(_) => None,
+        };
+        let clocks =
+            self.inputs.roles.iter().filter_map(|(&tag, role)| Some((clock(role.1)?, tag)));
+        let heeded = clocks.filter(|(clock, _)| clock.is_awaited());
+        let (time, tag) = heeded.map(|(clock, tag)| (clock.get(), tag)).min()?;
+        let is_partition = matches!(self.inputs.roles[&tag].1, Input::Source { .. });
+        Some((time, is_partition.then(|| self.name_of(tag))))
+    }
+
+    /// The entries of a stage's state, or one key's, each after its store's name.
+    pub fn view(&self, stage: usize, key: Option<&str>) -> Vec<(String, Shown)> {
+        let mut entries = Vec::new();
+        let lanes = self.lanes.iter().filter(|lane| lane.stage == stage);
+        for NamedStore { name, view, .. } in lanes.flat_map(|lane| &lane.graph.stores) {
+            let mut viewer = Viewer { key, entries: Vec::new() };
+            view(&mut viewer);
+            entries.extend(viewer.entries.into_iter().map(|entry| (name.clone(), entry)));
+        }
+        entries
+    }
+
+    /// The record that was being processed when the task failed, and how to say so.
+    pub fn culprit(&self) -> Option<(Origin, String)> {
+        let origin = self.step.origin?;
+        let name = match origin.record {
+            Some(StreamRecord { inlet, partition, offset }) => {
+                let stream = &self.lanes[0].graph.inlets.get(inlet as usize)?.stream;
+                format!("{stream} partition {partition} offset {offset}")
+            }
+            None => format!("{} offset {}", self.name_of(origin.tag), origin.offset),
+        };
+        Some((origin, name))
+    }
+
+    pub fn name_of(&self, tag: Tag) -> String {
+        match self.inputs.roles[&tag].1 {
+            Input::Source { lane, inlet } => {
+                format!("{} partition {}", self.lanes[lane].graph.inlets[inlet].stream, tag.index())
+            }
+            Input::Events { shuffle, .. } | Input::Watermarks { shuffle, .. } => {
+                format!("shuffle {shuffle} (tag {tag})")
+            }
+            Input::Forwarded(_) => format!("forwarded input (tag {tag})"),
+        }
+    }
+}

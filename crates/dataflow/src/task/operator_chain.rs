@@ -1,0 +1,340 @@
+//! A lane, and the order in which its events and its event time take turns.
+//!
+//! Before a lane takes an event it is *settled*: every timer and window that its watermarks have reached
+//! is done, earliest first. So what a job computes does not depend on where a turn or a commit ends.
+
+use std::collections::BTreeMap;
+use std::panic::resume_unwind;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tagline_metadata::Access;
+use tagline_state::encoding::DecodeError;
+use tagline_state::{Age, ProgressCounter, Time, Unavailable};
+
+use super::sorter::Sorter;
+use super::watermarks::WatermarkMerger;
+use super::{Origin, Task, TaskError};
+use crate::api::Definition;
+use crate::blocked_events::{Action, BlockedEvent};
+use crate::graph::{Due, Graph, OperatorContext};
+use crate::plan::PlannedJob;
+use crate::shuffle::ShuffleMode;
+use crate::watermark::Watermark;
+
+/// The fuel that one timer, one row of a window or one sorted event takes.
+const DUE_FUEL: usize = 2;
+
+/// One copy of the job's graph. The first stage has one for each partition, because event time and
+/// joins are a partition's own affair. A later stage has one in all.
+pub(super) struct OperatorChain {
+    pub graph: Graph,
+    pub stage: usize,
+    /// The partitions that it may write.
+    pub writable: Rc<[u32]>,
+    /// No other lane of its stage has this number.
+    sender: u32,
+    /// When its operators should next be advanced.
+    pub wake: Option<Duration>,
+    pub age: Age,
+    /// One for each group of shuffles whose events it takes in the order of their watermarks.
+    pub sorters: Vec<Sorter>,
+}
+
+impl OperatorChain {
+    /// A lane of the task that has this `number` in its stage.
+    pub fn new(
+        definition: &Definition,
+        wiring: &PlannedJob,
+        (stage, number): (usize, u32),
+        writable: &[u32],
+    ) -> Result<Self, TaskError> {
+        let mut graph = definition.build(&wiring.job.plan.release.params)?;
+        graph.operators.retain(|&(its_stage, _)| its_stage == stage);
+        graph.stores.retain(|it| it.stage == stage);
+        wiring.bind(definition)?.apply(&graph);
+        let (sender, mut sorters) = (if stage == 0 { writable[0] } else { number }, Vec::new());
+        for (at, shuffle) in graph.shuffles.iter().enumerate() {
+            let (members, carrier) = (graph.members(shuffle.group), graph.carrier(at));
+            let carried =
+                Vec::from_iter(members.iter().filter(|&&it| graph.carrier(it) == carrier));
+            let is_alone = carried.len() == members.len() && senders(wiring, shuffle.from) == 1;
+            if is_alone {
+                shuffle.received.note_lone_sender();
+            }
+            let needs_order = members.iter().any(|&it| graph.shuffles[it].received.needs_order());
+            let is_sorted = needs_order && !is_alone;
+            let is_timed = needs_order || is_alone;
+            let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
+            let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
+            let stamped = clocks.clone().filter(|it| {
+                graph.shares_stamps(&shuffle.received, &graph.shuffles[it.0].received)
+                    && (graph.bypasses_sorter(at) || !graph.bypasses_sorter(it.0))
+            });
+            shuffle.link.get_or_init(|| ShuffleMode {
+                carrier,
+                is_shared: carried.len() > 1,
+                is_serial: shuffle.is_serial,
+                sender: is_sorted.then_some(sender),
+                watermarks: clocks.filter(|&(it, _)| is_sent(it)).collect(),
+                stamps: Watermark::least(stamped.map(|it| it.1).collect()),
+                modulus: match graph.needs_whole_partitions(shuffle.group) {
+                    true => wiring.layout.stages[shuffle.to].partitions(),
+                    false => u32::MAX,
+                },
+            });
+            if is_sorted && shuffle.group == at && shuffle.to == stage {
+                sorters.push(Sorter::new(&graph, members));
+            }
+        }
+        Ok(Self {
+            graph,
+            stage,
+            writable: writable.into(),
+            sender,
+            wake: Some(Duration::ZERO),
+            age: Age::default(),
+            sorters,
+        })
+    }
+
+    /// Makes it the lane that is being run. It is the task's lane with this `index`.
+    pub fn enter(&self, index: usize, step: &mut OperatorContext) {
+        (step.lane, step.age) = (index, self.age);
+        step.outbox.writable.clone_from(&self.writable);
+        step.outbox.sender = self.sender;
+    }
+
+    /// Has its operators see this age from their next step on.
+    pub fn raise_age(&mut self, to: Age) {
+        let Age { logged, settled } = self.age;
+        self.age = Age { logged: logged.max(to.logged), settled: settled.max(to.settled) };
+        self.wake = Some(Duration::ZERO);
+    }
+
+    /// Lets operators see the watermarks of all its partitions.
+    pub fn show_source_clocks(&self, step: &mut OperatorContext) {
+        for (inlet, clock) in self.graph.inlets.iter().zip(&self.graph.source_clocks) {
+            step.raise(clock, inlet.clock.get());
+        }
+    }
+
+    /// Does one chore, if there is one and the turn allows. Says whether it did.
+    pub fn do_chore(&self, step: &mut OperatorContext) -> bool {
+        let mut operators = self.graph.operators.iter();
+        !step.is_deferring() && operators.any(|(_, it)| it.borrow_mut().do_chore(step))
+    }
+
+    /// Pushes on the events of a shuffled slice, or gives them to their sorter: those from number `skip`
+    /// until `admit` says no or the turn is over. Gives how many that was.
+    pub fn receive(
+        &mut self,
+        step: &mut OperatorContext,
+        gatherers: &mut BTreeMap<usize, WatermarkMerger>,
+        (carrier, mut slice): (usize, &[u8]),
+        skip: u64,
+        mut admit: impl FnMut(u64) -> Option<Origin>,
+    ) -> Result<u64, DecodeError> {
+        let Self { graph, sorters, .. } = self;
+        let link = graph.shuffles[carrier].link.get().expect("it was linked");
+        let mut sorter = sorters.iter_mut().find(|it| it.sorts(carrier));
+        let (mut watermarks, mut taken) = (Vec::new(), 0);
+        for _ in 0..skip {
+            if !link.take_rises(&mut slice)?.is_empty() {
+                continue;
+            }
+            let (shuffle, _) = link.take_header(&mut slice, &mut watermarks)?;
+            (graph.shuffles.get(shuffle).ok_or(DecodeError)?.receive)(None, &mut slice)?;
+        }
+        while let Some(origin) = admit(taken).filter(|_| !step.outbox.is_full()) {
+            if link.is_serial {
+                let is_done = match &mut sorter {
+                    Some(sorter) => release(graph, sorter, step)?,
+                    None => settle(graph, step),
+                };
+                if !is_done {
+                    break;
+                }
+            }
+            let rises = link.take_rises(&mut slice)?;
+            for &(shuffle, to) in &rises {
+                // A sorter takes events at once even while others are deferred, so it takes rises at once too.
+                sorter.iter().filter_map(|it| it.announced(shuffle)).for_each(|it| it.raise(to));
+                gatherers.get_mut(&shuffle).ok_or(DecodeError)?.note(step, 0, to);
+            }
+            if !rises.is_empty() {
+                taken += 1;
+                continue;
+            }
+            let (shuffle, sender) = link.take_header(&mut slice, &mut watermarks)?;
+            let receive = &graph.shuffles.get(shuffle).ok_or(DecodeError)?.receive;
+            if let Some(sorter) = &mut sorter {
+                let start = slice;
+                step.origin = Some(origin);
+                receive(None, &mut slice)?;
+                let event = &start[..start.len() - slice.len()];
+                sorter.add((carrier, sender), &watermarks, (shuffle, event), origin);
+            } else {
+                watermarks
+                    .iter()
+                    .for_each(|&(it, to)| step.raise(&graph.shuffles[it].received, to));
+                if !settle(graph, step) {
+                    break;
+                }
+                step.origin = Some(origin);
+                receive(Some(step), &mut slice)?;
+            }
+            taken += 1;
+        }
+        Ok(taken)
+    }
+
+    /// Pushes on the events that waited for the watermark, as far as it has come and the turn allows.
+    pub fn release_sorted(&mut self, step: &mut OperatorContext) -> Result<(), DecodeError> {
+        let Self { graph, sorters, .. } = self;
+        for sorter in sorters {
+            release(graph, sorter, step)?;
+            step.origin = None;
+            while sorter.tidy() && step.spend(1) {}
+        }
+        Ok(())
+    }
+}
+
+/// Pushes on a sorter's events that are due, and does all that is due between and after them. Says no if the
+/// turn was over first.
+fn release(
+    graph: &Graph,
+    sorter: &mut Sorter,
+    step: &mut OperatorContext,
+) -> Result<bool, DecodeError> {
+    loop {
+        sorter.watermarks().for_each(|(it, to)| step.raise(&graph.shuffles[it].received, to));
+        if !settle(graph, step) {
+            return Ok(false);
+        } else if !sorter.has_due() {
+            return Ok(true);
+        } else if !step.spend(DUE_FUEL) {
+            return Ok(false);
+        }
+        let (shuffle, event, origin) = sorter.pop();
+        step.origin = Some(origin);
+        (graph.shuffles[shuffle].receive)(Some(step), &mut &event[..])?;
+    }
+}
+
+/// How many lanes of a stage can have events to send.
+fn senders(wiring: &PlannedJob, stage: usize) -> usize {
+    let inputs = wiring.job.plan.streams.iter().filter(|it| it.access == Access::Read);
+    match stage {
+        0 => inputs.map(|it| it.homes.len()).max().unwrap_or(0),
+        _ => wiring.layout.stages[stage].tasks as usize,
+    }
+}
+
+/// Does all that event time has made due, or defers that. Says no if the turn was over first.
+#[inline]
+pub(super) fn settle(graph: &Graph, step: &mut OperatorContext) -> bool {
+    settle_while(graph, step, |step| step.spend(DUE_FUEL)).unwrap_or_else(|| defer_due(graph, step))
+}
+
+/// Defers what will be due. If that may be much, the turn is over instead, just as if the fuel had run out.
+#[cold]
+fn defer_due(graph: &Graph, step: &mut OperatorContext) -> bool {
+    let is_much = graph.operators.iter().any(|(_, it)| it.borrow().may_have_much_due(step));
+    if is_much {
+        step.fuel = 0;
+        step.wake_at(step.now);
+    }
+    step.defer(if is_much { Action::FireOverdue } else { Action::Settle });
+    !is_much
+}
+
+/// Says whether it did all that is due, unless it had to stop because an event waits for its state.
+#[inline]
+fn settle_while(
+    graph: &Graph,
+    step: &mut OperatorContext,
+    may_go_on: impl Fn(&mut OperatorContext) -> bool,
+) -> Option<bool> {
+    step.origin = None;
+    while !step.is_deferring() {
+        let mut first: Option<(Due, _)> = None;
+        let rank = |due: Due| (!due.is_overdue, due.time);
+        for (_, operator) in &graph.operators {
+            if let Some(due) = operator.borrow_mut().poll(step)
+                && first.is_none_or(|(other, _)| rank(due) < rank(other))
+            {
+                first = Some((due, operator));
+            }
+        }
+        let Some((due, operator)) = first else {
+            let OperatorContext { serial_announcers, lane, outbox, .. } = step;
+            serial_announcers.iter_mut().for_each(|it| it.note_settled(*lane, outbox));
+            return Some(true);
+        };
+        if !(due.is_overdue || may_go_on(step)) {
+            return Some(false);
+        }
+        ProgressCounter::beat();
+        operator.borrow_mut().fire(step);
+    }
+    None
+}
+
+impl Task {
+    /// Does what was deferred, in order, as far as the state for it has come.
+    pub(super) fn run_deferred(&mut self) {
+        let step = &mut self.step;
+        let mut rest = std::mem::take(&mut step.deferred);
+        step.has_repeating_timers = false;
+        let latest_age = step.age;
+        while !step.is_deferring()
+            && let Some(BlockedEvent { lane: index, time, origin, row_stamp, age, action }) =
+                rest.pop_front()
+        {
+            let lane = &mut self.lanes[index];
+            lane.enter(index, step);
+            (lane.wake, step.time, step.origin) = (Some(Duration::ZERO), time, origin);
+            step.age = age;
+            match action {
+                Action::Call(call) => step.with_row_stamp(row_stamp, call),
+                // The end of the turn sees to it, within its limits.
+                Action::Settle if rest.is_empty() => {}
+                // There can be no commit before the rest, so a full marker is no reason to stop.
+                // `defer_due` has seen to it that there is not much, but it could not know of the timers that
+                // deferred events set, and those may repeat. A task that has all its state defers nothing.
+                Action::Settle | Action::FireOverdue => {
+                    let is_whole = matches!(action, Action::Settle);
+                    let may_go_on = |step: &mut OperatorContext| {
+                        if is_whole && step.has_repeating_timers && step.outbox.is_overfull() {
+                            resume_unwind(Box::new(Unavailable::TooMuchDeferred));
+                        }
+                        is_whole
+                    };
+                    if settle_while(&lane.graph, step, may_go_on).is_none() {
+                        step.defer(action);
+                    }
+                }
+            }
+        }
+        (step.origin, step.age) = (None, latest_age);
+        step.deferred.drain(..).rev().for_each(|it| rest.push_front(it));
+        step.deferred = rest;
+    }
+
+    /// Has the next commit keep the watermarks that came with shuffled events.
+    pub(super) fn keep_received_clocks(&mut self) {
+        for lane in &self.lanes {
+            for (number, it) in lane.graph.shuffles.iter().enumerate() {
+                let is_timed = it.link.get().is_some_and(|link| !link.watermarks.is_empty());
+                if it.to == lane.stage
+                    && is_timed
+                    && it.received.get() > self.received.get(&number).map_or(Time::MIN, |it| *it)
+                {
+                    self.received.insert(&number, it.received.get());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! What a task has made since its last marker: a slice in the making for each tag.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tagline_batch::BatchBuilder;
+use tagline_log::Tag;
+use tagline_metadata::Access;
+use tagline_state::Time;
+use tagline_state::encoding::{partition_hash, put};
+
+use super::marker::Part;
+use crate::plan::PlannedJob;
+use crate::shuffle::forward::ItemHeader;
+
+/// A task takes no more input once its next marker is about this large.
+const FULL_BYTES: usize = 256 << 10;
+/// A slice takes nothing more once it is this large. Only one enormous step can get it there.
+const SLICE_BYTES: usize = 1 << 20;
+/// One record or event must leave room in a marker for a slice's worth of others. Headers do not count,
+/// because they differ from stage to stage, and what one stage has committed the next must be able to pass on.
+const MAX_ITEM_BYTES: usize = 4 << 20;
+
+pub struct Outbox {
+    wiring: Rc<PlannedJob>,
+    /// Each sink's stream, by its place in the plan.
+    sinks: Vec<usize>,
+    /// How many partitions each has.
+    partitions: u32,
+    /// The partitions of what is being run, in order. It may write each, modulo `partitions`.
+    pub(super) writable: Rc<[u32]>,
+    /// The number of the lane that is being run. No other lane of its stage has it, in any task.
+    pub sender: u32,
+    batches: BTreeMap<Tag, BatchBuilder>,
+    shuffled: BTreeMap<Tag, (u32, Vec<u8>)>,
+    /// Slices that were full, oldest first.
+    closed: Vec<Part>,
+    bytes: usize,
+    /// What the next marker's state delta is expected to add.
+    pub(super) state_bytes: usize,
+}
+
+impl Outbox {
+    pub(super) fn new(wiring: Rc<PlannedJob>, sinks: Vec<usize>) -> Self {
+        let output = wiring.job.plan.streams.iter().find(|it| it.access == Access::Write);
+        Self {
+            partitions: output.map_or(1, |it| it.homes.len() as u32),
+            wiring,
+            sinks,
+            writable: Rc::new([]),
+            sender: 0,
+            batches: BTreeMap::new(),
+            shuffled: BTreeMap::new(),
+            closed: Vec::new(),
+            bytes: 0,
+            state_bytes: 0,
+        }
+    }
+
+    /// A number that stays with the lane that is being run. Tasks that share a partition have the same.
+    pub fn lane(&self) -> u32 {
+        self.writable[0]
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.bytes + self.state_bytes >= FULL_BYTES
+    }
+
+    /// Whether its output alone is several times what a marker should have.
+    pub(super) fn is_overfull(&self) -> bool {
+        self.bytes >= 3 * FULL_BYTES
+    }
+
+    /// The partition to which the lane that is being run writes a record with this key.
+    pub fn partition_for(&self, key: Option<&[u8]>) -> u32 {
+        // A task with several partitions takes the one for the key if it has it, or else another.
+        let partition = match (&self.writable[..], key) {
+            (writable @ [_, _, ..], Some(key)) => {
+                let hash = partition_hash(key);
+                let at = writable.binary_search(&(hash % self.partitions));
+                writable[at.unwrap_or(hash as usize % writable.len())]
+            }
+            (writable, _) => writable[0],
+        };
+        partition % self.partitions
+    }
+
+    /// Adds a record to one of the lane's partitions of the stream of sink number `sink`.
+    pub fn write(
+        &mut self,
+        (sink, partition): (usize, u32),
+        time: Time,
+        key: Option<&[u8]>,
+        value: &[u8],
+    ) {
+        let (job, stream) = (&self.wiring.job, self.sinks[sink]);
+        let anchor = job.plan.streams[stream].homes[partition as usize];
+        let tag = Tag::local(anchor, job.stream_spaces[stream], partition);
+        let batch = self.batches.entry(tag).or_default();
+        let before = batch.size();
+        batch.push(time.max(0), key, Some(value));
+        check_size(key.map_or(0, <[u8]>::len) + value.len());
+        self.bytes += batch.size() - before;
+        if batch.size() >= SLICE_BYTES {
+            self.closed.extend(self.batches.remove_entry(&tag).map(batch_part));
+        }
+    }
+
+    /// Adds the event that `encode` writes to a shuffle, for the task of stage `to` that has
+    /// `hash`. `encode` gives the event's size without its header.
+    pub fn send(
+        &mut self,
+        shuffle: usize,
+        to: usize,
+        hash: u32,
+        encode: impl FnOnce(&mut Vec<u8>) -> usize,
+    ) {
+        let task = self.wiring.layout.stages[to].task_for(hash);
+        self.add_item(self.wiring.events(shuffle, to, task), encode);
+    }
+
+    /// Adds the item that `encode` writes, for a partition of the first stage. `encode` gives its size.
+    pub fn forward(&mut self, header: ItemHeader, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
+        let task = self.wiring.layout.stages[0].owners[header.partition as usize];
+        self.add_item(self.wiring.job.forwarded(task), |out| {
+            put(out, &header);
+            encode(out)
+        });
+    }
+
+    /// Adds a small item to a shuffle, for every task of stage `to`.
+    pub(super) fn broadcast(&mut self, shuffle: usize, to: usize, encode: impl Fn(&mut Vec<u8>)) {
+        for task in 0..self.wiring.layout.stages[to].tasks {
+            self.add_item(self.wiring.events(shuffle, to, task), |out| {
+                encode(out);
+                0
+            });
+        }
+    }
+
+    #[inline]
+    fn add_item(&mut self, tag: Tag, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
+        let (count, events) =
+            self.shuffled.entry(tag).or_insert_with(|| (0, Vec::with_capacity(256)));
+        let before = events.len();
+        check_size(encode(events));
+        *count += 1;
+        self.bytes += events.len() - before;
+        if events.len() >= SLICE_BYTES {
+            self.closed.extend(self.shuffled.remove_entry(&tag).map(shuffle_part));
+        }
+    }
+
+    /// Everything, with each tag's parts in order.
+    pub(super) fn take(&mut self) -> Vec<Part> {
+        let mut parts = std::mem::take(&mut self.closed);
+        parts.extend(std::mem::take(&mut self.batches).into_iter().map(batch_part));
+        parts.extend(std::mem::take(&mut self.shuffled).into_iter().map(shuffle_part));
+        (self.bytes, self.state_bytes) = (0, 0);
+        parts
+    }
+}
+
+fn check_size(bytes: usize) {
+    assert!(
+        bytes <= MAX_ITEM_BYTES,
+        "an event of {bytes} bytes is over the limit of 4 MiB; split it"
+    );
+}
+
+fn batch_part((tag, mut batch): (Tag, BatchBuilder)) -> Part {
+    let (count, mut data) = (batch.count(), Vec::new());
+    batch.finish(None, &mut data);
+    Part { tag, count, data: data.into() }
+}
+
+fn shuffle_part((tag, (count, events)): (Tag, (u32, Vec<u8>))) -> Part {
+    Part { tag, count, data: events.into() }
+}

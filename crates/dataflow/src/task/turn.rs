@@ -1,0 +1,235 @@
+//! A turn: a fraction of a millisecond of one task's work, after which others get theirs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::Slice;
+use tagline_state::Time;
+
+use super::inputs::{Input, InputPosition};
+use super::operator_chain::settle;
+use super::watermarks::WatermarkSender;
+use super::{Origin, StreamRecord, Task, TaskError};
+use crate::api::{Message, WatermarkCap};
+use crate::graph::InputGroup;
+
+/// The events of each feed that one turn takes, and the least that it does for event time.
+const TURN_FUEL: usize = 512;
+/// What a feed gets while event time has work left over, which thus cannot pile up without bound.
+const RATIONED_FUEL: usize = 32;
+/// Going on with a batch means unpacking it again, so it is not cut into more turns than this.
+const BATCH_TURNS: usize = 4;
+
+impl Task {
+    /// Processes some of what it was offered, then some of what event time has made due.
+    pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), TaskError> {
+        self.step.now = now;
+        self.require_state_to_move();
+        let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
+        let (mut events, mut served) = (0, None);
+        // A turn that finds events deferred takes no others, so that a commit can follow it.
+        let takes_input = !self.step.is_deferring();
+        self.run_deferred();
+        while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
+            served = Some(feed);
+            self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
+            while self.step.fuel > 0
+                && !self.is_blocked()
+                && let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
+            {
+                if self.is_on_probation(feed, &slice, unpacker)? {
+                    self.step.fuel -= 1;
+                    continue;
+                }
+                let (done, is_finished) = self.consume(feed, &slice, unpacker)?;
+                (events, self.step.fuel) = (events + done, self.step.fuel.saturating_sub(done + 1));
+                if !is_finished {
+                    self.inputs.queues.entry(feed).or_default().push_front(slice);
+                }
+            }
+        }
+        self.step.origin = None;
+        self.end_probations();
+        // If the events have filled a marker with state, it goes out before timers add to it.
+        self.step.outbox.state_bytes = self.changelog.pending_bytes();
+        // Event time gets more fuel than the events took, so it catches up with what they set.
+        self.step.fuel = TURN_FUEL + 4 * events;
+        // A chore could change an entry that is yet to be moved.
+        let does_chores = !self.is_moving_state();
+        let step = &mut self.step;
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            if lane.wake.is_none_or(|wake| wake > now) {
+                continue;
+            }
+            step.wake = None;
+            lane.enter(index, step);
+            if takes_input {
+                lane.show_source_clocks(step);
+                lane.release_sorted(step)?;
+            } else if !lane.sorters.is_empty() {
+                step.wake_at(now);
+            }
+            if takes_input || !step.is_deferring() {
+                while settle(&lane.graph, step) && does_chores && lane.do_chore(step) {}
+            }
+            // Otherwise every lane is woken when the state comes.
+            if !step.is_deferring() {
+                lane.graph.operators.iter().for_each(|(_, it)| it.borrow_mut().advance(step));
+            }
+            lane.wake = step.wake.take();
+        }
+        self.advance_forwarding();
+        self.follow_senders();
+        self.keep_received_clocks();
+        self.announcers.iter_mut().for_each(WatermarkSender::read_clock);
+        self.step.outbox.state_bytes = self.changelog.pending_bytes();
+        Ok(())
+    }
+
+    /// When it next has work for a turn, if it is offered nothing more.
+    pub(super) fn turn_due(&self) -> Option<Duration> {
+        match (self.is_blocked() || self.step.is_deferring(), self.has_backlog()) {
+            (true, _) => None,
+            (false, true) => Some(Duration::ZERO),
+            (false, false) => {
+                let wakes = self.lanes.iter().filter_map(|lane| lane.wake);
+                wakes.chain(self.probation.deadline()).min()
+            }
+        }
+    }
+
+    /// Whether markers have to go out before it does any more.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.step.outbox.is_full() || self.markers.has_queued() || self.cadence.is_forced
+    }
+
+    /// Processes the part of a slice that is new, or a start of that. Gives how many events that was,
+    /// and whether it came to the end.
+    fn consume(
+        &mut self,
+        feed: InputGroup,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<(usize, bool), TaskError> {
+        let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
+        if tag.is_ticks() {
+            return Ok((0, self.take_tick(feed, slice)?));
+        }
+        let (_, input) = self.inputs.roles[&tag];
+        let is_source = matches!(input, Input::Source { .. });
+        let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
+        let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
+        let start = match reached {
+            Some(reached)
+                if reached.fits(&mark)
+                    && !self.inputs.is_inside_gap(tag, reached.offset, &mark) =>
+            {
+                self.inputs.skip_gap(tag, reached.offset)
+            }
+            Some(_) => return Err(self.diverged(tag, shard)),
+            // A stream may have been trimmed before the job started. Nothing else may lack records.
+            None if is_source => mark.offset,
+            None => self.inputs.skip_gap(tag, 0),
+        };
+        if start >= mark.end_offset() {
+            return Ok((0, true));
+        } else if start < mark.offset {
+            return Err(TaskError::Lost(tag));
+        } else if is_source && !self.settle_other_lanes(input.lane()) {
+            return Ok((0, false));
+        }
+        let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);
+        let mut end = mark.end_offset().min(start + most as u64);
+        // Stop before the record that the last instance failed at, so that all up to it commits.
+        let is_here = |it: &mut Origin| (it.tag, it.shard) == (tag, shard) && it.offset < end;
+        // If nothing comes before it there is no marker, which would pass for a sign of life.
+        if let Some(suspect) = self.suspect.take_if(is_here).filter(|it| it.offset >= start)
+            && (suspect.offset > start || self.changelog.pending_bytes() > 0)
+        {
+            (end, self.cadence.is_forced) = (suspect.offset, true);
+        }
+
+        let lane = &mut self.lanes[input.lane()];
+        lane.wake = Some(Duration::ZERO);
+        let step = &mut self.step;
+        lane.enter(input.lane(), step);
+        // Timers have fuel of their own here, so that they seldom cut a batch into more turns.
+        let allowance = TURN_FUEL + 4 * end.saturating_sub(start) as usize;
+        let fuel = std::mem::replace(&mut step.fuel, allowance);
+        let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
+        let (mut uncapped, is_disproved) = (None, self.probation.is_disproved(slice));
+        step.origin = Some(Origin::new(tag, shard, offset));
+        match input {
+            Input::Source { inlet, .. } => {
+                lane.show_source_clocks(step);
+                let (graph, birth) = (&mut lane.graph, Some(self.aging.birth()));
+                let (partition, logged) = (tag.index(), mark.logged_ms as Time);
+                let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
+                records
+                    .by_ref()
+                    .take((start - mark.offset) as usize)
+                    .try_for_each(|it| it.map(drop))?;
+                while offset < end && !step.outbox.is_full() && settle(graph, step) {
+                    let record = Some(StreamRecord { inlet: inlet as u32, partition, offset });
+                    step.origin = Some(Origin { record, birth, ..Origin::new(tag, shard, offset) });
+                    let record = records.next().ok_or(TaskError::Lost(tag))??;
+                    let (key, value) = (record.key, record.value);
+                    let cap = WatermarkCap::new(&mark, record.timestamp_ms).disproved(is_disproved);
+                    (graph.inlets[inlet].push)(
+                        step,
+                        &Message { key, value, partition, offset, logged },
+                        cap,
+                    );
+                    step.raise(&graph.source_clocks[inlet], graph.inlets[inlet].clock.get());
+                    offset += 1;
+                }
+                watermark = Some(graph.inlets[inlet].clock.get()).filter(|&time| time > Time::MIN);
+                uncapped = graph.inlets[inlet].held_back_from();
+            }
+            Input::Events { shuffle, .. } => {
+                let origin = |taken| Origin::new(tag, shard, start + taken);
+                let admit = |taken| (start + taken < end).then(|| origin(taken));
+                let (items, skip) = ((shuffle, &slice.data[..]), start - mark.offset);
+                offset += lane.receive(step, &mut self.gatherers, items, skip, admit)?;
+            }
+            Input::Watermarks { .. } if self.aging.hears(tag) => {
+                self.cadence.is_forced |= self.aging.receive(slice, input.lane(), lane)?;
+                offset += 1;
+            }
+            Input::Watermarks { shuffle, .. } => {
+                self.gatherers
+                    .get_mut(&shuffle)
+                    .expect("made together")
+                    .receive(step, &slice.data)?;
+                offset += 1;
+            }
+            Input::Forwarded(channel) => {
+                let forwarding = self.forwarding.as_mut().expect("made together");
+                offset +=
+                    forwarding.receive(&mut self.lanes, step, (channel, slice), (start, end))?;
+                self.lanes[input.lane()].enter(input.lane(), step);
+            }
+        }
+        settle(&self.lanes[input.lane()].graph, step);
+        step.fuel = fuel.saturating_sub(allowance - step.fuel);
+        if matches!(input, Input::Forwarded(_)) {
+            self.note_forwarded_age();
+        }
+        if offset == start && start < end {
+            return Ok((0, false));
+        }
+        self.meter.note_slice();
+        if input.has_records() {
+            self.meter.note_records(offset - start);
+            self.inputs.consumed +=
+                self.inputs.count(tag, reached.map_or(0, |it| it.offset)..offset);
+        }
+        if !had_output && !self.step.outbox.is_empty() {
+            self.meter.note_first_output(mark.stamp);
+        }
+        let reached = InputPosition { offset, stamp: mark.stamp, watermark, uncapped };
+        self.inputs.reached.insert(&(tag, shard), reached);
+        Ok(((offset - start) as usize, offset == mark.end_offset()))
+    }
+}

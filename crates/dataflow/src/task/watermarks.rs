@@ -1,0 +1,118 @@
+//! Watermarks across a shuffle.
+//!
+//! A sender puts one slice in a tag that all receivers read, in the marker that has the last of
+//! the events that it covers or a later one. Receivers read that tag together with their events,
+//! so it never overtakes them. It is sent only when it passes a time that matters downstream.
+//!
+//! ```text
+//! slice = sender, watermark
+//! ```
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_log::Tag;
+use tagline_state::encoding::{DecodeError, put, take};
+use tagline_state::{SharedStore, Table, Time};
+
+use super::marker::Part;
+use crate::graph::OperatorContext;
+use crate::watermark::{Watermark, floor};
+
+/// What a stage's senders allow for each pair of a sender and a receiver, and the most in all.
+const PAIR_TIME: Duration = Duration::from_micros(20);
+const MAX_STAGGER: Duration = Duration::from_secs(2);
+
+/// How long a sender waits before it passes on the end of a window. Each has a message for every
+/// receiver then, so in a large job they go one after another. A small job does not wait.
+pub(super) fn stagger(sender: u32, senders: u32, receivers: u32) -> Duration {
+    let all = MAX_STAGGER.min(PAIR_TIME * senders * receivers);
+    Duration::from_millis((all * sender / senders).as_millis() as u64)
+}
+
+/// One task's watermark for one shuffle. It is not saved: a new instance just says it again.
+pub(super) struct WatermarkSender {
+    pub tag: Tag,
+    /// The task's number in its stage.
+    sender: u32,
+    /// The least of its lanes' clocks.
+    clock: Watermark,
+    grain: Time,
+    /// What the clock showed after the last turn, rounded down to the grain.
+    reached: Time,
+    announced: Time,
+}
+
+impl WatermarkSender {
+    pub fn new(tag: Tag, sender: u32, clock: Watermark, grain: Time) -> Self {
+        Self { tag, sender, clock, grain, reached: Time::MIN, announced: Time::MIN }
+    }
+
+    pub fn read_clock(&mut self) {
+        self.reached = floor(self.clock.get(), self.grain);
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.reached > self.announced
+    }
+
+    pub fn announce(&mut self) -> Part {
+        self.announced = self.reached;
+        let mut data = Vec::new();
+        put(&mut data, &(self.sender, self.announced));
+        Part { tag: self.tag, count: 1, data: data.into() }
+    }
+}
+
+/// The watermarks of all senders of one shuffle, and the clock that shows the least of them.
+pub(super) struct WatermarkMerger {
+    senders: u32,
+    latest: Table<u32, Time>,
+    /// How many senders are at each watermark.
+    census: BTreeMap<Time, u32>,
+    clock: Watermark,
+}
+
+impl WatermarkMerger {
+    pub fn new(senders: u32, clock: Watermark) -> Self {
+        Self { senders, latest: Table::new(), census: BTreeMap::new(), clock }
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.latest.store()
+    }
+
+    pub fn resume(&mut self, step: &mut OperatorContext) {
+        let mut known = Vec::new();
+        self.latest.for_each(|_, &watermark| known.push(watermark));
+        self.census.insert(Time::MIN, self.senders);
+        known.into_iter().for_each(|watermark| self.shift(step, Time::MIN, watermark));
+    }
+
+    pub fn receive(
+        &mut self,
+        step: &mut OperatorContext,
+        mut slice: &[u8],
+    ) -> Result<(), DecodeError> {
+        let (sender, watermark): (u32, Time) = take(&mut slice)?;
+        self.note(step, sender, watermark);
+        Ok(())
+    }
+
+    pub fn note(&mut self, step: &mut OperatorContext, sender: u32, watermark: Time) {
+        let before = self.latest.get(&sender).map_or(Time::MIN, |it| *it);
+        if watermark > before {
+            self.latest.insert(&sender, watermark);
+            self.shift(step, before, watermark);
+        }
+    }
+
+    /// Moves one sender in the census. The clock can rise only if that leaves a watermark empty.
+    fn shift(&mut self, step: &mut OperatorContext, from: Time, to: Time) {
+        *self.census.entry(to).or_default() += 1;
+        match self.census.remove(&from) {
+            Some(count @ 2..) => drop(self.census.insert(from, count - 1)),
+            _ => step.raise(&self.clock, *self.census.keys().next().expect("one was just added")),
+        }
+    }
+}

@@ -1,0 +1,392 @@
+//! Running a job in memory, for its unit tests.
+
+mod age;
+#[cfg(test)]
+mod format_18;
+mod scheduler;
+mod services;
+mod turn;
+mod upgrade;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tagline_batch::{Batch, BatchBuilder, Unpacker};
+use tagline_log::{
+    ClockLead, NodeId, Placement, Position, ShardId, Slice, SliceMeta, Stamp, Tag, Topology,
+};
+use tagline_metadata::{Catalog, Change, Edit, Settings};
+use tagline_state::encoding::partition_hash;
+use tagline_state::{Memory, Time};
+
+use crate::api::Definition;
+use crate::graph::InputGroup;
+use crate::plan::{JobSpec, PlanError, PlannedJob};
+use crate::task::{Part, Task, TaskError};
+use services::{supply, tell_of_clocks, trim};
+
+pub use scheduler::Scheduler;
+
+/// The rehearsal's one shard.
+const SHARD: ShardId = ShardId::CONTROL;
+/// Far enough ahead that a test's event times are in the past, unless it says otherwise.
+const FIRST_LOGGED: Time = 4_000_000_000_000;
+
+/// A record that a job wrote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Written {
+    /// Its partition.
+    pub partition: u32,
+    /// Its key, unless that is null.
+    pub key: Option<Vec<u8>>,
+    /// Its value.
+    pub value: Vec<u8>,
+}
+
+/// A job's real tasks, run on one thread against lists in memory instead of a cluster.
+///
+/// Events are shuffled and state is logged just as on a cluster, so a type that cannot be stored
+/// shows here. A panic in the job is a panic in the test.
+///
+/// ```
+/// # use tagline_stream::{Definition, Job, Rehearsal, Sink, Source};
+/// fn double(job: &mut Job) {
+///     job.read(Source::json("numbers")).map(|n: u32| n * 2).write(Sink::json("doubled"));
+/// }
+///
+/// let mut job = Rehearsal::new(Definition::new("double", double));
+/// job.send("numbers", "any key", &21);
+/// assert_eq!(job.take::<u32>("doubled"), [42]);
+/// ```
+pub struct Rehearsal {
+    definition: Definition,
+    /// The one before the last upgrade.
+    previous: Option<Definition>,
+    catalog: Catalog,
+    wiring: Rc<PlannedJob>,
+    tasks: Vec<Reader>,
+    log: BTreeMap<Tag, Tail>,
+    stamp: Stamp,
+    now: Duration,
+    logged: Time,
+    lead: ClockLead,
+    unpacker: Unpacker,
+    memory: Memory,
+}
+
+/// A task, with the last stamp that each of its feeds was offered.
+struct Reader {
+    task: Task,
+    feeds: Vec<(InputGroup, Vec<Tag>, Stamp)>,
+}
+
+impl Reader {
+    fn subscribe(&mut self) {
+        let feeds = self.task.feeds().map(|feed| (feed, self.task.subscription(feed)));
+        self.feeds = feeds.map(|(feed, (tags, cursor))| (feed, tags, cursor.on(SHARD))).collect();
+    }
+}
+
+/// What is retained of one tag.
+#[derive(Default)]
+struct Tail {
+    slices: VecDeque<Slice>,
+    end_offset: u64,
+    total_bytes: u64,
+}
+
+impl Rehearsal {
+    /// The job with one partition and its default parameters.
+    pub fn new(definition: Definition) -> Self {
+        let spec = JobSpec { partitions: Some(1), ..JobSpec::default() };
+        Self::with(definition, &spec).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    /// The job as `spec` has it, or why a cluster would refuse that.
+    pub fn with(definition: Definition, spec: &JobSpec) -> Result<Self, PlanError> {
+        Self::over(&[], definition, spec)
+    }
+
+    /// The same where these streams exist already, each with its number of partitions.
+    #[doc(hidden)]
+    pub fn over(
+        streams: &[(&str, u32)],
+        definition: Definition,
+        spec: &JobSpec,
+    ) -> Result<Self, PlanError> {
+        let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
+        let topology = Topology { shards, ..Topology::default() };
+        let mut catalog = Catalog::founded("rehearsal", &topology, Settings::default());
+        for &(name, partitions) in streams {
+            let (name, partitions) = (name.into(), Some(partitions));
+            let create = Edit::CreateStream { name, partitions, limits: Vec::new() };
+            let changes = catalog.judge(&create).map_err(|it| PlanError::Unfit(it.to_string()))?;
+            changes.iter().for_each(|change| catalog.apply(change));
+        }
+        let start = Edit::StartJob {
+            plan: definition.plan(spec, &catalog)?,
+            input_retention: None,
+            keeps_standbys: false,
+            reprocess: false,
+        };
+        let changes = catalog.judge(&start).map_err(|it| PlanError::Unfit(it.to_string()))?;
+        changes.iter().for_each(|change| catalog.apply(change));
+        let Some(Change::Job(job)) = changes.last() else { unreachable!("the job comes last") };
+        let mut rehearsal = Self {
+            definition,
+            previous: None,
+            catalog,
+            wiring: Rc::new(PlannedJob::new(job.clone()).expect("the layout was just written")),
+            tasks: Vec::new(),
+            log: BTreeMap::new(),
+            stamp: Stamp::ZERO,
+            now: Duration::ZERO,
+            logged: FIRST_LOGGED,
+            lead: ClockLead::default(),
+            unpacker: Unpacker::new(),
+            memory: Memory::unlimited(),
+        };
+        rehearsal.crash();
+        Ok(rehearsal)
+    }
+
+    /// Has a job that has not run yet keep its state as `memory` says. With
+    /// [tiny sizes](tagline_state::Sizes::TINY), even a short test's state is fetched on demand after a crash.
+    pub fn with_memory(mut self, memory: Memory) -> Self {
+        self.memory = memory;
+        self.crash();
+        self
+    }
+
+    /// Sets the log's clock, for the records that are sent from now on. At first it is in 2096.
+    pub fn set_log_time(&mut self, time: Time) {
+        self.logged = time;
+    }
+
+    /// Sets the seconds of the [`ClockLead`], for the records that are sent from now on.
+    #[doc(hidden)]
+    pub fn set_clock_lead(&mut self, logged_s: u32, wall_s: u32) {
+        self.lead = ClockLead { logged_s, wall_s };
+    }
+
+    /// Adds a JSON record to the partition where Kafka's Java client would put `key`.
+    pub fn send(&mut self, stream: &str, key: &str, value: &impl Serialize) {
+        let partitions = self.wiring.layout.stages[0].partitions();
+        let value = serde_json::to_vec(value).expect("the value can be written as JSON");
+        let record = (Some(key.as_bytes()), Some(&value[..]));
+        self.send_batch(stream, partition_hash(key.as_bytes()) % partitions, [record]);
+    }
+
+    /// Adds records, each a key and a value, to one partition.
+    pub fn send_batch<'a>(
+        &mut self,
+        stream: &str,
+        partition: u32,
+        records: impl IntoIterator<Item = (Option<&'a [u8]>, Option<&'a [u8]>)>,
+    ) {
+        let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
+        records.into_iter().for_each(|(key, value)| batch.push(self.logged, key, value));
+        let (tag, count) = (self.tag(stream, partition), batch.count());
+        batch.finish(None, &mut data);
+        if count > 0 {
+            self.append(vec![Part { tag, count, data: data.into() }]);
+        }
+    }
+
+    /// Runs the job until it is idle, and takes the JSON values that it has written to `stream`
+    /// since the last take: those of partition 0 in order, then those of partition 1, and so on.
+    pub fn take<T: DeserializeOwned>(&mut self, stream: &str) -> Vec<T> {
+        let parse = |it: Written| serde_json::from_slice(&it.value).expect("the value is a T");
+        self.take_records(stream).into_iter().map(parse).collect()
+    }
+
+    /// As [`Rehearsal::take`], for records of any kind.
+    pub fn take_records(&mut self, stream: &str) -> Vec<Written> {
+        self.run();
+        let mut written = Vec::new();
+        for partition in 0..self.wiring.layout.stages[0].partitions() {
+            let tag = self.tag(stream, partition);
+            for slice in std::mem::take(&mut self.log.entry(tag).or_default().slices) {
+                let batch = Batch::parse(&slice.data).expect("tasks write sound batches");
+                self.unpacker.validate(batch).expect("tasks write sound batches");
+                written.extend(self.unpacker.records(batch).into_iter().flatten().flatten().map(
+                    |it| {
+                        let (key, value) =
+                            (it.key.map(Vec::from), it.value.unwrap_or_default().into());
+                        Written { partition, key, value }
+                    },
+                ));
+            }
+        }
+        written
+    }
+
+    /// Runs the job until it has processed and committed everything.
+    pub fn run(&mut self) {
+        while self.step() {}
+    }
+
+    /// Runs the job, and then lets so many seconds pass in which nothing is sent.
+    #[doc(hidden)]
+    pub fn idle(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.leap(Duration::from_secs(1));
+        }
+        self.run();
+    }
+
+    /// Runs the job, and then moves its workers' monotonic clock on in one step.
+    #[doc(hidden)]
+    pub fn leap(&mut self, by: Duration) {
+        self.run();
+        self.now += by;
+        self.tasks.iter_mut().for_each(|reader| _ = reader.task.pass_time(self.now));
+    }
+
+    /// Gives each task one turn and at most one marker, and says whether there is more to do.
+    pub fn step(&mut self) -> bool {
+        let before = self.stamp;
+        let mut tasks = std::mem::take(&mut self.tasks);
+        for (index, reader) in tasks.iter_mut().enumerate() {
+            self.offer(reader);
+            supply(&self.log, &mut reader.task).unwrap_or_else(|fault| panic!("{fault}"));
+            if self.turn(index, reader).unwrap_or_else(|fault| panic!("{fault}")) {
+                self.offer(reader);
+            }
+            let task = &mut reader.task;
+            if let Some(marker) = task.poll_marker(self.now) {
+                let shard = task.changelog().anchor();
+                task.saved(Position { stamp: self.append(marker), shard });
+            }
+            tell_of_clocks(self.clocks(), task);
+            trim(&mut self.log, task);
+            if task.poll_rewound() {
+                reader.subscribe();
+                self.offer(reader);
+            }
+        }
+        let due = |task: &Task| task.is_fetching().then_some(self.now).or(task.due());
+        let due = tasks.iter().filter_map(|reader| due(&reader.task)).min();
+        self.tasks = tasks;
+        if self.stamp == before {
+            self.now = self.now.max(due.unwrap_or_default());
+        }
+        due.is_some() || self.stamp > before
+    }
+
+    /// Loses all that the tasks have not committed, and restores them from their changelogs.
+    pub fn crash(&mut self) {
+        let restore = |index| self.take_over(self.follower(index)?);
+        let tasks = (0..self.wiring.job.plan.tasks.len() as u32).map(restore);
+        self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));
+    }
+
+    /// A new task that has replayed its changelog, as a standby has.
+    fn follower(&self, index: u32) -> Result<Task, TaskError> {
+        let mut task = Task::new(&self.definition, self.wiring.clone(), index)?;
+        task.attach(&self.memory);
+        let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
+        let last = changelog.clone().next_back();
+        let start = last.map(|last| task.recent_start(last)).transpose()?.flatten();
+        let mut recent = changelog.filter(|slice| Some(slice.mark.stamp) >= start);
+        recent.try_for_each(|slice| task.replay(slice))?;
+        Ok(task)
+    }
+
+    fn take_over(&self, mut task: Task) -> Result<Reader, TaskError> {
+        task.fetch_indexes();
+        supply(&self.log, &mut task)?;
+        task.resume(1, None)?;
+        let mut reader = Reader { task, feeds: Vec::new() };
+        reader.subscribe();
+        Ok(reader)
+    }
+
+    /// About how many bytes of state the tasks hold now.
+    pub fn state_bytes(&self) -> u64 {
+        self.tasks.iter().map(|reader| reader.task.state_bytes()).sum()
+    }
+
+    /// About how much memory the tasks take now.
+    pub fn memory_bytes(&self) -> u64 {
+        self.tasks.iter().map(|reader| reader.task.memory_bytes()).sum()
+    }
+
+    /// How many bytes of changelog the tasks need now, which is the most that a
+    /// [crash](Rehearsal::crash) would replay.
+    pub fn changelog_bytes(&self) -> usize {
+        let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
+        tails.flat_map(|tail| &tail.slices).map(|slice| slice.data.len()).sum()
+    }
+
+    /// How many bytes of changelog the tasks have written in all, trimmed or not.
+    pub fn changelog_bytes_written(&self) -> u64 {
+        let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
+        tails.map(|tail| tail.total_bytes).sum()
+    }
+
+    /// All that is in the log now, tag by tag: records, changelogs and shuffled events. A test can
+    /// pin these bytes, to learn when a change alters what the job stores.
+    pub fn stored(&self) -> impl Iterator<Item = &Slice> {
+        self.log.values().flat_map(|tail| &tail.slices)
+    }
+
+    /// The first task, with all of its input offered.
+    #[cfg(test)]
+    pub(crate) fn into_first_task(mut self) -> Task {
+        let mut reader = self.tasks.swap_remove(0);
+        self.offer(&mut reader);
+        reader.task
+    }
+
+    /// The tasks' clock, which moves only when all of them wait for it.
+    #[cfg(test)]
+    pub(crate) fn now(&self) -> Duration {
+        self.now
+    }
+
+    fn tag(&self, stream: &str, partition: u32) -> Tag {
+        let tag = self.wiring.job.tag(stream, partition);
+        tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))
+    }
+
+    fn offer(&self, Reader { task, feeds }: &mut Reader) {
+        for (feed, tags, offered) in feeds {
+            if !task.reads(*feed) {
+                continue;
+            }
+            let tails = tags.iter().filter_map(|tag| self.log.get(tag));
+            let new = tails
+                .flat_map(|it| it.slices.iter().rev().take_while(|it| it.mark.stamp > *offered));
+            let mut slices: Vec<_> = new.cloned().collect();
+            slices.sort_by_key(Slice::position);
+            task.offer(*feed, slices);
+            *offered = self.stamp;
+        }
+    }
+
+    fn append(&mut self, record: Vec<Part>) -> Stamp {
+        self.stamp = self.stamp.plus(1);
+        for Part { tag, count, data } in record {
+            let tail = self.log.entry(tag).or_default();
+            let (stamp, offset, bytes_before) = (self.stamp, tail.end_offset, tail.total_bytes);
+            let logged_ms = self.logged as u64;
+            let mark = SliceMeta {
+                stamp,
+                offset,
+                count,
+                logged_ms,
+                peak_ms: 0,
+                bytes_before,
+                lead: self.lead,
+            };
+            (tail.end_offset, tail.total_bytes) =
+                (mark.end_offset(), bytes_before + data.len() as u64);
+            tail.slices.push_back(Slice { tag, shard: SHARD, mark, data });
+        }
+        self.stamp
+    }
+}

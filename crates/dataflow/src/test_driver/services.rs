@@ -1,0 +1,51 @@
+//! What a rehearsal's log does for a task, besides giving it input and saving its markers.
+
+use std::collections::BTreeMap;
+
+use tagline_log::{ShardClocks, Tag};
+use tagline_state::{Fetch, Time};
+
+use super::{Rehearsal, Tail};
+use crate::task::{Task, TaskError};
+
+/// Gives a task all that it has asked for of its changelog.
+pub(super) fn supply(log: &BTreeMap<Tag, Tail>, task: &mut Task) -> Result<(), TaskError> {
+    while let Some(fetch) = task.poll_fetch() {
+        answer(log, task, fetch)?;
+    }
+    Ok(())
+}
+
+pub(super) fn answer(
+    log: &BTreeMap<Tag, Tail>,
+    task: &mut Task,
+    fetch: Fetch,
+) -> Result<(), TaskError> {
+    let slices = &log[&task.changelog()].slices;
+    let start = slices.partition_point(|slice| slice.mark.stamp < fetch.span.from);
+    let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.span.through);
+    task.supply(fetch, &Vec::from_iter(wanted.cloned()))
+}
+
+impl Rehearsal {
+    pub(super) fn clocks(&self) -> ShardClocks {
+        let lead_s = Time::from(self.lead.wall_s) - Time::from(self.lead.logged_s);
+        let wall_ms = self.logged.saturating_add(1000 * lead_s) as u64;
+        ShardClocks { wall_ms, last_stamp: self.stamp }
+    }
+}
+
+pub(super) fn tell_of_clocks(clocks: ShardClocks, task: &mut Task) {
+    while let Some(question) = task.clock_question() {
+        task.hear_of_clocks(question, Some(clocks));
+    }
+}
+
+/// Only changelogs are trimmed, so that a crash replays no more than on a cluster.
+pub(super) fn trim(log: &mut BTreeMap<Tag, Tail>, task: &mut Task) {
+    let trims = task.sweep().into_iter().flat_map(|pins| pins.trims);
+    for (_, tag, stamp) in trims.filter(|trim| trim.1 == task.changelog()) {
+        let slices = &mut log.entry(tag).or_default().slices;
+        slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));
+    }
+}

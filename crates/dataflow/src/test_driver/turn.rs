@@ -1,0 +1,31 @@
+//! A task's turn in a rehearsal, and what becomes of a turn that is given up.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use tagline_state::Unavailable;
+
+use super::{Reader, Rehearsal};
+use crate::task::{Task, TaskError};
+
+impl Rehearsal {
+    /// Gives the task with this index a turn. Says whether it had to start again with all of its state
+    /// instead, as it would on a worker.
+    pub(super) fn turn(&mut self, index: usize, reader: &mut Reader) -> Result<bool, TaskError> {
+        let turn = AssertUnwindSafe(|| reader.task.turn(self.now, &mut self.unpacker));
+        let panic = match catch_unwind(turn) {
+            Ok(outcome) => return outcome.map(|()| false),
+            Err(panic) => panic,
+        };
+        match panic.downcast_ref::<Unavailable>() {
+            Some(Unavailable::TooMuchDeferred | Unavailable::Moving) => {}
+            Some(why) => panic!("{why}"),
+            None => resume_unwind(panic),
+        }
+        let mut task = Task::new(&self.definition, self.wiring.clone(), index as u32)?;
+        task.attach(&self.memory);
+        let mut changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
+        changelog.try_for_each(|slice| task.replay(slice))?;
+        *reader = self.take_over(task)?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,62 @@
+//! The only ways from a name in a request to a stream or a group, each of which checks the right.
+//! A caller who lacks it does not learn whether the thing exists.
+
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError::{self, *};
+use tagline_metadata::Right;
+use uuid::Uuid;
+
+use super::ClientContext;
+use crate::broker::Found;
+use crate::groups::CoordinatorHandle;
+use crate::producer_ids::ANONYMOUS_OWNER;
+
+impl ClientContext<'_> {
+    pub(super) fn may(&self, right: Right, name: &str) -> bool {
+        self.login.as_ref().is_none_or(|login| login.may(right, name))
+    }
+
+    /// Whose share of a limit its producers and groups take.
+    pub(super) fn user(&self) -> u64 {
+        self.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner())
+    }
+
+    pub(super) fn may_see(&self, name: &str) -> bool {
+        self.login.as_ref().is_none_or(|login| login.may_see(name))
+    }
+
+    pub(super) fn stream(&self, right: Right, name: &str) -> Found {
+        self.find(self.may(right, name), name)
+    }
+
+    /// For what any right allows: knowing a stream's partitions and settings.
+    pub(super) fn visible_stream(&self, name: &str) -> Found {
+        self.find(self.may_see(name), name)
+    }
+
+    /// As [`Self::visible_stream`]. An id is no use in a complaint, so a lack of rights is not told.
+    pub(super) fn stream_with_id(&self, id: Uuid) -> Found {
+        self.door
+            .stream_with_id(id)
+            .filter(|stream| self.may_see(&stream.name))
+            .ok_or(UnknownTopicId)
+    }
+
+    fn find(&self, is_allowed: bool, name: &str) -> Found {
+        if !is_allowed {
+            return Err(TopicAuthorizationFailed);
+        }
+        self.door.host.catalog.borrow().stream(name).cloned().ok_or(UnknownTopicOrPartition)
+    }
+
+    /// A group is for those who could read a stream of its name.
+    pub(super) fn check_group(&self, group: &str) -> Result<(), ResponseError> {
+        self.may(Right::Read, group).then_some(()).ok_or(GroupAuthorizationFailed)
+    }
+
+    pub(super) fn seat(&self, group: &str) -> Result<Arc<CoordinatorHandle>, ResponseError> {
+        self.check_group(group)?;
+        self.door.seats.of_group(group)
+    }
+}

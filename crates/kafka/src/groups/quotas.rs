@@ -1,0 +1,88 @@
+//! What the groups of one shard may take together, and each user's part of that.
+//!
+//! Whoever comes first may use up a limit. So that this shuts nobody else out, a user who holds
+//! little may go somewhat beyond it. A group counts for the user who founded it.
+//!
+//! One node may come to lead every shard, and cannot refuse the groups that it takes over. So the
+//! more shards hold groups, the lower are the limits of each. Their number is fixed at the founding.
+
+use rustc_hash::FxHashMap;
+
+pub const MAX_GROUPS: usize = 50_000;
+/// The memory for the offsets of all groups. A commit that takes no more is never refused for it.
+pub const MAX_OFFSET_BYTES: usize = 256 << 20;
+/// The memory for their members, with metadata and assignments.
+pub const MAX_MEMBER_BYTES: usize = 256 << 20;
+/// A user who holds under this fraction of a limit may exceed the limit.
+const LITTLE: usize = 16;
+/// All such users together may exceed it by this fraction.
+const EXCESS: usize = 4;
+/// Up to so many shards each have the whole of these limits. More divide the sum among them.
+const WHOLE_SHARDS: usize = 4;
+/// Limits are divided no further than among so many, or a group of the largest size would not fit.
+const MAX_DIVISOR: usize = 64;
+
+/// What is limited.
+#[derive(Clone, Copy, Debug)]
+pub enum Resource {
+    Groups,
+    OffsetBytes,
+    MemberBytes,
+}
+
+/// An amount of each [`Resource`].
+pub type Amounts = [usize; 3];
+
+#[derive(Debug, Default)]
+pub struct Quotas {
+    /// How many shards hold groups.
+    pub shards: usize,
+    /// How many groups would have lapsed if outages and pauses counted. They are kept, since the
+    /// clocks may be wrong. But the clocks may be right, so some of them do not count for the limit.
+    pub overdue_groups: usize,
+    total: Amounts,
+    by_user: FxHashMap<u64, Amounts>,
+    by_group: FxHashMap<String, (u64, Amounts)>,
+}
+
+impl Quotas {
+    /// What one of the limits comes to on this shard.
+    pub fn share_of(&self, limit: usize) -> usize {
+        limit * WHOLE_SHARDS / self.shards.clamp(WHOLE_SHARDS, MAX_DIVISOR)
+    }
+
+    /// How much more the groups of `user` may take, if a part of the limit is `reserved` for others.
+    pub fn left(&self, user: u64, resource: Resource, reserved: usize) -> usize {
+        let limit = [MAX_GROUPS, MAX_OFFSET_BYTES, MAX_MEMBER_BYTES][resource as usize];
+        let (limit, reserved) = (self.share_of(limit), self.share_of(reserved));
+        let uncounted = [self.overdue_groups.min(limit / EXCESS), 0, 0][resource as usize];
+        let total = self.total[resource as usize].saturating_sub(uncounted);
+        let own = self.by_user.get(&user).map_or(0, |it| it[resource as usize]);
+        let excess = (limit + limit / EXCESS).saturating_sub(total);
+        limit.saturating_sub(total + reserved).max(excess.min((limit / LITTLE).saturating_sub(own)))
+    }
+
+    /// Notes what a group takes now.
+    pub fn count(&mut self, group: &str, user: u64, amounts: Amounts) {
+        if self.by_group.get(group) != Some(&(user, amounts)) {
+            self.forget(group);
+            self.by_group.insert(group.into(), (user, amounts));
+            self.adjust(user, |sum, at| sum + amounts[at]);
+        }
+    }
+
+    pub fn forget(&mut self, group: &str) {
+        if let Some((user, amounts)) = self.by_group.remove(group) {
+            self.adjust(user, |sum, at| sum - amounts[at]);
+        }
+    }
+
+    fn adjust(&mut self, user: u64, change: impl Fn(usize, usize) -> usize) {
+        let own = self.by_user.entry(user).or_default();
+        *own = std::array::from_fn(|at| change(own[at], at));
+        self.total = std::array::from_fn(|at| change(self.total[at], at));
+        if *own == Amounts::default() {
+            self.by_user.remove(&user);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Reading a partition's past from the log. Every answer is vouched for by the shard's leader.
+
+use std::ops::ControlFlow;
+
+use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
+use tagline_batch::{empty_batch, set_base_offset};
+use tagline_log::{
+    Client, Cursor, Order, Position, ReadError, ReadSpec, Reader, Seek, ShardId, Slice, SliceMeta,
+    Stamp, Start, Tag, TagInfo,
+};
+
+use super::{OffsetStatus, label};
+use crate::broker::PATIENCE;
+use crate::leader_epoch::{batch_epoch, first_stamp_after};
+
+/// The batches from `offset` to the `end`, or as many as start within `max_bytes`.
+pub async fn read_from(
+    client: &Client,
+    tag: Tag,
+    offset: u64,
+    OffsetStatus { end, total_bytes, .. }: OffsetStatus,
+    max_bytes: usize,
+) -> Result<Vec<u8>, ResponseError> {
+    let first = seek(client, tag, Seek::Offset(offset)).await?;
+    // Unless the offset was trimmed or skipped, an operator has given its record up.
+    if first.is_none_or(|mark| mark.offset > offset) {
+        let infos = client.survey(&[tag]).await.map_err(|_| NotLeaderOrFollower)?;
+        let oldest = first_offset(client, &infos[0]).await?;
+        // A consumer that is out of range may reset to the end, and so skip sound records. Where a
+        // loss follows the trim, it is told so only if its offset is known to have expired.
+        let follows_loss =
+            infos[0].first_lost.is_some_and(|lost| first.is_none_or(|mark| lost < mark.stamp));
+        if infos[0].gaps.skip(offset) < if follows_loss { infos[0].expired_below } else { oldest } {
+            return Err(OffsetOutOfRange);
+        }
+    }
+    let Some(first) = first else { return Ok(lost_tail(offset, end)) };
+    // Knowing where to stop keeps the log from reading a further window that nobody wants.
+    let limit = first.bytes_before + max_bytes.max(1) as u64;
+    let beyond = match limit < total_bytes {
+        true => seek(client, tag, Seek::BytesBefore(limit)).await?,
+        false => None,
+    };
+    let through = beyond.map(|mark| mark.stamp.previous().max(first.stamp));
+    let mut batches = Vec::new();
+    let scanned = scan(client, tag, first, through, |slice| {
+        let at = batches.len();
+        batches.extend_from_slice(&slice.data);
+        label(&mut batches[at..], &slice.mark);
+        let is_last = slice.mark.end_offset() >= end;
+        if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })
+    .await;
+    // The read may have stopped at a lost record. What came before it is good.
+    if batches.is_empty() {
+        scanned?;
+    }
+    Ok(batches)
+}
+
+/// What takes a consumer to the end of a partition whose last offsets were given up or skipped.
+fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
+    if offset >= end {
+        return Vec::new();
+    }
+    let count = i32::try_from(end - offset).unwrap_or(1);
+    let mut batch = empty_batch(count as u32);
+    set_base_offset(&mut batch, end as i64 - i64::from(count));
+    batch
+}
+
+/// The oldest offset that is retained, or the end if none is.
+pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, ResponseError> {
+    if info.trimmed == Stamp::ZERO {
+        return Ok(info.gaps.skip(0));
+    }
+    let first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
+    Ok(first.map_or(info.end_offset(), |mark| mark.offset))
+}
+
+/// The offset of the first batch whose epoch is later than `epoch`, or the end if there is none.
+pub async fn end_of_epoch(
+    client: &Client,
+    info: &TagInfo,
+    epoch: i32,
+) -> Result<u64, ResponseError> {
+    let is_passed = info.last.is_some_and(|last| batch_epoch(last.stamp) > epoch);
+    let Some(next) = first_stamp_after(epoch).filter(|_| is_passed) else {
+        return Ok(info.end_offset());
+    };
+    let first = seek(client, info.tag, Seek::Stamp(next)).await?;
+    Ok(first.map_or(info.end_offset(), |mark| mark.offset))
+}
+
+pub(super) async fn seek(
+    client: &Client,
+    tag: Tag,
+    seek: Seek,
+) -> Result<Option<SliceMeta>, ResponseError> {
+    client.seek(tag.anchor(), tag, seek).await.map_err(|_| NotLeaderOrFollower)
+}
+
+/// Reads the slices from `first` on.
+pub(super) fn reader(
+    client: &Client,
+    tag: Tag,
+    first: SliceMeta,
+    through: Option<Stamp>,
+) -> Reader {
+    let before = Position { stamp: first.stamp.previous(), shard: ShardId::MAX };
+    let (from, order) = (Start::After(Cursor::after(before)), Order::Ahead);
+    client.reader(ReadSpec { from, through, order, ..ReadSpec::new([tag]) })
+}
+
+/// Shows `visit` the slices from `first` on, until it breaks off or `through` is passed.
+async fn scan<T>(
+    client: &Client,
+    tag: Tag,
+    first: SliceMeta,
+    through: Option<Stamp>,
+    mut visit: impl FnMut(&Slice) -> ControlFlow<T>,
+) -> Result<Option<T>, ResponseError> {
+    let mut reader = reader(client, tag, first, through);
+    let reading = async {
+        while let Some(batch) = reader.next().await? {
+            if let ControlFlow::Break(found) = batch.slices.iter().try_for_each(&mut visit) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    };
+    let read = tokio::time::timeout(PATIENCE, reading).await.map_err(|_| NotLeaderOrFollower)?;
+    read.map_err(|error| match error {
+        ReadError::Trimmed(_) => OffsetOutOfRange,
+        // A consumer that was told the same would skip what is still there.
+        ReadError::Forbidden | ReadError::TooManyTags => NotLeaderOrFollower,
+    })
+}

@@ -1,0 +1,285 @@
+//! Telling a node that has nothing to say from one that is gone, with as few pings as will do.
+//!
+//! A node that owes an answer is pinged soon. One that only feeds reads is pinged when it has been
+//! silent for much longer than is usual for it, so a busy link is watched closely and a quiet one
+//! hardly at all. That is enough because a new leader announces itself, and a reader keeps a
+//! connection to every node that could become one.
+//!
+//! Silence is counted in ticks rather than by a clock, so a client that was itself paused does not
+//! wake up blaming every node. A wrong judgement costs time only.
+
+use rustc_hash::FxHashMap;
+
+use crate::ShardId;
+use crate::protocol::RequestId;
+
+/// A node that owes us something is pinged after this many silent ticks.
+const PING_TICKS: u32 = 12;
+/// After a pong it may be silent this long, unless it is sent something new.
+const RESPITE_TICKS: u32 = 30;
+/// The same for a node whose owner keeps a question. The ping shows whether its machine has
+/// forgotten the connection.
+const HELD_PING_TICKS: u32 = 70;
+/// A node that only feeds reads may be silent for so many times its usual silence.
+const SILENCE_FACTOR: u32 = 4;
+/// With each message, the usual silence shrinks by one part in this many, unless that one was late.
+const SILENCE_DECAY: u32 = 8;
+/// The longest silence that goes without a ping.
+const KEEPALIVE_TICKS: u32 = 1000;
+/// A node is suspected if a ping stays unanswered for this long, or for a few of its round trips if
+/// that is longer. Each time, the wait doubles, so that a very slow network still works.
+const PATIENCE_TICKS: u32 = 20;
+const MAX_PATIENCE_TICKS: u32 = 320;
+/// The wait for a node that has only [lingering](super::Session::linger) questions, or none.
+const LINGER_TICKS: u32 = 1000;
+/// A ping's wait is counted in at least so many steps, so a client that is held up waits longer.
+const STEPS: u32 = 8;
+/// The pause before a node whose connection broke is tried again.
+const REDIAL_TICKS: u32 = 5;
+
+/// What an open request lets us expect of its node.
+#[derive(Clone, Copy)]
+pub(super) enum Expectation {
+    /// Word of some kind, soon.
+    Answer,
+    /// Slices, whenever there are any. It names the shard if they come only while the node leads it.
+    Feed(Option<ShardId>),
+    /// A reply in the node's own time. The asker sees to it if none comes.
+    Held,
+}
+
+/// What a tick calls for.
+pub(super) enum Step {
+    Ping,
+    HangUp,
+}
+
+/// The watch that is kept on one node.
+#[derive(Default)]
+pub(super) struct NodeKeepalive {
+    answers: usize,
+    feeds: FxHashMap<RequestId, Option<ShardId>>,
+    held: Vec<RequestId>,
+    /// Whether it has a replica of a shard whose leader we read from, and so may have news for us.
+    is_candidate: bool,
+    /// Whether the present connection has been pinged. A node announces itself only on those.
+    has_pinged: bool,
+    /// Whether the present connection has been used for more than pings.
+    has_requests: bool,
+    silent_ticks: u32,
+    /// The longest of its recent silences.
+    usual_silence_ticks: u32,
+    /// Whether the last that passed either way was a pong.
+    has_respite: bool,
+    /// The age of the ping that is on its way.
+    ping_ticks: Option<u32>,
+    /// How long an answer is thought to take at worst.
+    slowness_ticks: u32,
+    /// It gets nothing but pings until it answers one.
+    pub is_suspect: bool,
+    /// For how long it has been suspect without a break.
+    pub suspect_ticks: u32,
+}
+
+impl NodeKeepalive {
+    pub fn is_idle(&self) -> bool {
+        self.answers == 0 && self.feeds.is_empty() && self.held.is_empty()
+    }
+
+    /// The shard of each subscription that it serves as the leader.
+    pub fn feeds(&self) -> impl Iterator<Item = ShardId> {
+        self.feeds.values().copied().flatten()
+    }
+
+    /// Says whether to ping, so that the node will tell us if it takes the lead of a shard.
+    pub fn set_candidate(&mut self, is_candidate: bool) -> bool {
+        self.is_candidate = is_candidate;
+        let is_due = is_candidate && !self.has_pinged && !self.is_suspect && self.feeds.is_empty();
+        if is_due {
+            (self.has_pinged, self.ping_ticks, self.silent_ticks) = (true, Some(0), PING_TICKS);
+        }
+        is_due
+    }
+
+    /// Has the node watched closely again, because something should soon come from it.
+    pub fn expect_news(&mut self) {
+        let most = RESPITE_TICKS / SILENCE_FACTOR;
+        if self.usual_silence_ticks > most && self.ping_ticks.is_none() && self.answers == 0 {
+            self.silent_ticks = 0;
+        }
+        self.usual_silence_ticks = self.usual_silence_ticks.min(most);
+    }
+
+    pub fn open(&mut self, id: RequestId, debt: Expectation) {
+        if self.ping_ticks.is_none() && self.allowance() != Some(PING_TICKS) {
+            self.silent_ticks = 0;
+        }
+        (self.has_respite, self.has_requests) = (false, true);
+        match debt {
+            Expectation::Answer => self.answers += 1,
+            Expectation::Feed(shard) => {
+                self.feeds.insert(id, shard);
+                self.expect_news();
+            }
+            Expectation::Held => self.held.push(id),
+        }
+    }
+
+    /// Says whether the request was a feed.
+    pub fn close(&mut self, id: RequestId) -> bool {
+        let was_feed = self.feeds.remove(&id).is_some();
+        match self.held.iter().position(|&it| it == id) {
+            Some(at) => drop(self.held.swap_remove(at)),
+            None => self.answers -= usize::from(!was_feed),
+        }
+        was_feed
+    }
+
+    /// Notes a message, and says whether to ping.
+    pub fn heard(&mut self, is_pong: bool) -> bool {
+        let usual = self.usual_silence_ticks;
+        self.usual_silence_ticks = self.silent_ticks.max(usual - usual.div_ceil(SILENCE_DECAY));
+        (self.silent_ticks, self.suspect_ticks, self.has_respite) = (0, 0, is_pong);
+        if let Some(round_trip_ticks) = self.ping_ticks.take_if(|_| is_pong) {
+            self.slowness_ticks = 4 * round_trip_ticks;
+        }
+        // That round trip may have been the end of an outage, so another is timed.
+        let is_due = std::mem::take(&mut self.is_suspect) && self.ping_ticks.is_none();
+        if is_due {
+            self.ping_ticks = Some(0);
+        }
+        is_due
+    }
+
+    /// Notes a broken connection, and says whether the node may have forgotten something of ours.
+    pub fn lost(&mut self) -> bool {
+        let was_in_use = std::mem::take(&mut self.has_requests) && !self.is_suspect;
+        (self.has_pinged, self.usual_silence_ticks) = (false, 0);
+        (self.is_suspect, self.has_respite, self.ping_ticks) = (true, false, None);
+        self.silent_ticks = PING_TICKS - REDIAL_TICKS;
+        was_in_use
+    }
+
+    pub fn tick(&mut self) -> Option<Step> {
+        self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.suspect_ticks = self.suspect_ticks.saturating_add(self.is_suspect.into());
+        let patience = self.patience();
+        if let Some(age) = &mut self.ping_ticks {
+            *age = MAX_PATIENCE_TICKS.min(*age + 1);
+            return (self.silent_ticks >= PING_TICKS + patience).then(|| {
+                self.slowness_ticks = 2 * self.slowness_ticks.clamp(PATIENCE_TICKS, patience);
+                Step::HangUp
+            });
+        }
+        (self.silent_ticks >= self.allowance()?).then(|| {
+            self.usual_silence_ticks = self.usual_silence_ticks.max(self.silent_ticks);
+            (self.has_pinged, self.ping_ticks, self.silent_ticks) = (true, Some(0), PING_TICKS);
+            Step::Ping
+        })
+    }
+
+    /// How many ticks may come at once. None of them but the last calls for anything.
+    pub fn stride(&self) -> Option<u32> {
+        let (end, most) = match self.ping_ticks {
+            Some(_) => (PING_TICKS + self.patience(), self.patience() / STEPS),
+            None => (self.allowance()?, u32::MAX),
+        };
+        Some(end.saturating_sub(self.silent_ticks).clamp(1, most))
+    }
+
+    /// For how long it may be silent before it is pinged.
+    fn allowance(&self) -> Option<u32> {
+        let short = if self.has_respite { RESPITE_TICKS } else { PING_TICKS };
+        if self.is_suspect || self.answers > 0 {
+            Some(short)
+        } else if !self.feeds.is_empty() {
+            let usual = SILENCE_FACTOR.saturating_mul(self.usual_silence_ticks);
+            let most = if self.held.is_empty() { KEEPALIVE_TICKS } else { HELD_PING_TICKS };
+            Some(usual.clamp(short, most))
+        } else if !self.held.is_empty() {
+            Some(HELD_PING_TICKS)
+        } else {
+            self.is_candidate.then_some(KEEPALIVE_TICKS)
+        }
+    }
+
+    fn patience(&self) -> u32 {
+        let is_waiting = !self.held.is_empty() || self.is_candidate && !self.is_suspect;
+        match self.answers == 0 && self.feeds.is_empty() && is_waiting {
+            true => LINGER_TICKS,
+            false => self.slowness_ticks.clamp(PATIENCE_TICKS, MAX_PATIENCE_TICKS),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ticks at which a node that never answers is pinged, and is hung up on.
+    fn steps(vigil: &mut NodeKeepalive) -> [u32; 2] {
+        let mut steps = (1..).filter(|_| vigil.tick().is_some());
+        [(); 2].map(|()| steps.next().expect("ticks never end"))
+    }
+
+    const FEED: Expectation = Expectation::Feed(Some(ShardId(1)));
+
+    fn owing(debt: Expectation) -> NodeKeepalive {
+        let mut vigil = NodeKeepalive::default();
+        vigil.open(RequestId(1), debt);
+        vigil
+    }
+
+    /// How long it takes until a node is pinged, which then answers.
+    fn ping(vigil: &mut NodeKeepalive) -> u32 {
+        let ticks = (1..).find(|_| vigil.tick().is_some()).expect("ticks never end");
+        vigil.heard(true);
+        ticks
+    }
+
+    fn quiet_feed() -> NodeKeepalive {
+        let mut vigil = owing(FEED);
+        assert_eq!([(); 6].map(|()| ping(&mut vigil)), [12, 48, 168, 588, 1000, 1000]);
+        vigil
+    }
+
+    #[test]
+    fn a_node_is_watched_as_closely_as_what_it_owes_needs() {
+        assert_eq!(steps(&mut owing(Expectation::Answer)), [12, 32]);
+        assert_eq!(steps(&mut owing(FEED)), [12, 32]);
+        assert_eq!(steps(&mut quiet_feed()), [1000, 1020]);
+        assert_eq!(steps(&mut owing(Expectation::Held)), [70, 1070]);
+    }
+
+    #[test]
+    fn a_feed_that_gets_busy_is_watched_closely_again() {
+        let mut vigil = quiet_feed();
+        (0..50).for_each(|_| _ = (vigil.tick(), vigil.heard(false)));
+        assert_eq!(steps(&mut vigil), [12, 32]);
+    }
+
+    #[test]
+    fn a_feed_that_trickles_is_not_pinged() {
+        let mut vigil = quiet_feed();
+        for _ in 0..100 {
+            assert!((0..150).all(|_| vigil.tick().is_none()));
+            vigil.heard(false);
+        }
+    }
+
+    #[test]
+    fn a_silence_that_was_allowed_does_not_count_against_the_next_call() {
+        let mut vigil = quiet_feed();
+        assert!((0..150).all(|_| vigil.tick().is_none()));
+        vigil.open(RequestId(2), Expectation::Answer);
+        assert_eq!(steps(&mut vigil), [12, 32]);
+    }
+
+    #[test]
+    fn a_client_that_waits_for_a_slow_node_need_not_wake_at_every_tick() {
+        let mut vigil = owing(Expectation::Answer);
+        assert_eq!(vigil.stride(), Some(12));
+        vigil.close(RequestId(1));
+        assert_eq!(vigil.stride(), None);
+    }
+}

@@ -1,0 +1,119 @@
+//! What the shards must be told of the catalog, and which of them have yet to be.
+//!
+//! Some changes make it harmful to act on an earlier catalog: a stream is deleted, kept for longer,
+//! or given to a job; a job is removed. Each of those is listed here, with the shards that it
+//! concerns, until they have all taken a [`CatalogPolicy`] that includes it. The list is in the catalog so
+//! that a new controller goes on from it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{CatalogPolicy, ShardId, Tag};
+
+use crate::protocol::encoded_len;
+use crate::{Access, Catalog, Change, Job, Stream};
+
+/// What a change is about. It goes by name, so that whatever takes the name next waits for it too.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    Stream(String),
+    Job(String),
+}
+
+/// The changes to one subject that some shards may not know of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Unenforced {
+    /// The version that the last of them made.
+    version: u64,
+    /// Never empty.
+    shards: BTreeSet<ShardId>,
+}
+
+impl Catalog {
+    /// What this version demands of `shard`.
+    pub fn policy(&self, shard: ShardId) -> CatalogPolicy {
+        let outputs = self.streams.values().filter(|stream| stream.owner.is_some());
+        let here = outputs.filter(|stream| self.shards_of(stream.tags()).any(|it| it == shard));
+        CatalogPolicy {
+            version: self.version,
+            retired: self.dead_spaces(),
+            retired_writers: self.removed_jobs(),
+            closed: Vec::from_iter(here.map(|stream| stream.space..stream.space + 1)).into(),
+        }
+    }
+
+    /// Each shard that may not know of a change, with the version that the change made.
+    pub fn unenforced(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.unenforced.values().flat_map(|it| it.shards.iter().map(|&shard| (shard, it.version)))
+    }
+
+    /// A shard that may not know of a change to `subject`.
+    pub fn unaware_of(&self, subject: &Subject) -> Option<ShardId> {
+        self.unenforced.get(subject)?.shards.first().copied()
+    }
+
+    /// A shard that may not have retired a deleted stream whose name these changes give out again.
+    /// Clients would find the new stream while that shard still passes the old one for alive.
+    pub fn unaware_of_predecessor(&self, changes: &[Change]) -> Option<ShardId> {
+        changes.iter().find_map(|change| match change {
+            Change::Stream(new) if self.stream(&new.name).is_none() => {
+                self.unaware_of(&Subject::Stream(new.name.clone()))
+            }
+            _ => None,
+        })
+    }
+
+    /// How much of the catalog's size is due to the listing of changes to this stream.
+    pub fn unenforced_bytes(&self, stream: &str) -> usize {
+        let listed = self.unenforced.get_key_value(&Subject::Stream(stream.into()));
+        listed.map_or(0, |listed| encoded_len(&listed))
+    }
+
+    /// Called before `new` replaces the stream of its name.
+    pub(super) fn note_stream_change(&mut self, new: &Stream) {
+        let matters = |old: &Stream| old.owner != new.owner || new.retention.exceeds(old.retention);
+        if self.stream(&new.name).is_some_and(|old| matters(old)) {
+            self.note_unenforced_stream(new);
+        }
+    }
+
+    /// Retention must not take a new job's input before the job has had time to hold it, and
+    /// clients must not write its outputs. An upgrade may add some to the end of the plan.
+    pub(super) fn note_new_uses(&mut self, job: &Job) {
+        let known = self.jobs.get(&job.id).map_or(0, |earlier| earlier.plan.streams.len());
+        for used in job.plan.streams.iter().skip(known) {
+            if let Some(stream) = self.stream(&used.name).cloned() {
+                self.note_unenforced_stream(&stream);
+            }
+        }
+    }
+
+    pub(super) fn note_unenforced_stream(&mut self, stream: &Stream) {
+        self.note_unenforced(Subject::Stream(stream.name.clone()), stream.tags());
+    }
+
+    /// A task commits wherever its changelog is, and clients may write the job's outputs again.
+    pub(super) fn note_removed_job(&mut self, job: &Job) {
+        let changelogs = job.tasks().map(|(task, _)| job.changelog(task.index));
+        let outputs = job.tasks().flat_map(|(task, _)| job.partitions(task, Access::Write));
+        self.note_unenforced(Subject::Job(job.plan.name.clone()), changelogs.chain(outputs));
+    }
+
+    fn note_unenforced(&mut self, subject: Subject, tags: impl Iterator<Item = Tag>) {
+        let mut shards = BTreeSet::from_iter(self.shards_of(tags));
+        shards.extend(self.unenforced.get(&subject).iter().flat_map(|earlier| &earlier.shards));
+        self.unenforced.insert(subject, Unenforced { version: self.version, shards });
+    }
+
+    pub(super) fn note_enforced(&mut self, shard: ShardId, version: u64) {
+        let is_met = |it: &Unenforced| it.version <= version && it.shards.contains(&shard);
+        let met = self.unenforced.iter().filter(|(_, it)| is_met(it));
+        for subject in Vec::from_iter(met.map(|(subject, _)| subject.clone())) {
+            let shards = &mut self.unenforced[&subject].shards;
+            shards.remove(&shard);
+            if shards.is_empty() {
+                self.unenforced.remove(&subject);
+            }
+        }
+    }
+}

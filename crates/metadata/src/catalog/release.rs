@@ -1,0 +1,84 @@
+//! Releases: what a job's tasks are made from, and whether one may inherit another's state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A refusal names at most this many differences.
+const MAX_REASONS: usize = 4;
+
+/// One version of one kind of job, as a program has it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodeVersion {
+    /// The kind of job.
+    pub kind: String,
+    /// What its author numbered it.
+    pub version: u32,
+    /// Tells apart builds that were given the same number although they store different things.
+    pub fingerprint: u64,
+}
+
+impl CodeVersion {
+    /// The first version of a kind of job that has no fingerprint.
+    pub fn first(kind: &str) -> Self {
+        Self { kind: kind.into(), version: 1, fingerprint: 0 }
+    }
+}
+
+impl fmt::Display for CodeVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} version {} ({:08x})", self.kind, self.version, self.fingerprint >> 32)
+    }
+}
+
+/// Some code, with values for its parameters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// Only workers that list this get its tasks.
+    pub code: CodeVersion,
+    /// The parameters that were given, as text.
+    pub params: BTreeMap<String, String>,
+    /// The values, given or not, of the parameters that its state may depend on.
+    pub fixed: BTreeMap<String, String>,
+    /// All else that gives its cursors and state their meaning: each subject, and what is so of it.
+    pub shape: BTreeMap<String, String>,
+    /// The streams that it writes before any shuffle. A successor may have more, as for its rejects.
+    pub first_outputs: BTreeSet<String>,
+}
+
+impl Release {
+    /// The subject that names a job's partitioner. All other subjects about forwarding start with it.
+    pub const FORWARDING: &str = "forwarding";
+    /// The subject that a job has if it forwards events to state that could not have followed them.
+    pub const IMMOVABLE_STATE: &str = "forwarding to state that cannot move";
+
+    /// Whether `next` can go on from what this release has committed, or else what stops it.
+    ///
+    /// But for new outputs, the rule is the same in both directions.
+    pub fn check_successor(&self, next: &Self) -> Result<(), String> {
+        if self.code.kind != next.code.kind {
+            return Err(format!("it is a {}, not a {}", self.code.kind, next.code.kind));
+        }
+        let params = self.fixed.iter().filter_map(|(name, old)| {
+            let new = next.fixed.get(name).filter(|&new| new != old)?;
+            Some(format!("parameter {name} was {old} and would be {new}, but is not adjustable"))
+        });
+        let subjects: BTreeSet<_> = self.shape.keys().chain(next.shape.keys()).collect();
+        let shape =
+            subjects.into_iter().filter_map(|it| match (self.shape.get(it), next.shape.get(it)) {
+                (Some(old), Some(new)) if old == new => None,
+                (Some(old), Some(new)) => Some(format!("{it} was {old} and would be {new}")),
+                (Some(_), None) => Some(format!("{it} would be gone")),
+                (None, _) => Some(format!("{it} would be new")),
+            });
+        let dropped = self.first_outputs.difference(&next.first_outputs);
+        let dropped = dropped.map(|stream| format!("output {stream} would be gone"));
+        let mut reasons: Vec<_> = params.chain(shape).chain(dropped).collect();
+        if reasons.len() > MAX_REASONS {
+            let rest = reasons.split_off(MAX_REASONS).len();
+            reasons.push(format!("and {rest} more"));
+        }
+        if reasons.is_empty() { Ok(()) } else { Err(reasons.join("; ")) }
+    }
+}

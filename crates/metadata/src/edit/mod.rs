@@ -1,0 +1,309 @@
+//! What people and clients may ask to have changed, and the rules by which it is refused.
+//!
+//! Judging is pure: it turns an [`Edit`] into [`Change`]s, all of which are logged together.
+//!
+//! No edit undoes another by accident. Each names only what is to change, and the rest is filled in
+//! here, from the latest catalog. A release, which only the job's program can make, names the one
+//! that it was made from.
+
+mod evolution;
+mod jobs;
+mod new_outputs;
+mod nodes;
+mod streams;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{NodeId, ShardId};
+
+use crate::catalog::Subject;
+pub use evolution::Evolution;
+
+use crate::{
+    Catalog, Change, Job, JobId, Limit, MAX_PARTITIONS, Movable, Node, Plan, Release, Setting,
+    Stream, UserEdit,
+};
+
+const MAX_NAME_BYTES: usize = 249;
+
+/// A wish to change the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Creates a stream.
+    CreateStream {
+        /// Its name.
+        name: String,
+        /// How many partitions; by default, what the cluster's settings say.
+        partitions: Option<u32>,
+        /// Those of its limits that are not to be the usual ones.
+        limits: Vec<Limit>,
+    },
+    /// Deletes the stream of this name, unless a job uses it. It can no longer be written once
+    /// that is confirmed.
+    DeleteStream(String),
+    /// Adds partitions to a stream.
+    GrowStream {
+        /// Its name.
+        name: String,
+        /// How many it should have in all.
+        partitions: u32,
+    },
+    /// Sets these limits of the stream of this name.
+    LimitStream(String, Vec<Limit>),
+    /// Gives each of these names a shared tag of the raw log, unless it has one.
+    NameTags(Vec<String>),
+    /// Starts a job, or resumes a stopped one that had the same plan, standbys aside.
+    StartJob {
+        /// What it needs.
+        plan: Plan,
+        /// How long its inputs are to be kept from now on.
+        input_retention: Option<Duration>,
+        /// Whether a job that exists keeps its number of standbys, whatever the plan says.
+        keeps_standbys: bool,
+        /// Whether a new job may write to outputs that hold the results of a removed one.
+        reprocess: bool,
+    },
+    /// Stops the job of this name, keeping its state.
+    StopJob(String),
+    /// Removes the job of this name and its state. Its streams stay.
+    RemoveJob(String),
+    /// Changes these settings.
+    Configure(Vec<Setting>),
+    /// Adds a log node, or confirms one that is known at this address.
+    AddNode(NodeId, Node),
+    /// Adds, changes or removes the user of this name.
+    User(String, UserEdit),
+    /// Has everything moved off the node or worker with this id, or lets it be used again.
+    Drain(u32, bool),
+    /// Has a job go on from its state with another release.
+    UpgradeJob {
+        /// The job's name.
+        name: String,
+        /// Its id and revision when the release was made. If they have changed, it is refused.
+        from: (JobId, u32),
+        /// What it goes on with.
+        release: Release,
+    },
+    /// Removes the node or worker with this id, which must hold nothing.
+    Forget(u32),
+    /// Adds a data shard on some of these nodes. It starts only once all that it is on are up.
+    AddShard(Vec<NodeId>),
+    /// Has a partition or a task moved to a shard. [`Catalog::moves`] lists it until that is over.
+    Move(Movable, ShardId),
+    /// Undoes a job's last upgrade. Asking again changes nothing.
+    RollBackJob {
+        /// The job's name.
+        name: String,
+        /// Its id and revision when this was asked for. It is refused if an upgrade has come since.
+        from: (JobId, u32),
+    },
+    /// Changes what a job stores, with or without its release. Asking again changes nothing.
+    EvolveJob {
+        /// The job's name.
+        name: String,
+        /// Its id and revision when the history was made. If they have changed, it is refused.
+        from: (JobId, u32),
+        /// What it goes on with.
+        release: Release,
+        /// Its [`Job::schema_history`] from then on.
+        schema_history: Vec<u8>,
+        /// Whether there is a way back.
+        step: Evolution,
+    },
+}
+
+impl Edit {
+    /// The name of the stream, if the edit concerns just one and nothing else.
+    pub fn stream(&self) -> Option<&str> {
+        match self {
+            Self::CreateStream { name, .. } | Self::GrowStream { name, .. } => Some(name),
+            Self::DeleteStream(name) | Self::LimitStream(name, _) => Some(name),
+            _ => None,
+        }
+    }
+
+    /// The streams and jobs whose changes the shards must know of before it is answered.
+    pub fn subjects(&self) -> Vec<Subject> {
+        match self {
+            Self::StartJob { plan, .. } => {
+                let streams = plan.streams.iter().map(|used| Subject::Stream(used.name.clone()));
+                streams.chain([Subject::Job(plan.name.clone())]).collect()
+            }
+            Self::UpgradeJob { release, .. } | Self::EvolveJob { release, .. } => {
+                release.first_outputs.iter().cloned().map(Subject::Stream).collect()
+            }
+            Self::RemoveJob(name) => vec![Subject::Job(name.clone())],
+            _ => Vec::from_iter(self.stream().map(|name| Subject::Stream(name.into()))),
+        }
+    }
+
+    /// Whether an operator may need it to keep the cluster going, even if the catalog is full.
+    pub fn is_upkeep(&self) -> bool {
+        matches!(
+            self,
+            Self::StopJob(_)
+                | Self::RemoveJob(_)
+                | Self::Configure(_)
+                | Self::AddNode(..)
+                | Self::User(_, UserEdit::Password(_) | UserEdit::Revoke(_))
+                | Self::Drain(..)
+                | Self::Forget(_)
+                | Self::AddShard(_)
+        )
+    }
+}
+
+/// Why an [`Edit`] was not made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The name is not allowed.
+    #[error("{0:?} is not a valid name: use 1 to 249 letters, digits, '.', '_' or '-'")]
+    InvalidName(String),
+    /// The number of partitions is out of range, or no more than the stream has.
+    #[error("{0}")]
+    InvalidPartitions(String),
+    /// A stream of that name exists.
+    #[error("stream {0} already exists")]
+    StreamExists(String),
+    /// No stream has that name.
+    #[error("there is no stream named {0}")]
+    UnknownStream(String),
+    /// A job, running or stopped, reads or writes the stream.
+    #[error(
+        "stream {stream} is in use by job {job}, which could not resume if it were deleted or had \
+         more partitions; to free its space, shorten its retention with `tagline stream alter`"
+    )]
+    StreamInUse {
+        /// The stream.
+        stream: String,
+        /// The job.
+        job: String,
+    },
+    /// No job has that name.
+    #[error("there is no job named {0}")]
+    UnknownJob(String),
+    /// The plan is unsound, or does not fit what exists.
+    #[error("the job cannot start: {0}")]
+    InvalidPlan(String),
+    /// The release cannot go on from the job's state.
+    #[error("the new version does not fit the job's state, so the old one goes on: {0}")]
+    Misfit(String),
+    /// The job no longer has the release from which the new one was made.
+    #[error("job {0} was changed at the same time; see `tagline job show {0}`, and ask again")]
+    Outdated(String),
+    /// An upgrade cannot be finalized while some tasks have not had it.
+    #[error("some tasks of job {0} still run its earlier version; see `tagline job show {0}`")]
+    RollingOut(String),
+    /// No worker has the code to which a running job is to be upgraded.
+    #[error("no worker has {0}; start some first")]
+    NoWorker(String),
+    /// The node's id is taken, unknown or out of range, or the cluster cannot do without it.
+    #[error("{0}")]
+    InvalidNode(String),
+    /// What is to be moved does not exist, or cannot go there, or there can be no more shards.
+    #[error("{0}")]
+    InvalidMove(String),
+    /// The edit itself is over the size limit.
+    #[error("the request is too large; ask for fewer partitions, tasks or tags at once")]
+    TooLarge,
+    /// The catalog has reached its size limit.
+    #[error("the catalog is full; delete streams or jobs that are no longer needed")]
+    Full,
+    /// The raw log has as many tags, or as many bytes of their names, as it can.
+    #[error("the raw log has no room for more tags, and none can be deleted; use one again")]
+    TooManyNamedTags,
+    /// The user is unknown or exists already, or the rights or the password are unsound.
+    #[error("{0}")]
+    InvalidUser(String),
+    /// The user who asked lacks the right.
+    #[error("this user has no right to that; `tagline user list` shows the rights")]
+    Forbidden,
+    /// A new job would write to outputs that a removed job has written.
+    #[error(
+        "the job cannot start: the results of the removed job {job} are in {}, and a new job reads \
+         its inputs from their oldest records, so it would write them a second time. To compute \
+         them afresh, save what you need of those streams, make sure that their consumers will not \
+         act on the results twice, and delete the streams. To add to them, duplicates and all, \
+         pass --reprocess",
+        streams.join(", ")
+    )]
+    WouldReprocess {
+        /// The removed job.
+        job: String,
+        /// The outputs.
+        streams: Vec<String>,
+    },
+}
+
+impl Catalog {
+    /// The changes that would make `edit`, or why it must not be made.
+    pub fn judge(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
+        let change = match edit {
+            Edit::CreateStream { name, partitions, limits } => {
+                self.create_stream(name, *partitions, limits)?
+            }
+            Edit::DeleteStream(name) => Change::StreamGone(self.unused_stream(name)?.name),
+            Edit::GrowStream { name, partitions } => self.grow_stream(name, *partitions)?,
+            Edit::LimitStream(name, limits) => self.known_stream(name)?.limited(limits).into(),
+            Edit::NameTags(names) => return self.name_tags(names),
+            Edit::StartJob { plan, input_retention, keeps_standbys, reprocess } => {
+                return self.start_job(plan, *input_retention, *keeps_standbys, *reprocess);
+            }
+            Edit::StopJob(name) => Job { running: false, ..self.known_job(name)? }.into(),
+            Edit::RemoveJob(name) => return Ok(self.remove_job(&self.known_job(name)?)),
+            Edit::Configure(changes) => {
+                let settings = self.settings.clone().with(changes);
+                check_partitions(settings.default_partitions)?;
+                Change::Settings(settings)
+            }
+            Edit::AddNode(id, node) => self.add_node(*id, node)?,
+            Edit::User(name, edit) => self.edit_user(name, edit)?,
+            Edit::Drain(id, drain) => self.drain(*id, *drain)?,
+            Edit::UpgradeJob { name, from, release } => {
+                return self.add_outputs(self.upgrade_job(name, *from, release)?);
+            }
+            Edit::RollBackJob { name, from } => self.roll_back_job(name, *from)?.into(),
+            Edit::EvolveJob { name, from, release, schema_history, step } => {
+                return self.add_outputs(self.evolve_job(
+                    name,
+                    *from,
+                    release,
+                    schema_history,
+                    *step,
+                )?);
+            }
+            Edit::Forget(id) => self.forget(*id)?,
+            Edit::AddShard(nodes) => self.add_shard(nodes)?,
+            Edit::Move(what, to) => self.start_move(what, *to)?,
+        };
+        Ok(vec![change])
+    }
+}
+
+/// Kafka's rule for topics, used for every name.
+pub(crate) fn check_name(name: &str) -> Result<(), Rejection> {
+    let legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && name != "." && name != "..";
+    if fits && name.bytes().all(legal) { Ok(()) } else { Err(Rejection::InvalidName(name.into())) }
+}
+
+fn check_partitions(partitions: u32) -> Result<(), Rejection> {
+    if (1..=MAX_PARTITIONS).contains(&partitions) {
+        return Ok(());
+    }
+    Err(Rejection::InvalidPartitions(format!("a stream has 1 to {MAX_PARTITIONS} partitions")))
+}
+
+impl From<Stream> for Change {
+    fn from(stream: Stream) -> Self {
+        Self::Stream(Arc::new(stream))
+    }
+}
+
+impl From<Job> for Change {
+    fn from(job: Job) -> Self {
+        Self::Job(Arc::new(job))
+    }
+}

@@ -1,0 +1,61 @@
+//! The rules for adding, draining and forgetting nodes and workers.
+
+use std::sync::Arc;
+
+use tagline_log::NodeId;
+
+use super::Rejection;
+use crate::{Catalog, Change, Node, WorkerId};
+
+impl Catalog {
+    /// How many replicas a data shard has. The control shard may have more, while there is room.
+    pub fn data_replicas(&self) -> usize {
+        self.shards.values().next_back().map_or(1, |place| place.replicas.len())
+    }
+
+    pub(super) fn add_node(&self, id: NodeId, node: &Node) -> Result<Change, Rejection> {
+        let mut others = self.nodes.iter();
+        let clash = others.find(|&(&other, it)| (other == id) != (it.address == node.address));
+        let reason = if !(1..WorkerId::FIRST.0).contains(&id.0) {
+            format!("a node's id must be between 1 and {}", WorkerId::FIRST.0 - 1)
+        } else if self.removed_nodes.contains(&id) {
+            format!(
+                "node {id} has been removed from this cluster. To add its machine again, empty its \
+                 folder and give it a new id"
+            )
+        } else if let Some((other, it)) = clash {
+            format!("node {other} is at {}; a new node needs its own id and address", it.address)
+        } else {
+            return Ok(Change::Node(id, Arc::new(node.clone())));
+        };
+        Err(Rejection::InvalidNode(reason))
+    }
+
+    pub(super) fn drain(&self, id: u32, drain: bool) -> Result<Change, Rejection> {
+        let is_node = self.nodes.contains_key(&NodeId(id));
+        let others = self.nodes.keys().filter(|it| it.0 != id && !self.draining.contains(&it.0));
+        let needed = self.data_replicas();
+        if !is_node && !self.workers.contains_key(&WorkerId(id)) {
+            Err(Rejection::InvalidNode(format!("there is no node or worker {id}")))
+        } else if is_node && drain && others.count() < needed {
+            let reason =
+                format!("each shard needs {needed} nodes; add one before draining node {id}");
+            Err(Rejection::InvalidNode(reason))
+        } else {
+            Ok(Change::Draining(id, drain))
+        }
+    }
+
+    pub(super) fn forget(&self, id: u32) -> Result<Change, Rejection> {
+        let reason = if self.burden(id) > 0 {
+            format!("{id} still holds replicas or tasks; `tagline drain {id}` moves them")
+        } else if self.nodes.contains_key(&NodeId(id)) {
+            return Ok(Change::NodeGone(NodeId(id)));
+        } else if self.workers.contains_key(&WorkerId(id)) {
+            return Ok(Change::WorkerGone(WorkerId(id)));
+        } else {
+            format!("there is no node or worker {id}")
+        };
+        Err(Rejection::InvalidNode(reason))
+    }
+}

@@ -1,0 +1,37 @@
+//! What a cluster knows about itself, and who decides it.
+//!
+//! The [`Catalog`] lists nodes, shards, streams, jobs and who runs which task. It is a tag on the
+//! control shard, written only by the controller, which runs on that shard's leader. Nothing here
+//! is on the data path: with the control shard down, nothing changes, and everything goes on.
+
+#![allow(missing_docs, reason = "much is public only for the crates above")]
+
+mod admin;
+pub mod catalog;
+mod edit;
+mod entry;
+mod input_report;
+pub mod lag;
+mod partitioning;
+pub mod protocol;
+mod reassignment;
+mod report;
+mod rolling_restart;
+pub mod status;
+pub mod ticker;
+mod worker_session;
+
+pub use protocol::{SizeReport, StreamSize};
+
+pub use admin::{Admin, AdminError, NotRunning};
+pub use catalog::*;
+pub use edit::{Edit, Evolution, Rejection};
+pub use entry::Entry;
+pub use input_report::{Incident, Incidents, InputReport, PartitionWatermark};
+pub use partitioning::{KeyPlacement, Partitioner};
+pub use reassignment::Movable;
+pub use worker_session::WorkerSession;
+
+use protocol::{Reply, Request, WorkerHeartbeat};
+
+pub use report::*;

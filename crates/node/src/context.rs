@@ -1,0 +1,297 @@
+//! What the replicas of one node share: the store, the way out, and what is known of the peers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashMap;
+use tagline_log::protocol::{EndReason, RequestId, Response};
+use tagline_log::recovery::KnownRecoveries;
+use tagline_log::{Answer, Failure, NodeId, Placement, Route, ShardId, Topology};
+use tagline_store::{DiskSpace, Store, StoreReadId};
+
+use super::catch_up_throttle::CatchUpThrottle;
+use super::push_limit::PushLimiter;
+use super::{ConnectionId, Now, Output, Tuning};
+use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport};
+use crate::peer::envelope::{Contents, Envelope};
+use crate::peer::message::PeerMessage;
+use crate::replica::ReadPurpose;
+
+/// A peer counts as there for this long after its last message.
+const HEARD_TICKS: u64 = 15;
+/// After so long a silence, a peer is no longer expected to tell of a newer topology.
+const GONE_TICKS: u64 = 500;
+/// This node's clock is used while it is within this of its peers' median.
+const CLOCK_TOLERANCE_NS: u64 = 2_000_000_000;
+/// A node is told the time at every tick. After a longer gap it was paused, or its clock has jumped.
+const MAX_GAP: Duration = Duration::from_secs(3);
+/// While the store has so many reads to do, a connection may have only a few queries among them.
+const MANY_READS: usize = 4096;
+const FEW_QUERIES: usize = 16;
+
+/// One request or subscription of one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ClientRequest {
+    pub connection: ConnectionId,
+    pub id: RequestId,
+}
+
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub tuning: Tuning,
+    pub topology: Topology,
+    pub store: Store,
+    pub recoveries: KnownRecoveries,
+    pub health: Health,
+    pub rng: SmallRng,
+    pub ticks: u64,
+    /// Until this tick the node hands over whatever it leads, because it is about to stop.
+    pub shuns_lead_until: u64,
+    /// What may still be served of history in this tick. Reads are charged when they end.
+    pub replay_allowance_bytes: i64,
+    pub copy_pacer: CatchUpThrottle,
+    /// The entries that followers have taken since the last flush, of which the store knows nothing.
+    pub unflushed_entry_bytes: u64,
+    pub(super) now: Now,
+    pub(super) running_time: Duration,
+    pub(super) outputs: VecDeque<Output>,
+    pub(super) errands: FxHashMap<StoreReadId, (ShardId, ReadPurpose)>,
+    /// How many of the errands are each connection's queries.
+    pub(super) queries: FxHashMap<ConnectionId, usize>,
+    pub(super) connections: FxHashMap<ConnectionId, Connection>,
+    pub(super) push_limiter: PushLimiter,
+    pub(super) peers: BTreeMap<NodeId, Peer>,
+}
+
+#[derive(Default)]
+pub(super) struct Connection {
+    /// Each subscription's shard and number of tags.
+    pub subscriptions: FxHashMap<RequestId, (ShardId, usize)>,
+    pub subscribed_tags: usize,
+    pub is_congested: bool,
+}
+
+/// What a peer's last message said about it.
+pub(super) struct Peer {
+    /// Its wall clock when our [running time](Context::running_time) was zero.
+    pub epoch_ns: u64,
+    pub space: DiskSpace,
+    pub vitals: HealthReport,
+    /// How many segments we have had to send to it again, and have not told it of.
+    pub untold_losses: u8,
+    pub heard_tick: u64,
+    pub told_topology_tick: Option<u64>,
+}
+
+impl Connection {
+    pub fn forget(&mut self, id: RequestId) -> Option<ShardId> {
+        let (shard, tags) = self.subscriptions.remove(&id)?;
+        self.subscribed_tags -= tags;
+        // Only the subscriptions that it still has are counted against the node's budget.
+        if self.subscriptions.capacity() > 1024.max(8 * self.subscriptions.len()) {
+            self.subscriptions.shrink_to(2 * self.subscriptions.len());
+        }
+        Some(shard)
+    }
+}
+
+impl Context {
+    /// Where the shard should be. Nowhere, if the topology does not know it.
+    pub fn placement(&self, shard: ShardId) -> &Placement {
+        static NOWHERE: Placement = Placement {
+            founders: Vec::new(),
+            replicas: Vec::new(),
+            leaving: Vec::new(),
+            has_moved: false,
+            disks: BTreeMap::new(),
+        };
+        self.topology.shards.get(&shard).unwrap_or(&NOWHERE)
+    }
+
+    /// The nodes that should be the shard's voters, the preferred leader first.
+    pub fn wanted(&self, shard: ShardId) -> &[NodeId] {
+        &self.placement(shard).replicas
+    }
+
+    /// The monotonic time.
+    pub fn time(&self) -> Duration {
+        self.now.monotonic
+    }
+
+    /// This node's own wall clock, which may be wrong.
+    pub fn wall_ns(&self) -> u64 {
+        self.now.wall_ns
+    }
+
+    /// The monotonic time, less its leaps. Peers' clocks are taken to have run on by this since they
+    /// were last heard, so that a leap of this node's clock does not pass for the word of them all.
+    pub fn running_time(&self) -> Duration {
+        self.running_time
+    }
+
+    pub(super) fn set_time(&mut self, now: Now) {
+        let gap = now.monotonic.saturating_sub(self.now.monotonic);
+        if gap <= MAX_GAP {
+            self.running_time += gap;
+        }
+        self.now = now;
+    }
+
+    /// For how long nothing has come from `node`.
+    pub fn silence_ticks(&self, node: NodeId) -> u64 {
+        let unknown = if node == self.me { 0 } else { u64::MAX };
+        self.peers.get(&node).map_or(unknown, |peer| self.ticks - peer.heard_tick)
+    }
+
+    pub fn is_heard(&self, node: NodeId) -> bool {
+        self.silence_ticks(node) <= HEARD_TICKS
+    }
+
+    /// Whether to act on what `peer` says. A node outside the topology may have been added in a
+    /// history that a restore has just undone, and until the owner has begun its next branch nothing
+    /// shows that. So once there are branches, such a node is heeded only if nobody else is left who
+    /// could tell of a newer topology.
+    pub(super) fn heeds(&self, peer: NodeId) -> bool {
+        let Topology { nodes, lineage, .. } = &self.topology;
+        let is_gone = |&node| node == self.me || self.silence_ticks(node) > GONE_TICKS;
+        nodes.contains_key(&peer)
+            || lineage.is_empty()
+            || self.ticks > GONE_TICKS && nodes.keys().all(is_gone)
+    }
+
+    /// How fit `node` is to lead, as it last said.
+    pub fn fitness(&self, node: NodeId) -> Fitness {
+        let own = (node == self.me).then_some(self.health.vitals);
+        own.or_else(|| Some(self.peers.get(&node)?.vitals)).unwrap_or_default().fitness
+    }
+
+    /// Whether a peer last said that its disk does not answer a read.
+    pub fn has_hung_read(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.vitals.has_hung_read)
+    }
+
+    /// Compares this node with the peers that it has heard lately.
+    pub(super) fn judge_health(&mut self) {
+        let heard = self.peers.values().filter(|peer| self.ticks <= peer.heard_tick + FRESH_TICKS);
+        let vitals = Vec::from_iter(heard.map(|peer| peer.vitals));
+        self.health.note_oldest_read(self.errands.keys().min().copied());
+        self.health.end_period(self.ticks, &vitals);
+    }
+
+    /// Sends those whose queries wait for a hung disk to the replicas that have taken over.
+    pub(super) fn redirect_hung_queries(&mut self, leads: impl Fn(ShardId) -> bool) {
+        if !self.health.vitals.has_hung_read {
+            return;
+        }
+        let mut askers = Vec::new();
+        for (shard, errand) in self.errands.values_mut() {
+            if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = *errand
+                && !leads(*shard)
+            {
+                askers.push(asker);
+                *errand = ReadPurpose::Abandoned;
+            }
+        }
+        for asker in askers {
+            self.end_query(asker);
+            self.answer(asker, Err(tagline_log::Refusal::NotLeader(None).into()));
+        }
+    }
+
+    /// The time, by this node's clock unless most of the shard's holders disagree. So one bad
+    /// clock can neither hold the log's time back nor drag it ahead.
+    ///
+    /// When the clocks that were heard are evenly split, the shard's last logged time decides:
+    /// the slower half is right unless it is behind even that.
+    pub fn trusted_time_ns(&self, shard: ShardId, logged_ms: u64) -> u64 {
+        let (own, since_zero) = (self.now.wall_ns, self.running_time.as_nanos() as u64);
+        let peers = self.placement(shard).holders().filter_map(|node| self.peers.get(&node));
+        let mut clocks: Vec<_> =
+            peers.map(|peer| peer.epoch_ns.saturating_add(since_zero)).chain([own]).collect();
+        clocks.sort_unstable();
+        let (slower, faster) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let is_behind = slower.saturating_add(CLOCK_TOLERANCE_NS) / 1_000_000 < logged_ms;
+        let median = if is_behind { faster } else { slower };
+        if own.abs_diff(median) <= CLOCK_TOLERANCE_NS { own } else { median }
+    }
+
+    /// How much room a peer has, as it last said.
+    pub fn space_of(&self, peer: NodeId) -> DiskSpace {
+        self.peers.get(&peer).map_or(DiskSpace::Plenty, |peer| peer.space)
+    }
+
+    pub fn send(&mut self, to: NodeId, route: Route, shard: ShardId, letter: PeerMessage) {
+        self.send_contents(to, route, Contents::Letter(shard, letter));
+    }
+
+    pub(super) fn send_contents(&mut self, to: NodeId, route: Route, contents: Contents) {
+        let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
+        let (space, vitals) = (self.store.space(), self.health.vitals);
+        let losses = self.peers.get_mut(&to).map_or(0, |it| std::mem::take(&mut it.untold_losses));
+        let recoveries = self.recoveries.digest();
+        let envelope =
+            Envelope { wall_ns, space, vitals, losses, topology_version, recoveries, contents };
+        self.outputs.push_back(Output::Send { to, route, envelope });
+    }
+
+    pub fn respond(&mut self, connection: ConnectionId, response: Response) {
+        if let Some(response) = self.push_limiter.hold(connection, response) {
+            self.outputs.push_back(Output::Respond(connection, response));
+        }
+    }
+
+    /// Tells every client that has subscribed or pinged that this node now leads `shard`.
+    pub fn proclaim(&mut self, shard: ShardId) {
+        let hearers = self.connections.keys();
+        self.outputs.extend(hearers.map(|&id| Output::Respond(id, Response::Leading(shard))));
+    }
+
+    pub fn answer(&mut self, asker: ClientRequest, result: Result<Answer, Failure>) {
+        self.respond(asker.connection, Response::Answer(asker.id, result));
+    }
+
+    pub fn end_subscription(&mut self, asker: ClientRequest, end: EndReason) {
+        if let Some(connection) = self.connections.get_mut(&asker.connection) {
+            connection.forget(asker.id);
+        }
+        self.push_limiter.forget_subscription(asker.connection, asker.id);
+        self.respond(asker.connection, Response::Ended(asker.id, end));
+    }
+
+    pub fn is_congested(&self, connection: ConnectionId) -> bool {
+        self.connections.get(&connection).is_some_and(|connection| connection.is_congested)
+    }
+
+    /// Lets a store that was opened read-only write. False if it cannot, which ends the node.
+    pub(super) fn begin_writing(&mut self) -> bool {
+        let failure = self.store.begin_writing().err();
+        let failure = failure.map(|error| format!("cannot write to the data folder: {error}"));
+        failure.map(|why| self.outputs.push_front(Output::Failed(why))).is_none()
+    }
+
+    /// How many reads of the store are running for backups.
+    pub fn backup_reads(&self) -> usize {
+        self.errands.values().filter(|(_, errand)| matches!(errand, ReadPurpose::Backup(_))).count()
+    }
+
+    pub fn await_store(&mut self, ticket: StoreReadId, shard: ShardId, errand: ReadPurpose) {
+        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = errand {
+            *self.queries.entry(asker.connection).or_default() += 1;
+        }
+        self.errands.insert(ticket, (shard, errand));
+    }
+
+    /// Whether a query may wait for the store.
+    pub fn has_room_for_query(&self, asker: ClientRequest) -> bool {
+        self.errands.len() < MANY_READS
+            || self.queries.get(&asker.connection).is_none_or(|&count| count < FEW_QUERIES)
+    }
+
+    /// Notes that a query no longer waits for the store.
+    pub(super) fn end_query(&mut self, asker: ClientRequest) {
+        if let Some(count @ 2..) = self.queries.remove(&asker.connection) {
+            self.queries.insert(asker.connection, count - 1);
+        }
+    }
+}

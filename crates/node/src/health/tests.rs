@@ -1,0 +1,89 @@
+//! The judgement alone. The simulator's `degraded_nodes.rs` has whole clusters.
+
+use std::time::Duration;
+
+use tagline_store::WriteSeq;
+
+use super::*;
+
+fn peer(clients: ClientContact) -> HealthReport {
+    HealthReport { clients, ..HealthReport::default() }
+}
+
+/// The node's symptom after a second in which `measure` comes before each period's end.
+fn symptom_after(peers: &[HealthReport], measure: impl Fn(&mut Health)) -> Option<Symptom> {
+    let mut health = Health::default();
+    for period in 1..=10 {
+        measure(&mut health);
+        health.end_period(period * PERIOD_TICKS, peers);
+    }
+    health.symptom
+}
+
+#[test]
+fn loss_is_blamed_on_the_node_that_has_it_on_every_link() {
+    let with_losses = |lost: [u32; 2], peers: [HealthReport; 2]| {
+        symptom_after(&peers, |health| {
+            (0..).zip(lost).for_each(|(id, lost)| health.packet_loss.count(NodeId(id), 100, lost));
+        })
+    };
+    let at_most =
+        |per_mille| HealthReport { most_loss_per_mille: per_mille, ..HealthReport::default() };
+    let (well, lossy) =
+        (at_most(Some(3)), HealthReport { loss_per_mille: 20, ..at_most(Some(25)) });
+    assert_eq!(with_losses([2, 2], [at_most(Some(10)); 2]), None, "they have seen too few packets");
+    assert_eq!(with_losses([2, 2], [at_most(None); 2]), None, "they have seen none");
+    assert_eq!(with_losses([2, 2], [well, well]), Some(Symptom::LossyLinks));
+    assert_eq!(with_losses([20, 0], [well, well]), None, "it is the other end");
+    assert_eq!(with_losses([2, 2], [lossy, lossy]), None, "it is the whole network");
+    let sick = HealthReport { fitness: Fitness::Sick, ..well };
+    assert_eq!(with_losses([2, 2], [well, sick]), None, "a majority needs this node");
+}
+
+#[test]
+fn a_node_that_has_lost_its_clients_is_sick_only_if_they_still_reach_others() {
+    use ClientContact::*;
+    let beside =
+        |peers: [ClientContact; 2]| symptom_after(&peers.map(peer), |health| health.clients = Lost);
+    assert_eq!(beside([Serving, Idle]), Some(Symptom::UnreachableByClients));
+    assert_eq!([beside([Idle, Idle]), beside([Serving, Lost])], [None, None]);
+}
+
+#[test]
+fn a_node_that_has_recovered_makes_way_for_a_peer_that_is_worse_now_but_stays_on_probation() {
+    let well = HealthReport::default();
+    let fitness_beside = |peer: HealthReport| {
+        let mut health = Health::default();
+        health.conclude(0, Some(Symptom::SlowDisk));
+        (1..=10).for_each(|period| health.end_period(period * PERIOD_TICKS, &[well, peer]));
+        health.vitals.fitness
+    };
+    assert_eq!(fitness_beside(well), Fitness::Sick);
+    assert_eq!(fitness_beside(HealthReport { sync_ms: 80, ..well }), Fitness::OnProbation);
+    assert_eq!(fitness_beside(HealthReport { loss_per_mille: 20, ..well }), Fitness::OnProbation);
+}
+
+#[test]
+fn one_lost_lead_costs_nothing_and_each_further_one_more_until_a_long_calm() {
+    let mut health = Health::default();
+    let mut penalty_at = |tick| {
+        (0..3).for_each(|_shard| health.note_lost_lead(tick));
+        health.penalty_until_tick - tick
+    };
+    let ticks = [100, 300, 1000, 2000, 4000, 8000, 15_000];
+    assert_eq!(ticks.map(&mut penalty_at), [0, 400, 800, 1600, 3200, 3200, 0]);
+}
+
+#[test]
+fn a_node_whose_syncs_hang_gives_way_whoever_else_is_sick_but_one_that_is_only_slow_does_not() {
+    let lossy =
+        HealthReport { loss_per_mille: 20, fitness: Fitness::Sick, ..HealthReport::default() };
+    let after_waiting = |waited: Duration| {
+        symptom_after(&[lossy, HealthReport::default()], |health| {
+            health.sync_time.observe(Duration::ZERO, WriteSeq::MAX, WriteSeq::default());
+            health.sync_time.observe(waited, WriteSeq::MAX, WriteSeq::default());
+        })
+    };
+    assert_eq!(after_waiting(Duration::from_millis(500)), None);
+    assert_eq!(after_waiting(Duration::from_secs(3)), Some(Symptom::SlowDisk));
+}

@@ -1,0 +1,423 @@
+//! A log node without I/O: its replicas around one store.
+//!
+//! A driver sets the time, hands in what has happened with the `handle_*` methods, calls
+//! [`Node::flush`], and carries out [`Node::poll_output`]. `Server` does that with
+//! sockets and threads; the simulator does it with a seed.
+
+#![allow(missing_docs, reason = "much is public only for the crates above")]
+
+mod backup;
+mod catch_up_throttle;
+mod context;
+pub mod health;
+mod link_probes;
+mod peer;
+mod push_limit;
+mod recoveries;
+mod replica;
+mod requests;
+mod tuning;
+
+pub use backup::copied_directory::{CopiedDirectory, CopiedReplica};
+pub use backup::restored_directory::RestoredDirectory;
+pub use health::ClientContact;
+pub use peer::processes::{AddressCheck, PeerProcesses, VerifiedProcess};
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tagline_log::protocol::{RequestId, Response};
+use tagline_log::{Identity, NodeId, NodeStatus, Refusal, Route, ShardId, TICK, Topology};
+use tagline_store::{Disk, Event, IoJob, IoResult, OpenError, Store, StoreConfig};
+
+use health::Health;
+use replica::{ReadPurpose, Replica};
+
+pub use catch_up_throttle::CatchUpThrottle;
+pub(crate) use context::{ClientRequest, Context};
+pub use peer::envelope::Envelope;
+pub use tuning::Tuning;
+
+/// What a node needs besides its disk.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Which node of which cluster this is. A disk that says otherwise is refused.
+    pub identity: Identity,
+    /// The shape of the cluster, unless the disk knows a newer one. Needed for an empty disk.
+    pub topology: Option<Topology>,
+    /// For the store.
+    pub store: StoreConfig,
+    /// For replication.
+    pub tuning: Tuning,
+}
+
+/// A reading of both clocks. Neither affects what is promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Since some moment before the node started. Never goes back.
+    pub monotonic: Duration,
+    /// Since the Unix epoch. May jump.
+    pub wall_ns: u64,
+}
+
+/// Names a client's connection. The driver never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Something for the driver to do.
+pub enum Output {
+    /// Send this to a client, in order, if it is still connected.
+    Respond(ConnectionId, Response),
+    /// Try to send this to a peer.
+    Send {
+        /// The peer.
+        to: NodeId,
+        /// The connection to use.
+        route: Route,
+        /// The message.
+        envelope: Envelope,
+    },
+    /// Run this off the node's thread, and give the result to [`Node::handle_done`].
+    Job(IoJob),
+    /// Put this to the node's owner, and send the client a
+    /// [`Reply::Owner`](tagline_log::protocol::Reply).
+    Question(ConnectionId, RequestId, Bytes),
+    /// The disk can no longer be trusted. Stop the node; it will catch up when it is restarted.
+    Failed(String),
+}
+
+/// Why a node cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its data folder is unusable.
+    #[error(transparent)]
+    Store(#[from] OpenError),
+    /// It knows of no cluster.
+    #[error("the data folder belongs to no cluster yet; create a cluster or join one")]
+    NoTopology,
+    /// Its checksums are right, but no node of this build wrote it.
+    #[error(
+        "the list of nodes and shards in the data folder cannot be decoded. Move the folder aside, \
+         and start the node on an empty one; it will copy its shards from its peers"
+    )]
+    UndecodableTopology,
+    /// The operating system refused a thread or a socket.
+    #[error("cannot start the node: {0}")]
+    Io(#[from] std::io::Error),
+}
+
+/// A log node's whole logic. Equal input gives equal output.
+pub struct Node {
+    replicas: BTreeMap<ShardId, Replica>,
+    context: Context,
+    /// See [`NodeStatus::certificate_expiry_s`]. Only the driver knows of certificates.
+    pub certificate_expiry_s: Option<u64>,
+    /// No process of this node has had a replica of any shard from this one on.
+    first_unmade_shard: Option<ShardId>,
+    other_processes: u64,
+    /// Whether this process has found that it went back in time.
+    was_rewound: bool,
+    /// Whether a recovery has given up its disk, so that it is about to be stopped.
+    is_given_up: bool,
+}
+
+impl Node {
+    /// Recovers a node from its disk. `seed` must differ each time that a node starts.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        config: NodeConfig,
+        seed: u64,
+        now: Now,
+    ) -> Result<Self, StartError> {
+        let salted = StoreConfig { salt: seed as u32, ..config.store.clone() };
+        let open = || Store::open(disk.clone(), &config.identity, salted.clone());
+        let (store, mut recovered) = match open() {
+            // Without a topology, nobody has confirmed which cluster this node is of.
+            Err(OpenError::Damaged { .. }) if config.topology.is_some() => {
+                Store::set_aside(&*disk, &config.identity, &config.store).and_then(|()| open())
+            }
+            opened => opened,
+        }?;
+        // To go on with an older one would delete the replicas that only the stored one names.
+        let stored =
+            recovered.topology.map(|bytes| tagline_log::format::decode(&bytes)).transpose();
+        let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
+        let is_related = |it: &Topology| stored.as_ref().is_none_or(|own| !it.conflicts_with(own));
+        let known = config.topology.filter(is_related).into_iter().chain(stored);
+        let topology =
+            known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
+        let mut context = Context {
+            me: config.identity.node,
+            tuning: config.tuning,
+            topology,
+            store,
+            recoveries: Default::default(),
+            health: Health::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            ticks: 0,
+            shuns_lead_until: 0,
+            replay_allowance_bytes: 0,
+            copy_pacer: Default::default(),
+            unflushed_entry_bytes: 0,
+            now,
+            running_time: Duration::ZERO,
+            outputs: Default::default(),
+            errands: Default::default(),
+            queries: Default::default(),
+            connections: Default::default(),
+            push_limiter: Default::default(),
+            peers: BTreeMap::new(),
+        };
+        // No peer could confirm the cluster before such a shard has to serve.
+        let is_alone = |shard| context.wanted(shard) == [context.me];
+        if context.topology.shards.keys().copied().any(is_alone) {
+            context.store.begin_writing()?;
+        }
+        let mut replicas = BTreeMap::new();
+        for (shard, placement) in context.topology.shards.clone() {
+            if let Some(disk) = recovered.shards.remove(&shard) {
+                replicas
+                    .insert(shard, Replica::new(shard, &placement.founders, disk, &mut context));
+            }
+        }
+        let mut node = Self {
+            replicas,
+            context,
+            certificate_expiry_s: None,
+            first_unmade_shard: None,
+            other_processes: 0,
+            was_rewound: false,
+            is_given_up: false,
+        };
+        node.follow_topology();
+        node.announce_saved_recoveries();
+        Ok(node)
+    }
+
+    /// The newest topology that the node has.
+    pub fn topology(&self) -> &Topology {
+        &self.context.topology
+    }
+
+    /// Takes its owner's `topology` if it is newer, and works towards it.
+    ///
+    /// If the two conflict, the node's own is one that a restore has undone, and gives way whatever
+    /// its version. But the node fails rather than delete a replica for that, since it may be the
+    /// owner that was rolled back, and the replica the last one.
+    pub fn set_topology(&mut self, topology: Topology) {
+        let cx = &mut self.context;
+        if topology.conflicts_with(&cx.topology) {
+            let is_kept = |shard| {
+                topology.shards.get(shard).is_some_and(|it| it.holders().any(|it| it == cx.me))
+            };
+            if let Some((shard, _)) =
+                self.replicas.iter().find(|it| !is_kept(it.0) && !it.1.is_empty())
+            {
+                return cx.outputs.push_back(Output::Failed(format!(
+                    "this node's folder is of another history than the cluster's catalog, which gives \
+                     it no replica of shard {shard}. If the cluster was restored from a backup, move \
+                     the folder aside and start the node on an empty one. Nothing has been deleted"
+                )));
+            }
+            tracing::warn!("this node's topology is one that a restore has undone");
+            self.first_unmade_shard = None;
+            let unknown = self.replicas.extract_if(.., |it, _| !topology.shards.contains_key(it));
+            unknown.for_each(|(shard, mut replica)| delete(shard, &mut replica, cx));
+        } else if topology.version <= cx.topology.version {
+            return;
+        }
+        if cx.begin_writing() {
+            cx.topology = topology;
+            self.follow_topology();
+        }
+    }
+
+    fn follow_topology(&mut self) {
+        let cx = &mut self.context;
+        let topology = cx.topology.clone();
+        cx.store.set_topology(tagline_log::format::encode(&topology).into());
+        cx.peers.retain(|peer, _| topology.nodes.contains_key(peer));
+        let unmade = self.first_unmade_shard;
+        self.first_unmade_shard = unmade.map(|it| it.max(topology.next_shard()));
+        for (shard, placement) in topology.shards {
+            if placement.holders().any(|holder| holder == cx.me) {
+                let create = || Replica::new(shard, &placement.founders, Default::default(), cx);
+                let replica = self.replicas.entry(shard).or_insert_with(create);
+                if unmade.is_some_and(|it| shard >= it) && placement.founders.contains(&cx.me) {
+                    replica.note_first_life();
+                }
+            } else if let Some(mut replica) = self.replicas.remove(&shard) {
+                tracing::info!(%shard, "the shard has moved away; deleting its replica");
+                delete(shard, &mut replica, cx);
+            }
+        }
+    }
+
+    /// Has every replica do without its silent peers, which is unsafe. The simulator plants this as a
+    /// bug, to show that its scenarios do need the poll.
+    #[doc(hidden)]
+    pub fn plant_trust_in_disk(&mut self) {
+        self.replicas.values_mut().for_each(Replica::note_first_life);
+    }
+
+    /// Tells the node the time. Call it before handing in anything else that has just happened.
+    pub fn set_time(&mut self, now: Now) {
+        self.context.set_time(now);
+    }
+
+    /// Lets one [`TICK`] pass. Ticks that were missed should not be made up for.
+    pub fn handle_tick(&mut self) {
+        let cx = &mut self.context;
+        cx.ticks += 1;
+        let share = (cx.tuning.replay_bytes_per_second as f64 * TICK.as_secs_f64()) as i64;
+        cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
+        cx.copy_pacer.handle_tick(cx.ticks, cx.tuning.replay_bytes_per_second);
+        if cx.store.is_about_to_cut() {
+            self.replicas.values_mut().for_each(|replica| replica.remember_applied(cx));
+        }
+        if !cx.store.is_read_only() {
+            cx.store.handle_tick(cx.now.monotonic);
+        }
+        if cx.ticks.is_multiple_of(health::PERIOD_TICKS) {
+            cx.judge_health();
+            cx.redirect_hung_queries(|shard| self.replicas[&shard].leading_term().is_some());
+        }
+        cx.send_probes();
+        self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
+        let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
+        for (shard, mut replica) in Vec::from_iter(diverged) {
+            delete(shard, &mut replica, cx);
+            self.replicas.insert(shard, replica.rebuild(cx));
+        }
+        // A replica is enrolled only once the node has its peers' topology. So when all are, every
+        // shard that the damaged files held has gone on without them.
+        if cx.store.has_lost_track()
+            && !self.replicas.is_empty()
+            && self.replicas.values().all(Replica::is_enrolled)
+        {
+            tracing::info!("all that the damaged folder may have lost is made up for");
+            cx.store.regain_track();
+        }
+        self.tick_recoveries();
+    }
+
+    /// Takes in the result of an [`Output::Job`].
+    pub fn handle_done(&mut self, done: IoResult) {
+        self.context.store.handle_done(done);
+    }
+
+    /// Does all that the input so far has made possible. The more was handed in since the last
+    /// flush, the more shares each entry, message and fsync.
+    pub fn flush(&mut self) {
+        self.handle_store_events();
+        loop {
+            self.replicas.values_mut().for_each(|replica| replica.flush(&mut self.context));
+            if !self.handle_store_events() {
+                break;
+            }
+        }
+        let cx = &mut self.context;
+        cx.unflushed_entry_bytes = 0;
+        cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);
+        if !cx.store.is_read_only() {
+            cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());
+        }
+        // The disk is the slowest, so its work starts first.
+        while let Some(job) = self.context.store.poll_job() {
+            self.context.outputs.push_front(Output::Job(job));
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.context.outputs.pop_front()
+    }
+
+    /// True if there were any.
+    fn handle_store_events(&mut self) -> bool {
+        let (cx, mut any) = (&mut self.context, false);
+        while let Some(event) = cx.store.poll_event() {
+            any = true;
+            match event {
+                Event::Read { ticket, .. } | Event::Found { ticket, .. } => {
+                    if let Some((shard, errand)) = cx.errands.remove(&ticket) {
+                        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = errand {
+                            cx.end_query(asker);
+                        }
+                        let replica =
+                            self.replicas.get_mut(&shard).expect("errands end with their replica");
+                        replica.handle_read(ticket, errand, event, cx);
+                    }
+                }
+                Event::WantsCheckpoint(shard) => {
+                    if let Some(replica) = self.replicas.get(&shard) {
+                        replica.save_checkpoint(cx);
+                    }
+                }
+                Event::Damaged { shard, tag, after, through } => {
+                    if let Some(replica) = self.replicas.get_mut(&shard) {
+                        replica.handle_damage(tag, after, through);
+                    }
+                }
+                Event::Failed(why) => cx.outputs.push_back(Output::Failed(why)),
+            }
+        }
+        any
+    }
+
+    /// The shards that this node leads, each with its term.
+    pub fn leading(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.replicas.iter().filter_map(|(&shard, replica)| Some((shard, replica.leading_term()?)))
+    }
+
+    /// The longest silence of a peer that one of its replicas might sit out.
+    pub fn patience_ticks(&self) -> u64 {
+        self.replicas.values().map(Replica::patience_ticks).max().unwrap_or(0)
+    }
+
+    /// Each shard's logged time, as of the last entry that this node has applied.
+    pub fn logged_times_ms(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.replicas.iter().map(|(&shard, replica)| (shard, replica.logged_ms()))
+    }
+
+    /// The node's state.
+    pub fn status(&self) -> NodeStatus {
+        let (cx, usage) = (&self.context, self.context.store.usage());
+        NodeStatus {
+            id: cx.me,
+            disk: cx.store.disk_id(),
+            topology_version: cx.topology.version,
+            replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
+            disk_full: cx.store.is_full(),
+            room_bytes: cx.store.room_bytes(),
+            disk_bytes: usage.disk_bytes,
+            written_bytes: usage.written_bytes,
+            symptom: cx.health.symptom,
+            certificate_expiry_s: self.certificate_expiry_s,
+            other_processes: self.other_processes,
+        }
+    }
+}
+
+/// Lets go of all who wait on a replica, and has the store forget its shard.
+fn delete(shard: ShardId, replica: &mut Replica, cx: &mut Context) {
+    replica.close(cx);
+    let orphans: Vec<_> = cx.errands.extract_if(|_, (of, _)| *of == shard).collect();
+    for (_, (_, errand)) in orphans {
+        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = errand {
+            cx.end_query(asker);
+            cx.answer(asker, Err(Refusal::NotLeader(None).into()));
+        } else if let ReadPurpose::Backup(asker) = errand {
+            replica::read::backup_reads::reply(
+                asker,
+                tagline_log::backup::BackupPart::Unavailable,
+                cx,
+            );
+        }
+    }
+    cx.store.remove_shard(shard);
+}

@@ -1,0 +1,6 @@
+//! What a replica admits, and what it trims, while disks are full.
+
+pub(crate) mod admission;
+pub(crate) mod awaited_input;
+mod early_trim;
+pub(crate) mod incomplete_replicas;

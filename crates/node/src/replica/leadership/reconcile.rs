@@ -1,0 +1,199 @@
+//! A leader's housekeeping: changing the group towards the topology, and handing over when another
+//! replica should lead, because it is preferred, or this node is [sick](crate::health), about to
+//! stop, the only one of a majority that is full, or has deferred a copy.
+
+use std::collections::BTreeMap;
+
+use raft::{ProgressState, SnapshotStatus};
+use tagline_log::NodeId;
+use tagline_log::shard::Change;
+
+use super::stalled_quorum::StalledVoters;
+use crate::context::Context;
+use crate::health::Fitness;
+use crate::replica::Replica;
+use crate::replica::write::entry;
+
+/// The leader takes stock this often.
+const PERIOD_TICKS: u64 = 10;
+/// A replica is trusted with a vote, or with the lead, after keeping up for so many periods.
+const PROMOTION_PERIODS: u32 = 2;
+const HANDOVER_PERIODS: u32 = 15;
+/// A handover pauses appends, so it is given up after this long.
+const HANDOVER_TICKS: u64 = 15;
+/// A sick leader waits this long for its proposals to commit, and then leaves them in doubt.
+const SICK_DRAIN_TICKS: u64 = 12;
+/// After a handover has been given up, sickness is no reason for another for this long.
+const SICK_RETRY_TICKS: u64 = 50;
+/// A snapshot may have been lost, so it is offered again this often.
+const SNAPSHOT_TICKS: u64 = 50;
+/// A follower's word that it has the snapshot holds for this long.
+const CONFIRMED_TICKS: u64 = 30;
+
+#[derive(Default)]
+pub(crate) struct Reconciler {
+    /// The commit index when stock was last taken.
+    committed: u64,
+    /// For how many periods in a row each peer has had all that was committed a period before.
+    streaks: BTreeMap<NodeId, u32>,
+    /// Who is being handed the lead. No proposals are made meanwhile.
+    pub heir: Option<NodeId>,
+    handover_deadline: u64,
+    /// When the heir takes over although proposals are in flight.
+    drain_deadline: Option<u64>,
+    sick_retry_tick: u64,
+    /// Until when each follower is taken to have a snapshot, and so is not sent another.
+    snapshot_confirmed_until: BTreeMap<NodeId, u64>,
+    pub standstills: StalledVoters,
+}
+
+impl Replica {
+    pub(crate) fn steer(&mut self, cx: &mut Context) {
+        self.follow_role(cx);
+        self.judge_takeover(cx);
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.steering.heir.is_some() && cx.ticks >= leadership.steering.handover_deadline {
+            self.raft.raft.abort_leader_transfer();
+            let sick_retry_tick = cx.ticks + SICK_RETRY_TICKS;
+            leadership.steering = Reconciler { sick_retry_tick, ..Reconciler::default() };
+        }
+        if cx.ticks.is_multiple_of(SNAPSHOT_TICKS) {
+            let confirmed = &mut leadership.steering.snapshot_confirmed_until;
+            confirmed.retain(|_, until| cx.ticks < *until);
+            for peer in self.state.members.all().filter(|peer| !confirmed.contains_key(peer)) {
+                self.raft.report_snapshot(peer.0.into(), SnapshotStatus::Failure);
+            }
+        }
+        if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.steering.heir.is_none() {
+            self.take_stock(cx);
+            self.note_standstills();
+            match self.choose_heir(cx).or_else(|| self.choose_successor(cx)) {
+                Some(heir) => self.begin_handover(heir, cx.health.is_sick(), cx),
+                None if self.leave_if_cut_off(cx) => {}
+                None => self.change_members(cx),
+            }
+        }
+    }
+
+    pub(crate) fn handle_has_snapshot(&mut self, follower: NodeId, term: u64, cx: &Context) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == term) {
+            let until = cx.ticks + CONFIRMED_TICKS;
+            leadership.steering.snapshot_confirmed_until.insert(follower, until);
+        }
+    }
+
+    /// An heir may reach its leader and too few others. It is then not handed the lead again at once.
+    fn judge_takeover(&mut self, cx: &mut Context) {
+        let (term, leader) = (self.raft.raft.term, self.leader());
+        let ended = self.offered_term.take_if(|&mut offered| term > offered || leader.is_some());
+        if ended.is_some() && leader != Some(cx.me) {
+            cx.health.note_lost_lead(cx.ticks);
+        }
+    }
+
+    pub(crate) fn steering(&mut self) -> &mut Reconciler {
+        &mut self.leadership.as_mut().expect("only leaders steer").steering
+    }
+
+    pub(crate) fn streak(&self, node: NodeId) -> u32 {
+        self.leadership.as_ref().and_then(|it| it.steering.streaks.get(&node).copied()).unwrap_or(0)
+    }
+
+    fn take_stock(&mut self, cx: &Context) {
+        let (due, last) = (self.steering().committed, self.log_end().index);
+        let keeps_up = |node: NodeId| {
+            let progress = self.raft.raft.prs().get(node.0.into());
+            // On a quiet shard, a peer that has everything is never taken out of probing.
+            let is_replicating =
+                |it: &&raft::Progress| it.state == ProgressState::Replicate || it.matched == last;
+            cx.is_heard(node) && progress.filter(is_replicating).is_some_and(|it| it.matched >= due)
+        };
+        let peers = self.state.members.all().filter(|&node| node != cx.me && keeps_up(node));
+        let streaks = peers.map(|node| (node, self.streak(node).saturating_add(1))).collect();
+        let committed = self.raft.raft.raft_log.committed;
+        (self.steering().committed, self.steering().streaks) = (committed, streaks);
+    }
+
+    /// The fittest replica that should lead instead, and of equals the most preferred.
+    fn choose_heir(&mut self, cx: &Context) -> Option<NodeId> {
+        let wanted = cx.wanted(self.shard);
+        let is_sick = cx.health.is_sick() && cx.ticks >= self.steering().sick_retry_tick;
+        let is_stopping = cx.ticks < cx.shuns_lead_until;
+        let must_leave = is_stopping || !wanted.contains(&cx.me);
+        let least_fit = if must_leave || is_sick && cx.health.is_hung() {
+            Fitness::Sick
+        } else if is_sick {
+            Fitness::OnProbation
+        } else {
+            Fitness::Fit
+        };
+        let own_space = cx.store.space();
+        let has_more_room = |node| cx.space_of(node) < own_space && self.streak(node) > 0;
+        let is_too_full = self.state.members.is_quorum(has_more_room);
+        let is_lacking = self.has_deferred_copy();
+        let is_urgent = is_sick || is_stopping || is_too_full || is_lacking;
+        let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
+        let preferred = wanted.iter().copied().take_while(|&node| is_urgent || node != cx.me);
+        let suits = |space| space < own_space || space == own_space && !is_too_full;
+        let able = preferred.filter(|&node| {
+            self.state.members.new_group().contains(&node)
+                && self.streak(node) >= needed
+                && cx.fitness(node) <= least_fit
+                && (must_leave || !cx.has_hung_read(node))
+                && (must_leave || is_sick || !self.wholeness.is_deferring(node, cx))
+                && (must_leave || is_sick || is_lacking || suits(cx.space_of(node)))
+        });
+        let heir = able.min_by_key(|&node| cx.fitness(node));
+        heir.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())
+    }
+
+    /// A leader whose vote is about to end hands over at once, and its heir ends it.
+    fn choose_successor(&self, cx: &Context) -> Option<NodeId> {
+        let new = self.state.members.new_group();
+        let able = new.iter().copied().filter(|&node| self.streak(node) > 0);
+        let heir = able.min_by_key(|&node| cx.fitness(node));
+        heir.filter(|_| !new.contains(&cx.me) && !self.raft.raft.has_pending_conf())
+    }
+
+    /// If commits may be stuck, it does not wait long for them.
+    pub(crate) fn begin_handover(&mut self, heir: NodeId, may_be_stuck: bool, cx: &Context) {
+        tracing::info!(shard = %self.shard, %heir, "handing over");
+        self.steering().heir = Some(heir);
+        let drain_ticks = if cx.health.is_stalled() { 0 } else { SICK_DRAIN_TICKS };
+        let drain_deadline = may_be_stuck.then_some(cx.ticks + drain_ticks);
+        self.steering().drain_deadline = drain_deadline;
+        self.steering().handover_deadline = drain_deadline.unwrap_or(cx.ticks) + HANDOVER_TICKS;
+    }
+
+    /// Completes a handover once no client would be left in doubt, if the disk allows that.
+    pub(crate) fn hand_over(&mut self, cx: &Context) {
+        if let Some(leadership) = &self.leadership
+            && let Some(heir) = leadership.steering.heir
+            && (leadership.is_quiet()
+                || leadership.steering.drain_deadline.is_some_and(|at| cx.ticks >= at))
+        {
+            self.raft.transfer_leader(heir.0.into());
+        }
+    }
+
+    fn change_members(&mut self, cx: &Context) {
+        let members = &self.state.members;
+        let version = cx.topology.version.max(members.topology_version);
+        let keeps_up = |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS;
+        let change = match members.next_step(cx.wanted(self.shard), keeps_up) {
+            Some(Change::LeaveJoint)
+                if members.new_group().contains(&cx.me) && self.can_spare_old_voters(cx) =>
+            {
+                Change::LeaveJoint
+            }
+            Some(Change::LeaveJoint) | None => return,
+            Some(_) if cx.topology.version < version => return,
+            Some(change) => change,
+        };
+        // A change waits for an entry of this term, lest it race one from an earlier leader.
+        if self.leading_term().is_some() && !self.raft.raft.has_pending_conf() {
+            let step = entry::seal_change(&change, version);
+            self.raft.propose_conf_change(Vec::new(), step).expect("a leader takes changes");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Applies a stopped replica's whole log without Raft, as if the replica had been elected and had
+//! committed all of it. It must change a shard's state just as [`ready`](super::write::ready) does.
+
+use tagline_log::shard::{Disks, ShardState, Stored};
+use tagline_log::{FORMAT, LogEnd, Placement, ShardId, StoredSnapshot};
+use tagline_store::{RecoveredShard, Store};
+
+use super::write::entry::{self, Decoded, Payload};
+use crate::peer::message;
+
+/// Gives the state after the log's last entry, and that entry. The slices are indexed in `store`.
+/// None if the checkpoint cannot be decoded, or an entry that no operator has had skipped.
+pub(crate) fn replay(
+    shard: ShardId,
+    placement: &Placement,
+    disk: RecoveredShard,
+    store: &mut Store,
+) -> Option<(ShardState, LogEnd)> {
+    let (mut state, mut end) = match disk.checkpoint {
+        Some(StoredSnapshot { end, state }) => (ShardState::decode(&state, shard)?, end),
+        None => {
+            let mut state = ShardState::new(shard, &placement.founders);
+            state.disks = Disks::declared(&placement.disks);
+            (state, LogEnd::default())
+        }
+    };
+    let entries = Vec::from_iter(disk.entries.into_iter().map(message::from_stored));
+    for entry in &entries {
+        if entry.term != end.term {
+            state.begin_term();
+            state.lineage.push(entry::start(entry));
+        }
+        end = LogEnd { term: entry.term, index: entry.index };
+        match entry::decode(entry) {
+            None if entries.iter().any(|later| entry::skips(later, entry.index)) => {}
+            None => return None,
+            Some(Decoded::Change(change, version)) => {
+                state.members = state.members.after(&change, version).unwrap_or(state.members);
+            }
+            Some(Decoded::Payload(payload)) => {
+                let locate = |&Stored { mark, data, .. }: &Stored| {
+                    let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
+                    (start..start + data.len(), mark)
+                };
+                apply(&mut state, payload, end, |slices| {
+                    store.index(shard, entry.index, slices[0].tag, slices.iter().map(locate));
+                })?;
+            }
+        }
+    }
+    Some((state, end))
+}
+
+fn apply(
+    state: &mut ShardState,
+    payload: Payload<&[u8]>,
+    at: LogEnd,
+    mut index: impl FnMut(&[Stored]),
+) -> Option<()> {
+    match payload {
+        Payload::Proposal(proposal) | Payload::Values(_, proposal) => {
+            state.apply(proposal, |_, slices| index(slices));
+        }
+        Payload::ColdStart(proposal) => {
+            state.start_cold();
+            state.apply(proposal, |_, slices| index(slices));
+        }
+        Payload::Format(format) => state.format = Some(format).filter(|&it| it <= FORMAT)?,
+        Payload::Begin(_) | Payload::Compare | Payload::Skip(_) => {}
+        Payload::Enrol((node, disk)) => state.disks.enrol(node, disk, at),
+    }
+    Some(())
+}

@@ -1,0 +1,203 @@
+//! A disk counts for its node only while the shard's log says so.
+//!
+//! A shard is created on named disks. Any other disk, whether it is empty or has been superseded,
+//! asks the leader to *enrol* it, which takes one entry. Three rules make that safe:
+//!
+//! 1. A disk stays out of Raft until its enrolment has committed. It only answers polls.
+//! 2. A disk never accepts the entry that supersedes it, nor anything after that entry.
+//! 3. A candidate counts a vote only from the disk that its own log names.
+//!
+//! So every entry commits on a majority of the disks that the log before it names. A candidate that
+//! lacks a committed entry needs the vote of one of those disks, and is refused. If most of them are
+//! absent, nobody is elected who could enrol others, and the shard stops until they are back.
+//!
+//! That takes disks which keep their entries, and a node that leaves a shard deletes its replica. So
+//! an empty replica [waits for a leader](Replica::may_have_left) if its node may have been asked back.
+//!
+//! An old copy of the right disk has the right id. The [poll](super::poll) deals with that.
+
+use raft::eraftpb::{self, MessageType};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use tagline_log::shard::Disks;
+use tagline_log::{DiskId, LogEnd, NodeId};
+
+use crate::context::Context;
+use crate::peer::message::{Incarnation, Message};
+use crate::replica::Replica;
+use crate::replica::write::entry::{self, Payload};
+
+/// How often a directory of format 18 asks to have its id recorded.
+const ASK_TICKS: u64 = 10;
+
+/// What one replica's log says about disks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LoggedDisks {
+    /// Where that log ends.
+    end: LogEnd,
+    /// The disks if all of it should commit.
+    pub(crate) upcoming: Disks,
+    /// The disks by the part that is known to have committed.
+    committed: Disks,
+}
+
+/// Whether a replica's disk counts, by the answers to its poll so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskStanding {
+    /// It has counted since the entry with this index.
+    Enrolled(u64),
+    /// It does not count yet, and its node has no vote.
+    Joining,
+    /// Its node's vote belongs to another disk, and the other voters can give it to this one.
+    Replacing,
+    /// The same, but too few of the other voters are on their disks.
+    Stranded,
+}
+
+impl Replica {
+    /// A state that has diverged proves nothing.
+    pub(crate) fn logged_disks(&self) -> LoggedDisks {
+        if self.has_diverged() {
+            return LoggedDisks::default();
+        }
+        let (mut upcoming, mut committed) = (self.state.disks.clone(), self.state.disks.clone());
+        for (node, disk, at) in self.unapplied().filter_map(entry::decode_enrolment) {
+            // A leader proposes an enrolment only once the one before it has committed.
+            committed.clone_from(&upcoming);
+            upcoming.enrol(node, disk, at);
+        }
+        LoggedDisks { end: self.log_end(), upcoming, committed }
+    }
+
+    /// Judges its own disk, and those of the peers that have answered its poll, by the best log among
+    /// them. False if the poll must stay open, because its own does not count.
+    pub(crate) fn judge_disks(&mut self, me: NodeId) -> bool {
+        let (disk, own) = (self.disk, self.logged_disks());
+        let logs = self.standing.reports().map(|(_, it)| &it.disks).chain([&own]);
+        let best = logs.clone().max_by_key(|it| it.end).unwrap_or(&own).upcoming.clone();
+        // Its own log has its enrolment only if an earlier life knew that it had committed.
+        let mut proofs = logs.map(|it| &it.committed).chain([&own.upcoming]);
+        let since = best.counts_since(me, disk).filter(move |&since| {
+            since.index == 0 || proofs.any(|it| it.counts_since(me, disk) == Some(since))
+        });
+        self.standing.discount_reports(|node, report| !best.counts(node, report.disk));
+        if self.standing.is_cleared() {
+            return true;
+        }
+        let members = self.standing.newest(&self.state.members);
+        let has_lost = |node| self.standing.reports().any(|(of, it)| of == node && it.has_lost);
+        self.standing.disk = match since {
+            Some(since) => DiskStanding::Enrolled(since.index),
+            None if !members.voters.contains(&me) => DiskStanding::Joining,
+            None if members.is_quorum(|it| it != me && !has_lost(it)) => DiskStanding::Replacing,
+            None => DiskStanding::Stranded,
+        };
+        self.is_enrolled()
+    }
+
+    /// Whether its poll must stay open because it may be empty for having left the shard. The voters that
+    /// it knows of could then be a group of the past, whose successors are on the wrong disks.
+    pub(crate) fn may_have_left(&self, cx: &Context) -> bool {
+        self.is_empty()
+            && cx.placement(self.shard).may_have_moved()
+            && !self.recovery.is_first(self.life)
+            && !self.standing.reports().any(|(_, it)| it.is_leader)
+    }
+
+    /// Whether it waits for a leader for that reason, and all have answered, but too few with a log.
+    pub(crate) fn awaits_leader_in_vain(&self, cx: &Context) -> bool {
+        let members = self.standing.newest(&self.state.members);
+        let has_log = |node| {
+            self.standing.reports().any(|(of, it)| of == node && it.end.index > 0 && !it.has_lost)
+        };
+        self.standing.is_polling()
+            && self.may_have_left(cx)
+            && self.standing.waiting_for(members, cx.placement(self.shard)).is_empty()
+            && !members.is_quorum(has_log)
+    }
+
+    /// Has a directory of format 18, which counts without being named, named.
+    pub(crate) fn tick_enrolment(&mut self, cx: &mut Context) {
+        if cx.ticks.is_multiple_of(ASK_TICKS)
+            && self.state.disks.of(cx.me) != Some(self.disk)
+            && self.is_caught_up()
+        {
+            self.handle_enrol(cx.me, cx.me, self.disk, cx);
+        }
+    }
+
+    /// Takes a request that `disk` count for `node`, which may be unable to reach the leader itself.
+    pub(crate) fn handle_enrol(
+        &mut self,
+        from: NodeId,
+        node: NodeId,
+        disk: DiskId,
+        cx: &mut Context,
+    ) {
+        match self.leader() {
+            Some(leader) if leader == cx.me => self.propose_enrolment(node, disk, cx),
+            Some(leader) if leader == node => self.wake_group(cx),
+            Some(leader) if from == node => self.send(leader, Message::Enrol(node, disk), cx),
+            _ => {}
+        }
+    }
+
+    /// Does nothing if this is not the moment. The node will ask again.
+    fn propose_enrolment(&mut self, node: NodeId, disk: DiskId, cx: &Context) {
+        self.wake();
+        let is_staying = self.leadership.as_ref().is_some_and(|it| it.steering.heir.is_none());
+        // An enrolment that cannot commit would only cast doubt on the disk that it is to replace.
+        let takes_part = |peer: NodeId| {
+            let progress = self.raft.raft.prs().get(peer.0.into());
+            cx.is_heard(peer) && progress.is_some_and(|it| it.matched > 0)
+        };
+        if is_staying
+            && self.leading_term().is_some()
+            && self.state.disks.of(node) != Some(disk)
+            && self.state.members.is_quorum(takes_part)
+            && self.unapplied().find_map(entry::decode_enrolment).is_none()
+            && self
+                .raft
+                .propose(Vec::new(), entry::encode(&Payload::Enrol((node, disk)), 0))
+                .is_ok()
+        {
+            tracing::info!(shard = %self.shard, %node, %disk, "enrolling a disk");
+        }
+    }
+
+    /// Whether Raft may see `message`. If it is a vote, `voter` is the disk that gave it.
+    pub(crate) fn check_disks(
+        &mut self,
+        message: &eraftpb::Message,
+        voter: Option<DiskId>,
+        cx: &mut Context,
+    ) -> bool {
+        if message.msg_type == MessageType::MsgAppend && message.term >= self.raft.raft.term {
+            let mut enrolments = message.entries.iter().filter_map(entry::decode_enrolment);
+            return !enrolments.any(|(node, disk, at)| {
+                node == cx.me && disk != self.disk && self.leave_if_superseded(at, cx)
+            });
+        }
+        let from = NodeId(message.from as u32);
+        let is_void = !message.reject
+            && voter.is_some_and(|it| !self.logged_disks().upcoming.counts(from, it));
+        if is_void {
+            self.send(from, Message::Superseded(self.log_end()), cx);
+        }
+        !is_void
+    }
+
+    /// Takes in that some log names another disk for its node as of the entry `at`. Unless its own was
+    /// enrolled later, it leaves Raft, polls again, and returns true. Its first poll cannot show that if
+    /// the enrolment was still on its way, or if the peers were on the wrong disks too.
+    pub(crate) fn leave_if_superseded(&mut self, at: LogEnd, cx: &mut Context) -> bool {
+        let is_superseded =
+            matches!(self.standing.disk, DiskStanding::Enrolled(own) if own < at.index);
+        if is_superseded {
+            tracing::warn!(shard = %self.shard, "another disk has been enrolled for this node; polling again");
+            self.copier.drop_offer();
+            self.begin_life(Incarnation(cx.rng.random()), cx);
+        }
+        is_superseded
+    }
+}

@@ -1,0 +1,233 @@
+//! A replica's part in a [recovery](tagline_log::recovery): being surveyed and held, and then rewriting the
+//! shard or following the replica that has.
+
+use rand::RngExt;
+use tagline_log::LogEnd;
+use tagline_log::recovery::{LogSurvey, Progress, Recovery, Survivor};
+use tagline_store::WriteSeq;
+
+use crate::context::Context;
+use crate::peer::message::Incarnation;
+use crate::replica::Replica;
+use crate::replica::write::entry::{self, Decoded, Payload};
+
+/// For how long a replica is held, if no recovery follows.
+const HOLD_TICKS: u64 = 1000;
+/// For how long a replica polls for a recovered peer before it says that there is none.
+const SEARCH_TICKS: u64 = 100;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RecoveryState {
+    hold: Option<Hold>,
+    /// The incarnation that came directly after the one that was surveyed. Nothing of this node has taken
+    /// part in the recovered group before it, so it has no vote or acknowledgement to forget.
+    first_incarnation: Option<Incarnation>,
+    /// When the replica was made, or last heard of a recovery.
+    since_tick: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Hold {
+    UntilTick(u64),
+    /// The shard has been rewritten, and nobody may hear of that before the disk has reached this mark.
+    UntilSaved(WriteSeq),
+}
+
+impl RecoveryState {
+    pub fn new(tick: u64) -> Self {
+        Self { since_tick: tick, ..Self::default() }
+    }
+
+    /// Whether the replica must ignore its peers.
+    pub fn is_held(&self) -> bool {
+        self.hold.is_some()
+    }
+
+    /// Whether this incarnation has nothing to learn from silent peers.
+    pub fn is_first(&self, incarnation: Incarnation) -> bool {
+        self.first_incarnation == Some(incarnation)
+    }
+}
+
+impl Replica {
+    fn as_survivor(&self, cx: &Context) -> Survivor {
+        Survivor { node: cx.me, disk: self.disk, incarnation: self.life.0, end: self.log_end() }
+    }
+
+    pub fn survey(&self, cx: &Context) -> LogSurvey {
+        let (mut members, mut last_stamp) = (self.state.members.clone(), self.state.last_stamp);
+        let (mut groups, mut undecodable) = (members.groups().to_vec(), Vec::new());
+        let mut is_usable =
+            self.halted.as_ref().is_none_or(|it| !it.has_imported) && !self.has_diverged();
+        for entry in self.unapplied() {
+            match entry::decode(entry) {
+                None => undecodable.push(entry.index),
+                Some(Decoded::Change(change, version)) => {
+                    members = members.after(&change, version).unwrap_or(members);
+                    groups.extend_from_slice(members.groups());
+                }
+                Some(Decoded::Payload(Payload::Skip(index))) => {
+                    undecodable.retain(|&it| it != index);
+                    is_usable &= index > self.applied.index || self.state.skipped.contains(&index);
+                }
+                Some(Decoded::Payload(
+                    Payload::Proposal(it) | Payload::Values(_, it) | Payload::ColdStart(it),
+                )) => last_stamp = last_stamp.max(it.floor),
+                Some(Decoded::Payload(_)) => {}
+            }
+        }
+        let commit_point = self.commit_point();
+        let known = [self.ballot.0.committed, commit_point].into_iter().flatten().map(|it| it.end);
+        let floor = Some(self.standing.floor()).filter(|&it| it != LogEnd::MAX);
+        LogSurvey {
+            shard: self.shard,
+            survivor: self.as_survivor(cx),
+            is_usable,
+            groups,
+            disks: self.logged_disks().upcoming,
+            furthest_known: known.chain(floor).max().unwrap_or_default(),
+            lacks_commit_point: commit_point.is_some_and(|it| !self.has_entry(it)),
+            undecodable,
+            end_ms: last_stamp.0 / 1_000_000,
+            logged_ms: self.logged_ms(),
+        }
+    }
+
+    /// See [`Order::Hold`](tagline_log::recovery::Order::Hold).
+    pub fn hold(&mut self, surveyed: Survivor, cx: &mut Context) -> Progress {
+        if self.as_survivor(cx) != surveyed {
+            return Progress::Outdated;
+        }
+        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        self.follow_role(cx);
+        self.standing.withdraw();
+        self.copier.drop_offer();
+        self.stopping = None;
+        self.recovery.hold = Some(Hold::UntilTick(cx.ticks + HOLD_TICKS));
+        Progress::Done
+    }
+
+    pub(crate) fn tick_hold(&mut self, cx: &mut Context) {
+        let is_over = |it: &mut Hold| matches!(*it, Hold::UntilTick(end) if cx.ticks >= end);
+        if self.recovery.hold.take_if(is_over).is_some() {
+            self.begin_life(Incarnation(cx.rng.random()), cx);
+        }
+    }
+
+    /// See [`Order::Rewrite`](tagline_log::recovery::Order::Rewrite).
+    pub fn rewrite(&mut self, recovery: Recovery, cx: &mut Context) -> Progress {
+        match self.recovery.hold {
+            Some(Hold::UntilSaved(_)) => return Progress::Pending,
+            Some(Hold::UntilTick(_)) => {}
+            None => return Progress::Outdated,
+        }
+        let LogSurvey { survivor, is_usable, .. } = self.survey(cx);
+        let is_ahead = recovery.is_sound() && recovery.term > self.raft.raft.term;
+        if survivor != recovery.source || !is_usable || !is_ahead {
+            return Progress::Outdated;
+        } else if !self.unsynced.is_empty() || self.raft.has_ready() {
+            return Progress::Pending;
+        }
+        tracing::warn!(shard = %self.shard, ?recovery, "an operator has confirmed a recovery from this replica's log");
+        self.apply_whole_log(cx);
+        self.applied = recovery.end();
+        self.state.give_up_unlogged(cx.store.extents(self.shard), &cx.store.retired(self.shard));
+        self.state.recover(recovery);
+
+        // This write decides. If a crash loses those after it, the next start makes up for them.
+        cx.store.reset(self.shard, self.checkpoint());
+        (self.ballot.0.term, self.ballot.0.vote) = (self.applied.term, raft::INVALID_ID);
+        self.forget_past(cx);
+        self.trim_store(cx);
+        self.forget_loss(cx);
+        self.raft =
+            crate::replica::start_raft(self.applied, self.ballot.0, &self.state, Vec::new(), cx);
+        // No other replica may campaign, so it must not wait as long as failed elections have taught it to.
+        self.patience = Default::default();
+        self.recovery.hold = Some(Hold::UntilSaved(cx.store.written()));
+        Progress::Pending
+    }
+
+    /// Any of its entries may have been acknowledged, so all are taken for committed.
+    fn apply_whole_log(&mut self, cx: &mut Context) {
+        self.halted = None;
+        let entries = Vec::from_iter(self.unapplied().cloned());
+        let skips = Vec::from_iter(entries.iter().filter_map(|it| match entry::decode(it)? {
+            Decoded::Payload(Payload::Skip(index)) => Some(index),
+            _ => None,
+        }));
+        for entry in &entries {
+            if skips.contains(&entry.index) || !self.apply(entry, cx) {
+                self.state.skipped.push(entry.index);
+                self.advance_to(entry);
+            }
+        }
+        // If the rewrite is lost and the old group commits other entries, this shows its slices to be wrong.
+        self.remember(self.state.lineage.name(self.applied), cx);
+    }
+
+    fn forget_loss(&mut self, cx: &mut Context) {
+        if self.standing.lost.take().is_some() {
+            cx.store.forget_loss(self.shard);
+        }
+    }
+
+    /// The recoveries in its state, without a rewrite which is not durable yet.
+    pub fn saved_recoveries(&self, cx: &Context) -> &[Recovery] {
+        let is_saving =
+            matches!(self.recovery.hold, Some(Hold::UntilSaved(it)) if it > cx.store.synced());
+        &self.state.recoveries[..self.state.recoveries.len() - usize::from(is_saving)]
+    }
+
+    fn lacks(&self, recovery: &Recovery) -> bool {
+        self.state.recoveries.last().is_none_or(|own| own.rank() < recovery.rank())
+    }
+
+    /// A state that cannot be read does not show which recoveries it has had, but its log's term does.
+    pub fn is_given_up_by(&self, recovery: &Recovery, cx: &Context) -> bool {
+        let may_have_it = self.has_diverged() && self.log_end() >= recovery.end();
+        self.lacks(recovery) && !may_have_it && recovery.gives_up(cx.me, self.disk, self.log_end())
+    }
+
+    /// Begins a new incarnation, because the node has just heard of a recovery of this shard.
+    pub fn follow_recovery(&mut self, cx: &mut Context) {
+        let Some(recovery) = cx.recoveries.of(self.shard) else { return };
+        let is_behind = self.lacks(recovery);
+        let was_held = self.recovery.is_held()
+            && recovery.survivors().any(|it| (it.node, it.incarnation) == (cx.me, self.life.0));
+        let is_saving = matches!(self.recovery.hold, Some(Hold::UntilSaved(_)));
+        let is_saved = is_saving && self.state.recoveries.last() == Some(recovery);
+        if !is_behind && !is_saved {
+            return;
+        }
+        let life = Incarnation(cx.rng.random());
+        self.recovery = RecoveryState::new(cx.ticks);
+        if was_held {
+            self.recovery.first_incarnation = Some(life);
+            self.forget_loss(cx);
+        }
+        // It may have copied slices of entries that the recovery has given up.
+        self.copier.drop_offer();
+        self.past = self.ballot.0.committed;
+        self.begin_life(life, cx);
+        self.conclude_poll(cx);
+    }
+
+    /// The end of the shard's last recovery, unless this replica or a peer in its poll has come as far.
+    fn missing_recovery(&self, cx: &Context) -> Option<LogEnd> {
+        let best = self.standing.reports().map(|(_, it)| it.end).fold(self.log_end(), LogEnd::max);
+        cx.recoveries.of(self.shard).map(Recovery::end).filter(|&end| best < end)
+    }
+
+    /// Whether it waits for a recovery that has not come, or whose snapshot none of its peers has.
+    pub(crate) fn awaits_recovery(&self, cx: &Context) -> bool {
+        let has_searched = cx.ticks >= self.recovery.since_tick + SEARCH_TICKS;
+        self.recovery.is_held()
+            || has_searched && self.standing.is_polling() && self.missing_recovery(cx).is_some()
+    }
+
+    /// Whether its poll must stay open, lest it back a log from before a recovery.
+    pub(crate) fn is_kept_out_by_recovery(&self, cx: &Context) -> bool {
+        self.recovery.is_held() || self.missing_recovery(cx).is_some()
+    }
+}

@@ -1,0 +1,118 @@
+//! Noticing that this process has gone back in time, as when a virtual machine is restored with its
+//! memory. It has then forgotten votes and acknowledgements, without the restart that makes it poll.
+//!
+//! Each letter carries a count, and echoes the highest count that its sender has heard from the
+//! receiver. A replica raises its count for a peer only after that peer has echoed it. So a restored
+//! replica cannot catch up with the counts that it has forgotten, however long it runs. The peer
+//! ignores its letters, and the first echo tells it what has happened.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::RngExt;
+use tagline_log::{Halt, NodeId, Route};
+
+use crate::context::Context;
+use crate::peer::message::{Incarnation, Message, PeerMessage};
+use crate::replica::Replica;
+
+/// The least time between two rises of a count.
+const RISE_TICKS: u64 = 10;
+/// How many of a peer's lives are remembered. One snapshot may be restored again and again.
+const KEPT_LIVES: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Counts(BTreeMap<NodeId, Count>);
+
+#[derive(Default)]
+struct Count {
+    /// What this replica sends. It never falls, not even when a new life begins.
+    own: u64,
+    rose_at_tick: u64,
+    /// The highest that has come from each life of the peer, with the last one heard at the back.
+    heard: VecDeque<(Incarnation, u64)>,
+}
+
+impl Count {
+    /// Whether `letter` is about as recent as any from its life. Bulk messages travel apart from the
+    /// others, so either may overtake the other by far, and they carry only what has committed.
+    fn hear(&mut self, letter: &PeerMessage) -> bool {
+        if letter.message.route() == Route::Bulk {
+            return true;
+        }
+        let known = self.heard.iter().rposition(|&(life, _)| life == letter.from);
+        let earlier = known.and_then(|at| self.heard.remove(at)).map_or(0, |(_, count)| count);
+        if self.heard.len() >= KEPT_LIVES {
+            self.heard.pop_front();
+        }
+        self.heard.push_back((letter.from, earlier.max(letter.count)));
+        earlier.saturating_sub(letter.count) <= 1
+    }
+}
+
+impl Replica {
+    /// Puts the counts in a letter that is about to leave.
+    pub(crate) fn fill_counts(&self, to: NodeId, letter: &mut PeerMessage) {
+        let Some(Count { own, heard, .. }) = self.counts.0.get(&to) else { return };
+        let echo = heard.iter().rfind(|&&(life, _)| Some(life) == letter.to);
+        (letter.count, letter.echo) = (*own, echo.map_or(0, |&(_, count)| count));
+    }
+
+    /// Takes in a letter's counts. False if the peer has sent much later ones, so that it is either
+    /// long delayed or from a process that has gone back in time.
+    pub(crate) fn check_counts(
+        &mut self,
+        from: NodeId,
+        letter: &PeerMessage,
+        cx: &mut Context,
+    ) -> bool {
+        let count = self.counts.0.entry(from).or_default();
+        let is_echoed = letter.to == Some(self.life) && letter.echo == count.own;
+        if is_echoed && cx.ticks >= count.rose_at_tick + RISE_TICKS {
+            (count.own, count.rose_at_tick) = (count.own + 1, cx.ticks);
+        }
+        let is_current = count.hear(letter);
+        if !is_current {
+            self.send(from, Message::Introduce, cx);
+        }
+        is_current
+    }
+
+    /// Whether `letter` echoes a count that this replica does not remember sending.
+    pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage) -> bool {
+        let own = self.counts.0.get(&from).map_or(0, |count| count.own);
+        letter.to == Some(self.life) && letter.echo > own
+    }
+
+    /// Returns like a replica on an old disk. A leader may also have written entries in place of those
+    /// that it has forgotten, with the same term and index. Raft would keep them, so it is copied anew.
+    pub fn handle_rewind(&mut self, cx: &mut Context) {
+        let (end, committed) = (self.log_end(), self.raft.raft.raft_log.committed);
+        if self.peers(cx).is_empty() {
+            return;
+        } else if end.term == self.last_led_term && end.index > committed {
+            self.halt(Halt::Diverged { index: committed + 1 }, cx);
+        }
+        // The random generator has gone back too.
+        self.begin_life(Incarnation(cx.rng.random::<u64>() ^ cx.wall_ns()), cx);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn letters_are_not_dropped_because_the_pages_of_a_copy_have_overtaken_them() {
+        let letter = |count, message| PeerMessage {
+            from: Incarnation(1),
+            to: None,
+            count,
+            echo: 0,
+            message,
+        };
+        let mut count = Count::default();
+        assert!(count.hear(&letter(9, Message::Copied { id: 0, page: None })));
+        assert!(count.hear(&letter(5, Message::Wake)));
+        assert!(!count.hear(&letter(3, Message::Wake)));
+    }
+}

@@ -1,0 +1,6 @@
+//! Finding what a replica lacks or has wrong, and fetching it from the others.
+
+pub(crate) mod catch_up;
+pub(crate) mod consistency_check;
+pub(crate) mod halt;
+mod lost_slices;

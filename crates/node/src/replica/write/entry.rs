@@ -1,0 +1,144 @@
+//! What a Raft entry holds, and how it is encoded.
+//!
+//! ```text
+//! data = payload as in crate::format, CRC-32C of those bytes: u32
+//! ```
+//!
+//! The wire and the disk have checksums of their own, but an entry also passes through the memory
+//! of several processes. This one is made by the leader and checked just before the entry is
+//! applied, so no replica applies other bytes than the leader proposed.
+
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChangeV2, Entry, EntryType};
+use serde::{Deserialize, Serialize};
+use tagline_log::shard::{Change, Proposal, TermStart};
+use tagline_log::{DiskId, LogEnd, NodeId, VariantSince, format};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Payload<B> {
+    Proposal(Proposal<B>),
+    /// Every replica takes a digest of its state here: see [`comparison`](crate::replica::repair::consistency_check).
+    Compare,
+    /// An operator has given up the entry at this index: see [`halt`](crate::replica::repair::halt).
+    Skip(u64),
+    /// A proposal that only publishes to this space, and is large enough for a value log.
+    Values(u32, Proposal<B>),
+    /// A proposal before which every replica may have been restored from a backup: see
+    /// [`cold_start`](crate::replica::rejoin::cold_start).
+    ColdStart(Proposal<B>),
+    /// The first entry of a term, with its leader's id: see [`history`](crate::replica::rejoin::history_check).
+    Begin(u32),
+    /// Later entries are applied by the rules of this format: see [`ShardState::format`](tagline_log::shard::ShardState::format).
+    #[serde(with = "VariantSince::<19>")]
+    Format(u32),
+    /// From here on, this disk counts for this node: see [`enrolment`](crate::replica::rejoin::enrolment).
+    #[serde(with = "VariantSince::<19>")]
+    Enrol((NodeId, DiskId)),
+}
+
+/// The start of a [`Payload`], with the same kinds in the same order.
+#[derive(Deserialize)]
+enum Prefix {
+    Proposal,
+    Compare,
+    Skip,
+    Values(u32),
+    ColdStart,
+    Begin,
+}
+
+/// The key under which an entry belongs in a value log, if it does. That affects only its place.
+pub(crate) fn value_log_key(entry: &Entry) -> Option<u32> {
+    match (entry.entry_type, format::decode(&entry.data)) {
+        (EntryType::EntryNormal, Ok(Prefix::Values(space))) => Some(space),
+        _ => None,
+    }
+}
+
+/// A decoded entry.
+pub(crate) enum Decoded<'a> {
+    /// With the version of the topology that it follows from.
+    Change(Change, u64),
+    Payload(Payload<&'a [u8]>),
+}
+
+/// `size_hint` is about how many bytes the payload takes.
+pub(crate) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u8> {
+    let mut data = Vec::with_capacity(size_hint + 80);
+    format::append_newest(payload, &mut data);
+    let checksum = crc_fast::crc32_iscsi(&data);
+    data.extend_from_slice(&checksum.to_le_bytes());
+    // The log's memory is limited by the length of its entries, and queries add nothing to that.
+    if data.capacity() > 2 * data.len() + 128 { data.to_vec() } else { data }
+}
+
+/// None if no leader wrote these bytes.
+pub(crate) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
+    if entry.entry_type == EntryType::EntryConfChangeV2 {
+        return decode_change(entry).map(|(change, version)| Decoded::Change(change, version));
+    }
+    let (body, checksum) = entry.data.split_last_chunk()?;
+    if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
+        return None;
+    }
+    let (payload, rest) = format::take(body).ok()?;
+    rest.is_empty().then_some(Decoded::Payload(payload))
+}
+
+/// Raft encodes a change of members itself, so ours travels in the context field, with a checksum.
+/// Of the rest, Raft needs to know only whether it ends a joint group, which an empty list says.
+pub(crate) fn seal_change(change: &Change, topology_version: u64) -> ConfChangeV2 {
+    let mut bytes = format::encode(&(change, topology_version));
+    bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+    let changes = (*change != Change::LeaveJoint).then(Default::default).into_iter().collect();
+    ConfChangeV2 { changes, context: bytes.into(), ..Default::default() }
+}
+
+pub(crate) fn decode_change(entry: &Entry) -> Option<(Change, u64)> {
+    let is_change = entry.entry_type == EntryType::EntryConfChangeV2;
+    let sealed = is_change.then(|| ConfChangeV2::parse_from_bytes(&entry.data).ok())??;
+    let (change, topology_version) = format::decode(&sealed.context).ok()?;
+    (seal_change(&change, topology_version) == sealed).then_some((change, topology_version))
+}
+
+/// Whether `entry` says to skip the entry at `index`.
+pub(crate) fn skips(entry: &Entry, index: u64) -> bool {
+    // Spares the checksums of all that is too long to be one.
+    const LONGEST_SKIP_BYTES: usize = 17;
+    entry.data.len() <= LONGEST_SKIP_BYTES
+        && matches!(decode(entry), Some(Decoded::Payload(Payload::Skip(of))) if of == index)
+}
+
+/// The node and the disk that `entry` enrols, if it is an enrolment, and its place in the log.
+pub(crate) fn decode_enrolment(entry: &Entry) -> Option<(NodeId, DiskId, LogEnd)> {
+    // Every entry that a follower gets comes here, and nearly all are longer.
+    const LONGEST_ENROLMENT_BYTES: usize = 22;
+    match (entry.data.len() <= LONGEST_ENROLMENT_BYTES).then(|| decode(entry))?? {
+        Decoded::Payload(Payload::Enrol((node, disk))) => {
+            Some((node, disk, LogEnd { term: entry.term, index: entry.index }))
+        }
+        _ => None,
+    }
+}
+
+/// Describes an entry that is the first of its term.
+pub(crate) fn start(entry: &Entry) -> TermStart {
+    let id = match decode(entry) {
+        Some(Decoded::Payload(Payload::Begin(id))) => Some(id),
+        _ => None,
+    };
+    TermStart { term: entry.term, index: entry.index, id }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_enrolment_is_recognised() {
+        let (node, disk) = (NodeId(u32::MAX), DiskId::drawn(u64::MAX));
+        let data = encode(&Payload::Enrol((node, disk)), 0).into();
+        let found = decode_enrolment(&Entry { data, ..Entry::default() });
+        assert_eq!(found, Some((node, disk, LogEnd::default())));
+    }
+}

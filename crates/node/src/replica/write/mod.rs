@@ -1,0 +1,9 @@
+//! The way of a write: from a proposal, through Raft's log, to its commit.
+
+pub(crate) mod deferred_sends;
+pub(crate) mod entry;
+mod expiry_check;
+mod follower_lag;
+pub(crate) mod proposals;
+pub(crate) mod raft_log;
+pub(crate) mod ready;

@@ -1,0 +1,213 @@
+//! Raft's output: entries go to the disk and to the followers at the same time, acknowledgements
+//! wait for the disk, and committed entries are applied.
+
+use std::time::Duration;
+
+use raft::eraftpb::{Entry, MessageType};
+use tagline_log::shard::{Effect, Proposal, Stored};
+use tagline_log::{Command, FORMAT, Halt, LogEnd, NodeId};
+use tagline_store::{DurableRaftState, WriteSeq};
+
+use super::entry::{self, Decoded, Payload};
+use super::raft_log;
+use crate::context::Context;
+use crate::peer::message::{PeerMessage, to_stored};
+use crate::replica::Replica;
+
+/// A replica whose entries wait this long for the disk takes it for hung.
+const HUNG_WRITE: Duration = Duration::from_secs(2);
+
+/// One round of Raft's output, until the disk has reached `mark`.
+pub(crate) struct Unsynced {
+    mark: WriteSeq,
+    number: u64,
+    bytes: usize,
+    written_at: Duration,
+    letters: Vec<(NodeId, PeerMessage)>,
+}
+
+impl Replica {
+    pub(crate) fn handle_ready(&mut self, cx: &mut Context) {
+        let mut ready = self.raft.ready();
+        let mut mark = self.unsynced.back().map_or(WriteSeq::default(), |last| last.mark);
+
+        let ballot = DurableRaftState {
+            term: self.raft.raft.term,
+            vote: self.raft.raft.vote,
+            ..self.ballot.0
+        };
+        if ballot != self.ballot.0 {
+            cx.store.set_ballot(self.shard, ballot);
+            self.ballot = (ballot, cx.store.written());
+        }
+        if !ready.snapshot().is_empty() {
+            self.install_snapshot(cx);
+        }
+        let entries = ready.take_entries();
+        let bytes = entries.iter().map(raft_log::weight).sum();
+        if !entries.is_empty() {
+            for entry in &entries {
+                match entry::value_log_key(entry) {
+                    Some(key) => cx.store.append_to_value_log(self.shard, to_stored(entry), key),
+                    None => cx.store.append(self.shard, vec![to_stored(entry)]),
+                }
+            }
+            self.raft.mut_store().append(entries);
+        }
+        if ready.must_sync() {
+            mark = cx.store.written();
+        }
+
+        // A leader's messages and a heartbeat's answer promise nothing about this disk's entries.
+        let (is_leader, has_ballot) =
+            (!ready.messages().is_empty(), self.ballot.1 <= cx.store.synced());
+        let mut letters = Vec::new();
+        for mut message in ready.take_messages().into_iter().chain(ready.take_persisted_messages())
+        {
+            let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;
+            let is_append = message.msg_type == MessageType::MsgAppend;
+            if is_append {
+                self.fit_append(&mut message, cx);
+            }
+            if message.msg_type == MessageType::MsgHeartbeat {
+                self.thrift.note_heartbeat(NodeId(message.to as u32), cx);
+            }
+            match self.address(message) {
+                Some((to, letter)) if is_free && has_ballot && is_append => {
+                    self.post_entries(to, letter, cx)
+                }
+                Some((to, letter)) if is_free && has_ballot => self.post(to, letter, cx),
+                addressed => letters.extend(addressed),
+            }
+        }
+        self.unsynced.push_back(Unsynced {
+            mark,
+            number: ready.number(),
+            bytes,
+            written_at: cx.time(),
+            letters,
+        });
+        self.unsynced_bytes += bytes;
+
+        let committed = ready.take_committed_entries();
+        self.raft.advance_append_async(ready);
+        self.apply_committed(committed, cx);
+        self.follow_role(cx);
+        self.release_synced(cx);
+    }
+
+    /// Whether its disk keeps it from applying entries or from reading, although it answers its peers.
+    pub(crate) fn is_disk_hung(&self, cx: &Context) -> bool {
+        cx.health.vitals.has_hung_read
+            || self.unsynced.front().is_some_and(|it| cx.time() >= it.written_at + HUNG_WRITE)
+    }
+
+    pub(crate) fn release_synced(&mut self, cx: &mut Context) {
+        while let Some(done) = self.unsynced.pop_front_if(|it| it.mark <= cx.store.synced()) {
+            self.unsynced_bytes -= done.bytes;
+            if done.bytes > 0 && self.raft.raft.promotable() && self.is_caught_up() {
+                cx.copy_pacer.note_latency(cx.time() - done.written_at);
+            }
+            self.raft.on_persist_ready(done.number);
+            done.letters.into_iter().for_each(|(to, letter)| self.post(to, letter, cx));
+        }
+        // Raft is told here of all that was applied, since a snapshot counts only once it is durable.
+        let log = &self.raft.raft.raft_log;
+        if (log.applied + 1..=log.persisted).contains(&self.applied.index) {
+            self.raft.advance_apply_to(self.applied.index);
+            // A new member gets a snapshot. Midway through the log it might believe in a group of the
+            // past, in which it was a voter and that no longer has a say.
+            if self.state.members.changes > 0 {
+                self.raft.mut_store().shrink(1, 0);
+            }
+        }
+    }
+
+    /// Applies the next entry. If it makes no sense, nothing is changed and the result is false.
+    pub(crate) fn apply(&mut self, entry: &Entry, cx: &mut Context) -> bool {
+        let Some(decoded) = entry::decode(entry) else { return false };
+        match &decoded {
+            Decoded::Payload(Payload::Begin(_)) if entry.term == self.applied.term => return false,
+            Decoded::Payload(Payload::Format(format)) if *format > FORMAT => return false,
+            _ => self.advance_to(entry),
+        }
+        match decoded {
+            Decoded::Payload(Payload::Begin(_)) => {}
+            Decoded::Payload(Payload::Format(format)) => self.state.format = format,
+            Decoded::Payload(Payload::Enrol((node, disk))) => {
+                self.state.disks.enrol(node, disk, self.applied)
+            }
+            Decoded::Change(change, version) => self.apply_change(&change, version),
+            Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
+                self.apply_proposal(proposal, entry, cx)
+            }
+            Decoded::Payload(Payload::ColdStart(proposal)) => {
+                self.state.start_cold();
+                self.apply_proposal(proposal, entry, cx)
+            }
+            Decoded::Payload(Payload::Compare) => self.take_digest(cx),
+            Decoded::Payload(Payload::Skip(index)) if self.state.skipped.contains(&index) => {}
+            Decoded::Payload(Payload::Skip(index)) => self.halt(Halt::Diverged { index }, cx),
+        }
+        true
+    }
+
+    pub(crate) fn advance_to(&mut self, entry: &Entry) {
+        assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
+        if entry.term != self.applied.term {
+            self.state.begin_term();
+            self.state.lineage.push(entry::start(entry));
+        }
+        self.applied = LogEnd { term: entry.term, index: entry.index };
+    }
+
+    fn apply_proposal<'a>(
+        &mut self,
+        proposal: Proposal<&'a [u8]>,
+        entry: &'a Entry,
+        cx: &mut Context,
+    ) {
+        // Ticks never stop, and must not keep an idle shard busy with what follows a change.
+        if proposal.commands.iter().any(|command| !matches!(command, Command::Tick(_))) {
+            (self.comparison.is_due, self.changed_index) = (true, entry.index);
+        }
+        let Self { shard, state, feed, .. } = self;
+        let locate = |&Stored { mark, data, .. }: &Stored| {
+            let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
+            (start..start + data.len(), mark)
+        };
+        let (outcomes, effects) = state.apply(proposal, |batch_start, slices| {
+            feed.push(batch_start, slices, &entry.data);
+            cx.store.index(*shard, entry.index, slices[0].tag, slices.iter().map(locate));
+        });
+        let mut has_trimmed = false;
+        for effect in effects {
+            has_trimmed |= matches!(effect, Effect::Trimmed(..) | Effect::Retired(_));
+            match effect {
+                Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
+                Effect::Retired(spaces) => {
+                    feed.retire(&spaces, cx);
+                    cx.store.retire(*shard, &spaces);
+                }
+                Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
+                Effect::OffsetsSkipped => feed.tell_gaps(state),
+                Effect::Moved(moved) => feed.forward(moved),
+            }
+        }
+        // The store may keep a trim without a cut, and another history may never have made it.
+        if has_trimmed {
+            self.remember_applied(cx);
+        }
+        self.answer(outcomes, cx);
+    }
+
+    /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.
+    pub(crate) fn shrink_tail(&mut self, cx: &Context) {
+        let raft = &self.raft.raft;
+        let applied = raft.raft_log.applied;
+        let progress = raft.prs().iter().filter(|_| self.leadership.is_some());
+        let replicated = progress.map(|(_, it)| it.matched).fold(applied, u64::min);
+        self.raft.mut_store().shrink(replicated, cx.tuning.backlog_bytes / 16);
+        self.raft.mut_store().shrink(applied, cx.tuning.backlog_bytes);
+    }
+}

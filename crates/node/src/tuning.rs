@@ -1,0 +1,73 @@
+//! The sizes and rates of a node's replication. None of them affects what is promised.
+
+use std::time::Duration;
+
+use tagline_log::ProducerLimits;
+
+/// Limits on what a node gathers, keeps and sends.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How many Raft entries a leader has uncommitted before it lets operations gather.
+    pub proposals_in_flight: usize,
+    /// Behind two entries, a third waits until it is within this of the size of all that are
+    /// uncommitted. Beside so many bytes it would save little time, and each costs every replica.
+    pub proposal_slack_bytes: usize,
+    /// An entry takes no more operations once it is this large.
+    pub proposal_bytes: usize,
+    /// A publish of this much to one space gets an entry of its own, in a value log. Below it, the
+    /// extra sync costs more than copying the bytes later might.
+    pub value_log_bytes: usize,
+    /// A heartbeat that is answered this quickly shows that the followers are near. Then none is
+    /// kept waiting.
+    pub near_round_trip: Duration,
+    /// For each shard, the most that may wait to be proposed, that may wait for the disk, and that
+    /// is kept in memory for a follower that lags.
+    pub backlog_bytes: usize,
+    /// How much one read of the store returns.
+    pub page_bytes: usize,
+    /// How fast the node serves history to peers that catch up and to readers of followers.
+    pub replay_bytes_per_second: u64,
+    /// The least time between two comparisons of the replicas' states, in ticks.
+    pub comparison_ticks: u64,
+    /// A shard that has had nothing to do for so many ticks stops its heartbeats.
+    pub quiesce_after_ticks: u64,
+    /// The size of the producer table of each shard that the node founds.
+    pub producers: ProducerLimits,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            proposals_in_flight: 8,
+            proposal_slack_bytes: 32 << 10,
+            proposal_bytes: 2 << 20,
+            value_log_bytes: 80 << 10,
+            near_round_trip: Duration::from_micros(400),
+            backlog_bytes: 64 << 20,
+            page_bytes: 1 << 20,
+            replay_bytes_per_second: 600 << 20,
+            comparison_ticks: 1000,
+            quiesce_after_ticks: 150,
+            producers: ProducerLimits::default(),
+        }
+    }
+}
+
+impl Tuning {
+    /// Limits so small that a light load meets all of them. For simulations.
+    pub fn tiny() -> Self {
+        Self {
+            proposals_in_flight: 2,
+            proposal_slack_bytes: 1 << 10,
+            proposal_bytes: 2 << 10,
+            value_log_bytes: 100,
+            near_round_trip: Duration::from_micros(400),
+            backlog_bytes: 32 << 10,
+            page_bytes: 4 << 10,
+            replay_bytes_per_second: 4 << 20,
+            comparison_ticks: 100,
+            quiesce_after_ticks: 10,
+            producers: ProducerLimits::default(),
+        }
+    }
+}

@@ -1,0 +1,399 @@
+//! The loop that runs a [`Node`]: take in all that has arrived, flush once, send all that results.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tagline_log::net::connection::{FrameSender, FramedConnection};
+use tagline_log::net::connection_limit::Connections;
+use tagline_log::net::tcp_info::Endpoints;
+use tagline_log::protocol::{Reply, Request, RequestId, Response};
+use tagline_log::{
+    AccessRights, Credentials, Identity, NodeId, OtherProtocol, ProcessId, Route, ShardId, TICK,
+    Topology,
+};
+use tagline_node::{ConnectionId, Envelope, Node, Now, Output, PeerProcesses};
+use tagline_store::IoResult;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+
+use crate::client_budget::{self, Holding, subscription_bytes};
+use crate::io_threads::IoThreads;
+use crate::link_monitor::LinkMonitor;
+use crate::listener::{PortListener, report};
+use crate::peer_verification::PeerVerifier;
+use crate::peers::Peers;
+use crate::server::{Presence, Question};
+use crate::tls_acceptor::SecureAcceptor;
+
+/// Frames that may wait for the loop.
+const ARRIVALS: usize = 256;
+/// A client with this much unread is sent no more slices until it has read half of it.
+const CONGESTED_BYTES: usize = 16 << 20;
+/// A client with this much unread is cut off.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+/// How many questions one client may have with the node's owner.
+const MAX_QUESTIONS: usize = 1024;
+/// Where the clients come from that are parts of the node itself. No budget closes those.
+const LOCAL: &str = "this process";
+
+/// The driver's ends of the channels to its [`Server`](crate::server::Server).
+pub(crate) struct Channels {
+    pub identity: Identity,
+    pub started: Instant,
+    pub offers: watch::Receiver<Topology>,
+    pub topology: watch::Sender<Topology>,
+    pub leading: watch::Sender<BTreeMap<ShardId, u64>>,
+    pub foreign: mpsc::Sender<OtherProtocol>,
+    pub guard: Option<SecureAcceptor>,
+    pub credentials: Credentials,
+    pub questions: mpsc::Sender<Question>,
+}
+
+pub(crate) enum DriverEvent {
+    /// A greeted client, where it comes from, and its pass if it is a visitor.
+    Client(FramedConnection, String, Option<AccessRights>),
+    Requests(ConnectionId, Vec<Request>),
+    /// What the door or the node's owner says to a client.
+    OwnerResponse(ConnectionId, Response),
+    Disconnected(ConnectionId),
+    Peer(NodeId, ProcessId, Route, FramedConnection),
+    /// The live connection to a peer is now this one.
+    PeerLinked(NodeId, Endpoints),
+    Envelopes(NodeId, Route, Vec<Envelope>),
+    /// A peer's frame is slow to arrive, but is arriving.
+    Trickle(NodeId, Route),
+    PeerLost(NodeId),
+    /// A huge frame is about to be read or handled.
+    Strain,
+    /// A peer knows another process as this node.
+    Displaced(String),
+}
+
+pub(crate) struct Driver {
+    node: Node,
+    wiring: Channels,
+    door: Arc<PortListener>,
+    arrivals: mpsc::Receiver<DriverEvent>,
+    done: mpsc::UnboundedReceiver<IoResult>,
+    lanes: IoThreads,
+    peers: Peers,
+    link_monitor: LinkMonitor,
+    clients: FxHashMap<ConnectionId, ConnectedClient>,
+    last_connection: u64,
+    /// Clients with responses that are not flushed yet.
+    written: Vec<ConnectionId>,
+    congested: BTreeSet<ConnectionId>,
+    /// How much clients may have added to their budgets since those were last counted.
+    uncounted_bytes: usize,
+    /// Why this process must stop acting as its node.
+    displaced: Option<String>,
+}
+
+struct ConnectedClient {
+    link: FrameSender,
+    from: String,
+    is_visitor: bool,
+    /// When it last had nothing left to read.
+    behind_since: Instant,
+    /// Tasks that wait for the owner's replies. They end with the connection.
+    questions: JoinSet<()>,
+    /// What each question's [`Presence`] watches.
+    presence: Arc<()>,
+}
+
+pub(crate) fn now(started: Instant) -> Now {
+    let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    Now { monotonic: started.elapsed(), wall_ns: wall.as_nanos() as u64 }
+}
+
+impl Driver {
+    pub fn new(
+        node: Node,
+        wiring: Channels,
+        listener: TcpListener,
+        mut local: mpsc::UnboundedReceiver<FramedConnection>,
+    ) -> std::io::Result<Self> {
+        let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
+        let (done_in, done) = mpsc::unbounded_channel();
+        let process = ProcessId(rand::random());
+        let callers = Arc::new(PeerVerifier {
+            identity: wiring.identity.clone(),
+            process,
+            credentials: wiring.credentials.clone(),
+            topology: wiring.topology.subscribe(),
+            processes: PeerProcesses::new(wiring.identity.node, process).into(),
+        });
+        let door = Arc::new(PortListener {
+            callers: Arc::clone(&callers),
+            identity: wiring.identity.clone(),
+            topology: wiring.topology.subscribe(),
+            foreign: wiring.foreign.clone(),
+            guard: wiring.guard.clone(),
+            arrivals: arrivals_in.clone(),
+        });
+        let connections = Connections::new(wiring.guard.is_some());
+        tokio::spawn(Arc::clone(&door).accept(listener, Arc::clone(&connections)));
+        tokio::spawn(async move {
+            while let Some(stream) = local.recv().await {
+                drop(arrivals_in.send(DriverEvent::Client(stream, LOCAL.into(), None)).await);
+            }
+        });
+        Ok(Self {
+            node,
+            peers: Peers::new(callers, door.arrivals.clone()),
+            link_monitor: LinkMonitor::new(connections),
+            wiring,
+            door,
+            arrivals,
+            done,
+            lanes: IoThreads::start(&done_in)?,
+            clients: FxHashMap::default(),
+            last_connection: 0,
+            written: Vec::new(),
+            congested: BTreeSet::new(),
+            uncounted_bytes: 0,
+            displaced: None,
+        })
+    }
+
+    /// Runs until the disk fails or another process is found to be this node, and says which.
+    pub async fn run(mut self) -> String {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut arrivals = Vec::new();
+        loop {
+            let (mut is_tick, mut done) = (false, None);
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => is_tick = true,
+                Some(job) = self.done.recv() => done = Some(job),
+                _ = self.arrivals.recv_many(&mut arrivals, ARRIVALS) => {}
+                Ok(()) = self.wiring.offers.changed() => {
+                    self.node.set_topology(self.wiring.offers.borrow_and_update().clone());
+                }
+            }
+            self.node.set_time(now(self.wiring.started));
+            for job in done.into_iter().chain(std::iter::from_fn(|| self.done.try_recv().ok())) {
+                self.node.handle_done(job);
+            }
+            arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()));
+            arrivals.drain(..).for_each(|arrival| self.handle(arrival));
+            if let Some(reason) = self.displaced.take() {
+                return reason;
+            }
+            if is_tick {
+                self.handle_tick();
+            }
+            self.relieve_congested();
+            self.node.flush();
+            if let Err(failure) = self.carry_out() {
+                return failure;
+            }
+        }
+    }
+
+    fn handle(&mut self, arrival: DriverEvent) {
+        match arrival {
+            DriverEvent::Client(stream, from, pass) => self.welcome(stream, from, pass),
+            DriverEvent::Requests(connection, requests) => {
+                let Some(client) = self.clients.get(&connection) else { return };
+                let outcome = requests.into_iter().try_for_each(|request| {
+                    if let Request::Subscribe(_, wish) = &request {
+                        self.uncounted_bytes += subscription_bytes(1, wish.tags.len());
+                    }
+                    self.node.handle_request(connection, request)
+                });
+                if let Err(reason) = outcome {
+                    tracing::warn!(from = client.from, %reason, "closed a connection");
+                    self.disconnect(connection);
+                }
+                self.keep_to_budgets();
+            }
+            DriverEvent::OwnerResponse(connection, response) => self.respond(connection, &response),
+            DriverEvent::Disconnected(connection) => self.disconnect(connection),
+            DriverEvent::Peer(peer, process, route, stream) => {
+                self.peers.adopt(peer, process, route, stream)
+            }
+            DriverEvent::PeerLinked(peer, endpoints) => self.link_monitor.watch(peer, endpoints),
+            DriverEvent::Envelopes(peer, route, envelopes) => {
+                if self.door.callers.processes.lock().take_news_of_self() {
+                    self.node.handle_other_process();
+                }
+                self.link_monitor.note_frame(peer);
+                self.peers.heard(peer, route);
+                if !envelopes.iter().all(Envelope::is_receipt) {
+                    self.acknowledge(peer, route);
+                }
+                envelopes
+                    .into_iter()
+                    .for_each(|envelope| self.node.handle_envelope(peer, envelope));
+            }
+            DriverEvent::Trickle(peer, route) => {
+                self.peers.heard(peer, route);
+                self.acknowledge(peer, route);
+                self.node.handle_trickle(peer, route);
+            }
+            DriverEvent::PeerLost(peer) => self.node.handle_peer_lost(peer),
+            DriverEvent::Strain => self.node.handle_strain(),
+            DriverEvent::Displaced(reason) => self.displaced = Some(reason),
+        }
+    }
+
+    /// Gives a receipt for what has come in bulk, which may itself answer a live message.
+    fn acknowledge(&mut self, peer: NodeId, route: Route) {
+        if route == Route::Bulk {
+            self.peers.heard(peer, Route::Live);
+            self.node.send_receipt(peer);
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        assert!(!self.lanes.is_broken(), "a disk thread has died");
+        self.link_monitor.handle_tick(&mut self.node);
+        self.node.handle_tick();
+        self.peers.handle_tick(self.node.patience_ticks());
+    }
+
+    fn welcome(
+        &mut self,
+        FramedConnection { input, output, .. }: FramedConnection,
+        from: String,
+        pass: Option<AccessRights>,
+    ) {
+        self.last_connection += 1;
+        let (is_visitor, behind_since) = (pass.is_some(), Instant::now());
+        let (connection, door, name) =
+            (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
+        let link = FrameSender::spawn(|backlog| async move {
+            let error = tokio::select! {
+                biased;
+                error = backlog.drain_into(output) => error,
+                error = door.listen_to_client(connection, input, pass) => error,
+            };
+            report(&name, &error);
+            drop(door.arrivals.send(DriverEvent::Disconnected(connection)).await);
+        });
+        let (questions, presence) = Default::default();
+        self.clients.insert(
+            connection,
+            ConnectedClient { link, from, is_visitor, behind_since, questions, presence },
+        );
+    }
+
+    fn disconnect(&mut self, connection: ConnectionId) {
+        self.clients.remove(&connection);
+        self.congested.remove(&connection);
+        self.node.handle_disconnect(connection);
+    }
+
+    fn relieve_congested(&mut self) {
+        let has_drained =
+            |it: &ConnectionId| self.clients[it].link.backlog_bytes() < CONGESTED_BYTES / 2;
+        for connection in self.congested.extract_if(.., has_drained) {
+            self.node.handle_congestion(connection, false);
+        }
+    }
+
+    fn carry_out(&mut self) -> Result<(), String> {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Job(job) => self.lanes.run(job),
+                Output::Send { to, route, envelope } => {
+                    self.peers.send(to, route, &envelope, self.node.topology())
+                }
+                Output::Respond(connection, response) => self.respond(connection, &response),
+                Output::Question(connection, id, body) => self.ask_owner(connection, id, body),
+                Output::Failed(failure) => return Err(failure),
+            }
+        }
+        self.peers.flush();
+        for connection in self.written.drain(..) {
+            if let Some(client) = self.clients.get_mut(&connection) {
+                client.link.flush();
+            }
+        }
+        self.inform_owner();
+        Ok(())
+    }
+
+    fn respond(&mut self, connection: ConnectionId, response: &Response) {
+        let Some(client) = self.clients.get_mut(&connection) else { return };
+        let earlier_bytes = client.link.backlog_bytes();
+        if earlier_bytes == 0 {
+            client.behind_since = Instant::now();
+        }
+        if client.link.push(response) {
+            self.written.push(connection);
+        }
+        let backlog_bytes = client.link.backlog_bytes();
+        self.uncounted_bytes += backlog_bytes.saturating_sub(earlier_bytes);
+        if backlog_bytes > MAX_BACKLOG_BYTES {
+            tracing::warn!(from = client.from, reason = "it does not read", "closed a connection");
+            self.disconnect(connection);
+        } else if backlog_bytes > CONGESTED_BYTES && self.congested.insert(connection) {
+            self.node.handle_congestion(connection, true);
+        }
+        self.keep_to_budgets();
+    }
+
+    fn keep_to_budgets(&mut self) {
+        if self.uncounted_bytes < client_budget::RECOUNT_BYTES {
+            return;
+        }
+        self.uncounted_bytes = 0;
+        let (now, mut unread, mut subscribed) = (Instant::now(), Vec::new(), Vec::new());
+        for (&connection, client) in self.clients.iter().filter(|(_, it)| it.from != LOCAL) {
+            let (is_visitor, bytes) = (client.is_visitor, client.link.backlog_bytes());
+            let blame = bytes as u128 * (now - client.behind_since).as_micros();
+            unread.push(Holding { connection, is_visitor, bytes, blame });
+            let (subscriptions, tags) = self.node.subscriptions_of(connection);
+            let bytes = subscription_bytes(subscriptions, tags);
+            subscribed.push(Holding { connection, is_visitor, bytes, blame: bytes as u128 });
+        }
+        for connection in client_budget::excess(subscribed, client_budget::MAX_SUBSCRIPTION_BYTES) {
+            let from = &self.clients[&connection].from;
+            tracing::warn!(from, "ended a client's subscriptions, since the node has too many");
+            self.node.refuse_subscriptions(connection);
+        }
+        for connection in client_budget::excess(unread, client_budget::MAX_UNREAD_BYTES) {
+            let reason = "the node holds too many unread responses";
+            tracing::warn!(from = self.clients[&connection].from, reason, "closed a connection");
+            self.disconnect(connection);
+        }
+    }
+
+    fn ask_owner(&mut self, connection: ConnectionId, id: RequestId, body: Bytes) {
+        let Some(client) = self.clients.get_mut(&connection) else { return };
+        while client.questions.try_join_next().is_some() {}
+        let (reply, answer) = oneshot::channel();
+        let presence = Presence::of(&client.presence);
+        let question = Question { connection, presence, body, reply };
+        if client.questions.len() >= MAX_QUESTIONS
+            || self.wiring.questions.try_send(question).is_err()
+        {
+            return self.respond(connection, &Response::Reply(id, Reply::Owner(None)));
+        }
+        let arrivals = self.door.arrivals.clone();
+        client.questions.spawn(async move {
+            let response = Response::Reply(id, Reply::Owner(answer.await.ok()));
+            drop(arrivals.send(DriverEvent::OwnerResponse(connection, response)).await);
+        });
+    }
+
+    fn inform_owner(&self) {
+        let Channels { topology, leading, .. } = &self.wiring;
+        // After a restore, a topology can give way to another of the same version.
+        let name = |it: &Topology| (it.version, it.lineage.last().copied());
+        if name(&topology.borrow()) != name(self.node.topology()) {
+            topology.send_replace(self.node.topology().clone());
+        }
+        if !self.node.leading().eq(leading.borrow().iter().map(|(&shard, &term)| (shard, term))) {
+            leading.send_replace(self.node.leading().collect());
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! The sockets and threads around a log node.
+
+mod client_budget;
+mod driver;
+mod io_threads;
+mod link_monitor;
+mod listener;
+mod peer_verification;
+mod peers;
+mod server;
+mod starting;
+mod tls_acceptor;
+
+pub use listener::MAX_REQUEST_BYTES;
+pub use server::{Presence, Question, Server, ServerConfig};
+pub use starting::serve_while_starting;

@@ -1,0 +1,218 @@
+//! A running log node, as its owner sees it.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
+
+use bytes::Bytes;
+use tagline_log::client::transport::LocalNode;
+use tagline_log::{
+    Client, ClusterIdentity, Credentials, LoginRequest, Membership, NodeId, OtherProtocol, Session,
+    ShardId, Topology, Transport,
+};
+use tagline_node::{ConnectionId, Node, NodeConfig, StartError};
+use tagline_store::FileDisk;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::driver::{Channels, Driver, now};
+use crate::tls_acceptor::SecureAcceptor;
+
+/// How many connections or questions may wait for the owner before more are dropped.
+const OWNER_QUEUE: usize = 4096;
+
+/// What a [`Server`] needs.
+#[derive(Debug)]
+pub struct ServerConfig {
+    /// The data folder. It is created if need be.
+    pub dir: PathBuf,
+    /// Where peers and clients connect, whatever protocol they speak.
+    pub listener: TcpListener,
+    /// If given, the node speaks only TLS, and trusts only other members.
+    pub membership: Option<Membership>,
+    /// The rest.
+    pub node: NodeConfig,
+}
+
+/// A client's question to the program that embeds the node.
+#[derive(Debug)]
+pub struct Question {
+    /// The connection that it came on.
+    pub connection: ConnectionId,
+    /// Outlasts the answer, so that the end of that connection can be noticed between questions.
+    pub presence: Presence,
+    /// What was asked.
+    pub body: Bytes,
+    /// For the answer. It reports as closed once the client's connection has.
+    pub reply: oneshot::Sender<Bytes>,
+}
+
+/// Shows whether a client is still connected.
+#[derive(Clone, Debug)]
+pub struct Presence(Weak<()>);
+
+impl Presence {
+    /// It lasts as long as `token`.
+    pub(crate) fn of(token: &Arc<()>) -> Self {
+        Self(Arc::downgrade(token))
+    }
+
+    /// Whether its connection has closed.
+    pub fn is_over(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
+/// A log node on its own threads: one for all logic and sockets, and a few for the disk.
+/// Dropping it stops the node as a crash would, and waits until its folder is free.
+pub struct Server {
+    cluster: ClusterIdentity,
+    shortcut: LocalNode,
+    offered: watch::Sender<Topology>,
+    topology: watch::Receiver<Topology>,
+    leading: watch::Receiver<BTreeMap<ShardId, u64>>,
+    failure: watch::Receiver<Option<String>>,
+    credentials: Credentials,
+    foreign: Option<mpsc::Receiver<OtherProtocol>>,
+    visitors: Option<mpsc::Receiver<LoginRequest>>,
+    questions: Option<mpsc::Receiver<Question>>,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Server {
+    /// Recovers the node from its folder, which blocks, and starts it.
+    pub fn start(
+        ServerConfig { dir, listener, membership, node: config }: ServerConfig,
+    ) -> Result<Self, StartError> {
+        let identity = config.identity.clone();
+        let started = std::time::Instant::now();
+        let mut node =
+            Node::open(Arc::new(FileDisk::open(&dir)?), config, rand::random(), now(started))?;
+        node.certificate_expiry_s = membership.as_ref().and_then(Membership::expiry_s);
+
+        let (door, local) = mpsc::unbounded_channel();
+        let (offered, offers) = watch::channel(Topology::default());
+        let (topology_in, topology) = watch::channel(node.topology().clone());
+        let (leading_in, leading) = watch::channel(BTreeMap::new());
+        let (failure_in, failure) = watch::channel(None);
+        let (foreign_in, foreign) = mpsc::channel(OWNER_QUEUE);
+        let (questions_in, questions) = mpsc::channel(OWNER_QUEUE);
+        let (stop, stopped) = oneshot::channel();
+        let (visitors_in, visitors) = mpsc::channel(OWNER_QUEUE);
+        let credentials = membership.as_ref().map(Membership::credentials).unwrap_or_default();
+        let guard = membership.map(|it| SecureAcceptor::start(it, visitors_in)).transpose()?;
+        let wiring = Channels {
+            identity: identity.clone(),
+            started,
+            offers,
+            topology: topology_in,
+            leading: leading_in,
+            foreign: foreign_in,
+            guard,
+            credentials: credentials.clone(),
+            questions: questions_in,
+        };
+
+        listener.set_nonblocking(true)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let driver = {
+            let _inside = runtime.enter();
+            Driver::new(node, wiring, tokio::net::TcpListener::from_std(listener)?, local)?
+        };
+        let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
+            // As a task, so that it takes turns with the connections instead of the I/O poll.
+            let mut running = runtime.spawn(driver.run());
+            runtime.block_on(async {
+                tokio::select! {
+                    ended = &mut running => drop(failure_in.send(Some(ended.unwrap_or_else(|it| it.to_string())))),
+                    _ = stopped => {}
+                }
+            });
+        })?;
+        Ok(Self {
+            cluster: identity.cluster,
+            shortcut: LocalNode { node: identity.node, door },
+            offered,
+            topology,
+            leading,
+            failure,
+            credentials,
+            foreign: Some(foreign),
+            visitors: Some(visitors),
+            questions: Some(questions),
+            running: Some((stop, thread)),
+        })
+    }
+
+    /// This node.
+    pub fn id(&self) -> NodeId {
+        self.shortcut.node
+    }
+
+    /// A new session that reaches this node without a socket. Needs a tokio runtime.
+    pub fn session(&self) -> (Transport, Session) {
+        let (mut transport, session) =
+            Transport::new(self.cluster.clone(), self.topology.borrow().clone());
+        transport.credentials = self.credentials.clone();
+        transport.set_shortcut(self.shortcut.clone());
+        (transport, session)
+    }
+
+    /// A new client that reaches this node without a socket. It runs on the current runtime.
+    pub fn client(&self) -> Client {
+        let (transport, session) = self.session();
+        Client::spawn(transport, session)
+    }
+
+    /// Gives the node a topology to work towards, if it is newer than the one it has.
+    pub fn set_topology(&self, topology: Topology) {
+        self.offered.send_replace(topology);
+    }
+
+    /// The topology that the node works towards, from its disk, its owner or its peers.
+    pub fn topology(&self) -> watch::Receiver<Topology> {
+        self.topology.clone()
+    }
+
+    /// The shards that the node believes it leads, each with its term.
+    pub fn leading(&self) -> watch::Receiver<BTreeMap<ShardId, u64>> {
+        self.leading.clone()
+    }
+
+    /// Connections that speak another protocol. Given once.
+    pub fn take_foreign_connections(&mut self) -> Option<mpsc::Receiver<OtherProtocol>> {
+        self.foreign.take()
+    }
+
+    /// Clients of a secured node that are not members. Given once.
+    pub fn take_visitors(&mut self) -> Option<mpsc::Receiver<LoginRequest>> {
+        self.visitors.take()
+    }
+
+    /// What clients [`ask`](Client::ask). Given once.
+    pub fn take_questions(&mut self) -> Option<mpsc::Receiver<Question>> {
+        self.questions.take()
+    }
+
+    /// Waits until the node has stopped by itself, and says why.
+    pub fn failed(&self) -> impl Future<Output = String> + use<> {
+        let mut failure = self.failure.clone();
+        async move {
+            let reason = failure.wait_for(Option::is_some).await;
+            reason
+                .ok()
+                .and_then(|reason| reason.clone())
+                .unwrap_or_else(|| "the node was stopped".into())
+        }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            drop(thread.join());
+        }
+    }
+}

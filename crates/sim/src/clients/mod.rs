@@ -1,0 +1,5 @@
+//! Simulated clients of the log.
+
+pub(crate) mod deleter;
+pub(crate) mod mover;
+pub(crate) mod recorder;

@@ -1,0 +1,97 @@
+//! The checkers for a job. They compare its output with its input, and share no logic with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagline_log::Tag;
+use tagline_metadata::{Job, TaskId};
+
+use super::consumer::Output;
+use super::job::{Entry, Noted, Payment, WINDOW_MS};
+use crate::check::{Verdict, require};
+use crate::world::{Appends, Fences};
+use crate::{Breach, Promise};
+
+pub(super) struct Run<'a> {
+    pub job: &'a Job,
+    pub input: Vec<Vec<Payment>>,
+    pub output: Output,
+    pub fences: &'a Fences,
+    pub appends: &'a Appends,
+}
+
+pub(super) fn judge(run: &Run) -> Vec<Breach> {
+    let verdicts = [
+        (Promise::ExactlyOnce, each_payment_counts_once(run)),
+        (Promise::ExactlyOnce, each_window_closes_once_and_complete(run)),
+        (Promise::InputOrder, accounts_follow_their_partitions(run)),
+        (Promise::NoZombies, only_the_latest_instance_writes(run)),
+    ];
+    let breach = |(promise, verdict): (_, Verdict)| Some(Breach { promise, story: verdict.err()? });
+    verdicts.into_iter().filter_map(breach).collect()
+}
+
+fn each_payment_counts_once(run: &Run) -> Verdict {
+    let (mut posted, mut accounts) = (BTreeSet::new(), BTreeMap::<_, (u64, u64)>::new());
+    for (entry @ Entry { noted: Noted { payment, .. }, .. }, _) in run.output.entries.values() {
+        require!(posted.insert((payment.partition, payment.number)), "{payment:?} came twice");
+        let sent = &run.input[payment.partition as usize];
+        let recalled = Some(sent[payment.recalls as usize].amount);
+        let due = Noted { payment: sent[payment.number as usize], seen: payment.number, recalled };
+        require!(entry.noted == due, "the first stage made {:?} of {due:?}", entry.noted);
+
+        let account = accounts.entry(payment.account).or_default();
+        *account = (account.0 + 1, account.1 + payment.amount);
+        require!((entry.count, entry.total) == *account, "{entry:?} should be at {account:?}");
+    }
+    let lost = run.input.iter().flatten().find(|it| !posted.contains(&(it.partition, it.number)));
+    require!(lost.is_none(), "{lost:?} never came");
+    Ok(())
+}
+
+/// No payment is late, so a second row for a window means that a watermark overtook it.
+fn each_window_closes_once_and_complete(run: &Run) -> Verdict {
+    let mut due = BTreeMap::<_, u64>::new();
+    for payment in run.input.iter().flatten() {
+        *due.entry((payment.account, payment.time - payment.time % WINDOW_MS)).or_default() += 1;
+    }
+    for window in run.output.windows.values() {
+        let count = due.remove(&(Some(window.key), window.start));
+        require!(count == Some(window.value), "{window:?} should count {count:?}");
+    }
+    require!(due.is_empty(), "no row came for {:?}", due.first_key_value());
+    Ok(())
+}
+
+fn accounts_follow_their_partitions(run: &Run) -> Verdict {
+    let mut latest = BTreeMap::new();
+    for (Entry { noted: Noted { payment, .. }, .. }, _) in run.output.entries.values() {
+        let before = latest.insert((payment.account, payment.partition), payment.number);
+        require!(before <= Some(payment.number), "{payment:?} came after number {before:?}");
+    }
+    Ok(())
+}
+
+fn only_the_latest_instance_writes(run: &Run) -> Verdict {
+    for (&(tag, _), (entry, position)) in &run.output.entries {
+        let writer = owner(run.job, tag).writer();
+        let fence = run.fences.range(..(writer, *position)).next_back();
+        // A successor delivers the outputs of a staged commit, which bear the name of their maker.
+        let has_delivered = |worker| {
+            let json = serde_json::to_vec(entry).expect("an entry is JSON");
+            let mut runs = run.appends.get(&worker).into_iter().flatten();
+            runs.any(|records| records.windows(json.len()).any(|bytes| bytes == json))
+        };
+        let is_from = |worker| worker == entry.author || has_delivered(worker);
+        require!(
+            fence.is_some_and(|(&(fenced, _), &worker)| fenced == writer && is_from(worker)),
+            "{entry:?} is at {position}, where the last fence and its worker are {fence:?}"
+        );
+    }
+    Ok(())
+}
+
+/// The task that writes an output partition.
+fn owner(job: &Job, tag: Tag) -> TaskId {
+    let mut later = job.tasks().filter(|(_, task)| !task.name.starts_with("read"));
+    later.find(|(_, task)| task.partitions.contains(&tag.index())).expect("a task writes it").0
+}

@@ -1,0 +1,226 @@
+//! A job with a plain source, whose only record for a while was written by clocks that had leapt.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagline_batch::BatchBuilder;
+use tagline_log::{
+    Answer, CallId, Command, Event, Operation, PublishItem, Query, Session, ShardId, Tag,
+};
+use tagline_metadata::{AssignedTask, AssignedTasks, Catalog, Edit, Settings};
+use tagline_sim::{ClientId, Program, Shape, Stop, ms};
+use tagline_stream::{Definition, Job, JobSpec, Sink, Source, Time, Worker};
+
+use crate::harness::{NODES, Stage};
+
+const LATE: Definition = Definition::new("late", late_events);
+const MINUTE_MS: i64 = 60_000;
+/// The longer is too long for a shard to believe that the clocks have gone back by it.
+const LEAPS_MS: [i64; 2] = [25 * MINUTE_MS, 120 * MINUTE_MS];
+
+fn late_events(job: &mut Job) {
+    let (_, late) = job.read(Source::<Time>::json("events").timed_by(|time| *time)).split_late();
+    late.write(Sink::json("late"));
+}
+
+/// A worker, whose session the test makes calls on too.
+struct Process {
+    session: Session,
+    worker: Worker,
+    news: Option<AssignedTasks>,
+    answers: BTreeMap<CallId, Answer>,
+}
+
+impl Program for Process {
+    fn session(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
+    fn advance(&mut self, now: Duration, _: bool) -> bool {
+        if let Some(duties) = self.news.take() {
+            self.worker.assign(&mut self.session, &duties);
+        }
+        while let Some(event) = self.session.poll_event() {
+            self.worker.handle_event(now, &mut self.session, &event);
+            if let Event::Answered { call, result: Ok(answer) } = event {
+                self.answers.insert(call, answer);
+            }
+        }
+        self.worker.work(now, &mut self.session) || self.session.has_events()
+    }
+}
+
+struct Scene {
+    stage: Stage,
+    job: Arc<tagline_metadata::Job>,
+    process: ClientId<Process>,
+    claim: u64,
+    /// The true time at which the clocks leapt.
+    start: Time,
+}
+
+impl Scene {
+    /// The nodes have booted with their clocks ahead, and the task waits at an event by those clocks.
+    fn new(leap_ms: i64, is_input_remote: bool) -> Self {
+        let mut stage = Stage::new(Shape { nodes: 3, shards: 3, replicas: 3 }, None);
+        let mut catalog = Catalog::founded("simulated", stage.topology(), Settings::default());
+        let spec = JobSpec { partitions: Some(1), ..JobSpec::default() };
+        let mut plan = LATE.plan(&spec, &catalog).unwrap();
+        let is_other = |shard: &ShardId| *shard != plan.tasks[0].home;
+        let other = catalog.data_shards().into_iter().find(is_other).unwrap();
+        for stream in plan.streams.iter_mut().filter(|it| it.name == "events" && is_input_remote) {
+            stream.homes[0] = other;
+        }
+        let start =
+            Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: false };
+        catalog.judge(&start).unwrap().iter().for_each(|change| catalog.apply(change));
+        let job = catalog.jobs.values().next().unwrap().clone();
+        let process = Self::launch(&mut stage);
+        let mut scene = Self { stage, job, process, claim: 0, start: 0 };
+        scene.start = scene.logged_time();
+        NODES[..3].iter().for_each(|&node| scene.stage.stop(node, Stop::PowerCut));
+        scene.set_clocks(leap_ms);
+        NODES[..3].iter().for_each(|&node| scene.stage.start(node).unwrap());
+        let time = scene.logged_time();
+        assert!(time > scene.start + leap_ms);
+        scene.send(time);
+        scene.assign();
+        scene
+    }
+
+    fn launch(stage: &mut Stage) -> ClientId<Process> {
+        stage.launch(|topology, seed| Process {
+            session: Session::new(topology, seed),
+            worker: Worker::new(&[LATE]),
+            news: None,
+            answers: BTreeMap::new(),
+        })
+    }
+
+    /// It takes two claims, since a task doubts one that is older than its news of the boot.
+    fn assign(&mut self) {
+        for _ in 0..2 {
+            self.claim += 1;
+            let tasks =
+                self.job.tasks().map(|(task, _)| (task, AssignedTask::Run { claim: self.claim }));
+            let (tasks, jobs) = (tasks.collect(), [(self.job.id, self.job.clone())].into());
+            let duties = AssignedTasks {
+                tasks,
+                jobs,
+                asked_at: self.stage.now(),
+                ..AssignedTasks::default()
+            };
+            self.stage.client(self.process).news = Some(duties);
+            self.stage.run_for(ms(1000));
+        }
+    }
+
+    fn take_over(&mut self) {
+        self.stage.kill(self.process);
+        self.process = Self::launch(&mut self.stage);
+        self.assign();
+    }
+
+    fn set_clocks(&mut self, error_ms: i64) {
+        NODES[..3].iter().for_each(|&node| self.stage.set_clock(node, error_ms));
+    }
+
+    fn tag(&self, stream: &str) -> Tag {
+        self.job.tag(stream, 0).unwrap()
+    }
+
+    fn call(&mut self, stream: &str, operation: impl Into<Operation>) -> Answer {
+        let (process, shard) = (self.process, self.tag(stream).anchor());
+        let call = self.stage.client(process).session.call(shard, operation);
+        self.stage.wait_for("an answer", |it| it.client(process).answers.contains_key(&call));
+        self.stage.client(process).answers[&call].clone()
+    }
+
+    fn logged_time(&mut self) -> Time {
+        let Answer::Time(time) = self.call("events", Query::Time) else { panic!("no time") };
+        time as Time
+    }
+
+    fn send(&mut self, time: Time) {
+        let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
+        batch.push(time, None, Some(time.to_string().as_bytes()));
+        batch.finish(None, &mut data);
+        let item = PublishItem::new(self.tag("events"), 1, None, data.into());
+        let answer = self.call("events", Command::Publish(vec![item]));
+        assert!(matches!(&answer, Answer::Published(it) if it[0].is_ok()), "{answer:?}");
+    }
+
+    /// Whether an event of a minute after the start is late, if none comes during the task's wait.
+    fn makes_next_event_late(mut self) -> bool {
+        self.stage.run_for(ms(35_000));
+        // Otherwise producers are refused after the longer leap has been taken back.
+        self.stage.accept_clocks_from_now_on();
+        self.stage.run_for(ms(2000));
+        self.send(self.start + MINUTE_MS);
+        // This one is late in any case, which shows that the task goes on.
+        self.send(0);
+        self.stage.run_for(ms(2000));
+        let describe = Query::Describe(vec![self.tag("late")]);
+        let Answer::Tags(infos) = self.call("late", describe) else { panic!("no description") };
+        assert_ne!(infos[0].end_offset(), 0, "the task is stuck");
+        infos[0].end_offset() == 2
+    }
+}
+
+#[test]
+fn a_leap_that_is_taken_back_makes_no_event_late_even_if_no_record_shows_that_in_time() {
+    for (leap_ms, is_taken_over) in LEAPS_MS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut scene = Scene::new(leap_ms, false);
+        scene.set_clocks(0);
+        if is_taken_over {
+            scene.stage.run_for(ms(20_000));
+            scene.take_over();
+        }
+        assert!(!scene.makes_next_event_late(), "after a leap of {leap_ms} ms");
+    }
+}
+
+#[test]
+fn a_leap_that_lasts_or_is_accepted_counts_in_full_even_if_no_record_follows() {
+    for (is_accepted, is_remote) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut scene = Scene::new(LEAPS_MS[1], is_remote);
+        if is_accepted {
+            let now = scene.logged_time();
+            scene.call("events", Command::AcceptClocks(now as u64));
+        }
+        assert!(scene.makes_next_event_late(), "{is_accepted} {is_remote}");
+    }
+}
+
+#[test]
+fn a_task_on_another_shard_than_its_quiet_input_hears_that_a_leap_was_taken_back() {
+    for (leap_ms, is_taken_over) in LEAPS_MS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut scene = Scene::new(leap_ms, true);
+        scene.set_clocks(0);
+        if is_taken_over {
+            scene.stage.run_for(ms(20_000));
+            scene.take_over();
+        }
+        assert!(!scene.makes_next_event_late(), "after a leap of {leap_ms} ms");
+    }
+}
+
+/// The nodes go down just before the question is put, and their clocks are right or not at their return.
+#[test]
+fn a_question_about_the_clocks_outlasts_the_loss_of_every_leader() {
+    for (is_remote, error_ms) in
+        [false, true].into_iter().flat_map(|it| [(it, 0), (it, LEAPS_MS[0])])
+    {
+        for (running_ms, stopped) in [(26_000, 3), (27_000, 2), (28_000, 3)] {
+            let mut scene = Scene::new(LEAPS_MS[0], is_remote);
+            scene.stage.run_for(ms(running_ms));
+            NODES[..stopped].iter().for_each(|&node| scene.stage.stop(node, Stop::PowerCut));
+            scene.set_clocks(error_ms);
+            scene.stage.run_for(ms(10_000));
+            NODES[..stopped].iter().for_each(|&node| scene.stage.start(node).unwrap());
+            let is_late = scene.makes_next_event_late();
+            assert_eq!(is_late, error_ms > 0, "{is_remote} {running_ms}");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Which of an arena's entries are gone, whether or not their bytes are.
+//!
+//! An entry is gone once its expiry and its birth are both below the [`Cutoff`]. That depends on the
+//! watermarks and ages that the arena was given, and not on how entries happened to fall into blocks.
+
+use std::collections::VecDeque;
+
+use crate::age::Grace;
+use crate::encoding::{DecodeError, Time, put, take};
+
+/// The watermark is sampled this many times in a grace, so entries are held longer by one such part.
+const SAMPLES_PER_GRACE: Time = 8;
+/// The birth of an entry that need not age. It is before any reading of the clock.
+const ALREADY_OLD: Time = -1;
+
+/// Neither part goes back, unless state is moved. Both are above `Time::MIN`, so a removal is never held.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Cutoff {
+    pub expiry: Time,
+    pub born: Time,
+}
+
+impl Cutoff {
+    pub(super) const FIRST: Self = Self { expiry: Time::MIN + 1, born: Time::MIN + 1 };
+
+    #[inline]
+    pub(super) fn holds(self, expiry: Time, born: Time) -> bool {
+        expiry >= self.expiry || born >= self.born
+    }
+}
+
+/// What moves the expiry of a `Cutoff`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ExpireBy {
+    /// The watermark as it was one grace ago.
+    Watermark,
+    /// A [`Floor`](crate::floor::Floor).
+    Floor,
+}
+
+/// An arena's cutoff, and the clocks that it follows.
+pub(super) struct Clocks {
+    pub cutoff: Cutoff,
+    pub watermark: Time,
+    pub age: Time,
+    grace: Grace,
+    /// How much longer than the grace an entry is held after it was written.
+    lifetime: Time,
+    expire_by: ExpireBy,
+    /// Some ages within the last grace, each with the watermark then.
+    samples: VecDeque<(Time, Time)>,
+    /// Whether the next delta has the samples.
+    pub logs_samples: bool,
+}
+
+impl Clocks {
+    pub fn new(grace: Grace, lifetime: Time, expire_by: ExpireBy) -> Self {
+        Self {
+            cutoff: Cutoff::FIRST,
+            watermark: Cutoff::FIRST.expiry,
+            age: 0,
+            grace,
+            lifetime,
+            expire_by,
+            samples: VecDeque::new(),
+            logs_samples: false,
+        }
+    }
+
+    /// How long an entry is held after it was written, at the least.
+    #[inline]
+    pub fn least_age(&self) -> Time {
+        match (self.grace.get(), self.expire_by) {
+            (0, ExpireBy::Watermark) => 0,
+            (grace, _) => grace.saturating_add(self.lifetime),
+        }
+    }
+
+    /// The birth of an entry whose event was logged at this age.
+    #[inline]
+    pub fn birth(&self, logged: Time) -> Time {
+        if self.least_age() == 0 { ALREADY_OLD } else { logged }
+    }
+
+    #[inline]
+    pub fn advance(&mut self, watermark: Time, age: Time) {
+        if self.expire_by == ExpireBy::Watermark {
+            self.follow(watermark, age);
+        }
+        (self.watermark, self.age) = (self.watermark.max(watermark), age);
+        self.cutoff.born = self.cutoff.born.max(age.saturating_sub(self.least_age()));
+    }
+
+    fn follow(&mut self, watermark: Time, age: Time) {
+        let grace = self.grace.get();
+        if grace == 0 {
+            self.cutoff.expiry = self.cutoff.expiry.max(watermark);
+            return;
+        }
+        // The first of these is dated when it fell due, so it does not matter in what steps age came.
+        let period = grace / SAMPLES_PER_GRACE + 1;
+        if let Some(&(last, _)) = self.samples.back()
+            && age - last >= period
+        {
+            self.sample(last + period, self.watermark);
+        }
+        if self.samples.back().is_none_or(|&(last, _)| age - last >= period) {
+            self.sample(age, watermark);
+        }
+        while let Some((_, then)) = self.samples.pop_front_if(|(at, _)| age - *at > grace) {
+            (self.cutoff.expiry, self.logs_samples) = (self.cutoff.expiry.max(then), true);
+        }
+    }
+
+    fn sample(&mut self, age: Time, watermark: Time) {
+        if watermark > self.samples.back().map_or(self.cutoff.expiry, |last| last.1) {
+            self.samples.push_back((age, watermark));
+            self.logs_samples = true;
+        }
+    }
+
+    /// Writes all but the watermark.
+    pub fn put(&mut self, out: &mut Vec<u8>) {
+        let Cutoff { expiry, born } = self.cutoff;
+        let behind = (expiry > Cutoff::FIRST.expiry).then(|| self.watermark.wrapping_sub(expiry));
+        put(out, &(behind, born, std::mem::take(&mut self.logs_samples).then_some(&self.samples)));
+    }
+
+    pub fn apply(&mut self, logged: LoggedClocks) {
+        (self.watermark, self.cutoff) = (logged.watermark, logged.cutoff);
+        if let Some(samples) = logged.samples {
+            self.samples = samples;
+        }
+    }
+}
+
+/// What a delta says of an arena's [`Clocks`].
+pub(super) struct LoggedClocks {
+    watermark: Time,
+    cutoff: Cutoff,
+    samples: Option<VecDeque<(Time, Time)>>,
+}
+
+impl LoggedClocks {
+    /// Takes what [`Clocks::put`] wrote.
+    pub fn take(watermark: Time, input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let (behind, born, samples): (Option<Time>, Time, _) = take(input)?;
+        let expiry = behind.map_or(Cutoff::FIRST.expiry, |it| watermark.wrapping_sub(it));
+        let logged = Self { watermark, cutoff: Cutoff { expiry, born }, samples };
+        (expiry.min(born) > Time::MIN).then_some(logged).ok_or(DecodeError)
+    }
+
+    /// In format 18 the watermark alone let entries go.
+    pub fn of_format_18(watermark: Time) -> Self {
+        Self { watermark, cutoff: Cutoff { expiry: watermark, ..Cutoff::FIRST }, samples: None }
+    }
+}

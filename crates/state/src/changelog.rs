@@ -1,0 +1,230 @@
+//! All the stores of one task, and how much of its changelog they depend on.
+//!
+//! A replay is bounded by a small multiple of live state, whatever the history: once too much has
+//! been logged after an entry, the entry rides again in a marker. A marker renews at most about
+//! twice what it carries anyway, so there is no moment at which a snapshot is taken.
+//!
+//! ```text
+//! commit = (store + 1, delta)*, 0, reach, recent
+//! ```
+//!
+//! The stores that upgrades have added are numbered from [`FIRST_ADDED_STORE`], so that both the engine and
+//! the job can gain stores without renumbering any.
+//!
+//! `reach` is how far back the state depends, in bytes. `recent` is the stamp of a later marker from
+//! which a replay gives all but what can be [fetched on demand](super::block_store), or else zero.
+
+use std::cell::RefMut;
+
+use tagline_log::{Position, Stamp};
+
+use super::block_store::{BlockStore, Span};
+use super::{Memory, SharedStore, Sizes};
+use crate::encoding::{DecodeError, put, put_bytes, take};
+
+const FIRST_ADDED_STORE: usize = 1 << 24;
+/// What any marker may spend on renewals, however little else it carries.
+const BASE_RENEWAL_BYTES: usize = 4 << 10;
+/// Small stores are renewed early, so that they do not hold the changelog for a large one that
+/// expires by itself. Together they add at most one part in this many.
+const SMALL_STORE_SHARE: u64 = 8;
+/// Beside a large store that is fetched on demand, the others decide how much a takeover replays. Each
+/// is then renewed after this many times its size.
+const RECENT_MULTIPLE: u64 = 24;
+
+/// A part of the changelog that one of the task's stores waits for.
+#[derive(Clone, Copy, Debug)]
+pub struct Fetch {
+    store: usize,
+    pub span: Span,
+}
+
+pub struct Changelog {
+    stores: Vec<SharedStore>,
+    /// How many of those come before any that upgrades have added.
+    first_stores: usize,
+    /// The numbers of those that are arenas.
+    arenas: Vec<usize>,
+    sizes: Sizes,
+    /// The state of the last commit can be rebuilt from any marker at or before this place.
+    needed_from: u64,
+    scratch: Vec<u8>,
+    /// Whether the task has further stores, whose deltas a replay passes over.
+    is_partial: bool,
+}
+
+/// Shows `visit` each delta of a commit with its store's number. Gives the reach, and the recent stamp.
+fn parse<'a>(
+    commit: &mut &'a [u8],
+    mut visit: impl FnMut(usize, &'a [u8]) -> Result<(), DecodeError>,
+) -> Result<(u64, Stamp), DecodeError> {
+    while let Some(store) = take::<usize>(commit)?.checked_sub(1) {
+        visit(store, take(commit)?)?;
+    }
+    take(commit)
+}
+
+impl Changelog {
+    pub fn new(first: Vec<SharedStore>, added: Vec<SharedStore>) -> Self {
+        let (first_stores, stores) = (first.len(), [first, added].concat());
+        let is_arena = |&number: &usize| stores[number].borrow_mut().as_arena().is_some();
+        let (arenas, sizes) = ((0..stores.len()).filter(is_arena).collect(), Sizes::USUAL);
+        Self {
+            stores,
+            first_stores,
+            arenas,
+            sizes,
+            needed_from: 0,
+            scratch: Vec::new(),
+            is_partial: false,
+        }
+    }
+
+    /// For replaying only a task's first store.
+    pub fn of_first(store: SharedStore) -> Self {
+        Self { is_partial: true, ..Self::new(vec![store], Vec::new()) }
+    }
+
+    /// Has stores that are still empty use a worker's budget and cache.
+    pub fn attach(&mut self, memory: &Memory) {
+        self.sizes = memory.sizes();
+        self.arenas().for_each(|mut arena| arena.attach(memory));
+    }
+
+    /// What commits call the store with this index.
+    fn logged_number(&self, index: usize) -> usize {
+        index.checked_sub(self.first_stores).map_or(index, |added| FIRST_ADDED_STORE + added)
+    }
+
+    fn logged_as(&self, number: usize) -> Option<&SharedStore> {
+        let (first, added) = self.stores.split_at(self.first_stores);
+        number.checked_sub(FIRST_ADDED_STORE).map_or(first.get(number), |at| added.get(at))
+    }
+
+    fn arena(&self, number: usize) -> RefMut<'_, BlockStore> {
+        RefMut::map(self.stores[number].borrow_mut(), |it| it.as_arena().expect("it is listed"))
+    }
+
+    pub fn arenas(&self) -> impl Iterator<Item = RefMut<'_, BlockStore>> {
+        self.arenas.iter().map(|&number| self.arena(number))
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        self.sizes
+    }
+
+    pub fn needed_from(&self) -> u64 {
+        self.needed_from
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.stores.iter().map(|store| store.borrow().pending_bytes()).sum()
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.stores.iter().map(|store| store.borrow().live_bytes()).sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.stores.iter().map(|store| store.borrow().memory_bytes()).sum()
+    }
+
+    /// Writes every change since the last commit, for a marker that will be at `place`. `start_before`
+    /// gives the place and stamp of a saved marker at or before some place.
+    pub fn write_commit(
+        &mut self,
+        place: u64,
+        out: &mut Vec<u8>,
+        start_before: impl FnOnce(u64) -> Option<(u64, Stamp)>,
+    ) {
+        self.renew(place);
+        self.arenas().for_each(|mut arena| arena.prepare_commit(place));
+        let (mut oldest, mut recent) = (place, place);
+        for (index, store) in self.stores.iter().enumerate() {
+            let mut store = store.borrow_mut();
+            if store.pending_bytes() > 0 {
+                self.scratch.clear();
+                store.write_delta(place, &mut self.scratch);
+                put(out, &(self.logged_number(index) + 1));
+                put_bytes(out, &self.scratch);
+            }
+            let its_oldest = store.oldest();
+            let on_demand = store.as_arena().filter(|arena| arena.is_on_demand);
+            let its_recent = on_demand.map_or(its_oldest, |arena| arena.recent_from());
+            oldest = oldest.min(its_oldest.unwrap_or(place));
+            recent = recent.min(its_recent.unwrap_or(place));
+        }
+        self.scratch.clear();
+        self.scratch.shrink_to(64 << 10);
+        // A restored store may think that it needs more than the instance before it said.
+        self.needed_from = self.needed_from.max(oldest);
+        // An earlier instance may yet trim to anywhere before what is needed.
+        let start = (recent > self.needed_from).then(|| start_before(recent)).flatten();
+        let start = start.filter(|&(place, _)| place > self.needed_from).unwrap_or_default();
+        put(out, &(0_usize, place - self.needed_from, start.1));
+    }
+
+    fn renew(&mut self, place: u64) {
+        let (live_bytes, stores) = (self.live_bytes(), self.stores.len() as u64);
+        let on_demand = self.arenas().filter(|arena| arena.is_on_demand);
+        let on_demand_bytes: u64 = on_demand.map(|arena| super::Store::live_bytes(&*arena)).sum();
+        let mut budget = 2 * self.pending_bytes() + BASE_RENEWAL_BYTES;
+        for store in &self.stores {
+            let mut store = store.borrow_mut();
+            let as_small = SMALL_STORE_SHARE * stores * store.live_bytes();
+            let mut limit = (store.patience() * live_bytes).min(as_small);
+            if store.as_arena().is_none_or(|arena| !arena.is_on_demand) {
+                let replayed_bytes = live_bytes.saturating_sub(on_demand_bytes);
+                let as_recent = RECENT_MULTIPLE * store.live_bytes();
+                limit = limit.min(as_recent.max(store.patience() * replayed_bytes));
+            }
+            limit += self.sizes.slack_bytes();
+            while budget > 0 && store.oldest().is_some_and(|oldest| place - oldest > limit) {
+                budget = budget.saturating_sub(store.renew_oldest());
+            }
+        }
+    }
+
+    /// Applies what [`Changelog::write_commit`] wrote for `place`.
+    pub fn apply(&mut self, place: u64, input: &mut &[u8]) -> Result<(), DecodeError> {
+        let (reach, _) = parse(input, |store, delta| match self.logged_as(store) {
+            Some(store) => store.borrow_mut().apply(place, delta),
+            None => self.is_partial.then_some(()).ok_or(DecodeError),
+        })?;
+        self.needed_from = place.checked_sub(reach).ok_or(DecodeError)?;
+        Ok(())
+    }
+
+    /// Notes that the commit at `place` is saved, in the markers from one position through a stamp.
+    pub fn note_saved(&self, place: u64, from: Position, through: Stamp) {
+        let span = Span { from: from.stamp, through };
+        self.arenas().for_each(|mut arena| arena.note_saved(place, from, span));
+    }
+
+    /// The marker from which a successor to this commit may replay, if that is not the oldest.
+    pub fn recent_start(mut commit: &[u8]) -> Result<Option<Stamp>, DecodeError> {
+        Ok(Some(parse(&mut commit, |_, _| Ok(()))?.1).filter(|&stamp| stamp > Stamp::ZERO))
+    }
+
+    /// The next thing that a store wants read.
+    pub fn poll_fetch(&self) -> Option<Fetch> {
+        let of = |&store: &usize| Some(Fetch { store, span: self.arena(store).poll_fetch()? });
+        self.arenas.iter().find_map(of)
+    }
+
+    /// Hands a store the commits that it asked for. Says whether they had all that it needs.
+    pub fn supply(&self, fetch: Fetch, commits: &[impl AsRef<[u8]>]) -> Result<bool, DecodeError> {
+        let mut deltas = Vec::new();
+        for commit in commits {
+            parse(&mut commit.as_ref(), |store, delta| {
+                deltas.extend((store == self.logged_number(fetch.store)).then_some(delta));
+                Ok(())
+            })?;
+        }
+        self.arena(fetch.store).supply(fetch.span, &deltas)
+    }
+
+    pub fn resume(&mut self) {
+        self.stores.iter().for_each(|store| store.borrow_mut().resume());
+    }
+}

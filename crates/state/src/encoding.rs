@@ -1,0 +1,99 @@
+//! The compact form in which events and state travel through shuffles and changelogs.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tagline_log::BufferFlavor;
+
+/// Anything that can be shuffled or kept as state. Deriving serde's two traits is enough.
+///
+/// It is stored as [postcard](https://docs.rs/postcard), which does not describe itself. So a job is
+/// refused if such a type has `#[serde(flatten)]`, `skip_serializing_if`, an enum that is untagged or
+/// has a `tag`, or a `serde_json::Value`. Each value is also read back before it is committed, and its
+/// task stops if it comes back different.
+pub trait Data: Serialize + DeserializeOwned + 'static {}
+
+impl<T: Serialize + DeserializeOwned + 'static> Data for T {}
+
+/// What events are grouped by. A key's text decides its partition, as Kafka's Java client would.
+pub trait Key: Data + Clone + Display {}
+
+impl<T: Data + Clone + Display> Key for T {}
+
+/// Bytes from the log that are not what this job would have written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "stored data does not fit the job's types; did they change since the job was started? If not, \
+     it is damaged"
+)]
+pub struct DecodeError;
+
+/// Adds `value` to the end of `out`. A type that cannot be encoded is a bug in the job.
+#[inline]
+pub fn put<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
+    if let Err(error) = postcard::serialize_with_flavor(value, BufferFlavor(out)) {
+        panic!("a {} cannot be stored: {error}", std::any::type_name::<T>());
+    }
+}
+
+/// Adds bytes that [`take`] gives back as a `&[u8]`.
+#[inline]
+pub(crate) fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put(out, &bytes.len());
+    out.extend_from_slice(bytes);
+}
+
+/// Takes one value from the front of `input`.
+#[inline]
+pub fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, rest) = postcard::take_from_bytes(input).map_err(|_| DecodeError)?;
+    *input = rest;
+    Ok(value)
+}
+
+/// As [`take`], and quicker for the few bytes of a key.
+#[inline]
+pub(crate) fn take_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
+    match **input {
+        [length @ ..0x80, ref rest @ ..] => {
+            let (bytes, rest) = rest.split_at_checked(length.into()).ok_or(DecodeError)?;
+            *input = rest;
+            Ok(bytes)
+        }
+        _ => take(input),
+    }
+}
+
+/// Reads a value that this job's own code wrote. Failing fails the task.
+#[inline]
+pub fn recall<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> T {
+    take(&mut bytes).unwrap_or_else(|misfit| panic!("{misfit}"))
+}
+
+/// Replaces the contents of `out` with the key's text.
+pub fn spell(out: &mut Vec<u8>, key: &impl Display) {
+    out.clear();
+    write!(out, "{key}").expect("a key can be displayed");
+}
+
+/// The number that Kafka's Java client divides by a topic's partitions.
+pub fn partition_hash(key: &[u8]) -> u32 {
+    murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff
+}
+
+/// Event time: milliseconds since the Unix epoch. A watermark of `t` says that events before `t`
+/// are no longer waited for; it is `Time::MIN` until there is one.
+pub type Time = i64;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_hash_as_in_the_java_client() {
+        assert_eq!(partition_hash(b"21"), -973_932_308_i32 as u32 & 0x7fff_ffff);
+        assert_eq!(partition_hash(b"abc"), 479_470_107);
+    }
+}

@@ -1,0 +1,159 @@
+//! A map for very many entries that are written once or twice and then expire. How it is kept and
+//! logged is in [`BlockStore`].
+
+use std::cell::{Cell, RefCell};
+use std::marker::PhantomData;
+use std::rc::Rc;
+
+use super::block_store::{BlockStore, Entry};
+use super::keys::keys_of;
+use super::{Floor, Moment, View};
+use crate::borrowed_key::Lookup;
+use crate::encoding::{Data, Time, put, recall};
+use crate::keys::Keys;
+use crate::round_trip::assert_readable;
+use crate::schema::codec::Codec;
+
+/// A map whose entries each have an expiry in event time. Made by
+/// `State::expiring` or `State::expiring_once`.
+///
+/// Any one producer can move the watermark, so an entry that it has passed is still held for the job's
+/// grace. Meanwhile it is seen by events whose own time is within its expiry.
+///
+/// It takes about eight bytes of memory for each entry. The encoded entries themselves go to a local
+/// cache when the worker's memory is short. Those that are held only for the grace go there anyway, and
+/// take about three bytes of memory. Values are decoded on every read, so keep them small. For
+/// ids, see [`Packed`](crate::packed::Packed).
+pub struct Expiring<K, V> {
+    arena: Rc<RefCell<BlockStore>>,
+    floor: Option<Rc<RefCell<Floor>>>,
+    moment: Rc<Cell<Moment>>,
+    codec: Codec,
+    key: Vec<u8>,
+    value: Vec<u8>,
+    reads_back: bool,
+    entries: PhantomData<(K, V)>,
+}
+
+impl<K: Data, V: Data> Expiring<K, V> {
+    pub fn new(
+        arena: Rc<RefCell<BlockStore>>,
+        floor: Option<Rc<RefCell<Floor>>>,
+        moment: Rc<Cell<Moment>>,
+    ) -> Self {
+        let (key, value) = Default::default();
+        let codec = arena.borrow().codec.clone();
+        Self { arena, floor, moment, codec, key, value, reads_back: true, entries: PhantomData }
+    }
+
+    /// Has only debug builds read each entry back as it is inserted. This is for a map that takes most
+    /// of a job's time, and you vouch that every key and value of its types survives being stored.
+    pub fn without_read_back(self) -> Self {
+        Self { reads_back: cfg!(debug_assertions), ..self }
+    }
+
+    /// Lets a task take over without reading this map's entries first. Its
+    /// `Process::prefetch` must then announce the keys that it will use.
+    pub fn on_demand(self) -> Self {
+        self.arena.borrow_mut().is_on_demand = true;
+        self
+    }
+
+    pub fn view(arena: Rc<RefCell<BlockStore>>) -> View {
+        let codec = arena.borrow().codec.clone();
+        Box::new(move |viewer| {
+            arena.borrow_mut().for_each(|Entry { key, form, value, expiry, .. }| {
+                viewer.show(&recall::<K>(key), Some(expiry), &codec.recall::<V>(form, value));
+            });
+        })
+    }
+
+    fn encode_key(&mut self, key: &(impl Lookup<K> + ?Sized)) {
+        self.key.clear();
+        put(&mut self.key, &key.as_stored());
+    }
+
+    /// Announces that the key is about to be read, set or removed. Call it only from
+    /// `Process::prefetch`.
+    pub fn prefetch<Q>(&mut self, key: &Q)
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.encode_key(key);
+        self.arena.borrow_mut().prefetch(&self.key);
+    }
+
+    /// The key's value and expiry, unless the watermark and the time of what is being handled are
+    /// both above that, or the entry is no longer held.
+    pub fn get<Q>(&mut self, key: &Q) -> Option<(V, Time)>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        let watermark = self.arena.borrow().watermark();
+        self.read(key, watermark.min(self.moment.get().time))
+    }
+
+    /// The key's value and expiry for as long as they are held, whatever the time.
+    pub fn get_held<Q>(&mut self, key: &Q) -> Option<(V, Time)>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.read(key, Time::MIN)
+    }
+
+    fn read(&mut self, key: &(impl Lookup<K> + ?Sized), least_expiry: Time) -> Option<(V, Time)> {
+        self.encode_key(key);
+        let mut arena = self.arena.borrow_mut();
+        let entry = arena.get(&self.key).filter(|entry| entry.expiry >= least_expiry)?;
+        Some((self.codec.recall(entry.form, entry.value), entry.expiry))
+    }
+
+    /// No entry that has been let go had an expiry above this. So a key that is not held, and whose
+    /// expiry is at or below the floor, may have been here before.
+    pub fn floor(&self) -> Time {
+        self.arena.borrow().cutoff().expiry - 1
+    }
+
+    /// Gives the floor, and starts a new one at `Time::MIN`. This is for a `Movable`
+    /// process, since the old floor says nothing of the keys that other partitions have had.
+    pub fn take_floor(&mut self) -> Time {
+        let floor = self.floor();
+        self.arena.borrow_mut().reset_floor();
+        floor
+    }
+
+    /// The keys that are held, for `Movable::keys`.
+    pub fn keys(&self) -> Keys<K> {
+        Box::new(keys_of(self.arena.clone()))
+    }
+
+    /// Sets the key's value until `expiry`. Its age starts again.
+    pub fn insert(&mut self, key: &K, value: &V, expiry: Time) {
+        self.insert_capped(key, value, expiry, expiry);
+    }
+
+    /// The same for an entry that must not lift the [floor](Expiring::floor) above `cap`, since its
+    /// expiry comes from a clock that may be fast. It is then held until other entries have lifted the
+    /// floor to its expiry. Only a map from `State::expiring_once` heeds
+    /// the cap.
+    pub fn insert_capped(&mut self, key: &K, value: &V, expiry: Time, cap: Time) {
+        self.encode_key(key);
+        self.value.clear();
+        put(&mut self.value, value);
+        if self.reads_back {
+            assert_readable(key, &self.key);
+            assert_readable(value, &self.value);
+        }
+        let born = self.arena.borrow().birth(self.moment.get().logged);
+        self.codec.finish(&mut self.value, 0);
+        let (key, form, value) = (&self.key, self.codec.form(), &self.value);
+        self.arena.borrow_mut().write(Entry { key, form, value, expiry, born });
+        self.floor.iter().for_each(|floor| floor.borrow_mut().offer(born, expiry, cap));
+    }
+
+    /// Removes the key before its time.
+    pub fn remove(&mut self, key: &K) {
+        self.encode_key(key);
+        self.arena.borrow_mut().write(Entry::removal(&self.key));
+    }
+}

@@ -1,0 +1,85 @@
+//! A list for each key, which only grows until it expires. An interval join keeps its events in these.
+//!
+//! The stores are those of [`Queues`], but entries go straight to their overflows, with an expiry. So they
+//! need no timers, and leave memory while they are held only for the grace. Lists of format 18 are
+//! ordinary queues in the same stores.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use super::{ExpireBy, Grace, Moment};
+use crate::encoding::{Data, Time};
+use crate::expiring::Expiring;
+use crate::progress::ProgressCounter;
+use crate::queues::Queues;
+
+pub struct ExpiringLists<K, V> {
+    /// For reading, since it also sees the entries that have no expiry.
+    queues: Queues<K, V>,
+    spans: Expiring<K, Range<u64>>,
+    items: Expiring<(K, u64), V>,
+}
+
+impl<K: Data + Clone, V: Data> ExpiringLists<K, V> {
+    pub fn new(
+        queues: Queues<K, V>,
+        grace: &Grace,
+        lifetime: Time,
+        moment: &Rc<Cell<Moment>>,
+    ) -> Self {
+        let (spans, items) = (queues.spans.overflow(), queues.items.overflow());
+        for arena in [&spans, &items] {
+            arena.borrow_mut().hold_for(grace.clone(), lifetime, ExpireBy::Watermark);
+        }
+        Self {
+            queues,
+            spans: Expiring::new(spans, None, moment.clone()).without_read_back().on_demand(),
+            items: Expiring::new(items, None, moment.clone()).on_demand(),
+        }
+    }
+
+    /// Adds an item. All items of a key must have the same expiry.
+    pub fn push(&mut self, key: &K, item: &V, expiry: Time) {
+        let Range { start, end } = self.queues.numbers(key);
+        self.items.insert(&(key.clone(), end), item, expiry);
+        self.queues.spans.remove_decoded(key);
+        self.spans.insert(key, &(start..end + 1), expiry);
+    }
+
+    /// Visits the key's items in order. The oldest may have been let go before the rest.
+    pub fn for_each(&mut self, key: &K, mut visit: impl FnMut(&V)) {
+        for number in self.queues.numbers(key) {
+            self.queues.get(key, number).iter().for_each(|item| visit(item));
+        }
+    }
+
+    /// Gives an expiry to a list of format 18.
+    pub fn set_expiry(&mut self, key: &K, expiry: Time) {
+        let Some(span) = self.queues.spans.remove(key) else { return };
+        for item_key in span.clone().map(|number| (key.clone(), number)) {
+            ProgressCounter::beat();
+            if let Some(item) = self.queues.items.remove(&item_key) {
+                self.items.insert(&item_key, &item, expiry);
+            }
+        }
+        self.spans.insert(key, &span, expiry);
+    }
+
+    /// Announces a [push](ExpiringLists::push).
+    pub fn prefetch_push(&mut self, key: &K) {
+        if self.queues.spans.is_ready_for(key) {
+            self.items.prefetch(&(key.clone(), self.queues.numbers(key).end));
+        }
+    }
+
+    /// Announces a [visit](ExpiringLists::for_each).
+    pub fn prefetch_all(&mut self, key: &K) {
+        if self.queues.spans.is_ready_for(key) {
+            for number in self.queues.numbers(key) {
+                ProgressCounter::beat();
+                self.items.prefetch(&(key.clone(), number));
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! State: kept in memory or in a local cache, and made durable by the deltas that ride in markers.
+//!
+//! There is no separate snapshot. Every live entry has been written whole at some *place* in the
+//! task's changelog (a count of bytes from its start), so the changelog from the oldest such place
+//! is the snapshot. The [`Changelog`] keeps that stretch short by having the oldest entries
+//! written again, a few with each marker.
+
+#![allow(
+    clippy::len_without_is_empty,
+    clippy::new_without_default,
+    reason = "much is public only for the crates above"
+)]
+#![allow(missing_docs, reason = "much is public only for the crates above")]
+
+mod age;
+mod block_store;
+mod borrowed_key;
+mod cache;
+mod changelog;
+mod digest;
+mod dropped;
+pub mod encoding;
+mod expiring;
+mod expiring_lists;
+mod floor;
+mod id;
+mod index;
+mod json_view;
+mod key_batch;
+mod keys;
+mod memory;
+mod packed;
+pub mod progress;
+mod queues;
+pub mod round_trip;
+pub mod schema;
+mod slots;
+mod spill;
+mod table;
+mod time_queue;
+
+pub use encoding::{Data, Key, Time};
+pub use id::Id;
+pub use packed::Packed;
+pub use progress::ProgressCounter;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use encoding::DecodeError;
+use schema::codec::Codec;
+
+pub use age::{Age, Grace, Moment};
+pub use block_store::{BlockStore, ExpireBy};
+pub use borrowed_key::Lookup;
+pub use cache::CacheFile;
+pub use cache::UnnamedFile;
+pub use changelog::{Changelog, Fetch};
+pub use dropped::dropped_store;
+pub use expiring::Expiring;
+pub use expiring_lists::ExpiringLists;
+pub use floor::{Floor, Offer, OfferKey};
+pub use json_view::{Shown, View, Viewer};
+pub use key_batch::KeyBatch;
+pub use keys::Keys;
+pub use memory::Unavailable;
+pub use memory::{Budget, Memory, Sizes};
+pub use queues::Queues;
+pub use spill::Evictor;
+pub use table::Table;
+pub use time_queue::TimeQueue;
+
+/// A store, as both its operator and the task's changelog hold it.
+pub type SharedStore = Rc<RefCell<dyn Store>>;
+
+/// State that can be rebuilt from its deltas, starting at any place up to [`Store::oldest`].
+pub trait Store {
+    /// Roughly how long the next delta is. Zero only if nothing has changed.
+    fn pending_bytes(&self) -> usize;
+
+    /// Writes what has changed since the last delta. The marker will be at `place`.
+    fn write_delta(&mut self, place: u64, out: &mut Vec<u8>);
+
+    /// Applies a delta that was logged at `place`.
+    fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), DecodeError>;
+
+    /// Called after the last delta is applied, before the first change is made.
+    fn resume(&mut self) {}
+
+    /// What it would take to log every live entry.
+    fn live_bytes(&self) -> u64;
+
+    /// About how much memory it takes.
+    fn memory_bytes(&self) -> usize;
+
+    /// The earliest place that a live entry depends on.
+    fn oldest(&mut self) -> Option<u64>;
+
+    /// Has the oldest entries go in the next delta, and says how many bytes that adds.
+    fn renew_oldest(&mut self) -> usize;
+
+    /// How many times the task's live state may be logged after an entry before it is renewed.
+    fn patience(&self) -> u64;
+
+    /// What its values are encoded with, if they can be of a job's own type.
+    fn codec(&self) -> Option<&Codec> {
+        None
+    }
+
+    /// Itself, if it is of the kind whose entries need not be in memory.
+    fn as_arena(&mut self) -> Option<&mut BlockStore> {
+        None
+    }
+}

@@ -1,0 +1,66 @@
+//! The parts of stored types that are read only after certain values.
+//!
+//! A derived `Deserialize` reads the same parts whatever their values are. A hand-written one may read
+//! a kind first, and choose what follows by that. So each of its parts that others follow is a possible
+//! *switch*, and the type is [probed](super::probe) again with each of many values there.
+
+use std::any::type_name;
+use std::collections::BTreeMap;
+
+use super::probe::explore;
+use super::sample_values::Notes;
+use crate::encoding::Data;
+
+/// An integer is tried with every value below this.
+pub(crate) const INTEGERS: usize = 256;
+/// A kind comes early, and a long array would otherwise take seconds to probe.
+const SWITCHES_PER_VISITOR: usize = 4;
+
+/// Whether this visitor is neither derived nor one of serde's own.
+pub(crate) fn is_hand_written<V>() -> bool {
+    let name = type_name::<V>();
+    !(name.contains("::__Visitor")
+        || name.starts_with("serde::")
+        || name.starts_with("serde_core::"))
+}
+
+impl Notes {
+    pub(crate) fn add_switches(&mut self, paths: impl Iterator<Item = String>) {
+        for path in paths.take(SWITCHES_PER_VISITOR) {
+            if self.switches.iter().all(|it| it.0 != path) {
+                self.switches.push((path, 0));
+            }
+        }
+    }
+
+    /// Notes that there are `count` values to try at this path, and gives the one that is being tried.
+    pub(crate) fn switch(&mut self, path: &str, count: usize) -> Option<usize> {
+        let (_, most) = self.switches.iter_mut().find(|it| it.0 == path)?;
+        *most = count.max(*most);
+        self.forced.as_ref().filter(|it| it.0 == path).map(|it| it.1 % count)
+    }
+}
+
+/// Adds to the anatomy whatever is different for some values of a switch.
+pub(crate) fn add_conditional_parts<T: Data>(usual: &mut Notes) {
+    let mut found = BTreeMap::<_, Vec<usize>>::new();
+    for (switch, count) in &usual.switches {
+        for value in 0..*count {
+            let (forced, guesses) = (Some((switch.clone(), value)), usual.guesses.clone());
+            let notes = explore::<T>(Notes { forced, guesses, ..Notes::default() }, drop);
+            for (path, fact) in notes.findings.anatomy {
+                let is_hidden = usual.findings.hidden.keys().any(|it| path.starts_with(it));
+                if !is_hidden && usual.findings.anatomy.get(&path) != Some(&fact) {
+                    found.entry((path, switch, fact)).or_default().push(value);
+                }
+            }
+        }
+    }
+    for ((path, switch, fact), values) in found {
+        let mut condition = format!("{path}, if {switch} has value number {}", values[0]);
+        if values.len() > 1 {
+            condition += &format!(" or one of {} others", values.len() - 1);
+        }
+        usual.findings.anatomy.insert(condition + ",", fact);
+    }
+}

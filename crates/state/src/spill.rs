@@ -1,0 +1,42 @@
+//! Where a large table keeps all but its newest entries.
+//!
+//! A table holds decoded values, which are quick to change, take several times their encoded size, and
+//! must all be replayed. So once they pass a few megabytes the oldest move to an [`BlockStore`], which stays
+//! within the worker's budget and can be fetched on demand. An entry moves back when it is changed. A key
+//! is never in both, and a move is logged in one commit like any other change.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use super::Store;
+use super::block_store::{BlockStore, Entry};
+use super::slots::Slots;
+use crate::encoding::Data;
+
+/// Moves one entry of a table to its overflow, if the table is too large. Says whether it did.
+pub type Evictor = Box<dyn FnMut() -> bool>;
+
+pub(super) fn evictor<V: Data>(
+    slots: Rc<RefCell<Slots<V>>>,
+    arena: Rc<RefCell<BlockStore>>,
+) -> Evictor {
+    let mut value = Vec::new();
+    Box::new(move || {
+        let (mut slots, mut arena) = (slots.borrow_mut(), arena.borrow_mut());
+        if slots.live_bytes() <= arena.sizes().decoded_bytes {
+            return false;
+        }
+        let Some(slot) = slots.oldest_slot() else { return false };
+        // Even a write may need a block. If that is only in the log, this is tried again when it comes.
+        arena.prefetch(slots.key(slot));
+        if arena.take_missed() {
+            return false;
+        }
+        value.clear();
+        arena.codec.put(&mut value, slots.value(slot));
+        let form = arena.codec.form();
+        arena.write(Entry::lasting(slots.key(slot), form, &value));
+        slots.remove(slot);
+        true
+    })
+}

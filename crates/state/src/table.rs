@@ -1,0 +1,202 @@
+//! A map whose values are changed in place. How it is kept and logged is in [`Slots`].
+
+use std::cell::{Ref, RefCell, RefMut};
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
+
+use super::block_store::{BlockStore, Entry};
+use super::keys::keys_of;
+use super::slots::Slots;
+use super::spill::{Evictor, evictor};
+use super::{SharedStore, View};
+use crate::borrowed_key::Lookup;
+use crate::encoding::{Data, put, recall};
+use crate::keys::Keys;
+use crate::round_trip::assert_readable;
+
+/// A map that is saved with each of its task's commits. Made by
+/// `State::table`.
+pub struct Table<K, V> {
+    slots: Rc<RefCell<Slots<V>>>,
+    /// A job's tables have an [overflow](super::spill). A task's own are small, and do not.
+    overflow: Option<Rc<RefCell<BlockStore>>>,
+    /// The last value that was read from there.
+    decoded: RefCell<Option<V>>,
+    key: Vec<u8>,
+    keys: PhantomData<K>,
+}
+
+impl<K: Data, V: Data> Table<K, V> {
+    pub fn new() -> Self {
+        Self::of(Rc::new(RefCell::new(Slots::new())), None)
+    }
+
+    fn of(slots: Rc<RefCell<Slots<V>>>, overflow: Option<Rc<RefCell<BlockStore>>>) -> Self {
+        Self { slots, overflow, decoded: RefCell::new(None), key: Vec::new(), keys: PhantomData }
+    }
+
+    /// Gives a new table an overflow.
+    pub fn overflow_to(&mut self, arena: Rc<RefCell<BlockStore>>) -> Evictor {
+        self.overflow = Some(arena.clone());
+        evictor(self.slots.clone(), arena)
+    }
+
+    /// Lets a task take over without reading most of a large table first. Its
+    /// `Process::prefetch` must then announce the keys that it will use.
+    pub fn on_demand(self) -> Self {
+        self.overflow.iter().for_each(|arena| arena.borrow_mut().is_on_demand = true);
+        self
+    }
+
+    /// Announces that the key is about to be used. Call it only from
+    /// `Process::prefetch`.
+    pub fn prefetch<Q>(&mut self, key: &Q)
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.is_ready_for(key);
+    }
+
+    /// Announces the key, and says whether it can be used now.
+    pub(super) fn is_ready_for(&mut self, key: &(impl Lookup<K> + ?Sized)) -> bool {
+        self.find_decoded(key).is_some()
+            || self.overflow.iter().all(|arena| arena.borrow_mut().prefetch(&self.key))
+    }
+
+    /// Its overflow. The table also reads entries that are put there with an expiry, while they are held.
+    pub(super) fn overflow(&self) -> Rc<RefCell<BlockStore>> {
+        self.overflow.clone().expect("a job's table has one")
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.slots.clone()
+    }
+
+    /// Another handle on the same entries.
+    pub(super) fn share(&self) -> Self {
+        Self::of(self.slots.clone(), self.overflow.clone())
+    }
+
+    pub fn view(&self) -> View {
+        let table = self.share();
+        Box::new(move |viewer| table.for_each(|key, value| viewer.show(&key, None, value)))
+    }
+
+    /// How many changes a replay has passed over, for want of their entries.
+    pub fn ignored(&self) -> u64 {
+        RefCell::borrow(&self.slots).ignored
+    }
+
+    /// The overflow's value for the key that was looked for last.
+    #[inline]
+    fn read_overflow(&self) -> Option<V> {
+        let mut arena = self.overflow.as_ref()?.borrow_mut();
+        if arena.is_empty() {
+            return None;
+        }
+        let codec = arena.codec.clone();
+        arena.get(&self.key).map(|entry| codec.recall(entry.form, entry.value))
+    }
+
+    /// Takes that value out of the overflow.
+    #[inline]
+    fn take_overflow(&self) -> Option<V> {
+        let value = self.read_overflow()?;
+        self.overflow.as_ref()?.borrow_mut().write(Entry::removal(&self.key));
+        Some(value)
+    }
+
+    /// The key's slot. If it was in the overflow, it is moved to one.
+    fn find(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<u32> {
+        self.find_decoded(key).or_else(|| {
+            let value = self.take_overflow()?;
+            Some(self.slots.borrow_mut().insert(&self.key, value))
+        })
+    }
+
+    fn find_decoded(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<u32> {
+        self.key.clear();
+        put(&mut self.key, &key.as_stored());
+        RefCell::borrow(&self.slots).find(&self.key)
+    }
+
+    /// The key's value.
+    pub fn get<Q>(&mut self, key: &Q) -> Option<impl Deref<Target = V> + use<'_, Q, K, V>>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        if let Some(slot) = self.find_decoded(key) {
+            return Some(Ref::map(RefCell::borrow(&self.slots), |slots| slots.value(slot)));
+        }
+        *self.decoded.get_mut() = Some(self.read_overflow()?);
+        Ref::filter_map(RefCell::borrow(&self.decoded), Option::as_ref).ok()
+    }
+
+    /// The key's value, to be changed.
+    pub fn get_mut<Q>(&mut self, key: &Q) -> Option<impl DerefMut<Target = V> + use<'_, Q, K, V>>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        let slot = self.find(key)?;
+        Some(RefMut::map(self.slots.borrow_mut(), |slots| slots.value_mut(slot)))
+    }
+
+    /// The key's value, to be changed. It starts as the default.
+    pub fn entry(&mut self, key: &K) -> impl DerefMut<Target = V> + use<'_, K, V>
+    where
+        V: Default,
+    {
+        let found = self.find(key);
+        RefMut::map(self.slots.borrow_mut(), |slots| {
+            let slot = found.unwrap_or_else(|| {
+                assert_readable(key, &self.key);
+                slots.insert(&self.key, V::default())
+            });
+            slots.value_mut(slot)
+        })
+    }
+
+    /// Sets the key's value.
+    pub fn insert(&mut self, key: &K, value: V) {
+        match self.find(key) {
+            Some(slot) => *self.slots.borrow_mut().value_mut(slot) = value,
+            None => {
+                assert_readable(key, &self.key);
+                self.slots.borrow_mut().insert(&self.key, value);
+            }
+        }
+    }
+
+    /// Removes the key, and gives its value.
+    pub fn remove<Q>(&mut self, key: &Q) -> Option<V>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.remove_decoded(key).or_else(|| self.take_overflow())
+    }
+
+    /// The same, unless the key is in the overflow.
+    pub(super) fn remove_decoded(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<V> {
+        self.find_decoded(key).map(|slot| self.slots.borrow_mut().remove(slot))
+    }
+
+    /// Its keys, for `Movable::keys`.
+    pub fn keys(&self) -> Keys<K> {
+        let slots = RefCell::borrow(&self.slots);
+        let newest = Vec::from_iter(slots.occupied().map(|slot| recall(slots.key(slot))));
+        Box::new(newest.into_iter().chain(self.overflow.clone().into_iter().flat_map(keys_of)))
+    }
+
+    /// Visits every entry, in no particular order.
+    pub fn for_each(&self, mut visit: impl FnMut(K, &V)) {
+        let slots = RefCell::borrow(&self.slots);
+        slots.occupied().for_each(|slot| visit(recall(slots.key(slot)), slots.value(slot)));
+        if let Some(arena) = &self.overflow {
+            let codec = RefCell::borrow(arena).codec.clone();
+            arena
+                .borrow_mut()
+                .for_each(|it| visit(recall(it.key), &codec.recall(it.form, it.value)));
+        }
+    }
+}

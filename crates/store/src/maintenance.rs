@@ -1,0 +1,337 @@
+//! Background work: which chore comes next, and what follows from each.
+//!
+//! One chore runs at a time, and only chores change the shelf. So when a manifest has been saved,
+//! the tables in it are still exactly those in use.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::io_job::{IoFailure, MaintenanceJob, SpaceScan};
+use super::scrub::Scrubber;
+use super::shard_meta::{Gap, Shard, Trims};
+use super::table::Table;
+use super::table_compaction::{Input, Loss, TableCompaction};
+use super::table_set::CompactionInputs;
+use super::{DiskSpace, FileName, Store, WriteSeq};
+
+/// After a sync that took a whole tick, rewriting pauses for this many rounds if it can afford to.
+const PAUSE_ROUNDS: u32 = 4;
+
+/// A disk that stays at the edge of being full logs a change no more often than this.
+const SPACE_LOG_PAUSE: Duration = Duration::from_secs(5);
+
+pub(super) struct Maintenance {
+    pub last_table: u32,
+    is_busy: bool,
+    /// Set after a full disk, until the next round.
+    pub is_resting: bool,
+
+    /// How much room there was when that was last logged, and when the next line may follow.
+    logged_space: (DiskSpace, Duration),
+    next_round_at: Duration,
+    is_survey_due: bool,
+    is_choice_due: bool,
+    /// The replacing of tables, between steps.
+    pub rewrite: Option<Box<TableCompaction>>,
+    /// How much a rewrite may write before it has to wait.
+    allowance_bytes: i64,
+    synced_bytes_at_tick: u64,
+    /// How far the log was synced at the last tick, if more was waiting then.
+    stuck_at: Option<WriteSeq>,
+    paused_until: Duration,
+    pub rewritten_bytes: u64,
+    /// Files in use in which damage was seen.
+    pub suspects: BTreeSet<FileName>,
+    pub scrubber: Scrubber,
+}
+
+impl Maintenance {
+    pub fn new(last_table: u32) -> Self {
+        Self {
+            last_table,
+            is_busy: false,
+            is_resting: false,
+            logged_space: (DiskSpace::Plenty, Duration::ZERO),
+            next_round_at: Duration::ZERO,
+            is_survey_due: false,
+            is_choice_due: false,
+            rewrite: None,
+            allowance_bytes: 0,
+            synced_bytes_at_tick: 0,
+            stuck_at: None,
+            paused_until: Duration::ZERO,
+            rewritten_bytes: 0,
+            suspects: BTreeSet::new(),
+            scrubber: Scrubber::default(),
+        }
+    }
+}
+
+impl Store {
+    pub(super) fn tick_upkeep(&mut self, elapsed: Duration) {
+        self.log_space();
+        let (now, upkeep) = (self.now, &mut self.upkeep);
+        if now >= upkeep.next_round_at {
+            upkeep.next_round_at = now + self.config.round_interval;
+            (upkeep.is_survey_due, upkeep.is_resting) = (true, false);
+            self.logs.all_mut().for_each(|log| log.retry());
+        }
+        let stuck_at = Some(self.logs.synced).filter(|&synced| synced < self.logs.wal.written);
+        if std::mem::replace(&mut upkeep.stuck_at, stuck_at)
+            .is_some_and(|mark| Some(mark) == stuck_at)
+        {
+            upkeep.paused_until = now + PAUSE_ROUNDS * self.config.round_interval;
+        }
+        let base = (self.config.rewrite_bytes_per_second as f64 * elapsed.as_secs_f64()) as i64;
+        let synced_bytes: u64 = self.logs.all().map(|log| log.synced_bytes).sum();
+        let streamed =
+            synced_bytes - std::mem::replace(&mut upkeep.synced_bytes_at_tick, synced_bytes);
+        let earned = base.max(base.saturating_mul(3) - streamed as i64);
+        let most = 2 * self.config.step_bytes as i64;
+        upkeep.allowance_bytes = upkeep.allowance_bytes.saturating_add(earned).min(most);
+    }
+
+    fn log_space(&mut self) {
+        let (space, (logged, quiet_until)) = (self.space(), self.upkeep.logged_space);
+        if space == logged || self.now < quiet_until {
+            return;
+        }
+        self.upkeep.logged_space = (space, self.now + SPACE_LOG_PAUSE);
+        let (used_bytes, free_bytes) =
+            (self.folder.used_bytes(), self.folder.free_bytes(&self.config));
+        match space {
+            DiskSpace::Plenty => tracing::info!(used_bytes, free_bytes, "the disk has room again"),
+            DiskSpace::Low | DiskSpace::VeryLow => {
+                tracing::warn!(used_bytes, free_bytes, "the disk is full, so producers are refused")
+            }
+            DiskSpace::Critical | DiskSpace::Exhausted => {
+                tracing::warn!(used_bytes, free_bytes, "the disk is full, so even jobs must wait")
+            }
+        }
+    }
+
+    pub(super) fn next_table(&mut self) -> u32 {
+        self.upkeep.last_table = self.upkeep.last_table.checked_add(1).expect("table numbers last");
+        self.upkeep.last_table
+    }
+
+    /// Has everything that is in a damaged file moved out of it, which finds what was lost.
+    pub(super) fn suspect(&mut self, file: FileName) {
+        if self.upkeep.suspects.insert(file) {
+            tracing::warn!(folder = self.pages.disk.location(), %file, "a file is damaged");
+        }
+        if let FileName::Segment(segment) = file {
+            if self.logs.is_active(segment) {
+                self.logs.holding(segment).end_segment();
+            }
+            self.cuts.hasten_cut();
+        }
+        self.upkeep.is_choice_due = true;
+    }
+
+    pub(super) fn poll_chore(&mut self) -> Option<MaintenanceJob> {
+        if self.upkeep.is_busy {
+            return None;
+        }
+        let chore = self.next_chore()?;
+        self.upkeep.is_busy = true;
+        Some(chore)
+    }
+
+    fn next_chore(&mut self) -> Option<MaintenanceJob> {
+        if std::mem::take(&mut self.upkeep.is_survey_due) {
+            return Some(MaintenanceJob::Survey(self.survey()));
+        }
+        let removal = self.folder.next_doomed().map(MaintenanceJob::Remove);
+        let urgent = match removal {
+            Some(removal) if self.space() > DiskSpace::Plenty => Some(removal),
+            removal => self.next_cut_chore().or(removal),
+        };
+        if urgent.is_some() {
+            return urgent;
+        }
+        if self.upkeep.rewrite.is_none() && std::mem::take(&mut self.upkeep.is_choice_due) {
+            self.upkeep.rewrite = self.choose_rewrite();
+        }
+        let can_wait = self.folder.is_roomy(&self.config) && self.upkeep.suspects.is_empty();
+        let is_paused = self.upkeep.is_resting || can_wait && self.now < self.upkeep.paused_until;
+        let may_write = self.upkeep.allowance_bytes > 0 && !is_paused;
+        self.upkeep
+            .rewrite
+            .take_if(|_| may_write)
+            .map(MaintenanceJob::Rewrite)
+            .or_else(|| self.scrub())
+    }
+
+    fn survey(&self) -> SpaceScan {
+        let trims_version = self.shards.trims_version;
+        let due = self.shelf.due_for_survey(self.now, self.config.round_interval, trims_version);
+        let trims = if due.is_empty() { Trims::default() } else { self.shards.trims() };
+        let tables = due.into_iter().map(|table| (table, None)).collect();
+        SpaceScan { trims, trims_version, tables, free_bytes: 0 }
+    }
+
+    pub(super) fn is_nearly_full(&self) -> bool {
+        self.space() > DiskSpace::Plenty || self.folder.is_nearly_full(&self.config)
+    }
+
+    fn choose_rewrite(&mut self) -> Option<Box<TableCompaction>> {
+        let segment_bytes = |segment| match self.logs.is_active(segment) {
+            true => 0,
+            false => self.folder.len_of(FileName::Segment(segment)).unwrap_or(0),
+        };
+        let is_short_of_space = self.space() > DiskSpace::Plenty;
+        let inputs = self.shelf.choose(&CompactionInputs {
+            now: self.now,
+            config: &self.config,
+            is_roomy: self.folder.is_roomy(&self.config),
+            is_nearly_full: self.is_nearly_full(),
+            is_short_of_space,
+            suspects: &self.upkeep.suspects,
+            segment_bytes: &segment_bytes,
+        });
+        (!inputs.is_empty()).then(|| {
+            let (number, trims) = (self.next_table(), self.shards.trims());
+            Box::new(TableCompaction::new(number, inputs, Vec::new(), trims, &self.config))
+        })
+    }
+
+    fn scrub(&mut self) -> Option<MaintenanceJob> {
+        if !self.upkeep.scrubber.is_due(self.now) {
+            return None;
+        }
+        let (tables, extents) = (self.shelf.tables(), &self.folder.extents);
+        if self.upkeep.scrubber.is_between_passes() {
+            let segments =
+                extents.iter().map(|(&number, &pages)| (FileName::Segment(number), pages));
+            self.upkeep
+                .scrubber
+                .begin_pass(segments.chain(tables.iter().map(|it| (it.file(), it.pages))));
+            // The manifest is not checked but written afresh.
+            self.cuts.note_change();
+        }
+        let is_in_use = |file| match file {
+            FileName::Segment(number) => extents.contains_key(&number),
+            _ => tables.binary_search_by_key(&file, |table| table.file()).is_ok(),
+        };
+        let stretch = self.upkeep.scrubber.next(self.now, &self.config, is_in_use)?;
+        Some(MaintenanceJob::Scrub { stretch, is_intact: true })
+    }
+
+    pub(super) fn handle_chore(&mut self, chore: MaintenanceJob, result: Result<(), IoFailure>) {
+        self.upkeep.is_busy = false;
+        if let MaintenanceJob::Save { weaker_copy, .. } = chore {
+            self.cuts.weaker_copy = weaker_copy;
+        }
+        match (chore, result) {
+            (_, Err(IoFailure::Fatal(error))) => self.fail(&error),
+            (chore, Err(IoFailure::NoRoom(_))) => self.handle_no_room(chore),
+            (MaintenanceJob::File(filing), _) => self.handle_filing(filing),
+            (MaintenanceJob::Rewrite(rewrite), _) => self.handle_rewriting(rewrite),
+            (MaintenanceJob::Save { manifest, len, .. }, _) => self.handle_saved(&manifest, len),
+            (MaintenanceJob::Remove(file), _) => self.folder.handle_removed(file),
+            (MaintenanceJob::Survey(survey), _) => self.handle_survey(survey),
+            (MaintenanceJob::Scrub { stretch, is_intact: false }, _) => self.suspect(stretch.file),
+            (MaintenanceJob::Scrub { .. }, _) => {}
+        }
+    }
+
+    fn handle_no_room(&mut self, chore: MaintenanceJob) {
+        self.upkeep.is_resting = true;
+        // A rewrite's room is better spent on the cut and the stream.
+        let mut abandoned = self.upkeep.rewrite.take();
+        match chore {
+            MaintenanceJob::Rewrite(rewrite) => abandoned = Some(rewrite),
+            MaintenanceJob::File(filing) => self.cuts.resume_filing(filing),
+            _ => {}
+        }
+        if let Some(rewrite) = abandoned {
+            rewrite.spare.into_iter().chain([rewrite.file()]).for_each(|it| self.folder.doom(it));
+        }
+    }
+
+    /// Accounts for a step, and returns how much it wrote.
+    pub(super) fn note_step(&mut self, rewrite: &mut TableCompaction) -> u64 {
+        let noted = std::mem::replace(&mut rewrite.pages_noted, rewrite.pages_written);
+        let written = self.pages.start_of(rewrite.pages_written - noted);
+        if written > 0 {
+            self.folder.grow(rewrite.file(), self.pages.start_of(rewrite.pages_written));
+        }
+        self.upkeep.rewritten_bytes += written;
+        written
+    }
+
+    pub(super) fn finish_table(&mut self, mut rewrite: Box<TableCompaction>) -> Option<Arc<Table>> {
+        std::mem::take(&mut rewrite.losses).iter().for_each(|loss| self.note_loss(loss));
+        rewrite.into_table().map(Arc::new)
+    }
+
+    fn handle_rewriting(&mut self, mut rewrite: Box<TableCompaction>) {
+        self.upkeep.allowance_bytes -= self.note_step(&mut rewrite) as i64;
+        if !rewrite.is_finished {
+            if let Some(len) = rewrite.forecast_bytes.take().filter(|_| rewrite.pages_written == 0)
+            {
+                rewrite.spare = self.folder.start_table(rewrite.file(), len);
+            }
+            self.upkeep.rewrite = Some(rewrite);
+            return;
+        }
+        let replaced: Vec<u32> = rewrite.inputs.iter().map(|input| input.table.number).collect();
+        let table = self.finish_table(rewrite);
+        self.shelf.replace(self.now, &replaced, table);
+        self.cuts.note_new_tables();
+        // Only a saved manifest frees the inputs, and the next rewrite may need their room.
+        if self.is_nearly_full() {
+            self.consider_saving();
+        }
+        self.upkeep.is_choice_due = true;
+    }
+
+    fn note_loss(&mut self, loss: &Loss) {
+        let note = |shard: &mut Shard| {
+            let tails = shard.tails.iter().filter(|(tag, _)| loss.tags.contains(tag));
+            let (after, through) = (loss.after, loss.through);
+            let gaps: Vec<Gap> = tails
+                .filter_map(|(&tag, tail)| {
+                    Gap { tag, after, through }.within(tail.trimmed, tail.held)
+                })
+                .collect();
+            shard.gaps.extend(&gaps);
+            gaps
+        };
+        for (&id, shard) in self.shards.present.iter_mut().filter(|it| it.1.tenancy == loss.tenancy)
+        {
+            self.events.extend(note(shard).into_iter().map(|gap| gap.report(id)));
+        }
+        for shard in self.shards.leaving.iter_mut().filter(|it| it.tenancy == loss.tenancy) {
+            note(shard);
+        }
+    }
+
+    fn handle_survey(&mut self, survey: SpaceScan) {
+        self.folder.handle_measured(survey.free_bytes, &self.config);
+        let mut dead = Vec::new();
+        for (table, live) in survey.tables {
+            let inputs = self.upkeep.rewrite.iter().flat_map(|rewrite| &rewrite.inputs);
+            let is_input =
+                inputs.map(|Input { table, .. }| table.number).any(|it| it == table.number);
+            match live {
+                None => self.suspect(table.file()),
+                Some(live) if live.total() == 0 && !is_input => dead.push(table.number),
+                Some(live) if live.total() == 0 => {}
+                Some(live) => {
+                    self.shelf.note_survey(self.now, survey.trims_version, table.number, live)
+                }
+            }
+        }
+        if !dead.is_empty() {
+            self.shelf.replace(self.now, &dead, None);
+            self.cuts.note_new_tables();
+        }
+        self.consider_saving();
+        // However slow surveys are, they leave a round for other chores.
+        self.upkeep.next_round_at = self.now + self.config.round_interval;
+        (self.upkeep.is_survey_due, self.upkeep.is_choice_due) = (false, true);
+    }
+}

@@ -1,0 +1,281 @@
+//! Making one table, a small step at a time, from runs in memory or from other tables.
+//!
+//! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
+//! slices are left out; damaged ones are left out and reported.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tagline_log::{Stamp, Tag};
+
+use super::io_job::{IoFailure, synced};
+use super::memtable::Run;
+use super::page::{Pages, Place};
+use super::shard_meta::{ShardGeneration, Trims};
+use super::table::{Block, Layout, Section, Table, TableBuilder};
+use super::{FileName, StoreConfig, index_entry};
+
+/// How many steps' worth of slices are fetched together. Scattered slices share pages, so the
+/// more are fetched at once, the fewer times each page is read.
+const GATHERED_STEPS: u64 = 16;
+/// A cut moves the slices of its rarest tags at once, up to this fraction of all that it files.
+const RARE_SHARE: u64 = 32;
+
+/// A table to be replaced.
+pub(super) struct Input {
+    pub table: Arc<Table>,
+    /// Whether to move its dense slices out of their segments, as well as its scattered ones.
+    pub moves_all: bool,
+}
+
+/// Slices that could not be read: of any of these tags, above `after` and at or below `through`.
+pub(super) struct Loss {
+    pub tenancy: ShardGeneration,
+    pub tags: RangeInclusive<Tag>,
+    pub after: Stamp,
+    pub through: Stamp,
+}
+
+/// A run of one tag's items that the new table is to have.
+struct Piece {
+    tenancy: ShardGeneration,
+    tag: Tag,
+    first: Stamp,
+    weight: u64,
+    moves: bool,
+    source: Source,
+}
+
+enum Source {
+    Memory(Bytes),
+    Table(Block, FileName),
+}
+
+pub(super) struct TableCompaction {
+    pub inputs: Vec<Input>,
+    /// Each tag's runs are together.
+    runs: Vec<(ShardGeneration, Tag, Run)>,
+    trims: Trims,
+    step_bytes: u64,
+    /// What is left to do, last first. Listed by the first step.
+    pieces: Option<Vec<Piece>>,
+    builder: TableBuilder,
+    /// How much of the builder's pending payload has been written.
+    flushed: usize,
+    /// About how long the table will be, from when the pieces are listed until this is taken.
+    pub forecast_bytes: Option<u64>,
+    /// A file that is to be renamed to the table, and written over.
+    pub spare: Option<FileName>,
+    pub pages_written: u32,
+    /// How many of those pages have been accounted for.
+    pub pages_noted: u32,
+    pub losses: Vec<Loss>,
+    pub is_finished: bool,
+}
+
+impl TableCompaction {
+    pub fn new(
+        number: u32,
+        inputs: Vec<Input>,
+        runs: Vec<(ShardGeneration, Tag, Run)>,
+        trims: Trims,
+        config: &StoreConfig,
+    ) -> Self {
+        Self {
+            inputs,
+            runs,
+            trims,
+            step_bytes: config.step_bytes,
+            pieces: None,
+            builder: TableBuilder::new(number, config.page_bytes, config.block_slices),
+            flushed: 0,
+            forecast_bytes: None,
+            spare: None,
+            pages_written: 0,
+            pages_noted: 0,
+            losses: Vec::new(),
+            is_finished: false,
+        }
+    }
+
+    pub fn file(&self) -> FileName {
+        self.builder.file()
+    }
+
+    /// The finished table, unless nothing was left for it.
+    pub fn into_table(self) -> Option<Table> {
+        self.builder.into_table(self.pages_written)
+    }
+
+    /// Writes and syncs a step's worth, or prepares to. It can be tried again after a setback.
+    pub fn step(&mut self, pages: &Pages) -> Result<(), IoFailure> {
+        if let Some(spare) = self.spare {
+            pages.disk.rename(spare, self.file())?;
+            self.spare = None;
+        }
+        let mut pieces = match self.pieces.take() {
+            Some(pieces) => pieces,
+            None => self.list(pages)?,
+        };
+        let result = self.advance(pages, &mut pieces);
+        self.pieces = Some(pieces);
+        result
+    }
+
+    fn advance(&mut self, pages: &Pages, pieces: &mut Vec<Piece>) -> Result<(), IoFailure> {
+        let step = (pages.count_for(self.step_bytes as usize) * pages.payload_bytes()) as usize;
+        if self.builder.pending.len() - self.flushed < step && !pieces.is_empty() {
+            self.builder.pending.drain(..self.flushed);
+            self.builder.pending_offset += std::mem::take(&mut self.flushed);
+            return self.gather(pages, pieces);
+        }
+        if pieces.is_empty() {
+            self.builder.finish();
+        }
+        let (file, rest) = (self.file(), &self.builder.pending[self.flushed..]);
+        let (payload, mut buffer) = (&rest[..step.min(rest.len())], Vec::new());
+        if !payload.is_empty() {
+            pages.pack((file, self.pages_written), [payload], |_| 0, &mut buffer);
+            pages.disk.write(file, pages.start_of(self.pages_written), &buffer)?;
+            synced(pages.disk.sync(file))?;
+            self.pages_written += pages.count_for(payload.len());
+            self.flushed += payload.len();
+        }
+        if pieces.is_empty() && self.flushed == self.builder.pending.len() {
+            if self.pages_written > 0 {
+                synced(pages.disk.sync_names())?;
+            }
+            (self.builder.pending, self.is_finished) = (Vec::new(), true);
+        }
+        Ok(())
+    }
+
+    fn list(&mut self, pages: &Pages) -> Result<Vec<Piece>, IoFailure> {
+        let (mut pieces, mut losses) = (self.list_runs(pages), Vec::new());
+        for Input { table, moves_all } in &self.inputs {
+            let places: Vec<Place> = table.sections.iter().map(|it| table.place_of(it)).collect();
+            for (section, bytes) in table.sections.iter().zip(pages.fetch(&places)?) {
+                let Section { tenancy, first, last: through, .. } = *section;
+                let Some(blocks) = bytes.as_deref().and_then(Section::decode) else {
+                    let (tags, after) = (section.tags.clone(), first.previous());
+                    losses.push(Loss { tenancy, tags, after, through });
+                    continue;
+                };
+                for block in blocks {
+                    let Block { tag, first, weight, layout, last, .. } = block;
+                    if last.stamp > self.trims.of(tenancy, tag) {
+                        let moves = *moves_all || layout != Layout::Dense;
+                        let source = Source::Table(block, table.file());
+                        pieces.push(Piece { tenancy, tag, first, weight, moves, source });
+                    }
+                }
+            }
+        }
+        self.losses = losses;
+        self.forecast_bytes = Some(pieces.iter().filter(|it| it.moves).map(|it| it.weight).sum());
+        pieces.sort_by_key(|piece| std::cmp::Reverse((piece.tenancy, piece.tag, piece.first)));
+        Ok(pieces)
+    }
+
+    /// Rare tags gain most from being moved, and cost least. Tags that are being trimmed can wait.
+    fn list_runs(&self, pages: &Pages) -> Vec<Piece> {
+        let weigh = |runs: &[(_, _, Run)]| runs.iter().map(|(.., run)| run.weight).sum::<u64>();
+        let mut by_tag: Vec<_> = self.runs.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).collect();
+        by_tag.sort_by_cached_key(|runs| weigh(runs));
+        let (mut pieces, mut budget) = (Vec::new(), weigh(&self.runs) / RARE_SHARE);
+        for runs in by_tag {
+            let (tenancy, tag, ref sample) = runs[0];
+            let trimmed = self.trims.of(tenancy, tag);
+            let moves = trimmed == Stamp::ZERO
+                && weigh(runs) <= budget
+                && index_entry::is_scattered(&Vec::from_iter(sample.items()), pages.page_bytes);
+            budget -= if moves { weigh(runs) } else { 0 };
+            for (.., run) in runs.iter().filter(|(.., run)| run.last > trimmed) {
+                let (first, weight, source) =
+                    (run.first, run.weight, Source::Memory(run.packed.clone()));
+                pieces.push(Piece { tenancy, tag, first, weight, moves, source });
+            }
+        }
+        pieces
+    }
+
+    /// Hands the next pieces to the builder. Changes nothing if it fails.
+    fn gather(&mut self, pages: &Pages, pieces: &mut Vec<Piece>) -> Result<(), IoFailure> {
+        let mut weight = 0;
+        let fits = |piece: &&Piece| {
+            let before = weight;
+            weight += piece.weight;
+            before < GATHERED_STEPS * self.step_bytes
+        };
+        let chosen: Vec<&Piece> = pieces.iter().rev().take_while(fits).collect();
+        let runs = load_runs(pages, &chosen)?;
+        let live = |piece: &Piece, packed| {
+            let kind = if let Source::Table(block, _) = piece.source {
+                block.kind()
+            } else {
+                FileName::Segment
+            };
+            let trimmed = self.trims.of(piece.tenancy, piece.tag);
+            index_entry::unpack(kind, packed).skip_while(move |item| item.stamp() <= trimmed)
+        };
+        let runs = || {
+            chosen
+                .iter()
+                .zip(&runs)
+                .map(|(&piece, run)| (piece, run.as_deref().map(|run| live(piece, run))))
+        };
+        let moving = runs().filter(|(piece, _)| piece.moves).filter_map(|(_, items)| items);
+        let places: Vec<Place> = moving.flatten().map(|item| item.place).collect();
+        let mut fetched = pages.fetch(&places)?.into_iter();
+
+        for (piece @ &Piece { tenancy, tag, .. }, items) in runs() {
+            let loss = |first: Stamp, through| Loss {
+                tenancy,
+                tags: tag..=tag,
+                after: first.previous(),
+                through,
+            };
+            if let (None, Source::Table(block, _)) = (&items, &piece.source) {
+                self.losses.push(loss(block.first, block.last.stamp));
+            }
+            // A repair copies its whole range, so whatever in it was not lost is then here twice.
+            // To keep gaps few, a range may span under a page of intact slices. It never spans a
+            // jump in offsets, which stands for any amount that an earlier repair put in other
+            // tables.
+            let (mut lost, mut intact_bytes, mut next_offset) = (None::<Loss>, 0, 0);
+            for item in items.into_iter().flatten() {
+                let is_far =
+                    intact_bytes >= pages.page_bytes.into() || item.mark.offset != next_offset;
+                self.losses.extend(lost.take_if(|_| is_far));
+                next_offset = item.mark.end_offset();
+                if !piece.moves {
+                    self.builder.push(tenancy, tag, item, None);
+                } else if let Some(data) = fetched.next().flatten() {
+                    self.builder.push(tenancy, tag, item, Some(&data));
+                    intact_bytes += item.weight();
+                } else {
+                    lost.get_or_insert(loss(item.stamp(), item.stamp())).through = item.stamp();
+                    intact_bytes = 0;
+                }
+            }
+            self.losses.extend(lost);
+        }
+        pieces.truncate(pieces.len() - chosen.len());
+        Ok(())
+    }
+}
+
+/// Each piece's packed items, or `None` if its block is damaged.
+fn load_runs(pages: &Pages, pieces: &[&Piece]) -> Result<Vec<Option<Bytes>>, IoFailure> {
+    let place = |piece: &&Piece| match &piece.source {
+        Source::Memory(_) => None,
+        Source::Table(block, file) => Some(block.place_in(*file)),
+    };
+    let mut blocks = pages.fetch(&pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
+    let load = |piece: &&Piece| match &piece.source {
+        Source::Memory(packed) => Some(packed.clone()),
+        Source::Table(..) => blocks.next().flatten(),
+    };
+    Ok(pieces.iter().map(load).collect())
+}

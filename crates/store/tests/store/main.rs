@@ -1,0 +1,12 @@
+//! The store, through its public interface, on simulated and real disks.
+
+mod backups;
+mod damage;
+mod files;
+mod format;
+mod harness;
+mod model;
+mod reading;
+mod replay;
+mod space;
+mod writing;

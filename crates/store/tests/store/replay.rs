@@ -1,0 +1,118 @@
+//! What an opening makes of value logs and manifests that are not as they were written.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tagline_log::LogEnd;
+use tagline_store::*;
+
+use crate::harness::{Harness, SHARD, damage, entry, identity, slice, tag};
+
+/// The write-ahead log's segments have the lowest numbers.
+fn remove_last_value_segment(disk: &MemoryDisk) {
+    let mut files = disk.list().unwrap().into_keys();
+    disk.remove(files.rfind(|file| matches!(file, FileName::Segment(_))).unwrap()).unwrap();
+}
+
+#[test]
+fn a_value_log_does_not_give_a_missing_segments_number_to_another() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Harness::on(&disk);
+    rig.value_log_key = Some(1);
+    rig.write(&[(tag(1), StoreConfig::tiny().segment_bytes as usize)]);
+    rig.write(&[(tag(0), 30)]);
+    // An import makes the index of that slice durable.
+    rig.store.import(vec![slice(tag(0), 3, 30)]);
+    rig.drain();
+    remove_last_value_segment(&disk);
+
+    let mut rig = Harness::on(&disk);
+    rig.store.append_to_value_log(SHARD, entry(2, 2, &"x".repeat(30)), 1);
+    rig.drain();
+    assert_eq!(rig.read(tag(0), 0), Err(ReadFailure::Damaged));
+}
+
+/// Found by seed 900226 of the model.
+#[test]
+fn a_last_write_whose_value_is_torn_counts_for_nothing_even_behind_a_damaged_write() {
+    let disk = MemoryDisk::new(0);
+    let (mut rig, ballot) =
+        (Harness::on(&disk), DurableRaftState { term: 1, vote: 1, ..DurableRaftState::default() });
+    rig.store.set_ballot(SHARD, ballot);
+    rig.store.append(SHARD, vec![entry(1, 1, "first"), entry(1, 2, "second")]);
+    rig.drain();
+    rig.store
+        .set_ballot(SHARD, DurableRaftState { term: 2, vote: 2, ..DurableRaftState::default() });
+    rig.store.append_to_value_log(SHARD, entry(2, 1, "never synced"), 1);
+    rig.drain();
+    remove_last_value_segment(&disk);
+    damage(&disk, "first");
+
+    let recovered = &Harness::on(&disk).recovered.shards[&SHARD];
+    let reached = Some(LogEnd { term: 1, index: 2 });
+    assert_eq!((recovered.ballot, recovered.lost_through), (ballot, reached));
+}
+
+/// A disk on which the start of some files cannot be read until it is written again.
+struct BadSectors(MemoryDisk, Mutex<Vec<FileName>>);
+
+impl Disk for BadSectors {
+    fn location(&self) -> String {
+        self.0.location()
+    }
+    fn list(&self) -> io::Result<BTreeMap<FileName, u64>> {
+        self.0.list()
+    }
+    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        match offset == 0 && self.1.lock().contains(&file) {
+            true => Err(Errno::IO.into()),
+            false => self.0.read(file, offset, buffer),
+        }
+    }
+    fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.1.lock().retain(|&bad| bad != file || offset > 0 || data.is_empty());
+        self.0.write(file, offset, data)
+    }
+    fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
+        self.0.allocate(file, len)
+    }
+    fn sync(&self, file: FileName) -> io::Result<()> {
+        self.0.sync(file)
+    }
+    fn rename(&self, from: FileName, to: FileName) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.0.remove(file)
+    }
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+#[test]
+fn a_bad_sector_in_one_manifest_is_written_over_and_with_one_in_each_the_opening_fails() {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Harness::on(&disk);
+    let slices = rig.write(&[(tag(0), 30)]);
+    rig.settle();
+    let copies = [0, 1].map(FileName::Manifest);
+    for copy in copies {
+        let disk = Arc::new(BadSectors(disk.clone(), vec![copy].into()));
+        assert!(Store::inspect(&*disk).unwrap().owner().is_some());
+        assert_eq!(
+            Harness::with(disk.clone(), StoreConfig::tiny()).read(tag(0), 0).unwrap(),
+            slices
+        );
+        assert_eq!(*disk.1.lock(), []);
+    }
+    let disk = Arc::new(BadSectors(disk, Vec::from(copies).into()));
+    let error = Store::open(disk, &identity(), StoreConfig::tiny()).err();
+    assert!(matches!(error, Some(OpenError::Io { .. })), "{error:?}");
+}

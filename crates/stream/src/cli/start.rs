@@ -1,0 +1,156 @@
+//! Starting a job: plan it, hand the plan to the controller, and wait until its tasks run.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan};
+
+use crate::{Definition, JobSpec};
+
+/// Half of what the controller allows, which leaves room for other people's moves.
+const EDITS_AT_ONCE: usize = 32;
+const POLL_PAUSE: Duration = Duration::from_millis(10);
+
+/// The arguments of `tagline job start`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct StartArgs {
+    /// The kind of job
+    kind: String,
+    /// Its name [default: its kind]
+    #[arg(long)]
+    name: Option<String>,
+    /// Partitions for its outputs, and for inputs that do not exist yet
+    /// [default: as they exist, or as suits the tasks]
+    #[arg(long, value_name = "N")]
+    partitions: Option<u32>,
+    /// Tasks in all [default: as it had, or one for each partition and a few after each shuffle]
+    #[arg(long, value_name = "N")]
+    tasks: Option<u32>,
+    /// Workers that follow each task's state, ready to take over [default: as it had, or 0]
+    #[arg(long, value_name = "N")]
+    standbys: Option<u32>,
+    /// A parameter of the job, such as lateness=5s. May be repeated
+    #[arg(long = "param", value_name = "NAME=VALUE", value_parser = parameter)]
+    params: Vec<(String, String)>,
+    /// How long to keep input that the job has read, such as 10s [default: 7 days, up to 1 GiB]
+    #[arg(long, value_name = "TIME")]
+    input_retention: Option<humantime::Duration>,
+    /// Let a new job write to the outputs of a removed one. It reads all input that is still kept,
+    /// so it writes those results a second time
+    #[arg(long)]
+    reprocess: bool,
+    /// How long to wait for its tasks to run
+    #[arg(long, value_name = "TIME", default_value = "2m")]
+    wait: humantime::Duration,
+}
+
+pub(super) fn parameter(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("a parameter is written NAME=VALUE")?;
+    Ok((name.into(), value.into()))
+}
+
+impl StartArgs {
+    /// Starts the job, which must be one of `definitions`, and gives a line that says so.
+    pub async fn start(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
+        let name = self.name.as_ref().unwrap_or(&self.kind);
+        let revision = |catalog: &Catalog| catalog.job(name).map(|job| job.revision);
+        let mut catalog = admin.catalog().await?;
+        // What the job had is filled in here, so an upgrade in between makes the plan out of date.
+        let plan = loop {
+            let planned_from = revision(&catalog);
+            match self.submit(name, admin, definitions, catalog).await {
+                Ok(plan) => break plan,
+                Err(error) if matches!(error.downcast_ref(), Some(AdminError::Rejected(_))) => {
+                    catalog = admin.catalog().await?;
+                    if revision(&catalog) == planned_from {
+                        return Err(error);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        let tasks = plan.tasks.len();
+        let widths = BTreeSet::from_iter(plan.streams.iter().map(|it| it.homes.len()));
+        let partitions = Vec::from_iter(widths.iter().map(usize::to_string)).join(" or ");
+        let bar = ProgressBar::new(tasks as u64);
+        admin.await_job(name, *self.wait, |running| bar.set_position(running as u64)).await?;
+        bar.finish_and_clear();
+        let tasks = if tasks == 1 { "1 task is".into() } else { format!("{tasks} tasks are") };
+        let plural = if partitions == "1" { "" } else { "s" };
+        Ok(format!("started {name}: {tasks} running, on {partitions} partition{plural}"))
+    }
+
+    /// Plans the job from `catalog`, and gives the plan once the controller has taken it.
+    async fn submit(
+        &self,
+        name: &str,
+        admin: &Admin,
+        definitions: &[Definition],
+        catalog: Catalog,
+    ) -> anyhow::Result<Plan> {
+        let Self {
+            kind,
+            partitions,
+            tasks,
+            standbys,
+            params,
+            input_retention,
+            reprocess,
+            wait,
+            ..
+        } = self.clone();
+        let newest = Definition::find(definitions, &kind, None).with_context(|| {
+            let kinds: BTreeSet<_> = definitions.iter().map(Definition::kind).collect();
+            let kinds = Vec::from_iter(kinds).join(", ");
+            format!("this program has no job of the kind {kind}; it has {kinds}")
+        })?;
+        let earlier = catalog.job(name).map(|job| job.plan.clone()).unwrap_or_default();
+        let version = Some(earlier.release.code.version);
+        let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
+        let (keeps_standbys, standbys) = (standbys.is_none(), standbys.unwrap_or(earlier.standbys));
+        let params = definition.inherit(&earlier.release.params, params);
+        let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
+        if !reprocess {
+            // The controller checks this too, but only after the outputs have been grown or moved.
+            let graph = definition.build(&spec.params).context("the job cannot start")?;
+            catalog.check_no_old_results(graph.outputs.iter().map(|it| it.stream.as_str()))?;
+        }
+        let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));
+        let catalog =
+            fitted.await.context("the job's outputs are still being moved; try again")??;
+        let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
+        let input_retention = input_retention.map(Duration::from);
+        admin
+            .edit(Edit::StartJob { plan: plan.clone(), input_retention, keeps_standbys, reprocess })
+            .await?;
+        Ok(plan)
+    }
+}
+
+/// Grows and moves the job's outputs until they suit it, and gives the catalog in which they do.
+async fn fit_outputs(
+    admin: &Admin,
+    definition: Definition,
+    spec: &JobSpec,
+    mut catalog: Catalog,
+) -> anyhow::Result<Catalog> {
+    let mut edited = None;
+    loop {
+        let edits = definition.fitting(spec, &catalog).context("the job cannot start")?;
+        let is_moving = catalog.moves().next().is_some();
+        if edits.is_empty() && !(is_moving && edited.is_some()) {
+            return Ok(catalog);
+        } else if is_moving {
+            // These may be the very moves that are wanted, of this start or of one that was cut
+            // short.
+            tokio::time::sleep(POLL_PAUSE).await;
+        } else {
+            for edit in edits.into_iter().take(EDITS_AT_ONCE) {
+                edited = Some(admin.edit(edit).await?);
+            }
+        }
+        catalog = admin.catalog_with(edited.unwrap_or(catalog.version)).await?;
+    }
+}

@@ -1,0 +1,120 @@
+//! Reading a task's changelog into it: for ever as a standby, or up to a fence to take over.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tagline_dataflow::task::{Task, TaskError};
+use tagline_log::{Cursor, Position, ReadKey, ReadSpec, ShardId, Slice, Source, Stamp, Start, Tag};
+
+use super::task_session::TaskSession;
+
+/// How much of a changelog one turn applies.
+const TURN_BYTES: usize = 128 << 10;
+/// What a replay may have on the way. A standby, for which nobody is waiting, keeps less.
+const TAKEOVER_WINDOW_BYTES: usize = 1 << 20;
+const STANDBY_WINDOW_BYTES: usize = 128 << 10;
+/// A standby needs no packet for each marker: a takeover fetches the last ones from the leader.
+const STANDBY_PUSH_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(super) struct ChangelogReader {
+    tag: Tag,
+    read: Option<ReadKey>,
+    queue: VecDeque<Slice>,
+    /// The last marker that was applied.
+    applied: Option<Position>,
+    /// The read has given all that it was asked for.
+    has_ended: bool,
+    /// While only the last marker is being read, to learn where to start: where to stop after that.
+    last_only: Option<Option<Stamp>>,
+}
+
+/// Where a read starts whose first slice has this stamp, on whichever shard.
+pub(super) fn starting_at(stamp: Stamp) -> Start {
+    Start::After(Cursor::after(Position { stamp: stamp.previous(), shard: ShardId(u16::MAX) }))
+}
+
+impl ChangelogReader {
+    pub fn new(tag: Tag) -> Self {
+        let queue = VecDeque::new();
+        Self { tag, read: None, queue, applied: None, has_ended: false, last_only: None }
+    }
+
+    pub fn applied(&self) -> Option<Position> {
+        self.applied
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.has_ended && self.queue.is_empty()
+    }
+
+    /// Goes on from what has been applied. At first that is the oldest marker that is retained,
+    /// which is never later than the last commit needs.
+    pub fn read(&mut self, link: &mut TaskSession<'_>, through: Option<Stamp>, source: Source) {
+        let from = self.applied.map_or(Start::Earliest, |it| Start::After(Cursor::after(it)));
+        self.read_from(link, from, through, source);
+    }
+
+    /// Reads the last marker, and then from where that says that the recent ones start.
+    pub fn read_recent(&mut self, link: &mut TaskSession<'_>, last: Stamp, through: Option<Stamp>) {
+        if last == Stamp::ZERO {
+            return self.read(link, through, Source::Follower);
+        }
+        self.read_from(link, starting_at(last), Some(last), Source::Leader);
+        self.last_only = Some(through);
+    }
+
+    fn read_from(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        from: Start,
+        through: Option<Stamp>,
+        source: Source,
+    ) {
+        self.close(link);
+        self.last_only = None;
+        self.has_ended = through.is_some_and(|it| it <= self.applied.unwrap_or_default().stamp);
+        let spec = ReadSpec {
+            from,
+            through,
+            source,
+            window_bytes: through.map_or(STANDBY_WINDOW_BYTES, |_| TAKEOVER_WINDOW_BYTES),
+            push_interval: through.map_or(STANDBY_PUSH_INTERVAL, |_| Duration::ZERO),
+            ..ReadSpec::new([self.tag])
+        };
+        self.read = (!self.has_ended).then(|| link.read(spec));
+    }
+
+    /// Applies a turn's worth. Fails if a standby fell so far behind that there is a gap.
+    pub fn turn(&mut self, link: &mut TaskSession<'_>, task: &mut Task) -> Result<(), TaskError> {
+        let mut bytes = 0;
+        while self.refill(link)? && bytes < TURN_BYTES {
+            let slice = self.queue.pop_front().expect("just refilled");
+            if let Some(through) = self.last_only.take() {
+                let from = task.recent_start(&slice)?.map_or(Start::Earliest, starting_at);
+                self.read_from(link, from, through, Source::Follower);
+                continue;
+            }
+            task.replay(&slice)?;
+            (bytes, self.applied) = (bytes + slice.weight(), Some(slice.position()));
+        }
+        Ok(())
+    }
+
+    fn refill(&mut self, link: &mut TaskSession<'_>) -> Result<bool, TaskError> {
+        if let (true, Some(read)) = (self.queue.is_empty(), self.read)
+            && let Some(batch) = link.session.take(read)?
+        {
+            (self.queue, self.has_ended) = (batch.slices.into(), batch.ended);
+        }
+        Ok(self.has_backlog())
+    }
+
+    pub fn close(&mut self, link: &mut TaskSession<'_>) {
+        self.read.take().into_iter().for_each(|read| link.close_read(read));
+        self.queue.clear();
+    }
+}

@@ -1,0 +1,83 @@
+//! Reading the parts of its changelog that a task asks for, many at once.
+
+use tagline_dataflow::task::{Task, TaskError};
+use tagline_log::{ReadError, ReadKey, ReadSpec, Slice, Source};
+use tagline_state::Fetch;
+
+use super::changelog_reader::starting_at;
+use super::task_session::TaskSession;
+
+/// How many reads a task has under way. Indexes are large and blocks are small.
+const MAX_INDEX_READS: usize = 12;
+const MAX_BLOCK_READS: usize = 64;
+/// How much one turn takes in.
+const TURN_BYTES: usize = 128 << 10;
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    reads: Vec<(ReadKey, Fetch, Vec<Slice>)>,
+    /// Whether some read may have something that has not been taken.
+    has_backlog: bool,
+}
+
+impl Fetcher {
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    /// Notes that a read has something, if it is one of these.
+    pub fn handle_readable(&mut self, read: ReadKey) {
+        self.has_backlog |= self.reads.iter().any(|it| it.0 == read);
+    }
+
+    /// Hands the task a turn's worth of what has come.
+    pub fn receive(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+    ) -> Result<(), TaskError> {
+        let (mut at, mut bytes) = (0, 0);
+        while at < self.reads.len() && bytes < TURN_BYTES {
+            let (read, _, slices) = &mut self.reads[at];
+            let has_ended = match link.session.take(*read) {
+                Ok(None) => false,
+                Ok(Some(batch)) => {
+                    slices.extend(batch.slices);
+                    batch.ended
+                }
+                Err(ReadError::Trimmed(_)) => true,
+                Err(error) => return Err(error.into()),
+            };
+            if !has_ended {
+                at += 1;
+                continue;
+            }
+            let (read, fetch, slices) = self.reads.remove(at);
+            link.close_read(read);
+            bytes += slices.iter().map(Slice::weight).sum::<usize>();
+            task.supply(fetch, &slices)?;
+        }
+        self.has_backlog = at < self.reads.len();
+        Ok(())
+    }
+
+    /// Starts reads for what the task wants. Indexes are history, which followers serve. A block holds
+    /// up events, so it comes from the leader, like the task's input.
+    pub fn send(&mut self, link: &mut TaskSession<'_>, task: &mut Task, is_running: bool) {
+        let (most, source) = match is_running {
+            true => (MAX_BLOCK_READS, Source::Leader),
+            false => (MAX_INDEX_READS, Source::Follower),
+        };
+        while self.reads.len() < most
+            && let Some(fetch) = task.poll_fetch()
+        {
+            let (from, through) = (starting_at(fetch.span.from), Some(fetch.span.through));
+            let spec = ReadSpec { from, through, source, ..ReadSpec::new([task.changelog()]) };
+            self.reads.push((link.read(spec), fetch, Vec::new()));
+        }
+    }
+
+    pub fn close(&mut self, link: &mut TaskSession<'_>) {
+        std::mem::take(self).reads.into_iter().for_each(|(read, ..)| link.close_read(read));
+    }
+}

@@ -1,0 +1,370 @@
+//! A worker's thread: many tasks taking turns on one log session. No I/O, and no clock.
+//!
+//! A task gets a turn only when the session has news for it or an alarm of its own rings, so idle
+//! tasks cost nothing. A worker process runs a few of these on real sockets, and the simulator
+//! runs the same.
+
+#![allow(missing_docs, reason = "much is public only for the crates above")]
+
+mod changelog_reader;
+mod clock_check;
+mod cpu;
+mod fetcher;
+mod log_maintenance;
+pub mod process;
+mod run_queue;
+mod runner;
+mod running_task;
+mod start_offset_check;
+mod supervisor;
+mod task_session;
+#[cfg(test)]
+mod tests;
+
+pub use process::memory_budget::machine_memory_bytes;
+pub use process::serve::WorkerArgs;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tagline_batch::Unpacker;
+use tagline_dataflow::Definition;
+use tagline_log::{ColdStart, Event, Fence, Session, ShardId};
+use tagline_metadata::{AssignedTask, AssignedTasks, JobId, TaskId, TaskReport};
+use tagline_state::{Memory, ProgressCounter};
+
+use cpu::ThreadCpu;
+use log_maintenance::LogMaintenance;
+use run_queue::RunQueue;
+use runner::{Runner, TaskFactory, recipe};
+use task_session::{Owners, TaskSession};
+
+pub use supervisor::{Supervisor, ThreadId};
+
+/// How often holds and trims are sent, and lag is measured.
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// The turns between two looks at the network.
+const TURNS_PER_CALL: usize = 16;
+/// On a thread with no time to spare, a standby that is being built still gets a turn this often.
+const BUILDING_GAP: Duration = Duration::from_millis(5);
+
+/// Runs tasks over a [`Session`]. Equal calls give equal results.
+///
+/// Its driver passes on the controller's [duties](Worker::assign) and the session's
+/// [events](Worker::handle_event), calls [`Worker::work`] after each exchange with the network and
+/// at its [next alarm](Worker::next_alarm), and sends off its [reports](Worker::poll_report).
+/// `now` is any monotonic time.
+pub struct Worker {
+    definitions: Vec<Definition>,
+    memory: Memory,
+    runners: BTreeMap<TaskId, Runner>,
+    owners: Owners,
+    /// Tasks that have work.
+    ready: RunQueue,
+    /// Standbys that have a whole changelog to apply. Nobody waits for them, so they take turns one
+    /// at a time, when nothing else is ready.
+    building: VecDeque<TaskId>,
+    built_at: Duration,
+    alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
+    janitor: LogMaintenance,
+    next_sweep: Duration,
+    /// [`Session::connections_lost`], when it was last looked at.
+    connections_lost: u64,
+    /// The same for [`Session::shards_lost`].
+    shards_lost: u64,
+    /// Each shard's last [cold start](Fence::cold_start), and when a fence first told of it.
+    cold_starts: BTreeMap<ShardId, (ColdStart, Duration)>,
+    /// The last report that was queued for each task.
+    reported: BTreeMap<TaskId, TaskReport>,
+    reports: BTreeMap<TaskId, TaskReport>,
+    /// The task whose report was polled last, while others are waiting.
+    last_polled: Option<TaskId>,
+    unpacker: Unpacker,
+    pulse: Arc<ProgressCounter>,
+    cpu: Option<ThreadCpu>,
+}
+
+impl Worker {
+    /// A worker that can run these kinds of job, and has no duties yet.
+    pub fn new(definitions: &[Definition]) -> Self {
+        Self {
+            definitions: definitions.to_vec(),
+            memory: Memory::unlimited(),
+            runners: BTreeMap::new(),
+            owners: Owners::default(),
+            ready: RunQueue::default(),
+            building: VecDeque::new(),
+            built_at: Duration::ZERO,
+            alarms: BinaryHeap::new(),
+            janitor: LogMaintenance::default(),
+            next_sweep: Duration::ZERO,
+            connections_lost: 0,
+            shards_lost: 0,
+            cold_starts: BTreeMap::new(),
+            reported: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            last_polled: None,
+            unpacker: Unpacker::new(),
+            pulse: Arc::default(),
+            cpu: None,
+        }
+    }
+
+    /// Has it show its progress on `pulse`, and report what its tasks take of the calling thread.
+    /// That figure is the only thing that it then takes from a clock.
+    pub fn on_real_thread(self, pulse: Arc<ProgressCounter>) -> Self {
+        pulse.attach_to_thread();
+        Self { pulse, cpu: Some(ThreadCpu::new()), ..self }
+    }
+
+    /// Has its tasks keep their state within a budget. Without this they keep all of it in memory.
+    pub fn with_memory(self, memory: Memory) -> Self {
+        Self { memory, ..self }
+    }
+
+    /// Makes `duties` all that it does.
+    pub fn assign(&mut self, session: &mut Session, duties: &AssignedTasks) {
+        let owners = &mut self.owners;
+        let is_over = |task: &TaskId, runner: &mut Runner| {
+            !duties.tasks.get(task).is_some_and(|&it| runner.suits(it, &duties.jobs[&task.job]))
+        };
+        for (task, mut runner) in self.runners.extract_if(.., is_over) {
+            runner.stop(&mut TaskSession { session, owners, task });
+            self.reported.remove(&task);
+            self.reports.remove(&task);
+        }
+        let mut recipes = BTreeMap::<JobId, TaskFactory>::new();
+        for (&task, &duty) in &duties.tasks {
+            match self.runners.get_mut(&task) {
+                Some(runner) if runner.duty() == duty => {
+                    // A busy thread misses duties that are soon replaced. If those lacked a standby,
+                    // its report was dropped, and it has no claim whose change would bring another.
+                    if duty == AssignedTask::Standby {
+                        self.reported.remove(&task);
+                    }
+                    continue;
+                }
+                Some(runner) => runner
+                    .reassign(&mut TaskSession { session, owners: &mut self.owners, task }, duty),
+                None => {
+                    let job = &duties.jobs[&task.job];
+                    let make = || recipe(&self.definitions, job);
+                    let recipe = recipes.entry(task.job).or_insert_with(make).clone();
+                    // A duty can outlive the release that it was given for. That this worker lacks
+                    // the next one is no failure of that release, and must not halt its rollout.
+                    let code = &job.plan.release.code;
+                    let found = Definition::find(&self.definitions, &code.kind, Some(code.version));
+                    let revision = found.map_or(0, |_| job.revision);
+                    let runner =
+                        Runner::new(recipe, job.clone(), revision, duty, self.memory.clone());
+                    self.runners.insert(task, runner);
+                }
+            }
+            self.runners.get_mut(&task).expect("it has a duty").asked_at = duties.asked_at;
+            self.reported.remove(&task);
+            self.reports.remove(&task);
+            self.wake(task);
+        }
+        // One of them may have been told to take over.
+        self.building.drain(..).for_each(|task| self.ready.push(task, false));
+    }
+
+    /// Takes an event of the session. It ignores those that are not its own.
+    pub fn handle_event(&mut self, now: Duration, session: &mut Session, event: &Event) {
+        self.notice_lost_connections(session);
+        if let Some(task) = self.owners.of(event) {
+            let runner = self.runners.get_mut(&task).expect("a stopped task owns nothing");
+            if let Event::Opened { fence, .. } = event {
+                runner.judge_claim(fence, note_cold_start(&mut self.cold_starts, now, fence));
+            }
+            let was_steady = runner.is_steady();
+            runner.handle_event(
+                now,
+                &mut TaskSession { session, owners: &mut self.owners, task },
+                event,
+            );
+            runner.trim_inherited(&mut self.janitor, session);
+            // A saved marker seldom gives a task anything to do.
+            match was_steady && runner.is_steady() {
+                true => self.schedule(now, task),
+                false => {
+                    self.wake(task);
+                    self.review(task);
+                }
+            }
+        } else if let Event::Answered { call, result } = event {
+            let ends = self.janitor.handle_answer(*call, result, session);
+            for ends in ends.chunk_by(|a, b| a.task == b.task) {
+                let task = ends[0].task;
+                let Some(runner) = self.runners.get_mut(&task) else { continue };
+                let link = &mut TaskSession { session, owners: &mut self.owners, task };
+                if runner.handle_ends(now, link, ends) {
+                    self.wake(task);
+                }
+                self.review(task);
+            }
+        }
+    }
+
+    /// Gives some tasks a turn, and says whether there is more to do at once.
+    pub fn work(&mut self, now: Duration, session: &mut Session) -> bool {
+        self.notice_lost_connections(session);
+        while let Some(&Reverse((at, task))) = self.alarms.peek().filter(|it| it.0.0 <= now) {
+            self.alarms.pop();
+            if self
+                .runners
+                .get_mut(&task)
+                .is_some_and(|it| it.alarm.take_if(|it| *it == at).is_some())
+            {
+                self.wake(task);
+            }
+        }
+        if now >= self.next_sweep {
+            self.sweep(now, session);
+        }
+        if (self.ready.is_empty() || now >= self.built_at + BUILDING_GAP)
+            && let Some(task) = self.building.pop_front()
+        {
+            self.built_at = now;
+            self.turn(now, session, task);
+        }
+        for _ in 0..TURNS_PER_CALL {
+            let Some(task) = self.ready.pop() else { break };
+            match self.runners.get(&task).is_some_and(Runner::is_building) {
+                true => self.building.push_back(task),
+                false => self.turn(now, session, task),
+            }
+        }
+        !(self.ready.is_empty() && self.building.is_empty())
+    }
+
+    /// Nodes restart when they are restored from a backup, so nothing that is in memory can be
+    /// taken to be in the log once a connection has broken.
+    fn notice_lost_connections(&mut self, session: &mut Session) {
+        let lost = session.connections_lost();
+        if std::mem::replace(&mut self.connections_lost, lost) != lost {
+            self.janitor.clear();
+            for task in Vec::from_iter(self.runners.keys().copied()) {
+                self.runners.get_mut(&task).expect("just listed").handle_lost_connection();
+                self.wake(task);
+            }
+        }
+        let lost = session.shards_lost();
+        if std::mem::replace(&mut self.shards_lost, lost) != lost {
+            self.janitor.clear();
+            for task in Vec::from_iter(self.runners.keys().copied()) {
+                let link = &mut TaskSession { session, owners: &mut self.owners, task };
+                self.runners.get_mut(&task).expect("just listed").handle_lost_shard(link);
+                self.wake(task);
+                self.review(task);
+            }
+        }
+    }
+
+    fn turn(&mut self, now: Duration, session: &mut Session, task: TaskId) {
+        let Some(runner) = self.runners.get_mut(&task) else { return };
+        runner.is_queued = false;
+        let was_steady = runner.is_steady();
+        let link = &mut TaskSession { session, owners: &mut self.owners, task };
+        self.pulse.note(Some(task));
+        let began = self.cpu.is_some().then(Instant::now);
+        runner.turn(now, link, &mut self.unpacker);
+        runner.cpu.busy += began.map_or(Duration::ZERO, |began| began.elapsed());
+        self.pulse.note(None);
+        if !(was_steady && runner.is_steady()) {
+            self.review(task);
+        }
+        self.schedule(now, task);
+    }
+
+    /// Queues the task if it needs a turn, or sets its alarm.
+    fn schedule(&mut self, now: Duration, task: TaskId) {
+        let Some(runner) = self.runners.get_mut(&task).filter(|it| !it.is_queued) else { return };
+        match runner.due(now) {
+            Some(due) if due <= now => self.wake(task),
+            Some(due) if runner.alarm.is_none_or(|alarm| due < alarm) => {
+                runner.alarm = Some(due);
+                self.alarms.push(Reverse((due, task)));
+            }
+            _ => {}
+        }
+    }
+
+    /// When [`Worker::work`] should be called next, if nothing comes from the network first.
+    pub fn next_alarm(&self) -> Duration {
+        self.alarms.peek().map_or(self.next_sweep, |Reverse((at, _))| self.next_sweep.min(*at))
+    }
+
+    /// The sum of its tasks' estimates of their memory, as they last reported them.
+    pub fn memory_bytes(&self) -> u64 {
+        self.runners.values().map(|runner| runner.report().memory_bytes).sum()
+    }
+
+    /// Whether [`Worker::poll_report`] has something.
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
+    /// The next task whose report has changed. Tasks take turns, so that the last is not starved if
+    /// reports change faster than they are polled.
+    pub fn poll_report(&mut self) -> Option<(TaskId, TaskReport)> {
+        let after = self.last_polled.map_or(Bound::Unbounded, Bound::Excluded);
+        let next = self.reports.extract_if((after, Bound::Unbounded), |_, _| true).next();
+        let next = next.or_else(|| self.reports.pop_first())?;
+        self.last_polled = Some(next.0).filter(|_| self.has_reports());
+        Some(next)
+    }
+
+    fn wake(&mut self, task: TaskId) {
+        if let Some(runner) = self.runners.get_mut(&task).filter(|it| !it.is_queued) {
+            runner.is_queued = true;
+            self.ready.push(task, runner.is_swamped());
+        }
+    }
+
+    fn review(&mut self, task: TaskId) {
+        let Some(report) = self.runners.get(&task).map(Runner::report) else { return };
+        if self.reported.get(&task) != Some(report) {
+            self.reported.insert(task, report.clone());
+            self.reports.insert(task, report.clone());
+        }
+    }
+
+    fn sweep(&mut self, now: Duration, session: &mut Session) {
+        self.next_sweep = now + SWEEP_PERIOD;
+        if let Some(cpu) = &mut self.cpu {
+            let scale = cpu.end_period(self.runners.values().map(|runner| runner.cpu.busy).sum());
+            self.runners.values_mut().for_each(|runner| runner.measure_cpu(scale));
+        }
+        let missed_nodes = session.missed_nodes();
+        for task in self.runners.keys().copied().collect::<Vec<_>>() {
+            let runner = self.runners.get_mut(&task).expect("just listed");
+            runner.note_missed_nodes(&missed_nodes);
+            runner.sweep(now, task, &mut self.janitor);
+            if runner.pass_time(now) {
+                self.wake(task);
+            }
+            // A sweep may spill to a slow disk. Only one task's share of that must fit in a hang's time.
+            self.pulse.note(None);
+            self.review(task);
+        }
+        self.janitor.start(session);
+    }
+}
+
+/// When the fence's cold start was first heard of, if it has one.
+fn note_cold_start(
+    known: &mut BTreeMap<ShardId, (ColdStart, Duration)>,
+    now: Duration,
+    fence: &Fence,
+) -> Option<Duration> {
+    let name = fence.cold_start?;
+    let seen = known.entry(fence.position.shard).or_insert((name, now));
+    if seen.0 != name {
+        *seen = (name, now);
+    }
+    Some(seen.1)
+}

@@ -1,0 +1,111 @@
+//! Keeping a worker's process within its memory budget, and telling what each task really takes.
+//!
+//! What a job's own types allocate, and what buffers and the allocator hold, cannot be counted from
+//! within. So the process is measured from without. Blocks of state get what the rest leaves of the
+//! budget, and whatever the tasks' own estimates do not explain is shared out among them.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tagline_state::Budget;
+
+const PERIOD: Duration = Duration::from_millis(50);
+/// The process is held to this share of its budget. The rest is for bursts, such as a takeover.
+const AIM_PERCENT: u64 = 80;
+
+/// The memory of this machine, or of this process's container if that is less.
+pub fn machine_memory_bytes() -> u64 {
+    let read = |path: &str| std::fs::read_to_string(path).unwrap_or_default();
+    let groups = read("/proc/self/cgroup");
+    let own = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or("/");
+    let groups = std::path::Path::new(own).ancestors();
+    let limits = groups.map(|group| format!("/sys/fs/cgroup{}/memory.max", group.display()));
+    let limits = limits.chain(["/sys/fs/cgroup/memory/memory.limit_in_bytes".into()]);
+    let limits = limits.filter_map(|path| read(&path).trim().parse().ok());
+    limits.chain(kib_of(&read("/proc/meminfo"), "MemTotal:")).min().unwrap_or(u64::MAX)
+}
+
+/// The bytes on the line with this label, in one of the kernel's tables.
+fn kib_of(table: &str, label: &str) -> Option<u64> {
+    let line = table.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+fn process_bytes() -> Option<u64> {
+    kib_of(&std::fs::read_to_string("/proc/self/status").ok()?, "VmRSS:")
+}
+
+/// One process's budget, and its last measurement.
+pub(crate) struct ProcessBudget {
+    pub budget: Arc<Budget>,
+    limit_bytes: u64,
+    /// What the process took before it had any task.
+    idle_bytes: u64,
+    process_bytes: AtomicU64,
+    /// The sum of all tasks' own estimates.
+    estimated_bytes: AtomicU64,
+}
+
+/// One thread's part in a [`ProcessBudget`].
+pub(crate) struct ThreadBudget {
+    gauge: Arc<ProcessBudget>,
+    estimated_bytes: u64,
+}
+
+impl ProcessBudget {
+    pub fn new(limit_bytes: u64) -> Arc<Self> {
+        let (budget, idle_bytes) = (Budget::new(usize::MAX), process_bytes().unwrap_or_default());
+        let (process_bytes, estimated_bytes) = (idle_bytes.into(), AtomicU64::default());
+        Arc::new(Self { budget, limit_bytes, idle_bytes, process_bytes, estimated_bytes })
+    }
+
+    /// Measures the process for ever.
+    pub async fn watch<T>(&self) -> T {
+        let (aim, mut has_warned) = (self.limit_bytes / 100 * AIM_PERCENT, false);
+        loop {
+            let blocks = self.budget.resident_bytes() as u64;
+            let bytes = process_bytes().unwrap_or_else(|| self.estimated_bytes.load(Relaxed));
+            self.process_bytes.store(bytes, Relaxed);
+            self.budget.allow(aim.saturating_sub(bytes.saturating_sub(blocks)) as usize);
+            if bytes.saturating_sub(blocks) > self.limit_bytes && !has_warned {
+                has_warned = true;
+                let (mib, budget_mib) = (bytes >> 20, self.limit_bytes >> 20);
+                tracing::warn!(
+                    mib,
+                    budget_mib,
+                    "what cannot leave memory is over the budget; add workers, or raise --memory"
+                );
+            }
+            // A process that is far below its budget need not be woken so often.
+            tokio::time::sleep(if bytes < aim / 4 { 20 * PERIOD } else { PERIOD }).await;
+        }
+    }
+}
+
+impl ThreadBudget {
+    pub fn new(gauge: Arc<ProcessBudget>) -> Self {
+        Self { gauge, estimated_bytes: 0 }
+    }
+
+    /// Notes the sum of the estimates of this thread's tasks.
+    pub fn note_estimates(&mut self, bytes: u64) {
+        let before = std::mem::replace(&mut self.estimated_bytes, bytes);
+        self.gauge.estimated_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+    }
+
+    /// A task's part of the process, given its own estimate.
+    pub fn share(&self, estimate: u64) -> u64 {
+        let ProcessBudget { idle_bytes, process_bytes, estimated_bytes, .. } = &*self.gauge;
+        let bytes = process_bytes.load(Relaxed).saturating_sub(*idle_bytes);
+        let all = estimated_bytes.load(Relaxed).max(estimate).max(1);
+        estimate.max((u128::from(bytes) * u128::from(estimate) / u128::from(all)) as u64)
+    }
+}
+
+impl Drop for ThreadBudget {
+    fn drop(&mut self) {
+        self.note_estimates(0);
+    }
+}

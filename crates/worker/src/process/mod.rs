@@ -1,0 +1,7 @@
+//! What a worker has once for its whole process: its options, memory budget and HTTP server.
+
+mod http;
+pub(crate) mod memory_budget;
+mod reachability;
+pub(crate) mod serve;
+pub mod watchdog;

@@ -1,0 +1,76 @@
+//! Finding out why the first slice that a task gets of a partition is not at offset 0.
+//!
+//! Earlier records may have expired before the job started, which is in order. If an operator has
+//! given them up instead, the task must stop, as at any other gap. Offsets do not tell the two apart,
+//! so each home of the partition is asked in turn. That is done after the slice has come, since the
+//! read may have been waiting for that very loss to be accepted.
+
+use tagline_dataflow::task::{Task, TaskError};
+use tagline_log::{Answer, CallId, Failure, Query, ShardId, Slice, Stamp, Tag};
+
+use super::task_session::TaskSession;
+
+pub(super) struct StartOffsetCheck {
+    slices: Vec<Slice>,
+    questions: Vec<Question>,
+    /// A partition whose first slice follows records that were given up.
+    broken: Option<Tag>,
+}
+
+struct Question {
+    call: CallId,
+    tag: Tag,
+    home: ShardId,
+    /// The stamp of the first slice that came.
+    first: Stamp,
+    /// What the earlier homes have said.
+    first_lost: Option<Stamp>,
+}
+
+impl StartOffsetCheck {
+    /// Keeps `slices` back, and asks about the partitions that begin in them at these stamps.
+    pub fn ask(link: &mut TaskSession<'_>, firsts: Vec<(Tag, Stamp)>, slices: Vec<Slice>) -> Self {
+        let ask = |(tag, first): (Tag, Stamp)| {
+            let call = link.query(tag.anchor(), Query::Describe(vec![tag]));
+            Question { call, tag, home: tag.anchor(), first, first_lost: None }
+        };
+        Self { slices, questions: firsts.into_iter().map(ask).collect(), broken: None }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        call: CallId,
+        result: &Result<Answer, Failure>,
+    ) {
+        let Some(at) = self.questions.iter().position(|it| it.call == call) else { return };
+        let question = &mut self.questions[at];
+        if let Ok(Answer::Tags(infos)) = result
+            && let [info] = &infos[..]
+        {
+            question.first_lost = info.first_lost_since(question.first_lost);
+            let Some(next) = info.moved_to else {
+                if question.first_lost.is_some_and(|lost| lost < question.first) {
+                    self.broken = Some(question.tag);
+                }
+                self.questions.swap_remove(at);
+                return;
+            };
+            question.home = next;
+        }
+        question.call = link.query(question.home, Query::Describe(vec![question.tag]));
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.questions.is_empty()
+    }
+
+    /// The slices, unless taking them would skip records that have not expired.
+    pub fn finish(self, task: &Task) -> Result<Vec<Slice>, TaskError> {
+        self.broken.map_or(Ok(self.slices), |tag| Err(TaskError::GivenUp(task.name_of(tag))))
+    }
+
+    pub fn close(self, link: &mut TaskSession<'_>) {
+        self.questions.into_iter().for_each(|question| link.cancel(question.call));
+    }
+}
