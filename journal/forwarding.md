@@ -60,7 +60,13 @@ Each partition also has a floor, at or below which an impression may have been c
 | Leave each floor where it is | Old input is charged again in a partition with a lower floor, and a backlog is lost in one with a higher floor. |
 | Give every partition the greatest | The backlog of a partition that was over `attribution` behind is lost. |
 | Keep every old floor. Judge an impression by the floor of the partition that it was logged in, or by the greatest if it was logged after its expiry | A backfill that was still unread is lost: 1,596 of 6,000 clicks in `tests/cases/billing-is-upgraded-from-the-last-release`. |
-| The same, but by the greatest only if it was also logged after the move | Chosen. It costs a lookup in a table that is nearly always empty. |
+| The same, but by the greatest only if it was also logged after that floor was sent | A task sends its partitions' floors one after another, between their entries. Old input that was sent to another partition meanwhile was charged again, as `billing/src/moving/tests.rs` shows. |
+| The same, but after the first floor was sent, and every partition sends one | Chosen. That is the new version's first commit. It costs a lookup in a small table. |
+
+One case cannot be decided: an old impression that was logged in partition B before the new version ever ran, and is still unread, while partition A has a floor above it.
+It may be a backfill, or a repeat of one that A has charged and let go. Version 1 keeps nothing of an id that it has let go, so both histories leave the same state and the same unread input.
+Only `charges` differs, which may have been trimmed, and has 24 billion rows a week at the target rate. Version 1's contract allows the backfill, and requires one partitioner for all input,
+which rules out the repeat. So the impression is held, as version 1 would have held it.
 
 ## Figures
 

@@ -16,7 +16,7 @@ pub enum Entry {
 }
 
 /// The greatest expiry that each partition had let go before the move, and when it said so. `None` has the
-/// greatest of all.
+/// greatest of those expiries, and the earliest of those times, which is that of this version's first commit.
 pub struct OldFloors(Table<Option<u32>, (Time, Time)>);
 
 impl OldFloors {
@@ -26,9 +26,9 @@ impl OldFloors {
 
     /// Whether the impression may have been charged and let go before the move.
     ///
-    /// One that was logged after the move and after its expiry may be old input that is sent again, to any
-    /// partition. Any other may be in the backlog of a partition that was far behind the rest, and is judged
-    /// by that partition alone.
+    /// One that was logged after the move began and after its expiry may be old input that is sent again, to
+    /// any partition. Any other may be in the backlog of a partition that was far behind the rest, and is
+    /// judged by that partition alone, as version 1 would have judged it.
     pub fn cover(&mut self, impression: &Impression, expiry: Time) -> bool {
         let mut covering = |key| self.0.get(&key).filter(|it| expiry <= it.0).map(|it| it.1);
         let Some(moved) = covering(None) else { return false };
@@ -37,9 +37,8 @@ impl OldFloors {
 
     fn raise(&mut self, partition: u32, floor: Time, logged: Time) {
         for key in [Some(partition), None] {
-            if self.0.get(&key).is_none_or(|known| known.0 < floor) {
-                self.0.insert(&key, (floor, logged));
-            }
+            let known = self.0.get(&key).map_or((floor, logged), |known| *known);
+            self.0.insert(&key, (floor.max(known.0), logged.min(known.1)));
         }
     }
 }
@@ -60,9 +59,9 @@ impl Movable for Join {
         Some(Entry::Click { id: id.clone(), click: self.waiting.pop_if(id, |_| true)? })
     }
 
+    /// Even a partition that has let nothing go says so, since it may be the first to run this version.
     fn take_entry_for_all(&mut self, partition: u32) -> Option<Entry> {
-        let floor = self.held.take_floor();
-        (floor > Time::MIN).then_some(Entry::Floor { partition, floor })
+        Some(Entry::Floor { partition, floor: self.held.take_floor() })
     }
 
     fn on_entry(&mut self, entry: Entry, logged: Time) {

@@ -152,3 +152,25 @@ fn what_one_partition_had_let_go_is_not_charged_again_and_the_backlog_of_another
     ids("gone").for_each(|(at, id)| pair(&mut job, at, &id));
     assert_eq!(charged(&mut job), names(&["unread"]));
 }
+
+#[test]
+fn old_input_that_is_sent_again_to_any_partition_while_state_moves_is_not_charged_again() {
+    // Its task first has the many entries of partition 0 to move.
+    let last = PARTITIONS - 1;
+    let mut job = start();
+    let pair = |job: &mut Rehearsal, partition, id: &str| {
+        show(job, partition, id);
+        click(job, partition, id, 0);
+    };
+    (0..3000).for_each(|number| show(&mut job, 0, &format!("held-{number}")));
+    ids("gone").for_each(|(_, id)| pair(&mut job, last, &id));
+    move_on(&mut job, last..PARTITIONS);
+    assert_eq!(charged(&mut job), names(&["gone"]));
+
+    upgrade(&mut job);
+    job.step();
+    job.set_log_time(START + HOUR_MS + 1);
+    ids("gone").for_each(|(at, id)| pair(&mut job, at, &id));
+    job.set_log_time(START + HOUR_MS + 2);
+    assert_eq!(charged(&mut job), names(&[]));
+}
