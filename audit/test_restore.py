@@ -160,10 +160,13 @@ class Restore(Billing):
             return process
 
         addresses = {node: f"127.0.0.1:{port + node - 1}" for node in (1, 2, 3, 4)}
-        shared = ["--create", ",".join(f"{node}={it}" for node, it in addresses.items()), "--time", time.strftime("%FT%TZ", time.gmtime())]
+        shared = ["--create", ",".join(f"{node}={it}" for node, it in addresses.items())]
+        # A directory is read by one process at a time, so each machine has its own copy.
+        copies = {node: shutil.copytree(old, self.path(f"copy-{node}")) if node > 1 else old for node in addresses}
+        restores = [run("restore", "--from", copy, "--dir", self.path(f"disk-{node}"), "--node", node, *shared) for node, copy in copies.items()]
+        self.assertEqual([it.wait(120) for it in restores], [0] * 4)
         nodes = {}
         for node, address in addresses.items():
-            self.report("restore", "--from", old, "--dir", self.path(f"disk-{node}"), "--node", node, *shared)
             nodes[node] = run("node", "--id", node, "--dir", self.path(f"disk-{node}"), "--listen", address, "--join", self.cluster.address)
         self.assertEqual(contents(old), before)
         cluster = Cluster(PROGRAM, self.cluster.address)
@@ -182,8 +185,7 @@ class Restore(Billing):
         self.start()
         count = send_clicks(self.cluster, range(5000))
         backup, target = Path(self.back_up(self.cluster)["backup"]), self.path("restored")
-        local_time = time.strftime("%FT%TZ", time.gmtime(time.time() + 3600))
-        self.assertIn("in the future", tagline("restore", "--from", backup, "--dir", target, "--time", local_time).stderr)
+        self.assertIn("in the future", tagline("restore", "--from", backup, "--dir", target, "--add-to-clock", "1h").stderr)
         seconds, refusals = 0.002, 0
         while not (target / "cluster.json").exists() or (target / "restore.incomplete").exists():
             if target.exists() and any(target.iterdir()):

@@ -48,8 +48,23 @@ Loading a running cluster through its log would give every record a new position
 
 With 1.2 GiB in 200 partitions, a backup took 33 MB of memory, a restore from it 79 MB, and one from a cold copy 48 MB. Both gave back the same records. A second backup copied 1.5 KiB.
 
+## Two ways in which offsets still repeated
+
+**A shard that was added after a restore had no floor.** A topic that the restore undid, made again there, began at 0. The floor is now part of each shard's placement, and a new shard takes it from the others.
+The controller could have sent a new shard `SkipOffsets` instead, but a producer could then have been quicker.
+
+**`restore --node` derived the cluster's id and its offsets from `--time`,** so that all machines agreed. The same command line made the same cluster twice, and the first one's disks could join the second.
+
+| option | verdict |
+| --- | --- |
+| Refuse a `--time` that is over a few minutes old | It only shortens the window. |
+| The first machine draws a ticket, which the operator gives to the others | Their command lines can still be repeated, and they are a majority. |
+| Each shard's first leader skips offsets by its own clock | Offsets rise, but the id and the leader epochs repeat. |
+| Remove `--node` | One machine would need room for every replica. |
+| **The commands meet at the lowest node's address, which draws the id and reads its clock** | Nothing that is typed or stored decides either. It also reports machines that were given different backups, which used to show only as nodes that refused each other. |
+
+`--time` is deleted, with its two limits. For a backup from clocks that were ahead there is `--add-to-clock`, which gives a later time whenever it is repeated.
+
 ## What is left
 
-- A shard that is added after a restore has no floor. A topic that the restore undid, and that is first made again on such a shard, starts at offset 0, as any topic that is deleted and made again does.
-- With `--node`, the cluster's id and its offsets follow from the arguments, so that all machines agree. The same command line therefore makes the same cluster again, until its `--time` is 12 hours old.
 - Cold copies that were made seconds apart can pass for one moment. A task that has read what they lack then stops and says so.

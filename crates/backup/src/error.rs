@@ -39,7 +39,7 @@ pub enum BackupError {
     /// The time of a restore is before that of its backup, by so many minutes.
     #[error(
         "the backup was taken {0} minutes after the time of this restore, and the new offsets depend \
-         on that time. Put this machine's clock right, or give a later --time"
+         on that time. Put this machine's clock right, or give --add-to-clock {0}min"
     )]
     ClockBehind(u64),
     /// Another build wrote it, in a form that this one cannot read.

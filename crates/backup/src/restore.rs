@@ -90,11 +90,12 @@ impl<'a> Restore<'a> {
         let floor = old.values().map(ShardSnapshot::offset_floor).max().unwrap_or(0);
         let then = Origin { time_ms: source.time_ms(), stamp: source.highest_stamp(), floor };
         let Origin { time_ms, stamp, floor } = then.advanced_to(time_ms)?;
+        topology.shards.values_mut().for_each(|it| it.offset_floor = floor);
         let mut snapshots = BTreeMap::new();
         for (&shard, snapshot) in old {
             let mut snapshot =
                 ShardSnapshot::decode(&snapshot.encode(), shard).expect("it is sound");
-            snapshot.restart(&topology.shards[&shard], stamp, time_ms, floor);
+            snapshot.restart(&topology.shards[&shard], stamp, time_ms);
             snapshots.insert(shard, snapshot);
         }
         let control = snapshots[&ShardId::CONTROL].encode();

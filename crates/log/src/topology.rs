@@ -81,6 +81,10 @@ pub struct Placement {
     /// Whether a move has ever ended, so that some node has deleted its copy. Format 18 did not say.
     #[serde(with = "FieldSince::<19>")]
     pub has_moved: bool,
+    /// The lowest offset that the shard gives a new record. Never changes. It is zero unless the cluster
+    /// was restored, and is then the same for all shards, including those that are added later.
+    #[serde(with = "FieldSince::<19>")]
+    pub offset_floor: u64,
 }
 
 impl Placement {

@@ -104,6 +104,7 @@ impl Context {
             replicas: Vec::new(),
             leaving: Vec::new(),
             has_moved: false,
+            offset_floor: 0,
             disks: BTreeMap::new(),
         };
         self.topology.shards.get(&shard).unwrap_or(&NOWHERE)

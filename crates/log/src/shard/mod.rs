@@ -30,8 +30,8 @@ use serde::{Deserialize, Serialize};
 use crate::recovery::Recovery;
 use crate::validation::{LAST_STAMP, MAX_COUNT};
 use crate::{
-    Answer, Append, Command, Counters, FieldSince, Moved, NodeId, Position, Refusal, ShardId,
-    ShardLimit, SliceMeta, Spaces, Stamp, Tag, Violation,
+    Answer, Append, Command, Counters, FieldSince, Moved, NodeId, Placement, Position, Refusal,
+    ShardId, ShardLimit, SliceMeta, Spaces, Stamp, Tag, Violation,
 };
 use apply_batch::ApplyBatch;
 use backups::Backups;
@@ -153,6 +153,13 @@ impl ShardState {
             backups: Backups::default(),
             recoveries: Vec::new(),
         }
+    }
+
+    /// A new shard's state, on the disks and at the offsets that its placement declares.
+    pub fn placed(mut self, placement: &Placement) -> Self {
+        self.disks = Disks::declared(&placement.disks);
+        self.tags.skip_offsets(placement.offset_floor);
+        self
     }
 
     /// A new shard's state, with another size of producer table.

@@ -127,14 +127,8 @@ impl ShardSnapshot {
     }
 
     /// Makes it the first state of a new Raft group, which stamps its records above `stamp`, logs them
-    /// from `time_ms` on, and skips to `offset_floor`. The shard's uptime goes on from where it was.
-    pub fn restart(
-        &mut self,
-        placement: &Placement,
-        stamp: Stamp,
-        time_ms: u64,
-        offset_floor: u64,
-    ) {
+    /// from `time_ms` on, and skips to the placement's offset floor. The shard's uptime goes on from where it was.
+    pub fn restart(&mut self, placement: &Placement, stamp: Stamp, time_ms: u64) {
         let state = &mut self.0;
         state.members = Members::new(&placement.founders);
         state.disks = Disks::declared(&placement.disks);
@@ -146,7 +140,7 @@ impl ShardSnapshot {
         state.writers.restart_terms();
         state.last_stamp = state.last_stamp.max(stamp);
         state.clock.raise_to(time_ms);
-        state.tags.skip_offsets(offset_floor);
+        state.tags.skip_offsets(placement.offset_floor);
     }
 
     /// Appends a record for `writer` that has one slice, and trims all that the tag had before.

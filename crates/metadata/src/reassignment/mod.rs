@@ -83,7 +83,9 @@ impl Catalog {
             loads.remove(&next);
             chosen.push(next);
         }
-        Ok(Change::NewShard(shard, Placement::new(chosen).on_disks(|id| self.nodes[&id].disk)))
+        let offset_floor = self.shards.values().map(|it| it.offset_floor).max().unwrap_or(0);
+        let placement = Placement { offset_floor, ..Placement::new(chosen) };
+        Ok(Change::NewShard(shard, placement.on_disks(|id| self.nodes[&id].disk)))
     }
 
     /// The shard that a partition or a task is on.

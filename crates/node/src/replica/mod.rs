@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use raft::{RawNode, StateRole};
 use rand::RngExt;
-use tagline_log::shard::{Disks, ShardState};
+use tagline_log::shard::ShardState;
 use tagline_log::{
     CommitPoint, DiskId, Halt, LogEnd, NodeId, ReplicaStatus, Role, ShardId, StoredSnapshot,
 };
@@ -114,8 +114,7 @@ impl Replica {
         let is_original =
             disk.checkpoint.is_none() && disk.entries.is_empty() && cx.topology.is_as_founded();
         let founded = || {
-            let mut state = ShardState::new(shard, founders);
-            state.disks = Disks::declared(&cx.placement(shard).disks);
+            let state = ShardState::new(shard, founders).placed(cx.placement(shard));
             state.with_producer_limits(cx.tuning.producers)
         };
         let (applied, state) = match disk.checkpoint {

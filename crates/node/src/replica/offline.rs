@@ -1,7 +1,7 @@
 //! Applies a stopped replica's whole log without Raft, as if the replica had been elected and had
 //! committed all of it. It must change a shard's state just as [`ready`](super::write::ready) does.
 
-use tagline_log::shard::{Disks, ShardState, Stored};
+use tagline_log::shard::{ShardState, Stored};
 use tagline_log::{FORMAT, LogEnd, Placement, ShardId, StoredSnapshot};
 use tagline_store::{RecoveredShard, Store};
 
@@ -18,11 +18,7 @@ pub(crate) fn replay(
 ) -> Option<(ShardState, LogEnd)> {
     let (mut state, mut end) = match disk.checkpoint {
         Some(StoredSnapshot { end, state }) => (ShardState::decode(&state, shard)?, end),
-        None => {
-            let mut state = ShardState::new(shard, &placement.founders);
-            state.disks = Disks::declared(&placement.disks);
-            (state, LogEnd::default())
-        }
+        None => (ShardState::new(shard, &placement.founders).placed(placement), LogEnd::default()),
     };
     let entries = Vec::from_iter(disk.entries.into_iter().map(message::from_stored));
     for entry in &entries {

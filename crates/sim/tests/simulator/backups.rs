@@ -6,7 +6,10 @@ use tagline_backup::{
     Backup, BackupError, BackupOptions, BackupRun, Files, MemoryFiles, NewCluster, Restore,
     RestoreSource,
 };
-use tagline_log::{ClusterIdentity, Command, NodeId, Position, ReadSpec, ShardId, Stamp, Tag};
+use tagline_log::{
+    ClusterIdentity, Command, NodeId, Position, PublishItem, ReadSpec, ShardId, Stamp, Tag,
+};
+use tagline_metadata::{Catalog, Change, Edit};
 use tagline_sim::{BackupClient, ClientId, RecordingClient, Shape, SharedHistory, Stop, World, ms};
 use tagline_store::{MemoryDisk, StoreConfig};
 
@@ -324,4 +327,35 @@ fn an_expiry_that_would_outrun_a_backup_is_not_made_later_when_retention_may_be_
     assert_eq!(stage.retained(ORDERS), orders);
     stage.order(expiry);
     assert_eq!(stage.retained(ORDERS), orders[190..]);
+}
+
+#[test]
+fn a_shard_that_is_added_after_a_restore_gives_offsets_beyond_the_gap_too() {
+    let (mut stage, ..) = Stage::with_orders(10);
+    let (backup, _) = stage.back_up(&MemoryFiles::new(1)).unwrap();
+    let mut world = World::restored(&backup, (3, 3), 0, 1).unwrap();
+    let mut topology = world.topology().clone();
+    let catalog = Catalog::founded("simulated", &topology, Default::default());
+    let mut changes = catalog.judge(&Edit::AddShard(NODES[..3].into())).unwrap();
+    let Some(Change::NewShard(shard, placement)) = changes.pop() else {
+        panic!("no shard is added")
+    };
+    topology.shards.insert(shard, placement);
+    world.run_for(ms(1500));
+    world.announce(topology);
+    world.nodes().for_each(|node| world.offer_topology(node));
+    world.run_for(ms(3000));
+
+    let history = SharedHistory::default();
+    let user = world.launch(|topology, seed| RecordingClient::new(&history, topology, seed));
+    let offsets = [HOME, shard].map(|shard| {
+        let tag = Tag::local(shard, 103, 0);
+        world
+            .client(user)
+            .call(shard, Command::Publish(vec![PublishItem::new(tag, 1, None, "new".into())]));
+        let read = world.client(user).read(ReadSpec::new([tag]));
+        world.run_for(ms(3000));
+        history.borrow()[read].slices().next().unwrap().mark.offset
+    });
+    assert!(offsets[0] > 1 << 40 && offsets[1] == offsets[0], "{offsets:?}");
 }

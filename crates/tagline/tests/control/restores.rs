@@ -1,15 +1,15 @@
-//! Log nodes whose folders are rolled back to earlier copies, under the billing job.
+//! `tagline restore`, and log nodes whose folders are rolled back to earlier copies under the billing job.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use tagline_log::{ClusterId, NodeId, ShardId};
 use tagline_metadata::Catalog;
 use tagline_metadata::status::Status;
-use tagline_testbed::cluster::{Layout, LocalCluster, Node, Role};
+use tagline_testbed::cluster::{Layout, LocalCluster, Node, Role, free_ports};
 
 use crate::harness::{PATIENCE, TAGLINE, connect, eventually, kill, recover, status_when};
 
@@ -228,4 +228,31 @@ async fn a_shard_that_is_rolled_back_with_the_control_shard_stops_if_another_nod
     status_when(&admin, "the shard has stopped", says_so).await;
     job.accept_losses().await;
     job.click("after");
+}
+
+#[test]
+fn the_same_command_lines_never_restore_the_same_cluster_twice() {
+    let cluster =
+        LocalCluster::start(TAGLINE, &Layout { log_nodes: 1, ..Layout::default() }).unwrap();
+    let (folder, port) = (tempfile::tempdir().unwrap(), free_ports(3).unwrap());
+    let path = folder.path().display();
+    cluster.cli().run(&["backup", "--to", &format!("{path}/backup")]).unwrap();
+    let nodes = [1, 2, 3].map(|id| format!("{id}=127.0.0.1:{}", port + id - 1)).join(",");
+    let [first, second] = [(); 2].map(|()| {
+        let running = [3, 2, 1].map(|id| {
+            let _ = std::fs::remove_dir_all(format!("{path}/{id}"));
+            let line = format!(
+                "restore --json --from {path}/backup --dir {path}/{id} --node {id} --create {nodes}"
+            );
+            Command::new(TAGLINE).args(line.split(' ')).stdout(Stdio::piped()).spawn().unwrap()
+        });
+        let made = BTreeSet::from(running.map(|restore| {
+            let report: Value =
+                serde_json::from_slice(&restore.wait_with_output().unwrap().stdout).unwrap();
+            (report["new_cluster_id"].to_string(), report["next_offset"].as_u64().unwrap())
+        }));
+        assert_eq!(made.len(), 1, "the machines disagree: {made:?}");
+        made.into_iter().next().unwrap()
+    });
+    assert!(first.0 != second.0 && first.1 < second.1, "{first:?} {second:?}");
 }

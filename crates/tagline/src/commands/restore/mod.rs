@@ -1,18 +1,20 @@
 //! `tagline restore`: makes a new cluster's folders from a backup or a cold copy.
 
+mod rendezvous;
 mod source;
 mod target;
 
-use std::hash::Hash;
+use std::hash::{Hash, Hasher};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::ensure;
-use siphasher::sip128::{Hasher128, SipHasher};
+use anyhow::{Context, ensure};
+use siphasher::sip::SipHasher;
 use tagline_backup::{NewCluster, Restore, RestoreSource};
 use tagline_controller::InitialNode;
-use tagline_log::ClusterIdentity;
+use tagline_log::{ClusterIdentity, NodeId};
 
+use self::rendezvous::Birth;
 use self::source::Source;
 use self::target::Target;
 use super::backup::report::{self, Report};
@@ -20,11 +22,9 @@ use super::up::shape::{self, Shape};
 
 pub(super) use self::target::{check_complete, finish_pending};
 
-/// A given time that is older than this is probably left over from another restore.
-const MAX_TIME_AGE: Duration = Duration::from_secs(12 * 3600);
-/// How far a given time may be ahead of both the clock and the backup. The next restore would give
-/// lower offsets for that long.
-const MAX_TIME_LEAD: Duration = Duration::from_secs(60);
+/// How far the time of a restore may be from a machine's clock, and how far `--add-to-clock` may take
+/// it beyond the backup's.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(30 * 60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,10 +37,10 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     report: report::Args,
-    /// The time of the restore, such as 2027-01-08T09:00:00Z, from which the new offsets follow.
-    /// Never give the same for two restores [default: now]
-    #[arg(long)]
-    time: Option<humantime::Timestamp>,
+    /// Take this machine's clock to be so much later, such as 3days, for a backup that was taken by
+    /// clocks that were ahead. The new offsets follow from the time
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    add_to_clock: Option<Duration>,
     #[command(flatten, next_help_heading = "For `tagline up`")]
     shape: shape::Args,
     #[command(flatten, next_help_heading = "For nodes on separate machines")]
@@ -61,8 +61,8 @@ struct Machines {
     #[arg(long, requires = "create")]
     name: Option<String>,
     /// Make only this node's folder, which is then --dir itself, so that each machine can restore its
-    /// own. All must be given the same backup, --time and other options, or they refuse each other
-    #[arg(long, requires_all = ["create", "time"], value_name = "ID")]
+    /// own. Run it on all of them with the same backup and options; they wait for each other
+    #[arg(long, requires = "create", value_name = "ID")]
     node: Option<u32>,
 }
 
@@ -76,12 +76,20 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         0 => (shape.checked_founders()?, shape.replicas),
         nodes => (create.clone(), args.shape.replicas.unwrap_or(if nodes < 3 { 1 } else { 3 })),
     };
-    let time_ms = args.time_ms(source)?;
-    let id = match node {
-        Some(_) => shared_id(source, &founders, (name, replicas, time_ms)),
-        None => rand::random(),
-    };
     let target = Target::new(&args.dir, &founders, *node)?;
+    // What can be refused is refused before other machines count on this one.
+    target.check_empty()?;
+    args.time_ms(source)?;
+    let draw = || Ok(Birth { id: rand::random(), time_ms: args.time_ms(source)? });
+    let plan = hash_plan(source, &founders, (name, replicas));
+    let Birth { id, time_ms } = match node {
+        Some(node) => rendezvous::agree(NodeId(*node), &founders, plan, draw)?,
+        None => draw()?,
+    };
+    ensure!(
+        Duration::from_millis(time_ms.abs_diff(args.time_ms(source)?)) <= MAX_CLOCK_ERROR,
+        "the machines' clocks differ by over 30 minutes; put them right, and restore on all again"
+    );
     let identity = ClusterIdentity::new(name, id);
     let cluster =
         NewCluster { identity: identity.clone(), founders, replicas: replicas.into(), time_ms };
@@ -113,28 +121,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 impl Args {
     fn time_ms(&self, source: &dyn RestoreSource) -> anyhow::Result<u64> {
         let now = SystemTime::now();
-        let time = self.time.map_or(now, SystemTime::from);
         let latest = now.max(UNIX_EPOCH + Duration::from_millis(source.time_ms()));
-        ensure!(
-            time >= now - MAX_TIME_AGE,
-            "--time is over 12 hours before this machine's clock; give the time of this restore"
-        );
-        ensure!(
-            time <= latest + MAX_TIME_LEAD,
-            "--time is in the future; give the time at which you began this restore, in UTC"
-        );
+        let time = now.checked_add(self.add_to_clock.unwrap_or_default());
+        let time = time.filter(|&it| it <= latest + MAX_CLOCK_ERROR).context(
+            "--add-to-clock puts the restore in the future; add only as much as the backup is ahead",
+        )?;
         Ok(time.duration_since(UNIX_EPOCH)?.as_millis() as u64)
     }
 }
 
-/// Machines that disagree on anything get different ids, so their nodes refuse each other.
-fn shared_id(source: &dyn RestoreSource, founders: &[InitialNode], options: impl Hash) -> u128 {
+/// All that the machines of one restore must agree on.
+fn hash_plan(source: &dyn RestoreSource, founders: &[InitialNode], options: impl Hash) -> u64 {
     let mut founders = Vec::from_iter(founders.iter().map(|it| (it.id, &it.address, &it.rack)));
     founders.sort_unstable();
     let stamps = Vec::from_iter(source.snapshots().values().map(|it| it.last_stamp()));
     let mut hasher = SipHasher::new();
     (source.cluster().id, stamps, founders, options).hash(&mut hasher);
-    hasher.finish128().as_u128()
+    hasher.finish()
 }
 
 /// Leader epochs count whole seconds, so the next restore must not begin in the same one.

@@ -84,6 +84,11 @@ impl Target {
         Ok(Self { dir: dir.into(), folders })
     }
 
+    pub fn check_empty(&self) -> anyhow::Result<()> {
+        check_empty(&self.dir)
+            .with_context(|| format!("cannot restore into {}", self.dir.display()))
+    }
+
     /// Writes everything, or else removes what it has written. A `shape` makes it a folder for `up`.
     pub fn fill(&self, restore: &Restore, shape: Option<&Shape>) -> anyhow::Result<()> {
         let dir = &self.dir;
@@ -152,14 +157,20 @@ fn store_config() -> StoreConfig {
     StoreConfig { salt: rand::random(), ..StoreConfig::default() }
 }
 
+fn check_empty(dir: &Path) -> io::Result<()> {
+    let is_spare = |entry: fs::DirEntry| entry.file_name() == LOST_AND_FOUND;
+    if dir.exists() && !fs::read_dir(dir)?.all(|entry| entry.is_ok_and(is_spare)) {
+        return Err(io::Error::other("it is not empty, and a restore overwrites nothing"));
+    }
+    Ok(())
+}
+
 /// Puts the note in a folder that must be empty or missing. True if it was missing.
 fn claim(dir: &Path) -> io::Result<bool> {
     let absolute = std::path::absolute(dir)?;
     let missing = absolute.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(dir)?;
-    if fs::read_dir(dir)?.any(|entry| !entry.is_ok_and(|it| it.file_name() == LOST_AND_FOUND)) {
-        return Err(io::Error::other("it is not empty, and a restore overwrites nothing"));
-    }
+    check_empty(dir)?;
     let text = b"`tagline restore` has not finished this folder, and nothing may run on it.\n";
     create_privately(&dir.join(NOTE), text)?;
     absolute.ancestors().take(1 + missing).try_for_each(|folder| File::open(folder)?.sync_all())?;
