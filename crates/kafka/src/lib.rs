@@ -1,9 +1,9 @@
-//! The front door: Kafka's protocol, served from the tagged log.
+//! The Kafka broker: Kafka's protocol, served from the tagged log.
 //!
 //! A topic is a stream of the catalog. A partition is a local tag, each of whose slices is one
-//! record batch, and its Kafka leader is the leader of that tag's shard. The door is an ordinary
+//! record batch, and its Kafka leader is the leader of that tag's shard. The broker is an ordinary
 //! client of the log and keeps nothing that matters: offsets, idempotence and fencing are all
-//! judged by the log, so a door that is deposed or cut off can only fail to answer.
+//! judged by the log, so a broker that is deposed or cut off can only fail to answer.
 //!
 //! A request goes from `connection` to `api`, which has a file for each kind of request. Produced
 //! batches go on to the log through the `accumulator`.
@@ -13,16 +13,20 @@ mod api;
 mod broker;
 mod compat;
 mod connection;
+mod error;
 mod groups;
+mod host;
 mod leader_cache;
 mod leader_epoch;
 mod partitions;
 mod producer_ids;
 mod request_budget;
 mod response_budget;
+mod serve;
 mod single_flight;
 mod topic_id;
 
 pub use api::MAX_BATCH_BYTES;
-pub use broker::{Broker, Host};
+pub use broker::Broker;
+pub use host::Host;
 pub use producer_ids::FIRST_SOURCE;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tagline_log::{Fence, ShardId, WriterId, WriterSpec};
 use tokio::sync::Mutex;
 
-use crate::Broker;
+use crate::host::Host;
 
 /// Kafka's producers are the log's sources from here up, and others must stay below.
 pub const FIRST_SOURCE: u64 = 1 << 63;
@@ -46,14 +46,14 @@ struct Block {
 
 impl ProducerIds {
     /// None if the log cannot be reached just now.
-    pub async fn next(&self, door: &Broker) -> Option<i64> {
+    pub async fn next(&self, host: &Host) -> Option<i64> {
         let mut block = self.block.lock().await;
         if block.ids.is_empty() || block.taken.is_some_and(|it| it.elapsed() > BLOCK_LIFE) {
-            let mut shards: Vec<ShardId> = door.catalog().data_shards();
-            shards.sort_by_key(|&shard| !door.leads(shard));
+            let mut shards: Vec<ShardId> = host.catalog.borrow().data_shards();
+            shards.sort_by_key(|shard| !host.leading.borrow().contains_key(shard));
             let home = *shards.get(block.failures % shards.len().max(1))?;
             let spec = WriterSpec { id: WRITER, home, claim: 0, reserved: true };
-            let Ok(writer) = door.host.client.writer(spec).await else {
+            let Ok(writer) = host.client.writer(spec).await else {
                 block.failures += 1;
                 return None;
             };

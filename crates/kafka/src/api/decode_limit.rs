@@ -10,7 +10,7 @@ use kafka_protocol::protocol::Decodable;
 use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 
 use super::{MAX_WIDTH, undecodable};
-use crate::connection::CloseReason;
+use crate::error::CloseReason;
 
 /// Enough for the widest request that is served. Each byte of a varint counts as a field.
 const MAX_FIELDS: usize = 8 * MAX_WIDTH;

@@ -18,8 +18,8 @@ use super::RequestContext;
 use super::list_offsets::is_retired;
 use super::silent_shards::SilentShards;
 use crate::Host;
-use crate::broker::PATIENCE;
 use crate::groups::shard_of;
+use crate::host::PATIENCE;
 use crate::partitions::ask_in_lots;
 
 /// How long a shard other than the group's own gets to answer.

@@ -23,7 +23,7 @@ use tagline_metadata::{Catalog, Edit, Node, Right};
 
 use super::{ApiError, ClientContext, RequestContext, code_of, topics};
 use crate::broker::Found;
-use crate::connection::CloseReason;
+use crate::error::CloseReason;
 use crate::leader_cache;
 use crate::leader_epoch::{LeaderTerm, NO_EPOCH, leader_epoch};
 

@@ -51,9 +51,9 @@ use tagline_security::Login;
 use tokio::sync::{Notify, oneshot};
 
 use crate::Broker;
-use crate::connection::CloseReason;
+use crate::compat::Library;
+use crate::error::CloseReason;
 
-pub use self::api_versions::Library;
 pub use self::leader_hints::watch_leads;
 pub use self::produce::MAX_BATCH_BYTES;
 pub use self::sasl::log_in;

@@ -20,20 +20,18 @@ use tagline_metadata::{Priority, Right};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
-use super::{ApiError, ClientContext, FIELD_BYTES, Library, millis};
+use super::{ApiError, ClientContext, FIELD_BYTES, millis};
 use crate::FIRST_SOURCE;
 use crate::accumulator::{ProducedBatch, Submission};
 use crate::broker::{Broker, Found, tag_of};
 use crate::compat::batch_fingerprint::Fingerprint;
 use crate::compat::sequence_errors::{BatchSequence, ErrorContext, SequenceErrors};
-use crate::connection::CloseReason;
+use crate::compat::{CLIENT_WINDOW, Library};
+use crate::error::CloseReason;
 use crate::producer_ids::ANONYMOUS_OWNER;
 
 /// The most that one batch may take, as it is sent.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
-
-/// An idempotent producer sends nothing more on a connection while this many requests are open.
-pub const CLIENT_WINDOW: usize = 5;
 
 /// After decompressing this much, other connections get a turn.
 const TURN_BYTES: usize = 1 << 20;

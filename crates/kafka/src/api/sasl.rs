@@ -10,7 +10,7 @@ use tagline_security::{Authenticator, Exchange, Login, MECHANISMS, Step};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{Library, api_versions, encode, undecodable};
-use crate::connection::CloseReason;
+use crate::error::CloseReason;
 
 const MAX_REQUEST_BYTES: usize = 4096;
 /// A client may have to ask for versions twice, before it shakes hands.
@@ -22,7 +22,7 @@ pub async fn log_in(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     gatekeeper: &Authenticator,
 ) -> Result<(Login, Library), CloseReason> {
-    let mut client = Stranger { stream, library: Library::Other };
+    let mut client = Stranger { stream, library: Library::default() };
     let (mut exchange, is_bare) = client.shake_hands().await?;
     loop {
         let (header, message) = client.message(is_bare).await?;
@@ -92,7 +92,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
                 .await;
         }
         let request = ApiVersionsRequest::decode(&mut body, header.request_api_version);
-        self.library = request.map_or(Library::Other, |request| Library::of(&request));
+        self.library = request.map_or(Library::default(), |request| Library::of(&request));
         let mut listing = api_versions::listing();
         let ours =
             |(api, newest)| ApiVersion::default().with_api_key(api as i16).with_max_version(newest);

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tagline_log::ShardId;
 
-use crate::broker::PATIENCE;
+use crate::host::PATIENCE;
 
 /// When each shard last left one of a connection's checks unanswered. A check holds up all that comes
 /// after it, heartbeats too, so such a shard is not asked again for as long as a check can wait.

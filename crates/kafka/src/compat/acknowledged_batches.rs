@@ -16,8 +16,8 @@ use kafka_protocol::ResponseError::{RequestTimedOut, UnknownServerError};
 use kafka_protocol::messages::ProduceResponse;
 use tagline_log::{ProducerConnection, Tag};
 
+use super::Library;
 use super::sequence_errors::BatchSequence;
-use crate::api::Library;
 
 const MAX_PAIRS: usize = 20_000;
 const MAX_SEQUENCE: u32 = i32::MAX as u32;

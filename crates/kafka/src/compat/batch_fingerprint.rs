@@ -21,7 +21,7 @@ use std::num::NonZeroU32;
 use tagline_batch::{Batch, Record};
 use tagline_log::EpochStart;
 
-use crate::api::Library;
+use super::Library;
 
 /// The most records that an [`EpochStart`] lists. By default librdkafka's batches have up to 10,000.
 const MAX_LISTED: u32 = 1 << 16;

@@ -21,7 +21,7 @@ use kafka_protocol::messages::ProduceResponse;
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use tagline_log::{ProducerSequence, ShardId, Tag};
 
-use crate::api::Library;
+use super::Library;
 
 /// An idempotent producer has at most this many batches of a partition in flight. One that is still
 /// out of order after these has really lost count, and must hear so.

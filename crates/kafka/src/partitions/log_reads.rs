@@ -10,7 +10,7 @@ use tagline_log::{
 };
 
 use super::{OffsetStatus, label};
-use crate::broker::PATIENCE;
+use crate::host::PATIENCE;
 use crate::leader_epoch::{batch_epoch, first_stamp_after};
 
 /// The batches from `offset` to the `end`, or as many as start within `max_bytes`.

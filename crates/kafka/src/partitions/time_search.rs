@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::log_reads::{reader, seek};
-use crate::broker::PATIENCE;
+use crate::host::PATIENCE;
 
 /// After unpacking this much, a search lets the others have a turn.
 const TURN_BYTES: usize = 1 << 20;

@@ -1,0 +1,91 @@
+//! Which library a client is built on, and how each one behaves.
+
+use kafka_protocol::messages::ApiVersionsRequest;
+use tagline_batch::Batch;
+
+/// An idempotent producer sends nothing more on a connection while this many requests are open.
+pub const CLIENT_WINDOW: usize = 5;
+
+/// The client libraries whose ways Metadata and Produce
+/// have to mind. No acknowledged record is lost, and none is skipped, if one is not recognised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Library {
+    Librdkafka,
+    Java,
+    FranzGo,
+    KafkaPython,
+    /// It has given a name that is not known here. Applications can rename franz-go and librdkafka.
+    Unknown,
+    /// Sarama, or a library that gives no name, as Sarama and older franz-go do.
+    #[default]
+    Other,
+}
+
+impl Library {
+    /// Confluent's bindings of librdkafka give their own names.
+    pub fn of(request: &ApiVersionsRequest) -> Self {
+        let version = request.client_software_version.as_str();
+        match request.client_software_name.as_str() {
+            name if name.starts_with("confluent-kafka")
+                || [name, version].iter().any(|it| it.contains("rdkafka")) =>
+            {
+                Self::Librdkafka
+            }
+            "apache-kafka-java" => Self::Java,
+            "kgo" => Self::FranzGo,
+            "kafka-python" => Self::KafkaPython,
+            "" | "sarama" => Self::Other,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Tells a renamed librdkafka by a batch. It writes a leader epoch of 0, and franz-go one of -1.
+    pub fn having_sent(self, batch: Batch) -> Self {
+        match (self, batch.leader_epoch()) {
+            (Self::Unknown, 0) => Self::Librdkafka,
+            _ => self,
+        }
+    }
+
+    pub fn is_librdkafka(self) -> bool {
+        matches!(self, Self::Librdkafka)
+    }
+
+    /// Whether it stays at its position while it asks where an epoch ends. An unknown name may be one
+    /// that an application has given librdkafka.
+    pub fn waits_for_epoch_checks(self) -> bool {
+        !matches!(self, Self::Librdkafka | Self::Unknown)
+    }
+
+    /// Whether it may send its unanswered batches again under a new epoch, and otherwise unchanged.
+    pub fn renumbers_whole_batches(self) -> bool {
+        matches!(self, Self::Java | Self::FranzGo | Self::Unknown)
+    }
+
+    /// How many stored batches of a partition it may have left to send again under a new epoch, with
+    /// so many nodes. None if it renumbers none, or may retry one on a connection that has answered it.
+    pub fn most_renumbered(self, nodes: usize) -> Option<usize> {
+        match self {
+            Self::Java => Some(CLIENT_WINDOW * nodes),
+            Self::FranzGo | Self::Unknown | Self::Other => Some(CLIENT_WINDOW),
+            // Unless `socket.max.fails` is 1, librdkafka keeps a connection on which requests time out.
+            Self::Librdkafka | Self::KafkaPython => None,
+        }
+    }
+
+    /// Whether it goes on at a new leader while its batches are unanswered at the old one.
+    pub fn overtakes_unanswered_batches(self) -> bool {
+        self == Self::Java
+    }
+
+    /// Whether it is known never to give a sequence number to other records within an epoch. A client
+    /// that is not recognised gets no such trust, so failing to recognise one loses nothing.
+    pub fn never_reuses_numbers(self) -> bool {
+        matches!(self, Self::Librdkafka | Self::Java | Self::KafkaPython)
+    }
+
+    /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.
+    pub fn may_restart_numbering(self) -> bool {
+        matches!(self, Self::FranzGo | Self::Unknown)
+    }
+}

@@ -1,0 +1,31 @@
+//! What the broker needs from the node that it is part of.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tagline_log::{Client, NodeId, ShardId, Stamp};
+use tagline_metadata::{Admin, Catalog};
+use tagline_security::Authenticator;
+use tokio::sync::watch;
+
+/// How long the log gets to answer a question, before the client is told to look elsewhere.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a broker needs from the node that it is part of.
+#[derive(Clone)]
+pub struct Host {
+    /// The node, whose id is its Kafka broker id.
+    pub node: NodeId,
+    /// The node's own link to the log.
+    pub client: Client,
+    /// The shards that the node leads, and in which term.
+    pub leading: watch::Receiver<BTreeMap<ShardId, u64>>,
+    /// The node's copy of the catalog.
+    pub catalog: watch::Receiver<Catalog>,
+    /// How far the node has read the control shard's log, and the catalog as of there.
+    pub logged_catalog: watch::Receiver<(Stamp, Catalog)>,
+    /// The way to change the catalog.
+    pub admin: Admin,
+    /// If there is one, clients must log in, and may do only what their rights allow.
+    pub gatekeeper: Option<Authenticator>,
+}

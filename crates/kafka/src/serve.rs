@@ -1,0 +1,63 @@
+//! Starting a broker, and taking each client from its login to the end of its connection.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::OptionFuture;
+use tagline_log::{ADMISSION_TIME, OtherProtocol};
+use tagline_security::Login;
+
+use crate::api::{ClientContext, log_in, watch_leads};
+use crate::broker::Broker;
+use crate::compat::Library;
+use crate::connection;
+use crate::error::CloseReason;
+use crate::host::Host;
+
+impl Broker {
+    /// Starts the broker's background work on the current runtime.
+    pub fn open(host: Host) -> Arc<Self> {
+        let broker = Arc::new(Self::new(host));
+        tokio::spawn(watch_leads(Arc::downgrade(&broker), broker.host.leading.clone()));
+        broker
+    }
+
+    /// Serves one client until either side hangs up.
+    pub async fn serve(self: Arc<Self>, client: OtherProtocol) {
+        let (peer, slot) = (client.from.ip(), client.slot.clone());
+        let ending = tokio::select! {
+            biased;
+            Err(ending) = self.admit_and_serve(client) => ending,
+            () = slot.evicted() => CloseReason::Evicted,
+        };
+        if ending.blames_client() {
+            tracing::info!(%peer, "hung up on a Kafka client: {ending}");
+        } else {
+            tracing::debug!(%peer, "a Kafka connection ended: {ending}");
+        }
+    }
+
+    async fn admit_and_serve(&self, client: OtherProtocol) -> Result<Infallible, CloseReason> {
+        let OtherProtocol { mut socket, from, slot, .. } = client;
+        let (login, library) = match &self.host.gatekeeper {
+            Some(gatekeeper) => {
+                let login = tokio::time::timeout(ADMISSION_TIME, log_in(&mut socket, gatekeeper));
+                let (login, library) = login.await.map_err(|_| CloseReason::Idle)??;
+                (Some(login), library)
+            }
+            None => (None, Library::default()),
+        };
+        slot.let_in();
+        // Without a catalog, every topic would seem not to exist.
+        if !self.await_catalog(1).await {
+            return Err(CloseReason::CutOff);
+        }
+        let revoked = OptionFuture::from(login.as_ref().map(Login::revoked));
+        let caller = ClientContext::new(self, from.ip(), login, library);
+        tokio::select! {
+            biased;
+            Some(()) = revoked => Err(CloseReason::Revoked),
+            ending = connection::serve(socket, slot, &caller, &self.answers, self.requests.share()) => ending,
+        }
+    }
+}
