@@ -1,7 +1,8 @@
 //! A version of a kind of job, and the releases that parameters make of it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::panic::catch_unwind;
+use std::fmt;
+use std::panic::{RefUnwindSafe, catch_unwind};
 
 use tagline_metadata::{CodeVersion, Release};
 use tagline_state::encoding::put;
@@ -24,13 +25,37 @@ pub type Params = BTreeMap<String, String>;
 pub struct Definition {
     kind: &'static str,
     version: u32,
-    define: fn(&mut Job),
+    define: Define,
+}
+
+#[derive(Clone, Copy)]
+enum Define {
+    Function(fn(&mut Job)),
+    Closure(&'static (dyn Fn(&mut Job) + Sync + RefUnwindSafe)),
+}
+
+impl fmt::Debug for Define {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
 }
 
 impl Definition {
     /// Version 1 of the kind of job that is started by this name.
     pub const fn new(kind: &'static str, define: fn(&mut Job)) -> Self {
-        Self { kind, version: 1, define }
+        Self { kind, version: 1, define: Define::Function(define) }
+    }
+
+    /// The same for a kind of job that is put together at run time, as from a file of rules.
+    ///
+    /// Like a function, the name and the closure stay in memory until the program ends. So make each
+    /// kind once, and give what differs between its jobs as parameters.
+    pub fn from_closure(
+        kind: impl Into<String>,
+        define: impl Fn(&mut Job) + Sync + RefUnwindSafe + 'static,
+    ) -> Self {
+        let define = Define::Closure(Box::leak(Box::new(define)));
+        Self { kind: kind.into().leak(), version: 1, define }
     }
 
     /// The same with another number. Raise it whenever the job's behaviour changes, so that the
@@ -85,13 +110,20 @@ impl Definition {
         let changes = Params::from_iter(changes);
         let mut params = earlier.clone();
         params.extend(changes.clone());
-        let job = Job::define(self.define, &params);
+        let job = self.define(&params);
         params.retain(|name, _| job.knows(name) || changes.contains_key(name));
         params
     }
 
     pub fn build(&self, params: &Params) -> Result<Graph, PlanError> {
-        Job::define(self.define, params).into_graph()
+        self.define(params).into_graph()
+    }
+
+    fn define(&self, params: &Params) -> Job {
+        match self.define {
+            Define::Function(define) => Job::define(&define, params),
+            Define::Closure(define) => Job::define(define, params),
+        }
     }
 }
 

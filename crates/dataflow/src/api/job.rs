@@ -33,7 +33,7 @@ pub struct Job {
 
 impl Job {
     /// Runs a job's function.
-    pub(super) fn define(define: fn(&mut Self), params: &Params) -> Self {
+    pub(super) fn define(define: &dyn Fn(&mut Self), params: &Params) -> Self {
         let mut job = Self {
             graph: Rc::default(),
             rejects: Downstream::new(),

@@ -345,3 +345,22 @@ fn inputs_that_are_already_on_every_shard_keep_their_tasks_beside_them() {
     let mut catalog = cluster(72, &[("a", 72), ("b", 72)]);
     assert_eq!(shards_of_stages(&spec(None, None), &mut catalog), [72, 71, 71]);
 }
+
+#[test]
+fn a_job_that_is_put_together_at_run_time_runs_across_a_crash() {
+    let (output, factors) = (String::from("scaled"), Vec::from_iter(2..=3_u64));
+    let definition = Definition::from_closure(format!("times-{}", 6), move |job| {
+        let mut numbers = job.read(Source::<u64>::json("numbers"));
+        for factor in factors.clone() {
+            numbers = numbers.map(move |number| number * factor);
+        }
+        numbers.write(Sink::json(&output));
+    });
+    assert_eq!(definition.code().kind, "times-6");
+    let mut job = tagline_stream::Rehearsal::with(definition, &JobSpec::default()).unwrap();
+    for number in [1, 7] {
+        job.send("numbers", "key", &number);
+        assert_eq!(job.take::<u64>("scaled"), [6 * number]);
+        job.crash();
+    }
+}
