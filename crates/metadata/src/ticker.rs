@@ -100,7 +100,8 @@ impl Ticker {
     pub fn handle_tick(&mut self, catalog: &Catalog) {
         self.periods += 1;
         self.clocks.retain(|id, _| catalog.jobs.contains_key(id));
-        for job in catalog.jobs.values() {
+        // A connector has no state to let go, and would never trim its ticks.
+        for job in catalog.jobs.values().filter(|job| job.plan.connector.is_none()) {
             let clock = self.clocks.entry(job.id).or_default();
             let is_due = self.periods.is_multiple_of(periods(clock.rounds_without_input));
             if is_due && clock.round.unanswered == 0 {

@@ -21,6 +21,7 @@ mod task_session;
 #[cfg(test)]
 mod tests;
 
+pub use process::connectors::{Connector, ConnectorTask};
 pub use process::memory_budget::machine_memory_bytes;
 pub use process::serve::WorkerArgs;
 

@@ -1,7 +1,7 @@
 //! A job's stages and what joins them, for anyone who has its plan and none of its code.
 
 use serde::{Deserialize, Serialize};
-use tagline_metadata::Job;
+use tagline_metadata::{Access, Job};
 use tagline_state::encoding::take;
 use tagline_state::schema::facts::state_names;
 
@@ -31,8 +31,16 @@ pub struct StageOutline {
 }
 
 impl Outline {
-    /// The outline of a job that this library planned. That of any other is empty.
+    /// The outline of a job that this library planned, or of a connector. That of any other is empty.
     pub fn of(job: &Job) -> Self {
+        if job.plan.connector.is_some() {
+            let [reads, writes] = [Access::Read, Access::Write].map(|access| {
+                let used = job.plan.streams.iter().filter(|it| it.access == access);
+                used.map(|it| it.name.clone()).collect()
+            });
+            let stage = StageOutline { name: "copy".into(), reads, writes, stores: Vec::new() };
+            return Self { stages: vec![stage], shuffles: Vec::new() };
+        }
         let Ok(Layout { mut outline, .. }) = take(&mut &job.plan.layout[..]) else {
             return Self::default();
         };

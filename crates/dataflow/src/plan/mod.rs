@@ -192,6 +192,7 @@ impl Definition {
             tasks,
             standbys: spec.standbys,
             layout,
+            connector: None,
         })
     }
 }

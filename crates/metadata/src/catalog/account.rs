@@ -142,7 +142,7 @@ impl Catalog {
         self.accounts.get(&proved.name).filter(|present| present.secret == proved.secret)
     }
 
-    /// What the user of this name is shown: no password hashes, only the streams that the user has
+    /// What the user of this name is shown: no passwords or hashes, only the streams that the user has
     /// some right over, and other users only if it is an administrator.
     pub fn seen_by(&self, name: &str) -> Self {
         let user = self.accounts.get(name);
@@ -158,6 +158,7 @@ impl Catalog {
             // The space stays listed, so that it is not taken for dead.
             seen.stream_spaces.insert(stream.space, String::new());
         }
+        seen.hide_connector_secrets();
         if !sees("") {
             seen.tags.clear();
         }

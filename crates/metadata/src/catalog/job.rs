@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tagline_log::{FieldSince, HolderId, ShardId, Tag, WriterId};
 
-use crate::{Release, WorkerId};
+use crate::{ConnectorSecret, Release, WorkerId};
 
 /// The most tasks that one job can have.
 pub const MAX_TASKS: u32 = 20_000;
@@ -60,6 +60,9 @@ pub struct Plan {
     pub standbys: u32,
     /// Whatever else the planner wants the workers to know.
     pub layout: Vec<u8>,
+    /// Set if its tasks copy a stream to another system, and run no dataflow.
+    #[serde(with = "FieldSince::<19>")]
+    pub connector: Option<ConnectorSecret>,
 }
 
 impl Plan {

@@ -5,6 +5,7 @@
 
 mod account;
 mod change;
+mod connector;
 mod job;
 mod locations;
 mod member;
@@ -22,6 +23,7 @@ use tagline_log::{CommitPoint, NodeId, Placement, ShardId, Spaces, Tag, Timeline
 
 pub use account::*;
 pub use change::Change;
+pub use connector::ConnectorSecret;
 pub use job::*;
 pub use member::*;
 pub use policy::Subject;

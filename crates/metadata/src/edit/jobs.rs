@@ -216,8 +216,9 @@ fn check_resumable(job: &Job, plan: &Plan) -> Result<(), String> {
             plan.name
         ));
     }
-    // Standbys and priorities have no bearing on what was committed.
+    // Standbys, priorities and passwords have no bearing on what was committed.
     let mut comparable = Plan { standbys: job.plan.standbys, ..plan.clone() };
+    comparable.connector.clone_from(&job.plan.connector);
     for (used, earlier) in comparable.streams.iter_mut().zip(&job.plan.streams) {
         used.priority = earlier.priority;
     }

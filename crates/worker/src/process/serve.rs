@@ -21,6 +21,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep_until;
 
+use super::connectors::{Connector, ConnectorThreads};
 use super::http::TaskMetrics;
 use super::memory_budget::{ProcessBudget, ThreadBudget, machine_memory_bytes};
 use super::watchdog::{Launch, Watchdog};
@@ -30,7 +31,7 @@ use crate::Worker;
 const REPORTS: usize = 1024;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
-type Reports = mpsc::Sender<(TaskId, TaskReport)>;
+pub(super) type Reports = mpsc::Sender<(TaskId, TaskReport)>;
 
 /// The arguments of `tagline worker`.
 #[derive(Clone, Debug, clap::Args)]
@@ -62,9 +63,17 @@ pub struct WorkerArgs {
     /// Serve those beyond this machine, although the cluster is not secured
     #[arg(long)]
     insecure: bool,
+    #[arg(skip)]
+    connectors: Vec<Connector>,
 }
 
 impl WorkerArgs {
+    /// Has the worker run this connector's tasks too.
+    pub fn with_connector(mut self, connector: Connector) -> Self {
+        self.connectors.push(connector);
+        self
+    }
+
     /// Runs whatever tasks of these kinds of job the cluster assigns. After SIGTERM it hands
     /// them over and returns. Call it on a runtime that nothing else blocks.
     pub async fn serve(
@@ -73,6 +82,7 @@ impl WorkerArgs {
         membership: Option<Membership>,
         definitions: &[Definition],
     ) -> anyhow::Result<()> {
+        let connector_codes = self.connectors.iter().map(|it| it.code.clone());
         // All threads use clones of one contact, so they cannot end up in different clusters.
         let cluster = cluster.into();
         self.dir.iter().try_for_each(std::fs::create_dir_all)?;
@@ -96,7 +106,7 @@ impl WorkerArgs {
             host,
             pid: std::process::id(),
             dir: self.dir.map(|dir| dir.display().to_string()).unwrap_or_default(),
-            codes: definitions.iter().map(Definition::code).collect(),
+            codes: definitions.iter().map(Definition::code).chain(connector_codes).collect(),
             certificate_expiry_s: membership.as_ref().and_then(Membership::expiry_s),
         };
         let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
@@ -105,6 +115,7 @@ impl WorkerArgs {
         let gauge = ProcessBudget::new(
             self.memory.map_or_else(|| machine_memory_bytes() / 4 * 3, |it| it.0),
         );
+        let connectors = ConnectorThreads::new(self.connectors, cluster.clone(), reports.clone());
         let run = {
             let (cluster, definitions, board, gauge) =
                 (cluster.clone(), definitions.to_vec(), board.clone(), gauge.clone());
@@ -136,7 +147,7 @@ impl WorkerArgs {
             Some(Err(error)) = serve => Err(error.into()),
             () = WorkerSession::attend(cluster, worker, duties, all_reports, all_hangs, stop) => Ok(()),
             failure = gauge.watch() => failure,
-            failure = watchdog.watch(news, hangs, board.clone()) => failure,
+            failure = watchdog.watch(news, hangs, board.clone(), connectors) => failure,
         }
     }
 }

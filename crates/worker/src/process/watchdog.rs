@@ -21,6 +21,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::connectors::ConnectorThreads;
 use super::http::TaskMetrics;
 use crate::supervisor::{Supervisor, ThreadId};
 
@@ -75,6 +76,7 @@ impl<Run: Fn(Launch) + Clone + Send + 'static> Watchdog<Run> {
         mut duties: watch::Receiver<AssignedTasks>,
         hangs: watch::Sender<BTreeMap<TaskId, Hang>>,
         board: TaskMetrics,
+        mut connectors: ConnectorThreads,
     ) -> anyhow::Result<()> {
         let (mut samples, mut has_tasks) = (interval(PERIOD), false);
         samples.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -86,9 +88,10 @@ impl<Run: Fn(Launch) + Clone + Send + 'static> Watchdog<Run> {
                 _ = crash => bail!("a thread of the worker has crashed"),
             };
             if has_news {
-                let duties = duties.borrow_and_update().clone();
-                has_tasks = !duties.tasks.is_empty();
+                let mut duties = duties.borrow_and_update().clone();
                 board.assign(&duties);
+                connectors.take_own(&mut duties)?;
+                has_tasks = !duties.tasks.is_empty();
                 self.supervisor.assign(duties);
             }
             if has_news || self.sample() {
