@@ -71,4 +71,3 @@ These were ruled out by reasoning, and not built.
 ## What remains
 
 - A lone survivor needs another recovery if it restarts before the lost nodes are replaced. It cannot tell that from an old copy of its disk.
-- A move of a partition between shards is not redone if a recovery loses one of its steps. The plan and `status` warn of that, and the partition [stays broken](bugs/recovery-loses-a-move.md).

@@ -144,7 +144,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A shard lost its majority with one rack, while a replica moved within that rack](rack-lost-while-a-replica-moves.md)
 - [A node with an old catalog trimmed records by a retention that had been raised](raised-retention-is-ignored.md)
 - [A reader stayed with a follower whose disk took 300 ms for every page](reader-stays-on-a-crawling-follower.md)
-- [A recovery that loses a move leaves the partition broken](recovery-loses-a-move.md)
+- [A recovery that lost a move left the partition broken](recovery-loses-a-move.md)
 - [Nodes refused producers before they freed their waste, and logged nothing](refuses-producers-before-it-reclaims.md)
 - [A job's tasks could commit after its removal had been confirmed](removed-job-commits.md)
 - [A removed node that was switched on enrolled itself again](removed-node-enrols-again.md)

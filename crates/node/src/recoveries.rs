@@ -35,13 +35,13 @@ impl Node {
             Order::Hold(shard, survivor) => {
                 self.replicas.get_mut(&shard).map(|replica| replica.hold(survivor, cx))
             }
-            Order::Rewrite(it)
+            Order::Rewrite(it, _)
                 if cx.recoveries.of(it.shard).is_some_and(|last| last.plan == it.plan) =>
             {
                 Some(Progress::Done)
             }
-            Order::Rewrite(recovery) => {
-                self.replicas.get_mut(&recovery.shard).map(|it| it.rewrite(*recovery, cx))
+            Order::Rewrite(recovery, moves) => {
+                self.replicas.get_mut(&recovery.shard).map(|it| it.rewrite(*recovery, moves, cx))
             }
         };
         progress.unwrap_or(Progress::Outdated)

@@ -12,6 +12,7 @@
 //! `journal/recovery.md` has the argument for why this is safe.
 
 mod known;
+mod moves;
 mod plan;
 mod survey;
 
@@ -27,6 +28,8 @@ use crate::validation::MAX_COUNT;
 use crate::{DiskId, NodeId, ShardId};
 
 pub use known::KnownRecoveries;
+pub(crate) use moves::Departure;
+pub use moves::{Hop, KnownMoves, LostMoves, MovedItem};
 pub use plan::{Obstacle, Plan, ShardPlan, UnplannedShard};
 pub use survey::{LogSurvey, Survey, is_stopped};
 
@@ -115,7 +118,7 @@ pub enum Order {
     /// meanwhile, and then returns as after a restart.
     Hold(ShardId, Survivor),
     /// Has the source store the recovery, if it has been held since before the others were.
-    Rewrite(Box<Recovery>),
+    Rewrite(Box<Recovery>, LostMoves),
 }
 
 /// What has come of an [`Order`].

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use super::{LogSurvey, Order, PlanId, Recovery, Survey, Survivor, is_stopped};
+use super::{
+    KnownMoves, LogSurvey, LostMoves, Order, PlanId, Recovery, Survey, Survivor, is_stopped,
+};
 use crate::position::LogEnd;
 use crate::{DiskId, NodeId, Placement, ReplicaStatus, Role, ShardId, SliceRange, Topology};
 
@@ -23,6 +25,9 @@ pub struct Plan {
     pub unplanned: Vec<UnplannedShard>,
     /// The slices that damage has taken from every replica of a running shard.
     pub lost_slices: BTreeMap<ShardId, Vec<SliceRange>>,
+    /// The moves that the replicas know of. The caller adds those of the catalog.
+    #[serde(skip)]
+    pub moves: KnownMoves,
     #[serde(skip)]
     at_ms: u64,
 }
@@ -96,7 +101,8 @@ impl Plan {
             }
         }
 
-        let mut plan = Self { at_ms: time_ms(surveys), ..Self::default() };
+        let mut plan =
+            Self { at_ms: time_ms(surveys), moves: KnownMoves::of(surveys), ..Self::default() };
         let mut stopped = Vec::new();
         for (&shard, placement) in &topology.shards {
             let mut answers = by_shard.remove(&shard).unwrap_or_default();
@@ -183,7 +189,12 @@ impl Plan {
                 lost: shard.lost.clone(),
                 accepts_loss: shard.may_lose_tail,
             };
-            (shard.source.node, Order::Rewrite(recovery.into()))
+            let lossy = self.shards.iter().filter(|it| it.may_lose_tail);
+            let moves = LostMoves {
+                departures: self.moves.departures(shard.shard),
+                lossy_shards: lossy.map(|it| it.shard).collect(),
+            };
+            (shard.source.node, Order::Rewrite(recovery.into(), moves))
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Recovery, Survivor};
+use super::{Hop, Recovery, Survivor};
 use crate::position::LogEnd;
 use crate::shard::Disks;
 use crate::{NodeId, NodeStatus, ReplicaStatus, Role, ShardId, Topology};
@@ -45,6 +45,8 @@ pub struct LogSurvey {
     pub end_ms: u64,
     /// The shard's time, as of the last entry that it applied.
     pub logged_ms: u64,
+    /// The moves to and from the shard that its state or its log shows.
+    pub hops: Vec<Hop>,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

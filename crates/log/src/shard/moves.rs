@@ -23,6 +23,8 @@ use super::producers::MovedProducers;
 use super::tags::MovedTag;
 use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
+use crate::recovery::{Departure, Hop, LostMoves, MovedItem};
+use crate::validation::LAST_STAMP;
 use crate::{Command, Move, Moved, Position, Refusal, ShardId, ShardLimit, Stamp, Tag, WriterId};
 
 /// A shard remembers at most so many moved tags, and as many writers.
@@ -60,6 +62,18 @@ impl MovedState {
         let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
         let named = self.rest.as_ref().map_or(0, |(it, _)| it.writers.len() + it.tags.len());
         self.writers.len() + tags + self.producers.len() + named
+    }
+
+    /// The moves that it proves, if it is in the log of shard `to`, committed or not.
+    pub fn hops(&self, to: ShardId) -> impl Iterator<Item = Hop> {
+        let writers = self.writers.iter().map(|it| (MovedItem::Writer(it.0), 0));
+        let tags = self.tags.iter().map(|(tag, it)| (MovedItem::Tag(*tag), it.end_offset()));
+        let hop = move |(item, offset)| Hop {
+            stamp: self.stamp,
+            offset,
+            ..Hop::new(item, self.from, to)
+        };
+        writers.chain(tags).map(hop)
     }
 
     /// Whether a shard could have made it.
@@ -162,6 +176,17 @@ impl<K: Copy + Eq + Hash> MoveTable<K> {
         left.get_or_insert((to, stamp)).1 == stamp
     }
 
+    /// Records a departure that the shard has lost. False if it has not lost it.
+    fn restore_departure(&mut self, key: K, departure: &Departure, stamp: Stamp) -> bool {
+        let record = self.0.entry(key).or_default();
+        let is_lost = record.left.is_none();
+        if is_lost {
+            let (from, left) = (record.from.or(departure.came_from), Some((departure.to, stamp)));
+            *record = MoveRecord { from, left, is_awaited: false, ..*record };
+        }
+        is_lost
+    }
+
     fn is_awaited(&self, key: K, from: ShardId) -> bool {
         self.get(key).is_some_and(|stay| stay.is_awaited && stay.from == Some(from))
     }
@@ -174,6 +199,55 @@ impl<K: Copy + Eq + Hash> MoveTable<K> {
 }
 
 impl ShardState {
+    /// Every move that has been sealed here or adopted here.
+    pub fn hops(&self) -> Vec<Hop> {
+        let writers = self.writers.stays.0.iter().map(|(&id, it)| (MovedItem::Writer(id), it));
+        let tags = self.tags.stays.0.iter().map(|(&tag, it)| (MovedItem::Tag(tag), it));
+        let mut hops = Vec::new();
+        for (item, record) in writers.chain(tags) {
+            let ((stamp, offset), last) = match item {
+                MovedItem::Tag(tag) => self.tags.arrival_and_last(tag),
+                MovedItem::Writer(_) => Default::default(),
+            };
+            if let Some(from) = record.from.filter(|_| !record.is_awaited) {
+                hops.push(Hop { item, from, to: self.shard, stamp, offset, is_adopted: true });
+            }
+            if let Some((to, stamp)) = record.left {
+                let offset = offset.max(last.end_offset());
+                hops.push(Hop { stamp, offset, ..Hop::new(item, self.shard, to) });
+            }
+        }
+        hops
+    }
+
+    pub(super) fn make_up_for(&mut self, LostMoves { departures, lossy_shards }: LostMoves) {
+        departures.into_iter().for_each(|it| self.note_departure(it));
+        let is_doubtful = |it: &MoveRecord| {
+            it.is_awaited && it.from.is_some_and(|from| lossy_shards.contains(&from))
+        };
+        self.writers.stays.0.retain(|_, record| !is_doubtful(record));
+        self.tags.stays.0.retain(|_, record| !is_doubtful(record));
+    }
+
+    /// Makes up for a seal that a recovery has lost. A new one would lie above what the next home has
+    /// stored since.
+    fn note_departure(&mut self, departure: Departure) {
+        let mut stamp = departure.stamp.min(LAST_STAMP);
+        match departure.item {
+            MovedItem::Writer(id) if !self.writers.is_retired(id) => {
+                self.writers.stays.restore_departure(id, &departure, stamp);
+            }
+            MovedItem::Tag(tag) if !self.tags.retired().has(tag) => {
+                stamp = stamp.max(self.tags.last_stamp(tag).plus(1));
+                if self.tags.stays.restore_departure(tag, &departure, stamp) {
+                    self.tags.skip_lost(tag, departure.offsets);
+                }
+            }
+            MovedItem::Writer(_) | MovedItem::Tag(_) => {}
+        }
+        self.last_stamp = self.last_stamp.max(stamp);
+    }
+
     /// What is known of the retired is gone, and that must not make a repeated step fail.
     fn without_retired(&self, mut what: Move) -> Move {
         what.writers.retain(|&writer| !self.writers.is_retired(writer));

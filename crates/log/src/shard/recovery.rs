@@ -2,7 +2,7 @@
 //! this, outside Raft. The others get the result as a snapshot.
 
 use super::{Members, ShardState, SliceRange, TermStart};
-use crate::recovery::Recovery;
+use crate::recovery::{LostMoves, Recovery};
 use crate::{Spaces, Stamp, Tag, offset_floor};
 
 /// How many recoveries a shard remembers.
@@ -10,8 +10,9 @@ const KEPT_RECOVERIES: usize = 64;
 
 impl ShardState {
     /// Makes the survivors the voters, and records `recovery`. The state is then as of its end.
-    pub fn recover(&mut self, recovery: Recovery) {
+    pub fn recover(&mut self, recovery: Recovery, moves: LostMoves) {
         self.begin_term();
+        self.make_up_for(moves);
         let (term, index) = (recovery.term, recovery.source.end.index + 1);
         self.lineage.push(TermStart { term, index, id: Some(recovery.source.incarnation as u32) });
         let voters = Vec::from_iter(recovery.survivors().map(|it| it.node));

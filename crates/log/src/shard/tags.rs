@@ -78,6 +78,10 @@ pub(super) struct MovedTag {
 }
 
 impl MovedTag {
+    pub fn end_offset(&self) -> u64 {
+        self.last.end_offset()
+    }
+
     pub fn is_sound(&self, sealed: Stamp) -> bool {
         self.last.stamp < sealed
             && self.last.offset.max(self.total_bytes) < MAX_COUNT
@@ -140,6 +144,19 @@ impl Tags {
         if !gaps.is_empty() {
             self.states.entry(tag).or_default().gaps = gaps;
         }
+    }
+
+    /// The stamp and the offset at which the tag came here, and its last slice.
+    pub(super) fn arrival_and_last(&self, tag: Tag) -> ((Stamp, u64), SliceMeta) {
+        self.states.get(&tag).map(|it| (it.arrival, it.last)).unwrap_or_default()
+    }
+
+    /// Makes a gap of those of the tag's `offsets` on this shard whose slices a recovery has lost.
+    pub(super) fn skip_lost(&mut self, tag: Tag, offsets: std::ops::Range<u64>) {
+        let state = self.states.entry(tag).or_default();
+        state.arrival.1 = state.arrival.1.max(offsets.start);
+        let start = state.last.end_offset().max(offsets.start);
+        state.gaps.add(start..offsets.end.min(crate::MAX_OFFSET_FLOOR));
     }
 
     /// Whether one of those who hold the tag has got to its end, or it has never had a slice.

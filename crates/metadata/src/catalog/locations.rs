@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
+use tagline_log::recovery::{Hop, MovedItem};
 use tagline_log::{Move, ShardId, Tag};
 
-use crate::{Catalog, Stream};
+use crate::{Catalog, Movable, Stream};
 
 /// All that has been added or moved since the cluster was founded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +66,33 @@ impl Catalog {
     /// The moves that the controller has yet to see through, each with its number.
     pub fn moves(&self) -> impl Iterator<Item = (u64, &Move)> {
         self.growth.under_way.iter().map(|(&number, what)| (number, &**what))
+    }
+
+    /// Every move that has been made of a partition or a task which still exists.
+    pub fn hops(&self) -> Vec<Hop> {
+        let tags = self.growth.trails.keys().map(|&tag| (MovedItem::Tag(tag), tag));
+        let writers = self.jobs.values().flat_map(|job| {
+            job.tasks().map(|(id, _)| (MovedItem::Writer(id.writer()), job.changelog(id.index)))
+        });
+        let mut hops = Vec::new();
+        for (item, tag) in tags.chain(writers) {
+            let later = self.trail(tag).iter().map(|&(home, _)| home);
+            let earlier = [tag.anchor()].into_iter().chain(later.clone());
+            hops.extend(earlier.zip(later).map(|(from, to)| Hop::new(item, from, to)));
+        }
+        hops
+    }
+
+    /// The partition that a tag is, or the task whose changelog it is.
+    pub fn movable(&self, tag: Tag) -> Option<Movable> {
+        if let Some(stream) = self.stream_in(tag.space()) {
+            let partition = (0..stream.partitions()).find(|&it| stream.tag(it) == Some(tag))?;
+            return Some(Movable::Partition { stream: stream.name.clone(), partition });
+        }
+        self.jobs.values().find_map(|job| {
+            let (_, task) = job.tasks().find(|(id, _)| job.changelog(id.index) == tag)?;
+            Some(Movable::Task { job: job.plan.name.clone(), task: task.name.clone() })
+        })
     }
 
     /// How many moves have been made.

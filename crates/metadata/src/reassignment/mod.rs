@@ -128,7 +128,8 @@ impl Catalog {
         Ok(())
     }
 
-    fn is_moving(&self, tag: Tag) -> bool {
+    /// Whether a move of the tag is under way.
+    pub fn is_moving(&self, tag: Tag) -> bool {
         self.moves().any(|(_, what)| what.tags.contains(&tag))
     }
 }

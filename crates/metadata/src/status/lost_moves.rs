@@ -15,9 +15,8 @@ pub(super) async fn warnings(client: &Client, catalog: &Catalog) -> Vec<String> 
     let streams = broken.filter_map(|(tag, _)| Some(&catalog.stream_in(tag.space())?.name));
     let warning = |name| {
         format!(
-            "a partition of stream {name} was moved, and one of its shards has lost that move. Kafka \
-             consumers miss some of its records, new ones too, or its producers are refused. Restore a \
-             backup, or copy it with `tagline stream read`, delete it and create it again"
+            "a partition of stream {name} was moved, and one of its shards has lost that move. Its \
+             producers are refused until `tagline recover` has made the move again"
         )
     };
     BTreeSet::from_iter(streams).into_iter().map(warning).collect()
@@ -27,6 +26,8 @@ pub(super) async fn warnings(client: &Client, catalog: &Catalog) -> Vec<String> 
 fn leads_to(trail: &[(ShardId, TagInfo)], home: ShardId) -> bool {
     let Some(moves) = trail.iter().position(|&(shard, _)| shard == home) else { return false };
     trail.windows(2).take(moves).all(|homes| {
-        homes[0].1.last.map_or(0, |last| last.end_offset()) == homes[1].1.arrival_offset
+        let [(_, old), (_, new)] = [&homes[0], &homes[1]];
+        let end = old.last.map_or(0, |last| last.end_offset()).max(old.arrival_offset);
+        (end..=old.gaps.skip(end)).contains(&new.arrival_offset)
     })
 }

@@ -47,7 +47,7 @@ impl Allowance {
     /// Adds what `plan` warns of, or would if its operator knew of the old disk.
     pub fn note(&mut self, world: &mut World, plan: &Plan) {
         for (shard, (source, order)) in plan.shards.iter().zip(plan.rewrites()) {
-            let Order::Rewrite(recovery) = order else { unreachable!("these are the rewrites") };
+            let Order::Rewrite(recovery, _) = order else { unreachable!("these are the rewrites") };
             if shard.may_lose_records()
                 || shard.holds().any(|(node, _)| Some(node) == self.old_disk)
             {

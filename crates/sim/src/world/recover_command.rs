@@ -72,7 +72,7 @@ impl World {
         if self.paused.contains(&node.into()) {
             return Progress::Pending;
         }
-        if let Order::Rewrite(recovery) = &order
+        if let Order::Rewrite(recovery, _) = &order
             && !self.recoveries.contains(recovery)
         {
             self.recoveries.push(Recovery::clone(recovery));

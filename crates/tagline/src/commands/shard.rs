@@ -98,7 +98,7 @@ pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
     let steps = Vec::from_iter(steps.into_iter().map(|(what, from, to)| Step { what, from, to }));
     let bar = ProgressBar::new(steps.len() as u64);
     for step in steps.iter().filter(|_| !is_dry) {
-        make(&admin, step).await?;
+        make_move(&admin, &step.what, step.to).await?;
         bar.inc(1);
     }
     bar.finish_and_clear();
@@ -148,12 +148,12 @@ async fn add(admin: &Admin, mut catalog: Catalog, count: u16) -> anyhow::Result<
 }
 
 /// The controller goes on with a move if this is interrupted.
-async fn make(admin: &Admin, Step { what, to, .. }: &Step) -> anyhow::Result<()> {
-    let version = admin.edit(Edit::Move(what.clone(), *to)).await?;
+pub(super) async fn make_move(admin: &Admin, what: &Movable, to: ShardId) -> anyhow::Result<()> {
+    let version = admin.edit(Edit::Move(what.clone(), to)).await?;
     loop {
         let catalog = admin.catalog_with(version).await?;
-        if catalog.moves().all(|(number, it)| number > version || it.to != *to) {
-            let is_made = catalog.home_of(what)? == *to;
+        if catalog.moves().all(|(number, it)| number > version || it.to != to) {
+            let is_made = catalog.home_of(what)? == to;
             ensure!(is_made, "shard {to} refused {what}; the controller's log says why");
             return Ok(());
         }

@@ -2,8 +2,8 @@
 //! shard or following the replica that has.
 
 use rand::RngExt;
-use tagline_log::LogEnd;
-use tagline_log::recovery::{LogSurvey, Progress, Recovery, Survivor};
+use tagline_log::recovery::{LogSurvey, LostMoves, Progress, Recovery, Survivor};
+use tagline_log::{Command, LogEnd};
 use tagline_store::WriteSeq;
 
 use crate::context::Context;
@@ -59,6 +59,7 @@ impl Replica {
         let (mut groups, mut undecodable) = (members.groups().to_vec(), Vec::new());
         let mut is_usable =
             self.halted.as_ref().is_none_or(|it| !it.has_imported) && !self.has_diverged();
+        let mut hops = self.state.hops();
         for entry in self.unapplied() {
             match entry::decode(entry) {
                 None => undecodable.push(entry.index),
@@ -72,7 +73,14 @@ impl Replica {
                 }
                 Some(Decoded::Payload(
                     Payload::Proposal(it) | Payload::Values(_, it) | Payload::ColdStart(it),
-                )) => last_stamp = last_stamp.max(it.floor),
+                )) => {
+                    last_stamp = last_stamp.max(it.floor);
+                    for command in it.commands {
+                        if let Command::Adopt(sealed) = command {
+                            hops.extend(sealed.hops(self.shard));
+                        }
+                    }
+                }
                 Some(Decoded::Payload(_)) => {}
             }
         }
@@ -90,6 +98,7 @@ impl Replica {
             undecodable,
             end_ms: last_stamp.0 / 1_000_000,
             logged_ms: self.logged_ms(),
+            hops: if self.has_diverged() { Vec::new() } else { hops },
         }
     }
 
@@ -115,7 +124,7 @@ impl Replica {
     }
 
     /// See [`Order::Rewrite`](tagline_log::recovery::Order::Rewrite).
-    pub fn rewrite(&mut self, recovery: Recovery, cx: &mut Context) -> Progress {
+    pub fn rewrite(&mut self, recovery: Recovery, moves: LostMoves, cx: &mut Context) -> Progress {
         match self.recovery.hold {
             Some(Hold::UntilSaved(_)) => return Progress::Pending,
             Some(Hold::UntilTick(_)) => {}
@@ -132,7 +141,7 @@ impl Replica {
         self.apply_whole_log(cx);
         self.applied = recovery.end();
         self.state.give_up_unlogged(cx.store.extents(self.shard), &cx.store.retired(self.shard));
-        self.state.recover(recovery);
+        self.state.recover(recovery, moves);
 
         // This write decides. If a crash loses those after it, the next start makes up for them.
         cx.store.reset(self.shard, self.checkpoint());

@@ -135,8 +135,8 @@ fn consequences(plan: &Plan) -> String {
              new record.\n- A job that has read a record which is lost stops, and says so.";
     if plan.shards.iter().any(|shard| shard.may_lose_tail) {
         text += "\n- A best log may end in records that were never acknowledged. They are kept, but a \
-                 consumer that has read lost records at their offsets does not see them.\n- A partition \
-                 or task that was moved to or from such a shard after its best log ended may be LOST.";
+                 consumer that has read lost records at their offsets does not see them.\n- A move of a \
+                 partition or a task to or from such a shard stands, even if its best log ends before that.";
     }
     text
 }

@@ -5,6 +5,7 @@
 //! interrupted, the next run makes a plan for whatever is still stopped.
 
 mod explanation;
+mod lost_moves;
 
 use std::collections::BTreeSet;
 use std::io::{IsTerminal, Write};
@@ -13,7 +14,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use tagline_log::protocol::{NodeQuery, Reply};
-use tagline_log::recovery::{Order, Plan, PlanId, Progress, Recovery, ShardPlan, Survey};
+use tagline_log::recovery::{
+    KnownMoves, Order, Plan, PlanId, Progress, Recovery, ShardPlan, Survey,
+};
 use tagline_log::{Client, Command, NodeId};
 use tagline_metadata::{Admin, Catalog};
 use tagline_security::ClusterArg;
@@ -79,7 +82,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ),
         None if plan.is_empty() => {
             ensure!(plan.unplanned.is_empty(), "no shard can be recovered as things are");
-            return Ok(());
+            return finish(&admin, &findings).await;
         }
         None if !lost.is_empty() => check_declaration(&findings, &lost)?,
         None => ensure!(
@@ -88,7 +91,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ),
     }
     carry_out(admin.client(), plan, args.timeout).await?;
+    if plan.moves != KnownMoves::default() || findings.catalog.is_none() {
+        finish(&admin, &examine(&admin).await?).await?;
+    }
     Ok(line(explanation::next_steps(plan))?)
+}
+
+/// Does what is left once every shard serves again.
+async fn finish(admin: &Admin, findings: &Findings) -> anyhow::Result<()> {
+    let Findings { plan, past, catalog, .. } = findings;
+    match catalog.as_ref().filter(|_| !past.is_empty() && plan.unplanned.is_empty()) {
+        Some(catalog) => lost_moves::repeat(admin, &plan.moves, catalog).await,
+        None => Ok(()),
+    }
 }
 
 /// A script that has just started the nodes should not have to wait for them.
@@ -131,6 +146,7 @@ async fn examine(admin: &Admin) -> anyhow::Result<Findings> {
     let (surveyed, catalog) = tokio::join!(survey(&client), timeout(NODE_TIMEOUT, hasty.catalog()));
     let ((surveys, silent), catalog) = (surveyed?, catalog.ok().and_then(Result::ok));
     let mut plan = Plan::new(&surveys);
+    plan.moves.extend(catalog.iter().flat_map(Catalog::hops));
     // To go on without part of a job's state, or of the catalog, would give wrong answers.
     let is_of_stream = |space| catalog.as_ref().is_some_and(|it| it.stream_in(space).is_some());
     plan.lost_slices.retain(|_, ranges| {

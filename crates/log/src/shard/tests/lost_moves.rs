@@ -1,0 +1,131 @@
+//! Recoveries that lose steps of a move.
+
+use super::*;
+use crate::recovery::{KnownMoves, LostMoves, PlanId, Recovery, Survivor};
+use crate::{DiskId, LogEnd, OffsetGaps};
+
+const SHARDS: [ShardId; 3] = [HERE, ShardId(2), ShardId(3)];
+
+/// Three shards, each with every state that it has been in, and how many slices it had then.
+struct Cluster {
+    shards: [Shard; 3],
+    pasts: [Vec<(Vec<u8>, usize)>; 3],
+    /// What each seal has returned, and for which shard. A mover may offer it at any later time.
+    sealed: Vec<(ShardId, Box<MovedState>)>,
+}
+
+impl Cluster {
+    /// A tag and its writer go through all three shards, and the tag is written twice on each.
+    fn after_two_moves() -> Self {
+        let shards =
+            SHARDS.map(|id| Shard { state: ShardState::new(id, &[NodeId(1)]), ..Shard::new() });
+        let pasts = shards.each_ref().map(|it| vec![(crate::format::encode(&it.state), 0)]);
+        let mut cluster = Self { shards, pasts, sealed: Vec::new() };
+        for (number, to) in (0..).zip(SHARDS) {
+            if to != HERE {
+                let from = ShardId(to.0 - 1);
+                cluster.relocate(Move {
+                    number,
+                    from,
+                    to,
+                    writers: vec![WRITER],
+                    tags: vec![LOCAL],
+                });
+            }
+            (0..2).for_each(|_| assert!(cluster.publish(to)));
+        }
+        cluster
+    }
+
+    fn run(&mut self, shard: ShardId, command: Command<&[u8]>) -> Result<Answer, Refusal> {
+        let nth = usize::from(shard.0 - 1);
+        let outcome = self.shards[nth].run(command);
+        let Shard { state, stored } = &self.shards[nth];
+        self.pasts[nth].push((crate::format::encode(state), stored.len()));
+        outcome
+    }
+
+    fn publish(&mut self, shard: ShardId) -> bool {
+        let outcome =
+            self.run(shard, Command::Publish(vec![PublishItem::new(LOCAL, 3, None, b"x")]));
+        matches!(outcome, Ok(Answer::Published(fates)) if fates[0].is_ok())
+    }
+
+    fn relocate(&mut self, what: Move) {
+        let (from, to) = (what.from, what.to);
+        self.run(to, Command::Expect(what.clone())).unwrap();
+        let Ok(Answer::Sealed(sealed)) = self.run(from, Command::Seal(what)) else {
+            panic!("not sealed")
+        };
+        self.sealed.push((to, sealed.clone()));
+        self.run(to, Command::Adopt(sealed)).unwrap();
+    }
+
+    fn known_moves(&self) -> KnownMoves {
+        let mut moves = KnownMoves::default();
+        self.shards.iter().for_each(|shard| moves.extend(shard.state.hops()));
+        moves
+    }
+
+    /// Recovers each shard from the state that it had after so many commands.
+    fn recover(&mut self, kept: [usize; 3]) {
+        for (nth, shard) in self.shards.iter_mut().enumerate() {
+            let (state, slices) = &self.pasts[nth][kept[nth]];
+            shard.state = ShardState::decode(state, SHARDS[nth]).unwrap();
+            shard.stored.truncate(*slices);
+        }
+        let moves = self.known_moves();
+        for (shard, Shard { state, .. }) in SHARDS.into_iter().zip(&mut self.shards) {
+            let (disk, end) = (DiskId::drawn(1), LogEnd::default());
+            let recovery = Recovery {
+                shard,
+                plan: "1".parse::<PlanId>().unwrap(),
+                at_ms: 1_800_000_000_000,
+                term: 1000,
+                source: Survivor { node: NodeId(1), disk, incarnation: 1, end },
+                others: Vec::new(),
+                lost: Vec::new(),
+                accepts_loss: true,
+            };
+            let (departures, lossy_shards) = (moves.departures(shard), SHARDS.to_vec());
+            state.recover(recovery, LostMoves { departures, lossy_shards });
+        }
+    }
+}
+
+#[test]
+fn whatever_each_shard_loses_a_tag_has_one_home_and_readers_are_led_to_all_that_is_left() {
+    let [first, second, third] = Cluster::after_two_moves().pasts.map(|it| it.len());
+    for choice in 0..first * second * third {
+        let kept = [choice % first, choice / first % second, choice / first / second];
+        let mut cluster = Cluster::after_two_moves();
+        cluster.recover(kept);
+        for (to, sealed) in cluster.sealed.clone() {
+            cluster.run(to, Command::Adopt(sealed)).unwrap();
+        }
+        let homes = SHARDS.into_iter().filter(|&shard| cluster.publish(shard)).count();
+        assert!(homes <= 1, "{kept:?}: {homes} shards take the tag's records");
+        cluster.known_moves().unfinished(9).into_iter().for_each(|it| cluster.relocate(it));
+        assert_eq!(cluster.known_moves().unfinished(9), [], "{kept:?}");
+        let homes = Vec::from_iter(SHARDS.into_iter().filter(|&shard| cluster.publish(shard)));
+        assert_eq!(homes.len(), 1, "{kept:?}");
+        let fence = Command::Fence { writer: WRITER, claim: 1, token: 1 };
+        assert!(cluster.run(homes[0], fence).is_ok(), "{kept:?}: the writer is elsewhere");
+
+        let (mut next, mut read, mut gaps) = (Some(HERE), Vec::new(), OffsetGaps::default());
+        while let Some(id) = next {
+            let Shard { state, stored } = &cluster.shards[usize::from(id.0 - 1)];
+            assert!(state.is_sound(id));
+            read.extend(stored.iter().map(|&(_, slice)| slice));
+            gaps.merge(&state.tags.gaps(LOCAL, id));
+            next = state.tags.moved(LOCAL).map(|it| it.to);
+        }
+        let stored: usize = cluster.shards.iter().map(|it| it.stored.len()).sum();
+        assert_eq!(read.len(), stored, "{kept:?}");
+        read.iter().fold(SliceMeta::default(), |last, &slice| {
+            assert_eq!(gaps.skip(last.end_offset()), slice.offset, "{kept:?}");
+            assert!(last.stamp < slice.stamp, "{kept:?}");
+            slice
+        });
+    }
+}
