@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 pub use tagline_stream::Id;
-use tagline_stream::{Decoded, Message, Time};
+use tagline_stream::{Decoded, LogClocks, Message, Time};
 
 use crate::json::{Field, fields};
 
@@ -23,6 +23,8 @@ pub struct Impression {
     pub advertiser: Id,
     pub cpc: u64,
     pub logged: Time,
+    /// The same by a clock that a jump of the nodes' clocks cannot carry far ahead.
+    pub steady: Time,
     /// Where it was logged, which need not be its own partition.
     pub partition: u32,
 }
@@ -31,6 +33,7 @@ pub struct Impression {
 pub struct Click {
     pub click_id: Id,
     pub impression_id: Id,
+    /// By the nodes' clocks, which go back after a wrong jump, as the log's time does not.
     pub logged: Time,
 }
 
@@ -53,7 +56,7 @@ impl Bid {
 }
 
 impl Impression {
-    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
+    pub fn decode(message: &Message<'_>, clocks: LogClocks) -> Decoding<Self> {
         let [ts, heartbeat, impression_id, advertiser, cpc] =
             fields(message, ["ts", "heartbeat", "impression_id", "advertiser", "cpc"])?;
         timed(message, ts, heartbeat, || {
@@ -63,6 +66,7 @@ impl Impression {
                 advertiser,
                 cpc: cpc.number(MAX_PRICE)?,
                 logged: message.logged,
+                steady: clocks.steady,
                 partition: message.partition,
             })
         })
@@ -70,12 +74,12 @@ impl Impression {
 }
 
 impl Click {
-    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
+    pub fn decode(message: &Message<'_>, clocks: LogClocks) -> Decoding<Self> {
         let [ts, heartbeat, click_id, impression_id] =
             fields(message, ["ts", "heartbeat", "click_id", "impression_id"])?;
         timed(message, ts, heartbeat, || {
             let (click_id, impression_id) = (click_id.id()?, impression_id.id()?);
-            Ok(Self { click_id, impression_id, logged: message.logged })
+            Ok(Self { click_id, impression_id, logged: clocks.wall })
         })
     }
 }

@@ -97,12 +97,12 @@ impl Join {
         if is_old || self.held.get_held(&key).is_some() {
             return;
         }
-        let Impression { advertiser, cpc, logged, .. } = impression;
+        let Impression { advertiser, cpc, steady, .. } = impression;
         let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
         if self.waiting.has_any(id) {
             self.match_waiting(id, &mut held, expiry, out);
         }
-        self.held.insert_capped(&key, &held, expiry, logged + self.attribution);
+        self.held.insert_capped(&key, &held, expiry, steady + self.attribution);
     }
 
     /// Gives the waiting clicks that match this impression their outcomes.

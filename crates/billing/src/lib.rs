@@ -47,12 +47,15 @@ fn billing(job: &mut Job) {
     job.name_stages(["join", "ledger"]);
     DROPPED_STATES.into_iter().for_each(|name| job.drop_state(name));
 
-    // Rules 6 and 7: event time, and bad input. No leap of the clocks may close windows early.
-    let bids = job.read(Source::new("bids", Bid::decode).lateness(lateness).steady());
+    // Rules 6 and 7: event time, and bad input. No charge waits after a jump of the clocks.
+    let bids =
+        job.read(Source::new("bids", Bid::decode).lateness(lateness).steady_until_believed());
     // Nobody waits for an impression, but its click will need it soon.
-    let impressions = Source::new("impressions", Impression::decode).priority(Priority::Normal);
-    let impressions = job.read(impressions.lateness(lateness).steady());
-    let clicks = job.read(Source::new("clicks", Click::decode).lateness(lateness).steady());
+    let impressions =
+        Source::with_clocks("impressions", Impression::decode).priority(Priority::Normal);
+    let impressions = job.read(impressions.lateness(lateness).steady_until_believed());
+    let clicks = Source::with_clocks("clicks", Click::decode);
+    let clicks = job.read(clicks.lateness(lateness).steady_until_believed());
     let budgets = job.read(Source::new("budgets", Budget::decode));
     job.rejects().write(Sink::json("rejects"));
 

@@ -154,16 +154,18 @@ impl WaitingClicks {
         self.duplicates.push(id, Duplicates { end: self.clicks.numbers(id).end, times, overdue });
     }
 
-    /// A node is searched in vain again only if one more of its clicks has been passed for good.
+    /// A node is searched in vain again only if one more of its clicks has been passed for good, or if it has
+    /// overdue clicks that would match. An id gets one search in `attribution + grace` at most.
     fn search(&mut self, search: &Search<'_>, node: Node) -> Finding {
         let (&Search { id, ref numbers, times, overdue }, end) = (search, node.start + node.width);
         if node.width == 1 {
             let click = self.get(id, node.start);
             return match click.ts {
-                ts if ts < *times.start() || !click.is_held(overdue) => {
+                ts if ts < *times.start() || click.reason != Some(Reason::NoImpression) => {
                     Finding::Earliest(Time::MAX)
                 }
-                ts if ts > *times.end() => Finding::Earliest(ts),
+                // A longer grace may hold an overdue click again, so it is not passed for good.
+                ts if ts > *times.end() || overdue.has(&click) => Finding::Earliest(ts),
                 _ => Finding::Match(node.start),
             };
         }

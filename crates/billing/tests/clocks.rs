@@ -57,6 +57,34 @@ fn heartbeats_that_are_set_ahead_of_clocks_that_leapt_cost_no_charge() {
     assert_eq!(outcomes, [1, 0]);
 }
 
+#[test]
+fn a_click_is_late_by_the_nodes_clocks_and_not_by_a_leap_that_they_have_taken_back() {
+    for (wall_s, late) in [(0, Value::Null), (LEAP_S, Value::Bool(true))] {
+        let mut job = Rehearsal::new(BILLING);
+        job.upgrade_with(BILLING, &[("grace", "1m")]).unwrap();
+        job.set_log_time(NOW + LEAP);
+        job.set_clock_lead(LEAP_S, wall_s);
+        job.send("clicks", "", &json!({"click_id": "a", "impression_id": "none", "ts": NOW}));
+        job.pass_age(Duration::from_secs(120));
+        beat(&mut job, NOW + LEAP + MINUTE);
+        assert_eq!(job.take::<Value>("unbilled")[0]["late"], late);
+    }
+}
+
+#[test]
+fn a_leap_beyond_the_grace_that_the_watermarks_followed_costs_no_later_charge() {
+    let mut job = Rehearsal::new(BILLING);
+    job.upgrade_with(BILLING, &[("grace", "1m")]).unwrap();
+    job.set_log_time(NOW + LEAP);
+    job.set_clock_lead(LEAP_S, LEAP_S);
+    click(&mut job, "ahead", NOW + LEAP);
+    beat(&mut job, NOW + LEAP + 11 * MINUTE);
+    job.pass_age(Duration::from_secs(12 * 60));
+    job.set_clock_lead(LEAP_S - 12 * 60, 0);
+    click(&mut job, "right", NOW + 12 * MINUTE);
+    assert_eq!(count(&mut job, "charges"), 2);
+}
+
 /// A job after an outage of the log, with a click that has an impression and one that has none.
 /// Both are older than the grace.
 fn after_an_outage() -> Rehearsal {
@@ -85,17 +113,6 @@ fn heartbeats_that_are_old_or_ahead_on_purpose_count_in_full_after_a_leap() {
 }
 
 #[test]
-fn a_watermark_that_was_held_back_catches_up_without_more_input_and_goes_no_further() {
-    let mut job = after_an_outage();
-    beat(&mut job, NOW + LEAP + 15_000);
-    job.idle(LEAP_S / 4);
-    job.crash();
-    assert_eq!(count(&mut job, "unbilled"), 0);
-    job.idle(LEAP_S);
-    assert_eq!([count(&mut job, "spend"), count(&mut job, "unbilled")], [0, 1]);
-}
-
-#[test]
 fn a_jump_of_the_workers_clock_does_not_let_a_leap_of_the_nodes_through() {
     let mut job = after_an_outage();
     beat(&mut job, NOW + LEAP);
@@ -107,12 +124,15 @@ fn a_jump_of_the_workers_clock_does_not_let_a_leap_of_the_nodes_through() {
     assert_eq!([count(&mut job, "charges"), count(&mut job, "unbilled")], [2, 0]);
 }
 
-/// Until the clocks go back, if they ever do, the log of an outage is the same as that of a leap.
 #[test]
-#[should_panic(expected = "the row is later than rule 6 allows")]
-fn known_issue_a_click_is_settled_on_time_after_a_long_outage() {
-    let mut job = after_an_outage();
-    beat(&mut job, NOW + LEAP + 15_000);
-    job.idle(30 + 3600 / 20);
-    assert_eq!(count(&mut job, "unbilled"), 1, "the row is later than rule 6 allows");
+fn a_click_is_settled_on_time_after_a_long_outage_and_no_window_closes_early() {
+    for steps in 0..6 {
+        let mut job = after_an_outage();
+        beat(&mut job, NOW + LEAP + 15_000);
+        (0..steps).for_each(|_| _ = job.step());
+        job.crash();
+        let start = job.now();
+        assert_eq!([count(&mut job, "spend"), count(&mut job, "unbilled")], [0, 1]);
+        assert!(job.now() - start < Duration::from_secs(30), "the row is later than rule 6 allows");
+    }
 }

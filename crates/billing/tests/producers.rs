@@ -273,3 +273,19 @@ fn a_longer_grace_holds_each_impression_by_its_own_age_and_not_by_that_of_an_old
     site.click("slow", START);
     assert_eq!(site.outcomes(), [1, 0]);
 }
+
+#[test]
+fn the_first_of_many_clicks_that_a_longer_grace_holds_again_is_the_one_that_is_charged() {
+    let mut site = Site::new();
+    site.job.upgrade_with(BILLING, &[("grace", "1m")]).unwrap();
+    // The others outlive their grace behind this one, and an impression then passes over them.
+    site.click("i", START + HOUR);
+    (0..200).for_each(|number| site.click("i", START + SECOND + number));
+    site.wait(2 * MINUTE);
+    site.impression("i", START);
+    site.wait(15 * MINUTE);
+    site.job.upgrade_with(BILLING, &[("grace", "3h")]).unwrap();
+    site.impression("i", START + 6 * SECOND + 100);
+    let charges = site.job.take::<Value>("charges");
+    assert_eq!(Vec::from_iter(charges.iter().map(|it| &it["ts"])), [START + SECOND + 100]);
+}

@@ -195,6 +195,8 @@ pub struct SourceNode {
     pub uncapped: Watermark,
     /// Whether its records wait after a leap of the clocks, until that is believed or taken back.
     pub has_probation: bool,
+    /// Whether its watermark alone waits for that.
+    pub is_provisional: bool,
     pub push: Intake,
     pub peek: Peek,
     /// What the job said with [`Source::priority`](crate::api::Source::priority).

@@ -16,8 +16,8 @@ mod test_driver;
 mod watermark;
 
 pub use api::{
-    AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, Message, Movable, Out,
-    Params, Process, Reject, Side, Sink, Source, State, Stream, Timers,
+    AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, LogClocks, Message,
+    Movable, Out, Params, Process, Reject, Side, Sink, Source, State, Stream, Timers,
 };
 pub use evolution::Rollout;
 pub use operators::session::Sessions;

@@ -16,8 +16,9 @@ pub use cli::main;
 pub use tagline_dataflow::Rollout;
 pub use tagline_dataflow::millis;
 pub use tagline_dataflow::{
-    AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, Message, Movable, Out,
-    Params, Process, Reject, Sessions, Side, Sink, Source, State, Stream, Timers, Window, Windowed,
+    AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, LogClocks, Message,
+    Movable, Out, Params, Process, Reject, Sessions, Side, Sink, Source, State, Stream, Timers,
+    Window, Windowed,
 };
 pub use tagline_dataflow::{JobSpec, PlanError};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};

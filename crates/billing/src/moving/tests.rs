@@ -17,10 +17,11 @@ const HOUR_MS: Time = 3_600_000;
 
 fn join<const CHECKS: bool>(job: &mut Job) {
     job.grace(MINUTE);
-    let impressions = job.read(Source::new("impressions", Impression::decode));
+    let impressions = job.read(Source::with_clocks("impressions", Impression::decode));
     let impressions = impressions.key_by(|it| it.impression_id.clone());
-    let clicks =
-        job.read(Source::new("clicks", Click::decode)).key_by(|it| it.impression_id.clone());
+    let clicks = job
+        .read(Source::with_clocks("clicks", Click::decode))
+        .key_by(|it| it.impression_id.clone());
     let both = match CHECKS {
         true => impressions
             .partitioned_by(Partitioner::Murmur2)

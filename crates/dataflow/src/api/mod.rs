@@ -24,6 +24,6 @@ pub(crate) use movable::Pass;
 pub use process::{Out, Process, State};
 pub use sink::Sink;
 pub(crate) use source::WatermarkCap;
-pub use source::{Decoded, Message, Reject, Source};
+pub use source::{Decoded, LogClocks, Message, Reject, Source};
 pub use stream::{Either, Stream};
 pub use timers::{Side, Timers};

@@ -36,6 +36,18 @@ pub struct Message<'a> {
     pub logged: Time,
 }
 
+/// Two more readings of the time at which a [`Message`] was logged. Both equal [`Message::logged`], except
+/// after a jump of the nodes' clocks. A replay sees the same readings.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct LogClocks {
+    /// What the nodes' clocks showed. The logged time never goes back, so it is later than this for
+    /// a while after clocks that were ahead have been put right.
+    pub wall: Time,
+    /// A time that follows any jump only at double speed, so wrong clocks cannot carry it far ahead.
+    pub steady: Time,
+}
+
 /// What a [`Message`] turned out to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decoded<T> {
@@ -54,19 +66,30 @@ pub enum Decoded<T> {
 pub struct WatermarkCap {
     /// The shard's steady time. It is the logged time, but after a leap.
     steady: Time,
+    /// See [`LogClocks::wall`].
+    wall: Time,
     /// By how much its producer's clock may be wrong.
     suspect_lead: Time,
     /// No time after this was read off a clock that has leapt along with the nodes'.
     suspect_until: Time,
     /// Whether the leap has been taken back, so that it holds for a source that is not steady too.
     is_disproved: bool,
+    /// Whether the clocks have kept to the leap for long enough to be believed.
+    is_believed: bool,
 }
 
 impl WatermarkCap {
     /// The cap of a record that was logged at this time, if no leap is in doubt.
     #[inline]
     fn plain(logged: Time) -> Self {
-        Self { steady: logged, suspect_lead: 0, suspect_until: Time::MAX, is_disproved: false }
+        Self {
+            steady: logged,
+            wall: logged,
+            suspect_lead: 0,
+            suspect_until: Time::MAX,
+            is_disproved: false,
+            is_believed: false,
+        }
     }
 
     /// The cap of a record in this slice, which has this Kafka timestamp.
@@ -83,13 +106,31 @@ impl WatermarkCap {
             _ => steady.saturating_add(wall_lead.max(logged_lead) + SHARED_CLOCK_SPREAD_MS),
         };
         let is_disproved = logged_lead > wall_lead + CLOCK_TOLERANCE_MS;
-        Self { steady, suspect_lead: wall_lead.max(own_lead), suspect_until, is_disproved }
+        Self {
+            steady,
+            wall: steady.saturating_add(wall_lead.min(logged_lead)),
+            suspect_lead: wall_lead.max(own_lead),
+            suspect_until,
+            is_disproved,
+            is_believed: false,
+        }
     }
 
     /// The same, with what later records have shown of the leap.
     #[inline]
     pub fn disproved(self, is_disproved: bool) -> Self {
         Self { is_disproved: self.is_disproved || is_disproved, ..self }
+    }
+
+    /// The same for a leap that has lasted.
+    #[inline]
+    pub fn believed(self, is_believed: bool) -> Self {
+        Self { is_believed, ..self }
+    }
+
+    #[inline]
+    fn clocks(self) -> LogClocks {
+        LogClocks { wall: self.wall, steady: self.steady }
     }
 }
 
@@ -126,7 +167,7 @@ pub struct Reject {
     pub error: String,
 }
 
-type Decoder<T> = Box<dyn FnMut(&Message<'_>) -> Result<Decoded<T>, String>>;
+type Decoder<T> = Box<dyn FnMut(&Message<'_>, LogClocks) -> Result<Decoded<T>, String>>;
 
 /// A stream to [read](super::job::Job::read), and how.
 ///
@@ -145,6 +186,8 @@ pub struct Source<T> {
     feed: InputGroup,
     priority: Option<Priority>,
     is_steady: bool,
+    /// Whether it is steady only until a leap is believed.
+    is_provisional: bool,
     /// Whether each event's time is when it was logged, which never goes back.
     is_timed_by_log: bool,
 }
@@ -153,7 +196,15 @@ impl<T: 'static> Source<T> {
     /// A stream whose records `decode` understands. An error makes the record a [`Reject`].
     pub fn new(
         stream: &str,
-        decode: impl FnMut(&Message<'_>) -> Result<Decoded<T>, String> + 'static,
+        mut decode: impl FnMut(&Message<'_>) -> Result<Decoded<T>, String> + 'static,
+    ) -> Self {
+        Self::with_clocks(stream, move |message, _| decode(message))
+    }
+
+    /// The same for a decoder that must not be misled by a jump of the nodes' clocks.
+    pub fn with_clocks(
+        stream: &str,
+        decode: impl FnMut(&Message<'_>, LogClocks) -> Result<Decoded<T>, String> + 'static,
     ) -> Self {
         Self {
             stream: stream.into(),
@@ -162,6 +213,7 @@ impl<T: 'static> Source<T> {
             feed: InputGroup::Ordered,
             priority: None,
             is_steady: false,
+            is_provisional: false,
             is_timed_by_log: false,
         }
     }
@@ -181,13 +233,14 @@ impl<T: 'static> Source<T> {
     /// Takes each event's time from the event.
     pub fn timed_by(self, time_of: impl Fn(&T) -> Time + 'static) -> Self {
         let mut decode = self.decode;
-        let decode = Box::new(move |message: &Message<'_>| match decode(message)? {
-            Decoded::Event(event, _) => {
-                let time = time_of(&event);
-                Ok(Decoded::Event(event, time))
-            }
-            heartbeat => Ok(heartbeat),
-        });
+        let decode =
+            Box::new(move |message: &Message<'_>, clocks| match decode(message, clocks)? {
+                Decoded::Event(event, _) => {
+                    let time = time_of(&event);
+                    Ok(Decoded::Event(event, time))
+                }
+                heartbeat => Ok(heartbeat),
+            });
         Self { decode, is_timed_by_log: false, ..self }
     }
 
@@ -204,7 +257,13 @@ impl<T: 'static> Source<T> {
     /// So this is for jobs whose results for events that are on time do not depend on that. A heartbeat
     /// that is well ahead even of the clocks counts in full, and a quiet partition catches up by itself.
     pub fn steady(self) -> Self {
-        Self { is_steady: true, ..self }
+        Self { is_steady: true, is_provisional: false, ..self }
+    }
+
+    /// Makes it [steady](Source::steady) until the clocks have kept to a leap for 25 s. The watermark then
+    /// follows the leap in full. So no record waits after an outage, and no window is later than that.
+    pub fn steady_until_believed(self) -> Self {
+        Self { is_steady: true, is_provisional: true, ..self }
     }
 
     /// Takes records as they come, instead of in the log's total order with the other sources.
@@ -228,9 +287,19 @@ impl<T: 'static> Source<T> {
         events: Downstream<T>,
         rejects: Downstream<Reject>,
     ) -> SourceNode {
-        let Self { stream, decode, lateness, feed, priority, is_steady, is_timed_by_log } = self;
+        let Self {
+            stream,
+            decode,
+            lateness,
+            feed,
+            priority,
+            is_steady,
+            is_provisional,
+            is_timed_by_log,
+        } = self;
         let watermark_of = move |decoded: &Decoded<T>, message: &Message<'_>, cap: WatermarkCap| {
-            let is_capped = is_steady || (cap.is_disproved && !is_timed_by_log);
+            let is_capped = (is_steady && !(is_provisional && cap.is_believed))
+                || (cap.is_disproved && !is_timed_by_log);
             decoded.watermark(
                 if is_capped { cap } else { WatermarkCap::plain(message.logged) },
                 lateness,
@@ -238,14 +307,14 @@ impl<T: 'static> Source<T> {
         };
         let decode = Rc::new(RefCell::new(decode));
         let peek_decode = decode.clone();
-        let peek = move |message: &Message<'_>, cap| {
-            Some(watermark_of(&peek_decode.borrow_mut()(message).ok()?, message, cap))
+        let peek = move |message: &Message<'_>, cap: WatermarkCap| {
+            Some(watermark_of(&peek_decode.borrow_mut()(message, cap.clocks()).ok()?, message, cap))
         };
         let uncapped = Watermark::behind(Vec::new());
         let (name, watermark, full) = (stream.clone(), clock.clone(), uncapped.clone());
         let counts = meter.clone();
-        let push = move |step: &mut OperatorContext, message: &Message<'_>, cap| {
-            let decoded = match decode.borrow_mut()(message) {
+        let push = move |step: &mut OperatorContext, message: &Message<'_>, cap: WatermarkCap| {
+            let decoded = match decode.borrow_mut()(message, cap.clocks()) {
                 // It could not wait for other partitions' events, since no watermark is later.
                 Ok(Decoded::Event(..))
                     if watermark.get() >= Time::MAX - lateness && watermark.leads_to_sorter() =>
@@ -293,6 +362,7 @@ impl<T: 'static> Source<T> {
             clock,
             uncapped,
             has_probation: !(is_steady || is_timed_by_log),
+            is_provisional,
             push: Box::new(push),
             peek: Box::new(peek),
             stated_priority: priority,

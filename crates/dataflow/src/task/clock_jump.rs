@@ -8,9 +8,13 @@
 //!
 //! The feed may be quiet, so a wait that runs out ends with a question to the shard.
 //!
+//! A source that is [steady until then](crate::api::Source::steady_until_believed) stops no feed. Only its
+//! watermark waits for the answer to that question.
+//!
 //! Nothing here is saved. A successor finds the same marks, or waits again.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -26,6 +30,8 @@ use crate::watermark::millis;
 
 /// Clocks that keep their lead for this long are believed.
 const PROBATION: Duration = Duration::from_secs(30);
+/// The same where no record waits. It leaves time for the results to be out within [`PROBATION`].
+const PROVISIONAL: Duration = Duration::from_secs(25);
 /// The least time that a feed is given to deliver the marks that follow.
 const MIN_WAIT: Duration = Duration::from_secs(1);
 /// Well above the rounding of a mark's leads, and well below the least leap.
@@ -34,6 +40,8 @@ const TOLERANCE_MS: Time = 20_000;
 #[derive(Default)]
 pub(super) struct ClockJumpCheck {
     trials: BTreeMap<InputGroup, HeldSlice>,
+    /// On each shard, a slice that has gone on while its watermark waits.
+    provisional: BTreeMap<ShardId, HeldSlice>,
     /// The [level] of the last leap that was believed on each shard.
     believed: BTreeMap<ShardId, Time>,
     /// The records of each shard's last leap that was taken back.
@@ -60,6 +68,12 @@ enum Wait {
 impl HeldSlice {
     fn is_asking(&self) -> bool {
         matches!(self.wait, Wait::ForAnswer)
+    }
+
+    /// The end of the records whose leap a shard's answer takes back, if it does.
+    fn disproved_until(&self, clocks: Option<ShardClocks>) -> Option<Stamp> {
+        let clocks = clocks.filter(|it| (it.wall_ms as Time) < wall(&self.mark) - TOLERANCE_MS)?;
+        Some(clocks.last_stamp.max(self.mark.stamp).plus(1))
     }
 
     fn position(&self) -> Position {
@@ -93,14 +107,17 @@ impl ClockJumpCheck {
             Wait::Until(deadline) => Some(deadline),
             Wait::ForAnswer => None,
         };
-        self.trials.values().filter_map(deadline).min()
+        self.trials.values().chain(self.provisional.values()).filter_map(deadline).min()
+    }
+
+    /// Whether this slice was logged after a leap that has lasted.
+    pub fn is_believed(&self, slice: &Slice) -> bool {
+        let covers = |believed: &Time| level(&slice.mark) <= believed + TOLERANCE_MS;
+        slice.mark.lead.wall_s > 0 && self.believed.get(&slice.shard).is_some_and(covers)
     }
 
     fn is_in_doubt(&self, slice: &Slice) -> bool {
-        let covers = |believed: &Time| level(&slice.mark) <= believed + TOLERANCE_MS;
-        slice.mark.lead.wall_s > 0
-            && !self.believed.get(&slice.shard).is_some_and(covers)
-            && !self.is_disproved(slice)
+        slice.mark.lead.wall_s > 0 && !self.is_believed(slice) && !self.is_disproved(slice)
     }
 
     /// Gives the time at which the leap in this slice was first seen.
@@ -133,13 +150,21 @@ impl ClockJumpCheck {
 
     /// Takes back the leap of the records from the one that waits up to `end`.
     fn disprove(&mut self, feed: InputGroup, end: Stamp) {
-        let HeldSlice { shard, mark, .. } = self.trials.remove(&feed).expect("the feed waits");
+        let trial = self.trials.remove(&feed).expect("the feed waits");
+        self.note_disproved(trial, end);
+    }
+
+    fn note_disproved(&mut self, HeldSlice { shard, mark, .. }: HeldSlice, end: Stamp) {
         self.sighted.remove(&shard);
         self.disproved.insert(shard, mark.stamp..end);
     }
 
     fn believe(&mut self, feed: InputGroup) {
-        let HeldSlice { shard, mark, .. } = self.trials.remove(&feed).expect("the feed waits");
+        let trial = self.trials.remove(&feed).expect("the feed waits");
+        self.note_believed(trial);
+    }
+
+    fn note_believed(&mut self, HeldSlice { shard, mark, .. }: HeldSlice) {
         let believed = self.believed.entry(shard).or_insert(Time::MIN);
         *believed = level(&mark).max(*believed);
     }
@@ -161,7 +186,10 @@ impl Task {
             }
             return Ok(true);
         }
-        if !(self.probation.is_in_doubt(slice) && self.would_leap(slice, unpacker)?) {
+        if !self.probation.is_in_doubt(slice) {
+            return Ok(false);
+        } else if !self.would_leap(slice, unpacker)? {
+            self.watch_provisional(slice);
             return Ok(false);
         }
         let deadline = (self.probation.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
@@ -172,8 +200,34 @@ impl Task {
         Ok(true)
     }
 
+    /// Starts the wait of a provisional watermark, if this slice, which is in doubt, has one.
+    fn watch_provisional(&mut self, slice: &Slice) {
+        if let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&slice.tag)
+            && self.lanes[lane].graph.inlets[inlet].is_provisional
+        {
+            let wait = Wait::Until(self.probation.sight(slice, self.step.now) + PROVISIONAL);
+            let (shard, mark) = (slice.shard, slice.mark);
+            self.probation.provisional.entry(shard).or_insert(HeldSlice { shard, mark, wait });
+        }
+    }
+
+    /// Ends that wait with the shard's answer.
+    fn decide_provisional(&mut self, trial: HeldSlice, clocks: Option<ShardClocks>) {
+        if let Some(end) = trial.disproved_until(clocks) {
+            return self.probation.note_disproved(trial, end);
+        }
+        let wall_ms = clocks.map_or(wall(&trial.mark), |it| it.wall_ms as Time);
+        self.lift_provisional_watermarks(trial.shard, wall_ms.saturating_add(TOLERANCE_MS));
+        self.probation.note_believed(trial);
+    }
+
     /// Has the shard asked about each leap that no slice has decided in time.
     pub(super) fn end_probations(&mut self) {
+        for trial in self.probation.provisional.values_mut() {
+            if matches!(trial.wait, Wait::Until(deadline) if deadline <= self.step.now) {
+                trial.wait = Wait::ForAnswer;
+            }
+        }
         for (feed, trial) in &mut self.probation.trials {
             if matches!(trial.wait, Wait::Until(deadline) if deadline <= self.step.now)
                 && self.inputs.queues.get(feed).is_none_or(|queue| queue.is_empty())
@@ -185,19 +239,28 @@ impl Task {
 
     /// A slice that waits until the task [hears of the clocks](Task::hear_of_clocks) of its shard.
     pub fn clock_question(&self) -> Option<Position> {
-        self.probation.trials.values().find(|it| it.is_asking()).map(HeldSlice::position)
+        let ClockJumpCheck { trials, provisional, .. } = &self.probation;
+        trials
+            .values()
+            .chain(provisional.values())
+            .find(|it| it.is_asking())
+            .map(HeldSlice::position)
     }
 
     /// Takes a shard's answer, if it gave one. The leap is believed unless the clocks have gone back.
     pub fn hear_of_clocks(&mut self, question: Position, clocks: Option<ShardClocks>) {
         let is_answered = |trial: &HeldSlice| trial.position() == question && trial.is_asking();
+        if let Entry::Occupied(trial) = self.probation.provisional.entry(question.shard)
+            && is_answered(trial.get())
+        {
+            let trial = trial.remove();
+            self.decide_provisional(trial, clocks);
+        }
         let Some((&feed, trial)) = self.probation.trials.iter().find(|it| is_answered(it.1)) else {
             return;
         };
-        match clocks.filter(|it| (it.wall_ms as Time) < wall(&trial.mark) - TOLERANCE_MS) {
-            Some(clocks) => {
-                self.probation.disprove(feed, clocks.last_stamp.max(question.stamp).plus(1))
-            }
+        match trial.disproved_until(clocks) {
+            Some(end) => self.probation.disprove(feed, end),
             None => self.probation.believe(feed),
         }
         self.inputs.rewind();

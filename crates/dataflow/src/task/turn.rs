@@ -159,6 +159,7 @@ impl Task {
         let fuel = std::mem::replace(&mut step.fuel, allowance);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
         let (mut uncapped, is_disproved) = (None, self.probation.is_disproved(slice));
+        let is_believed = self.probation.is_believed(slice);
         step.origin = Some(Origin::new(tag, shard, offset));
         match input {
             Input::Source { inlet, .. } => {
@@ -175,7 +176,9 @@ impl Task {
                     step.origin = Some(Origin { record, birth, ..Origin::new(tag, shard, offset) });
                     let record = records.next().ok_or(TaskError::Lost(tag))??;
                     let (key, value) = (record.key, record.value);
-                    let cap = WatermarkCap::new(&mark, record.timestamp_ms).disproved(is_disproved);
+                    let cap = WatermarkCap::new(&mark, record.timestamp_ms)
+                        .disproved(is_disproved)
+                        .believed(is_believed);
                     (graph.inlets[inlet].push)(
                         step,
                         &Message { key, value, partition, offset, logged },

@@ -7,10 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_log::Tag;
+use tagline_log::{ShardId, Tag};
+use tagline_state::Time;
 
 use super::Task;
 use super::inputs::{Input, InputPosition};
+use crate::graph::InputGroup;
 use crate::watermark::millis;
 
 /// After a longer gap between two looks at the clock, the worker was paused or its clock has jumped.
@@ -25,6 +27,18 @@ pub(super) struct CatchUp {
     offsets: BTreeMap<Tag, u64>,
 }
 
+/// A partition whose watermark is held back.
+#[derive(Clone, Copy)]
+struct HeldBack {
+    tag: Tag,
+    shard: ShardId,
+    feed: InputGroup,
+    lane: usize,
+    inlet: usize,
+    reached: InputPosition,
+    uncapped: Time,
+}
+
 impl Task {
     /// Tells it the time, about once a second, and says whether it needs a turn for that.
     pub fn pass_time(&mut self, now: Duration) -> bool {
@@ -35,23 +49,47 @@ impl Task {
         let end = std::mem::replace(&mut self.catch_up.changelog_end, self.markers.end());
         let may_rise = self.markers.is_saved_to(end) && !self.step.is_deferring();
         let (before, mut has_risen) = (std::mem::take(&mut self.catch_up.offsets), false);
-        for (&tag, &(feed, input)) in &self.inputs.roles {
-            let Input::Source { lane, inlet } = input else { continue };
-            let lane = &mut self.lanes[lane];
-            let inlet = &lane.graph.inlets[inlet];
-            let Some(uncapped) = inlet.held_back_from() else { continue };
-            let Some((reached, shard)) = self.inputs.furthest(tag) else { continue };
+        for held in self.held_back_watermarks() {
+            let HeldBack { tag, feed, reached, .. } = held;
             self.catch_up.offsets.insert(tag, reached.offset);
             let is_quiet = before.get(&tag) == Some(&reached.offset)
                 && self.inputs.queues[&feed].iter().all(|slice| slice.tag != tag);
             if may_rise && is_quiet {
-                inlet.clock.raise(inlet.clock.get().saturating_add(millis(elapsed)).min(uncapped));
-                let (watermark, uncapped) = (Some(inlet.clock.get()), inlet.held_back_from());
-                let reached = InputPosition { watermark, uncapped, ..reached };
-                self.inputs.reached.insert(&(tag, shard), reached);
-                (lane.wake, has_risen) = (Some(Duration::ZERO), true);
+                self.lift(held, |watermark| watermark.saturating_add(millis(elapsed)));
+                has_risen = true;
             }
         }
         has_risen
+    }
+
+    /// Lets the watermarks that waited for a shard's leap to be believed follow it, as far as `limit`.
+    pub(super) fn lift_provisional_watermarks(&mut self, shard: ShardId, limit: Time) {
+        for held in self.held_back_watermarks() {
+            if held.shard == shard && self.lanes[held.lane].graph.inlets[held.inlet].is_provisional
+            {
+                self.lift(held, |_| limit);
+            }
+        }
+    }
+
+    fn held_back_watermarks(&self) -> Vec<HeldBack> {
+        let held_back = |(&tag, &(feed, input)): (&Tag, &(InputGroup, Input))| {
+            let Input::Source { lane, inlet } = input else { return None };
+            let uncapped = self.lanes[lane].graph.inlets[inlet].held_back_from()?;
+            let (reached, shard) = self.inputs.furthest(tag)?;
+            Some(HeldBack { tag, shard, feed, lane, inlet, reached, uncapped })
+        };
+        self.inputs.roles.iter().filter_map(held_back).collect()
+    }
+
+    /// Raises a watermark that is held back to what `to` makes of it, or to where it would be without its cap.
+    fn lift(&mut self, held: HeldBack, to: impl FnOnce(Time) -> Time) {
+        let lane = &mut self.lanes[held.lane];
+        let inlet = &lane.graph.inlets[held.inlet];
+        inlet.clock.raise(to(inlet.clock.get()).min(held.uncapped));
+        let (watermark, uncapped) = (Some(inlet.clock.get()), inlet.held_back_from());
+        let reached = InputPosition { watermark, uncapped, ..held.reached };
+        self.inputs.reached.insert(&(held.tag, held.shard), reached);
+        lane.wake = Some(Duration::ZERO);
     }
 }

@@ -343,8 +343,8 @@ impl Rehearsal {
     }
 
     /// The tasks' clock, which moves only when all of them wait for it.
-    #[cfg(test)]
-    pub(crate) fn now(&self) -> Duration {
+    #[doc(hidden)]
+    pub fn now(&self) -> Duration {
         self.now
     }
 

@@ -37,6 +37,41 @@ fn clocks_that_were_ahead_make_no_event_of_a_steady_source_late() {
     assert!(is_late_after_a_leap(define, NOW - 1));
 }
 
+#[test]
+fn a_steady_watermark_catches_up_without_more_input_and_goes_no_further() {
+    let mut job = rehearse(|job| late_events(job, Source::json("events").steady()), 1, 1);
+    job.set_log_time(NOW + LEAP);
+    job.set_clock_lead(LEAP_S, LEAP_S);
+    job.send("events", "", &(NOW + LEAP));
+    job.idle(LEAP_S / 4);
+    job.leap(Duration::from_secs(86_400));
+    job.run();
+    job.crash();
+    job.send("events", "", &(NOW + LEAP / 2));
+    job.idle(LEAP_S);
+    [NOW + LEAP - 1, NOW + LEAP].iter().for_each(|time| job.send("events", "", time));
+    assert_eq!(job.take::<Time>("late"), [NOW + LEAP - 1]);
+}
+
+#[test]
+fn a_source_that_is_steady_until_believed_never_waits_and_follows_only_a_leap_that_lasts() {
+    for (wall_s, late) in [(LEAP_S, vec![NOW + 60_000]), (0, vec![])] {
+        let define =
+            |job: &mut Job| late_events(job, Source::json("events").steady_until_believed());
+        let mut job = rehearse(define, 1, 1);
+        job.set_log_time(NOW + LEAP);
+        job.set_clock_lead(LEAP_S, LEAP_S);
+        [NOW + LEAP, NOW + 1, NOW - 1].iter().for_each(|time| job.send("events", "", time));
+        let slices = job.stored().count();
+        job.step();
+        assert!(job.stored().count() > slices, "the first turn has committed its output");
+        job.set_clock_lead(LEAP_S, wall_s);
+        assert_eq!(job.take::<Time>("late"), [NOW - 1]);
+        job.send("events", "", &(NOW + 60_000));
+        assert_eq!(job.take::<Time>("late"), late);
+    }
+}
+
 /// The late events of a plain source, if each of these is sent at its own time, with these leads.
 fn late_of(events: &[(Time, Time, [u32; 2])], crashes: bool) -> Vec<Time> {
     let mut job = rehearse(|job| late_events(job, Source::json("events")), 1, 1);
