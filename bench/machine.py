@@ -35,19 +35,20 @@ def resident_bytes(pids):
 
 
 class Disk:
-    """The whole block device that holds a folder."""
+    """The whole block device that holds a folder. For a folder in memory, `number` is None and no writes are counted."""
 
     def __init__(self, folder):
         device = os.stat(folder).st_dev
         self.path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve()
         if not self.path.exists():
-            raise SystemExit(f"{folder} is not on a block device, so its writes cannot be counted; choose another folder")
+            self.number = None
+            return
         if (self.path / "partition").exists():
             self.path = self.path.parent
         self.number = (self.path / "dev").read_text().strip()
 
     def bytes_written(self):
-        return 512 * int((self.path / "stat").read_text().split()[6])
+        return 512 * int((self.path / "stat").read_text().split()[6]) if self.number else 0
 
 
 class ControlGroup:
