@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tagline_log::net::connection::{FrameSender, FramedConnection};
 use tagline_log::net::connection_limit::Connections;
+use tagline_log::net::local::{Link, LocalClient};
 use tagline_log::net::tcp_info::Endpoints;
 use tagline_log::protocol::{Reply, Request, RequestId, Response};
 use tagline_log::{
@@ -57,6 +58,7 @@ pub(crate) struct Channels {
 pub(crate) enum DriverEvent {
     /// A greeted client, where it comes from, and its pass if it is a visitor.
     Client(FramedConnection, String, Option<AccessRights>),
+    LocalClient(LocalClient),
     Requests(ConnectionId, Vec<Request>),
     /// What the door or the node's owner says to a client.
     OwnerResponse(ConnectionId, Response),
@@ -95,7 +97,7 @@ pub(crate) struct Driver {
 }
 
 struct ConnectedClient {
-    link: FrameSender,
+    link: Link<Response>,
     from: String,
     is_visitor: bool,
     /// When it last had nothing left to read.
@@ -116,7 +118,7 @@ impl Driver {
         node: Node,
         wiring: Channels,
         listener: TcpListener,
-        mut local: mpsc::UnboundedReceiver<FramedConnection>,
+        mut local: mpsc::UnboundedReceiver<LocalClient>,
     ) -> std::io::Result<Self> {
         let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
         let (done_in, done) = mpsc::unbounded_channel();
@@ -139,8 +141,8 @@ impl Driver {
         let connections = Connections::new(wiring.guard.is_some());
         tokio::spawn(Arc::clone(&door).accept(listener, Arc::clone(&connections)));
         tokio::spawn(async move {
-            while let Some(stream) = local.recv().await {
-                drop(arrivals_in.send(DriverEvent::Client(stream, LOCAL.into(), None)).await);
+            while let Some(client) = local.recv().await {
+                drop(arrivals_in.send(DriverEvent::LocalClient(client)).await);
             }
         });
         Ok(Self {
@@ -200,6 +202,7 @@ impl Driver {
     fn handle(&mut self, arrival: DriverEvent) {
         match arrival {
             DriverEvent::Client(stream, from, pass) => self.welcome(stream, from, pass),
+            DriverEvent::LocalClient(client) => self.welcome_local(client),
             DriverEvent::Requests(connection, requests) => {
                 let Some(client) = self.clients.get(&connection) else { return };
                 let outcome = requests.into_iter().try_for_each(|request| {
@@ -214,7 +217,7 @@ impl Driver {
                 }
                 self.keep_to_budgets();
             }
-            DriverEvent::OwnerResponse(connection, response) => self.respond(connection, &response),
+            DriverEvent::OwnerResponse(connection, response) => self.respond(connection, response),
             DriverEvent::Disconnected(connection) => self.disconnect(connection),
             DriverEvent::Peer(peer, process, route, stream) => {
                 self.peers.adopt(peer, process, route, stream)
@@ -266,7 +269,7 @@ impl Driver {
         pass: Option<AccessRights>,
     ) {
         self.last_connection += 1;
-        let (is_visitor, behind_since) = (pass.is_some(), Instant::now());
+        let is_visitor = pass.is_some();
         let (connection, door, name) =
             (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
         let link = FrameSender::spawn(|backlog| async move {
@@ -278,7 +281,30 @@ impl Driver {
             report(&name, &error);
             drop(door.arrivals.send(DriverEvent::Disconnected(connection)).await);
         });
-        let (questions, presence) = Default::default();
+        self.add_client(connection, Link::Socket(link), from, is_visitor);
+    }
+
+    fn welcome_local(&mut self, (link, mut input): LocalClient) {
+        self.last_connection += 1;
+        let (connection, arrivals) =
+            (ConnectionId(self.last_connection), self.door.arrivals.clone());
+        tokio::spawn(async move {
+            while let Some(requests) = input.recv().await {
+                drop(arrivals.send(DriverEvent::Requests(connection, requests)).await);
+            }
+            drop(arrivals.send(DriverEvent::Disconnected(connection)).await);
+        });
+        self.add_client(connection, Link::Local(link), LOCAL.into(), false);
+    }
+
+    fn add_client(
+        &mut self,
+        connection: ConnectionId,
+        link: Link<Response>,
+        from: String,
+        is_visitor: bool,
+    ) {
+        let ((questions, presence), behind_since) = (Default::default(), Instant::now());
         self.clients.insert(
             connection,
             ConnectedClient { link, from, is_visitor, behind_since, questions, presence },
@@ -306,7 +332,7 @@ impl Driver {
                 Output::Send { to, route, envelope } => {
                     self.peers.send(to, route, &envelope, self.node.topology())
                 }
-                Output::Respond(connection, response) => self.respond(connection, &response),
+                Output::Respond(connection, response) => self.respond(connection, response),
                 Output::Question(connection, id, body) => self.ask_owner(connection, id, body),
                 Output::Failed(failure) => return Err(failure),
             }
@@ -321,7 +347,7 @@ impl Driver {
         Ok(())
     }
 
-    fn respond(&mut self, connection: ConnectionId, response: &Response) {
+    fn respond(&mut self, connection: ConnectionId, response: Response) {
         let Some(client) = self.clients.get_mut(&connection) else { return };
         let earlier_bytes = client.link.backlog_bytes();
         if earlier_bytes == 0 {
@@ -376,7 +402,7 @@ impl Driver {
         if client.questions.len() >= MAX_QUESTIONS
             || self.wiring.questions.try_send(question).is_err()
         {
-            return self.respond(connection, &Response::Reply(id, Reply::Owner(None)));
+            return self.respond(connection, Response::Reply(id, Reply::Owner(None)));
         }
         let arrivals = self.door.arrivals.clone();
         client.questions.spawn(async move {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
-use tagline_log::client::transport::LocalNode;
+use tagline_log::net::local::LocalNode;
 use tagline_log::{
     Client, ClusterIdentity, Credentials, LoginRequest, Membership, NodeId, OtherProtocol, Session,
     ShardId, Topology, Transport,
@@ -91,7 +91,7 @@ impl Server {
             Node::open(Arc::new(FileDisk::open(&dir)?), config, rand::random(), now(started))?;
         node.certificate_expiry_s = membership.as_ref().and_then(Membership::expiry_s);
 
-        let (door, local) = mpsc::unbounded_channel();
+        let (shortcut, local) = LocalNode::listen(identity.node);
         let (offered, offers) = watch::channel(Topology::default());
         let (topology_in, topology) = watch::channel(node.topology().clone());
         let (leading_in, leading) = watch::channel(BTreeMap::new());
@@ -132,7 +132,7 @@ impl Server {
         })?;
         Ok(Self {
             cluster: identity.cluster,
-            shortcut: LocalNode { node: identity.node, door },
+            shortcut,
             offered,
             topology,
             leading,
@@ -148,6 +148,11 @@ impl Server {
     /// This node.
     pub fn id(&self) -> NodeId {
         self.shortcut.node
+    }
+
+    /// The way to this node for those in its process that need no session.
+    pub fn local(&self) -> LocalNode {
+        self.shortcut.clone()
     }
 
     /// A new session that reaches this node without a socket. Needs a tokio runtime.

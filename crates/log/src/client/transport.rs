@@ -17,6 +17,7 @@ use super::discovery::{Rediscovery, discover};
 use super::interval::TickInterval;
 use crate::net::ConnectError;
 use crate::net::connection::{Backlog, FrameSender, FramedConnection, Hello, MAX_NODE_FRAME_BYTES};
+use crate::net::local::{Link, LocalNode};
 use crate::protocol::{EndReason, Request, RequestId, Response};
 use crate::{
     ClusterIdentity, Contact, Credentials, NodeId, Route, Session, Topology, Transmit, WireError,
@@ -62,15 +63,8 @@ impl RefusalLog {
     }
 }
 
-/// The way to a node in this process.
-#[derive(Clone)]
-pub struct LocalNode {
-    pub node: NodeId,
-    pub door: mpsc::UnboundedSender<FramedConnection>,
-}
-
 struct NodeConnection {
-    link: FrameSender,
+    link: Link<Request>,
     /// Tells its news from that of an earlier line.
     serial: u64,
     /// The subscriptions that it carries, if its route is [`Route::Bulk`].
@@ -235,7 +229,7 @@ impl Transport {
         let is_dead = |_: &_, line: &mut NodeConnection| {
             line.silent_ticks += u32::from(!line.replays.is_empty());
             if line.silent_ticks == line.ping_ticks && !line.replays.is_empty() {
-                line.link.push(&Request::Ping);
+                line.link.push(Request::Ping);
             }
             line.silent_ticks >= line.ping_ticks + PONG_TICKS
         };
@@ -252,20 +246,19 @@ impl Transport {
         while let Some(transmit) = session.poll_transmit() {
             match transmit {
                 Transmit::HangUp(node) => self.hang_up(node),
-                Transmit::Send(node, request) => self.send(node, &request, session.topology()),
+                Transmit::Send(node, request) => self.send(node, request, session.topology()),
             }
         }
         self.lines.values_mut().for_each(|line| line.link.flush());
     }
 
-    fn send(&mut self, node: NodeId, request: &Request, topology: &Topology) {
-        let route = self.route_of(node, request);
+    fn send(&mut self, node: NodeId, request: Request, topology: &Topology) {
+        let route = self.route_of(node, &request);
         if !self.lines.contains_key(&(node, route)) {
             self.open(node, route, topology.nodes.get(&node).cloned());
         }
         let line = self.lines.get_mut(&(node, route)).expect("just opened");
-        line.link.push(request);
-        match (route, request) {
+        match (route, &request) {
             (Route::Bulk, Request::Subscribe(id, _)) => {
                 // A new replay is answered at once, so it need not wait out a long silence.
                 if line.silent_ticks < line.ping_ticks && line.ping_ticks > PING_TICKS {
@@ -276,6 +269,7 @@ impl Transport {
             (Route::Bulk, Request::Unsubscribe(id)) => line.replays.remove(id),
             _ => false,
         };
+        line.link.push(request);
     }
 
     fn route_of(&self, node: NodeId, request: &Request) -> Route {
@@ -293,16 +287,23 @@ impl Transport {
         self.last_serial += 1;
         let (serial, inbox) = (self.last_serial, self.inbox.0.clone());
         let origin = Origin { node, route, serial };
+        let link = match self.shortcut.as_ref().filter(|shortcut| shortcut.node == node) {
+            Some(shortcut) => open_local(shortcut, origin, inbox),
+            None => Link::Socket(self.dial(origin, address)),
+        };
+        let (replays, ping_ticks) = (FxHashSet::default(), PING_TICKS);
+        let line =
+            NodeConnection { link, serial, replays, unused_ticks: 0, silent_ticks: 0, ping_ticks };
+        self.lines.insert((node, route), line);
+    }
+
+    fn dial(&mut self, origin: Origin, address: Option<String>) -> FrameSender {
+        let (node, inbox) = (origin.node, self.inbox.0.clone());
         let hello = Hello { to: Some((self.cluster.clone(), node)), ..Hello::default() };
         let (credentials, refusals) = (self.credentials.clone(), self.refusals.clone());
-        let shortcut = self.shortcut.clone().filter(|shortcut| shortcut.node == node);
-        let link = FrameSender::spawn(|backlog| async move {
-            let stream = match (shortcut, address) {
-                (Some(shortcut), _) => {
-                    let (near, far) = FramedConnection::pair();
-                    shortcut.door.send(far).ok().map(|()| near)
-                }
-                (None, Some(address)) => {
+        FrameSender::spawn(|backlog| async move {
+            let stream = match address {
+                Some(address) => {
                     match FramedConnection::dial(&address, &hello, &credentials).await {
                         Ok((stream, _)) => Some(stream),
                         Err(error @ ConnectError::Refused(..)) => {
@@ -315,19 +316,30 @@ impl Transport {
                         }
                     }
                 }
-                (None, None) => None,
+                None => None,
             };
             if let Some(stream) = stream {
                 let error = carry(stream, backlog, origin, &inbox).await;
                 tracing::debug!(%node, %error, "connection lost");
             }
             drop(inbox.send(TransportEvent { origin, responses: None }).await);
-        });
-        let (replays, ping_ticks) = (FxHashSet::default(), PING_TICKS);
-        let line =
-            NodeConnection { link, serial, replays, unused_ticks: 0, silent_ticks: 0, ping_ticks };
-        self.lines.insert((node, route), line);
+        })
     }
+}
+
+fn open_local(
+    node: &LocalNode,
+    origin: Origin,
+    inbox: mpsc::Sender<TransportEvent>,
+) -> Link<Request> {
+    let (link, mut input) = node.connect();
+    tokio::spawn(async move {
+        while let responses @ Some(_) = input.recv().await {
+            drop(inbox.send(TransportEvent { origin, responses }).await);
+        }
+        drop(inbox.send(TransportEvent { origin, responses: None }).await);
+    });
+    Link::Local(link)
 }
 
 async fn carry(

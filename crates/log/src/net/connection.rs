@@ -113,13 +113,6 @@ impl FramedConnection {
         })
     }
 
-    /// The two ends of a connection within one process.
-    pub fn pair() -> (Self, Self) {
-        const CAPACITY: usize = 4 << 20;
-        let (near, far) = tokio::io::duplex(CAPACITY);
-        (Self::split(near), Self::split(far))
-    }
-
     /// Connects to a node and greets it.
     pub async fn dial(
         address: &str,
