@@ -53,6 +53,8 @@ pub struct ProducedBatch {
     /// Whether a job reads its stream.
     pub is_input: bool,
     pub data: Bytes,
+    /// Its codec, or else the last that its connection has used on the stream. Clients send a batch
+    /// plain if it is too small to shrink.
     pub compression: Compression,
     /// What its records take once decompressed, unless it must be stored as it came.
     pub mergeable_bytes: Option<usize>,
@@ -125,39 +127,34 @@ pub fn mergeable<'a>(
 
 #[derive(Default)]
 pub struct Merger {
-    /// The last codec that a producer used on the stream. Its consumers must have that one.
-    compression: Compression,
-    builder: BatchBuilder,
+    /// By codec.
+    builders: [Option<BatchBuilder>; Compression::ALL.len()],
     unpacker: Unpacker,
 }
 
 impl Merger {
-    /// Notes how a producer has compressed a batch of the stream.
-    pub fn note_compression(&mut self, compression: Compression) {
-        if ![Compression::None, self.compression].contains(&compression) {
-            (self.compression, self.builder) = (compression, BatchBuilder::new(compression));
-        }
-    }
-
-    /// One item for batches that are [`mergeable`].
+    /// One item for batches that are [`mergeable`]. It is compressed only if all their producers use
+    /// the same codec, since the consumers of one may lack another's.
     pub fn merge<'a>(
         &mut self,
         batches: impl Iterator<Item = &'a ProducedBatch> + Clone,
     ) -> PublishItem {
         const VALID: &str = "the batch was validated";
-        let tag = batches.clone().next().expect("there is a batch to merge").tag;
+        let &ProducedBatch { tag, compression, .. } =
+            batches.clone().next().expect("there is a batch to merge");
+        let is_shared = batches.clone().all(|batch| batch.compression == compression);
+        let codec = if is_shared { compression } else { Compression::None };
+        let builder = self.builders[codec as usize].get_or_insert_with(|| BatchBuilder::new(codec));
         let parts = batches.clone().filter_map(ProducedBatch::part).collect();
         let (mut time_ms, mut is_input) = (0, false);
         for batch in batches {
             let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));
-            records
-                .expect(VALID)
-                .for_each(|record| self.builder.push_record(&record.expect(VALID)));
+            records.expect(VALID).for_each(|record| builder.push_record(&record.expect(VALID)));
             time_ms = time_ms.max(batch.max_timestamp_ms);
             is_input |= batch.is_input;
         }
-        let (count, mut data) = (self.builder.count(), Vec::new());
-        self.builder.finish(None, &mut data);
+        let (count, mut data) = (builder.count(), Vec::new());
+        builder.finish(None, &mut data);
         PublishItem {
             tag,
             count,

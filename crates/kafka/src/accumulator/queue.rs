@@ -145,7 +145,6 @@ impl<R> Queue<R> {
         let expires =
             patience.map_or(Duration::MAX, |patience| now + patience.mul_f64(WAITING_SHARE));
         for (place, batch) in batches.into_iter().enumerate() {
-            self.merger.note_compression(batch.compression);
             self.waiting.push_back(Waiting { batch, origin: (number, place), expires });
         }
     }

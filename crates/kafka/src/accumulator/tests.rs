@@ -89,16 +89,17 @@ fn merged_records_keep_all_that_they_had_and_each_producer_learns_its_own_offset
 }
 
 #[test]
-fn a_merged_batch_is_compressed_only_with_a_codec_that_the_stream_has_seen() {
-    let codec = |queue: &mut Queue<u64>| {
-        let items = queue.poll_command(ms(0)).unwrap();
-        Batch::parse(&items[0].data).unwrap().compression().unwrap()
-    };
-    assert_eq!(codec(&mut fleet(Normal, 3)), Compression::None);
-    let mut queue = fleet(Normal, 3);
-    let compressed = ProducedBatch { compression: Compression::Lz4, ..batch(1, 3, 9) };
-    queue.push(ms(0), submission(Normal, [compressed]), 3);
-    assert_eq!(codec(&mut queue), Compression::Lz4);
+fn a_merged_batch_is_compressed_only_with_a_codec_that_all_its_producers_use() {
+    use Compression::{Lz4, None, Zstd};
+    let mut queue = Queue::default();
+    for (partition, codecs) in (0..).zip([[Lz4, Lz4], [None, None], [Zstd, None], [Zstd, Lz4]]) {
+        let batches =
+            codecs.map(|compression| ProducedBatch { compression, ..batch(partition, 0, 9) });
+        queue.push(ms(0), submission(Normal, batches), 0);
+    }
+    let items = queue.poll_command(ms(0)).unwrap();
+    let codecs = items.iter().map(|item| Batch::parse(&item.data).unwrap().compression().unwrap());
+    assert_eq!(Vec::from_iter(codecs), [Lz4, None, None, None]);
 }
 
 #[test]

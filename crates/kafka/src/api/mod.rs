@@ -77,6 +77,8 @@ pub struct ClientContext<'a> {
     moves_records: AtomicBool,
     /// Whether it has produced to a stream that is not bulk.
     is_mixed: AtomicBool,
+    /// The last codec that it has used on each stream, by the stream's space.
+    codecs: Mutex<FxHashMap<u32, tagline_batch::Compression>>,
     /// Each of its produce requests holds a clone until it is answered.
     producing: Arc<()>,
     strays: Mutex<crate::compat::misrouted_clients::MisroutedPartitions>,
@@ -107,6 +109,7 @@ impl<'a> ClientContext<'a> {
             request_bytes: AtomicUsize::default(),
             moves_records,
             is_mixed,
+            codecs: Mutex::default(),
             producing,
             strays,
             news,

@@ -14,7 +14,7 @@ use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
-use tagline_batch::{Batch, BatchError, Unpacker};
+use tagline_batch::{Batch, BatchError, Compression, Unpacker};
 use tagline_log::{Failure, ProducerSequence, Refusal, ShardId, ShardLimit, Tag};
 use tagline_metadata::{Priority, Right};
 use tokio::sync::oneshot;
@@ -139,12 +139,19 @@ async fn pack(
             stream.as_ref().is_ok_and(|it| caller.door.host.catalog.borrow().is_input(it));
         caller.is_mixed.fetch_or(priority != Priority::Bulk, Ordering::Relaxed);
         let (max_batch_bytes, is_mixed) = (max_batch_bytes(&stream), false);
+        let space = stream.as_ref().map_or(0, |it| it.space);
+        let mut codec = caller.codecs.lock().get(&space).copied().unwrap_or_default();
         let mut by_shard = BTreeMap::new();
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for partition in &topic.partition_data {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
             match admit(caller.door, library, request, &stream, partition, &mut work_bytes) {
                 Ok((mut batch, shard, objection)) => {
+                    if ![Compression::None, codec].contains(&batch.compression) {
+                        codec = batch.compression;
+                        caller.codecs.lock().insert(space, codec);
+                    }
+                    batch.compression = codec;
                     batch.serial = batch.serial.map(|serial| ProducerSequence { owner, ..serial });
                     let own = batch.serial.map(|it| BatchSequence::new(batch.tag, it));
                     numbers.push(own.map(|it| (it, batch.count)));
@@ -319,7 +326,7 @@ fn validate(
 
 fn invalid(error: BatchError) -> ApiError {
     let code = match error {
-        // Clients send these again, which helps if the network did the damage.
+        // Most clients send these again. For the others, `SequenceErrors` changes the code.
         BatchError::Truncated | BatchError::Checksum => CorruptMessage,
         BatchError::OldFormat(_) => UnsupportedForMessageFormat,
         BatchError::UnknownCompression(_) => UnsupportedCompressionType,
@@ -375,7 +382,7 @@ fn report(answer: &mut PartitionProduceResponse, result: Result<i64, ApiError>) 
 
 #[cfg(test)]
 mod tests {
-    use tagline_batch::{BatchBuilder, Compression, Producer};
+    use tagline_batch::{BatchBuilder, Producer};
 
     use super::*;
 

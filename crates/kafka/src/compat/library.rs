@@ -84,6 +84,11 @@ impl Library {
         matches!(self, Self::Librdkafka | Self::Java | Self::KafkaPython)
     }
 
+    /// Whether it gives up a partition's records at `CORRUPT_MESSAGE`, which Kafka calls retriable.
+    pub fn fails_damaged_batches(self) -> bool {
+        matches!(self, Self::FranzGo | Self::Unknown)
+    }
+
     /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.
     pub fn may_restart_numbering(self) -> bool {
         matches!(self, Self::FranzGo | Self::Unknown)

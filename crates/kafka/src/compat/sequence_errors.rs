@@ -105,6 +105,10 @@ impl SequenceErrors {
                 let fresh = Partition { excuses, ..Partition::default() };
                 let (partition, batch) =
                     (self.partitions.entry(key).or_insert(fresh), numbers.next().flatten());
+                if answer.error_code == CorruptMessage.code() && library.fails_damaged_batches() {
+                    // It encodes the batch afresh for each try, which helps if the network did the damage.
+                    answer.error_code = NetworkException.code();
+                }
                 match library {
                     Library::Librdkafka => partition.amend_for_librdkafka(answer, batch),
                     _ => partition.amend(answer),

@@ -31,6 +31,8 @@ const MAX_TAIL_BYTES: usize = 8 << 20;
 const SWEEP: Duration = Duration::from_secs(1);
 /// A tail that nobody has looked at for this many sweeps keeps nothing.
 const IDLE_SWEEPS: u32 = 10;
+/// How often a feed asks where its partitions start. The log does not push that.
+const START_REFRESH: Duration = Duration::from_secs(5);
 
 struct Tail {
     buffer: Buffer,
@@ -40,6 +42,8 @@ struct Tail {
     total_bytes: u64,
     /// How many offsets before the confirmed end were skipped.
     skipped: u64,
+    /// See [`OffsetStatus::start`].
+    start: u64,
     /// The end at the last sweep.
     swept_end: u64,
     /// The least offset that was asked for, in the last sweep's time in which any was.
@@ -54,6 +58,8 @@ struct Tail {
 /// Where an offset stands in its partition.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OffsetStatus {
+    /// Nothing before this is retained. It may be a few seconds out of date.
+    pub start: u64,
     /// Everything before this is committed. So may more be, by now.
     pub end: u64,
     /// The size of all that lies before `end`, trimmed batches too.
@@ -111,6 +117,7 @@ impl View<'_> {
         }
         let buffer = &tail.buffer;
         Some(OffsetStatus {
+            start: tail.start,
             end: tail.confirmed_end.max(buffer.end_offset()),
             total_bytes: tail.total_bytes,
             skipped: tail.skipped,
@@ -154,6 +161,7 @@ impl TailCache {
                 stamp = stamp.max(info.trimmed).max(info.last.unwrap_or_default().stamp);
                 Tail::starting_at(end)
             });
+            tail.start = tail.start.max(info.gaps.skip(info.expired_below));
             tail.skipped = tail.skipped.max(end - info.total_count());
             tail.confirmed_end = tail.confirmed_end.max(end);
             tail.total_bytes = tail.total_bytes.max(info.total_bytes);
@@ -161,16 +169,18 @@ impl TailCache {
         if !new_tags.is_empty() {
             let from = Start::After(Cursor::after(Position { stamp, shard: ShardId::MAX }));
             let spec = ReadSpec { from, order: Order::Ahead, ..ReadSpec::new(new_tags.clone()) };
-            tokio::spawn(self.clone().feed(self.client.reader(spec), new_tags));
+            tokio::spawn(self.clone().feed(shard, self.client.reader(spec), new_tags));
         }
         Ok(described.iter().map(|it| it.moved_to.is_none().then(|| it.end_offset())).collect())
     }
 
-    async fn feed(self, mut reader: Reader, tags: Vec<Tag>) {
+    async fn feed(self, shard: ShardId, mut reader: Reader, tags: Vec<Tag>) {
         let mut sweeps = interval_at(Instant::now() + SWEEP, SWEEP);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut refreshing = Box::pin(self.refresh_starts(shard, tags.clone()));
         loop {
             tokio::select! {
+                () = &mut refreshing => {}
                 batch = reader.next() => match batch {
                     Ok(Some(batch)) => self.push(&batch.slices),
                     Ok(None) | Err(_) => break,
@@ -183,6 +193,19 @@ impl TailCache {
             let mut tail = state.tails.remove(&tag).expect("only its feed removes a tail");
             state.held_bytes -= tail.buffer.held_bytes();
             tail.wake();
+        }
+    }
+
+    /// Never ends.
+    async fn refresh_starts(&self, shard: ShardId, tags: Vec<Tag>) {
+        loop {
+            tokio::time::sleep(START_REFRESH).await;
+            let described = self.client.describe(shard, tags.clone()).await;
+            let mut state = self.state.lock();
+            for info in described.iter().flatten() {
+                let start = info.gaps.skip(info.expired_below);
+                state.change(info.tag, |tail| tail.start = tail.start.max(start));
+            }
         }
     }
 
@@ -215,6 +238,7 @@ impl Tail {
             confirmed_end: end,
             total_bytes: 0,
             skipped: 0,
+            start: 0,
             swept_end: end,
             asked: end,
             stuck_sweeps: 0,

@@ -183,6 +183,10 @@ fn retention_by_size_and_then_by_time_moves_the_earliest_offset() {
     until(|| Ok((39..=41).contains(&wire.list_offset(EARLIEST)?)));
     until(|| Ok(wire.fetch(0) == Err(OffsetOutOfRange)));
     assert_eq!(wire.fetch(45).unwrap().0.len(), 5);
+    until(|| {
+        let answer = wire.call(&fetch([(0, 45)], PATIENCE)).map_err(lost)?;
+        Ok(answer.responses[0].partitions[0].log_start_offset == wire.list_offset(EARLIEST)?)
+    });
 
     cluster.cli().run(&["stream", "alter", TOPIC, "--retention", "1ms"]).unwrap();
     until(|| Ok(wire.list_offset(EARLIEST)? == 50));

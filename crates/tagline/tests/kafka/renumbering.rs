@@ -112,6 +112,16 @@ fn a_batch_that_begins_a_new_count_is_not_acknowledged_unstored_although_it_equa
 }
 
 #[test]
+fn franz_go_is_told_to_send_a_damaged_batch_again_by_an_error_that_it_retries() {
+    let (cluster, producer) = start();
+    let mut damaged = batch(&["1"], Some(producer));
+    *damaged.last_mut().unwrap() ^= 1;
+    let (stored, mut wire) = send_as(&cluster, "kgo", batch(&["0"], None));
+    assert_eq!((stored, wire.produce(damaged)), (Ok(0), Err(NetworkException)));
+    assert_eq!(wire.produce(batch(&["1"], Some(producer))), Ok(1));
+}
+
+#[test]
 fn franz_go_under_another_name_loses_no_records_when_it_counts_again() {
     let (cluster, producer) = start();
     let send = |value| send_as(&cluster, "exchange", batch(&[value], Some(producer))).0;

@@ -49,8 +49,8 @@ struct Want {
     /// The end, as the shard's leader gave it during this request.
     confirmed_end: Option<u64>,
     records: Bytes,
-    /// The end that the session's last answer gave.
-    told_end: Option<u64>,
+    /// The start and the end that the session's last answer gave.
+    told: Option<(u64, u64)>,
 }
 
 pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> FetchResponse {
@@ -116,15 +116,17 @@ impl Want {
     /// What the client has not been told yet, if anything.
     fn take_news(&mut self) -> Option<PartitionData> {
         let end = self.standing.map(|standing| standing.end).max(self.confirmed_end.take());
-        let end = end.filter(|_| self.tag.is_ok());
-        if end.is_some() && end == self.told_end && self.records.is_empty() {
+        let start = self.standing.map_or(0, |standing| standing.start);
+        let bounds = end.filter(|_| self.tag.is_ok()).map(|end| (start, end));
+        if bounds.is_some() && bounds == self.told && self.records.is_empty() {
             return None;
         }
-        self.told_end = end;
-        let end = end.map_or(-1, |end| end as i64);
+        self.told = bounds;
+        let (start, end) = bounds.map_or((-1, -1), |(start, end)| (start as i64, end as i64));
         let news = PartitionData::default()
             .with_partition_index(self.partition)
             .with_error_code(code_of(&self.tag))
+            .with_log_start_offset(start)
             .with_high_watermark(end)
             .with_last_stable_offset(end);
         Some(news.with_records(Some(std::mem::take(&mut self.records))))

@@ -127,7 +127,7 @@ impl Session {
             standing: None,
             confirmed_end: None,
             records: Bytes::new(),
-            told_end: None,
+            told: None,
         });
     }
 
