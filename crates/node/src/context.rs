@@ -12,11 +12,11 @@ use tagline_store::{DiskSpace, Store, StoreReadId};
 
 use super::catch_up_throttle::CatchUpThrottle;
 use super::push_limit::PushLimiter;
-use super::{ConnectionId, Now, Output, Tuning};
 use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport};
+use crate::interface::{ClientRequest, ConnectionId, Now, Output, ReadPurpose};
 use crate::peer::envelope::{Contents, Envelope};
 use crate::peer::message::PeerMessage;
-use crate::replica::ReadPurpose;
+use crate::tuning::Tuning;
 
 /// A peer counts as there for this long after its last message.
 const HEARD_TICKS: u64 = 15;
@@ -29,13 +29,6 @@ const MAX_GAP: Duration = Duration::from_secs(3);
 /// While the store has so many reads to do, a connection may have only a few queries among them.
 const MANY_READS: usize = 4096;
 const FEW_QUERIES: usize = 16;
-
-/// One request or subscription of one connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct ClientRequest {
-    pub connection: ConnectionId,
-    pub id: RequestId,
-}
 
 pub(crate) struct Context {
     pub me: NodeId,
@@ -243,7 +236,7 @@ impl Context {
     }
 
     /// Tells every client that has subscribed or pinged that this node now leads `shard`.
-    pub fn proclaim(&mut self, shard: ShardId) {
+    pub fn announce_leadership(&mut self, shard: ShardId) {
         let hearers = self.connections.keys();
         self.outputs.extend(hearers.map(|&id| Output::Respond(id, Response::Leading(shard))));
     }

@@ -10,8 +10,10 @@ mod backup;
 mod catch_up_throttle;
 mod context;
 pub mod health;
+mod interface;
 mod link_probes;
 mod peer;
+mod peer_input;
 mod push_limit;
 mod recoveries;
 mod replica;
@@ -27,18 +29,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tagline_log::protocol::{RequestId, Response};
-use tagline_log::{Identity, NodeId, NodeStatus, Refusal, Route, ShardId, TICK, Topology};
-use tagline_store::{Disk, Event, IoJob, IoResult, OpenError, Store, StoreConfig};
+use tagline_log::{Identity, NodeStatus, Refusal, ShardId, TICK, Topology};
+use tagline_store::{Disk, Event, IoResult, OpenError, Store, StoreConfig};
 
 use health::Health;
-use replica::{ReadPurpose, Replica};
+use interface::ReadPurpose;
+use replica::Replica;
 
 pub use catch_up_throttle::CatchUpThrottle;
-pub(crate) use context::{ClientRequest, Context};
+pub(crate) use context::Context;
+pub use interface::{ConnectionId, Now, Output};
 pub use peer::envelope::Envelope;
 pub use tuning::Tuning;
 
@@ -53,41 +55,6 @@ pub struct NodeConfig {
     pub store: StoreConfig,
     /// For replication.
     pub tuning: Tuning,
-}
-
-/// A reading of both clocks. Neither affects what is promised.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Now {
-    /// Since some moment before the node started. Never goes back.
-    pub monotonic: Duration,
-    /// Since the Unix epoch. May jump.
-    pub wall_ns: u64,
-}
-
-/// Names a client's connection. The driver never uses one twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
-
-/// Something for the driver to do.
-pub enum Output {
-    /// Send this to a client, in order, if it is still connected.
-    Respond(ConnectionId, Response),
-    /// Try to send this to a peer.
-    Send {
-        /// The peer.
-        to: NodeId,
-        /// The connection to use.
-        route: Route,
-        /// The message.
-        envelope: Envelope,
-    },
-    /// Run this off the node's thread, and give the result to [`Node::handle_done`].
-    Job(IoJob),
-    /// Put this to the node's owner, and send the client a
-    /// [`Reply::Owner`](tagline_log::protocol::Reply).
-    Question(ConnectionId, RequestId, Bytes),
-    /// The disk can no longer be trusted. Stop the node; it will catch up when it is restarted.
-    Failed(String),
 }
 
 /// Why a node cannot start.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tagline_log::protocol::{RequestId, Response};
 
-use super::{ConnectionId, Output};
+use crate::interface::{ConnectionId, Output};
 
 /// How many packets a link that has been quiet may send in a row.
 const BURST_PACKETS: u32 = 4;

@@ -8,7 +8,8 @@ use tagline_log::protocol::{
 use tagline_log::validation::ValidOperation;
 use tagline_log::{Refusal, ShardId, Stamp, Violation};
 
-use super::{ClientRequest, ConnectionId, Node, Output};
+use crate::Node;
+use crate::interface::{ClientRequest, ConnectionId, Output};
 
 const STEP_DOWN_TICKS: u64 = 100;
 /// No honest stamp is a century ahead of a clock, and a dishonest one must not use up the range.

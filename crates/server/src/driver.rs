@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 use tagline_log::net::connection::{FrameSender, FramedConnection};
 use tagline_log::net::connection_limit::Connections;
 use tagline_log::net::local::{Link, LocalClient};
-use tagline_log::net::tcp_info::Endpoints;
 use tagline_log::protocol::{Reply, Request, RequestId, Response};
 use tagline_log::{
     AccessRights, Credentials, Identity, NodeId, OtherProtocol, ProcessId, Route, ShardId, TICK,
@@ -23,12 +22,12 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::client_budget::{self, Holding, subscription_bytes};
+use crate::events::{DriverEvent, Presence, Question};
 use crate::io_threads::IoThreads;
 use crate::link_monitor::LinkMonitor;
 use crate::listener::{PortListener, report};
 use crate::peer_verification::PeerVerifier;
 use crate::peers::Peers;
-use crate::server::{Presence, Question};
 use crate::tls_acceptor::SecureAcceptor;
 
 /// Frames that may wait for the loop.
@@ -53,27 +52,6 @@ pub(crate) struct Channels {
     pub guard: Option<SecureAcceptor>,
     pub credentials: Credentials,
     pub questions: mpsc::Sender<Question>,
-}
-
-pub(crate) enum DriverEvent {
-    /// A greeted client, where it comes from, and its pass if it is a visitor.
-    Client(FramedConnection, String, Option<AccessRights>),
-    LocalClient(LocalClient),
-    Requests(ConnectionId, Vec<Request>),
-    /// What the door or the node's owner says to a client.
-    OwnerResponse(ConnectionId, Response),
-    Disconnected(ConnectionId),
-    Peer(NodeId, ProcessId, Route, FramedConnection),
-    /// The live connection to a peer is now this one.
-    PeerLinked(NodeId, Endpoints),
-    Envelopes(NodeId, Route, Vec<Envelope>),
-    /// A peer's frame is slow to arrive, but is arriving.
-    Trickle(NodeId, Route),
-    PeerLost(NodeId),
-    /// A huge frame is about to be read or handled.
-    Strain,
-    /// A peer knows another process as this node.
-    Displaced(String),
 }
 
 pub(crate) struct Driver {

@@ -2,6 +2,7 @@
 
 mod client_budget;
 mod driver;
+mod events;
 mod io_threads;
 mod link_monitor;
 mod listener;
@@ -11,6 +12,7 @@ mod server;
 mod starting;
 mod tls_acceptor;
 
+pub use events::{Presence, Question};
 pub use listener::MAX_REQUEST_BYTES;
-pub use server::{Presence, Question, Server, ServerConfig};
+pub use server::{Server, ServerConfig};
 pub use starting::serve_while_starting;

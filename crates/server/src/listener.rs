@@ -20,7 +20,7 @@ use tagline_node::ConnectionId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 
-use crate::driver::DriverEvent;
+use crate::events::DriverEvent;
 use crate::peer_verification::PeerVerifier;
 use crate::tls_acceptor::SecureAcceptor;
 

@@ -20,7 +20,7 @@ use tagline_log::{ConnectError, NodeId, ProcessId, Route, Topology, WireError};
 use tagline_node::Envelope;
 use tokio::sync::mpsc;
 
-use crate::driver::DriverEvent;
+use crate::events::DriverEvent;
 use crate::listener::report;
 use crate::peer_verification::PeerVerifier;
 

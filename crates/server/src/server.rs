@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use bytes::Bytes;
 use tagline_log::net::local::LocalNode;
 use tagline_log::{
     Client, ClusterIdentity, Credentials, LoginRequest, Membership, NodeId, OtherProtocol, Session,
     ShardId, Topology, Transport,
 };
-use tagline_node::{ConnectionId, Node, NodeConfig, StartError};
+use tagline_node::{Node, NodeConfig, StartError};
 use tagline_store::FileDisk;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Channels, Driver, now};
+use crate::events::Question;
 use crate::tls_acceptor::SecureAcceptor;
 
 /// How many connections or questions may wait for the owner before more are dropped.
@@ -33,35 +33,6 @@ pub struct ServerConfig {
     pub membership: Option<Membership>,
     /// The rest.
     pub node: NodeConfig,
-}
-
-/// A client's question to the program that embeds the node.
-#[derive(Debug)]
-pub struct Question {
-    /// The connection that it came on.
-    pub connection: ConnectionId,
-    /// Outlasts the answer, so that the end of that connection can be noticed between questions.
-    pub presence: Presence,
-    /// What was asked.
-    pub body: Bytes,
-    /// For the answer. It reports as closed once the client's connection has.
-    pub reply: oneshot::Sender<Bytes>,
-}
-
-/// Shows whether a client is still connected.
-#[derive(Clone, Debug)]
-pub struct Presence(Weak<()>);
-
-impl Presence {
-    /// It lasts as long as `token`.
-    pub(crate) fn of(token: &Arc<()>) -> Self {
-        Self(Arc::downgrade(token))
-    }
-
-    /// Whether its connection has closed.
-    pub fn is_over(&self) -> bool {
-        self.0.strong_count() == 0
-    }
 }
 
 /// A log node on its own threads: one for all logic and sockets, and a few for the disk.

@@ -104,7 +104,7 @@ impl Replica {
                 {
                     self.drop_backlog_if_full(&mut message, cx);
                     if message.msg_type == MessageType::MsgHeartbeatResponse {
-                        self.thrift.note_heartbeat_answer(from, cx);
+                        self.deferred_sends.note_heartbeat_answer(from, cx);
                     }
                     if matches!(
                         message.msg_type,

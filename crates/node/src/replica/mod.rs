@@ -16,7 +16,7 @@ pub(crate) mod rejoin;
 mod repair;
 mod write;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use raft::{RawNode, StateRole};
 use rand::RngExt;
@@ -42,11 +42,9 @@ use repair::catch_up::ReplicaFetcher;
 use repair::consistency_check::ConsistencyCheck;
 use repair::halt::Halted;
 use write::deferred_sends::DeferredSends;
-use write::proposals::Leadership;
+use write::leader::Leadership;
 use write::raft_log::RaftStorage;
-use write::ready::Unsynced;
-
-pub(crate) use read::store_reads::ReadPurpose;
+use write::sync_queue::SyncQueue;
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -74,10 +72,8 @@ pub(crate) struct Replica {
     election_ticks: usize,
     patience: ElectionTimeout,
     quiescence: Quiescence,
-    /// Raft's output that waits for the disk, oldest first.
-    unsynced: VecDeque<Unsynced>,
-    unsynced_bytes: usize,
-    thrift: DeferredSends,
+    unsynced: SyncQueue,
+    deferred_sends: DeferredSends,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (DurableRaftState, WriteSeq),
     state: ShardState,
@@ -163,9 +159,8 @@ impl Replica {
             election_ticks: leadership::election::draw_timeout(cx),
             patience: ElectionTimeout::default(),
             quiescence: Quiescence::default(),
-            unsynced: VecDeque::new(),
-            unsynced_bytes: 0,
-            thrift: DeferredSends::default(),
+            unsynced: SyncQueue::default(),
+            deferred_sends: DeferredSends::default(),
             ballot: (ballot, WriteSeq::default()),
             state,
             applied,
@@ -202,8 +197,9 @@ impl Replica {
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        self.release_held(|_| true, cx);
-        self.fit_windows();
+        self.release_held(None, cx);
+        let committed = self.raft.raft.raft_log.committed;
+        write::deferred_sends::fit_windows(self.raft.raft.mut_prs(), committed);
         self.tick_stopping(cx);
         self.tick_witness(cx);
         self.tick_hold(cx);
@@ -220,10 +216,7 @@ impl Replica {
             self.tick_halt(cx);
             self.tick_comparison(cx);
         }
-        if let Some(leadership) = &mut self.leadership {
-            leadership.clock_reader.handle_tick(self.shard, &self.state.clock, cx);
-        }
-        self.time_followers(cx);
+        self.tick_leadership(cx);
         self.copier.handle_tick();
         self.confirm_snapshot(cx);
         self.skip_needless_repairs(cx);
@@ -251,13 +244,13 @@ impl Replica {
         self.note_warmth();
         self.check_past(cx);
         self.copy(cx);
-        self.proclaim(cx);
+        self.announce_leadership(cx);
         self.serve_readers(cx);
     }
 
     /// Lets go of everyone who waits on this replica, before it is deleted.
     pub fn close(&mut self, cx: &mut Context) {
-        self.abdicate(cx);
+        self.end_leadership(cx);
         self.feed.end_all(None, |_| true, cx);
     }
 

@@ -94,7 +94,7 @@ impl Replica {
             MessageType::MsgTimeoutNow => self.may_campaign() && self.halted.is_none(),
             // A disk that hangs must not make the queue in front of it grow without end.
             MessageType::MsgAppend => {
-                self.unsynced_bytes < cx.tuning.backlog_bytes && !self.is_backlog_full(cx)
+                self.unsynced.bytes() < cx.tuning.backlog_bytes && !self.is_backlog_full(cx)
             }
             MessageType::MsgHeartbeat => {
                 message.term < term || message.commit <= self.log_end().index

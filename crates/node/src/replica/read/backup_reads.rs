@@ -3,76 +3,74 @@
 //! Any replica that has applied the cut can serve it. The reader sets the pace, and is told when
 //! this node's commits slow down.
 
-use tagline_log::Slice;
 use tagline_log::backup::{BackupId, BackupPart, BackupRead, MAX_BACKUP_READ_TAGS};
 use tagline_log::protocol::{Reply, Response};
+use tagline_log::shard::ShardState;
+use tagline_log::{ShardId, Slice};
 use tagline_store::{Page, ReadFailure};
 
-use super::store_reads::ReadPurpose;
-use crate::context::{ClientRequest, Context};
-use crate::replica::Replica;
+use crate::context::Context;
+use crate::interface::{ClientRequest, ReadPurpose};
 
 /// How many reads of the store one node has running for backups.
 const MAX_READS: usize = 8;
 
-impl Replica {
-    pub fn serve_backup(
-        &mut self,
-        asker: ClientRequest,
-        id: BackupId,
-        read: BackupRead,
-        cx: &mut Context,
-    ) {
-        let can_serve = self.is_caught_up()
-            && cx.backup_reads() < MAX_READS
-            && cx.replay_allowance_bytes > 0
-            && !cx.is_congested(asker.connection);
-        let Some(backup) = self.state.backups.get(id).filter(|_| can_serve) else {
-            return reply(asker, BackupPart::Unavailable, cx);
-        };
-        let part = match (read, &backup.snapshot) {
-            (BackupRead::Snapshot(offset), Some((whole, checksum))) => {
-                let start = offset.min(whole.len() as u64) as usize;
-                let data = whole.slice(start..whole.len().min(start + cx.tuning.page_bytes));
-                cx.replay_allowance_bytes -= data.len() as i64;
-                BackupPart::Snapshot { len: whole.len() as u64, checksum: *checksum, data }
-            }
-            (BackupRead::Slices(tags), _)
-                if tags.len() <= MAX_BACKUP_READ_TAGS
-                    && tags.is_sorted_by(|first, second| first.0 < second.0)
-                    && tags.iter().all(|&(tag, after)| backup.pins(tag, after)) =>
-            {
-                let ticket = cx.store.read(self.shard, tags, backup.cut, cx.tuning.page_bytes);
-                return cx.await_store(ticket, self.shard, ReadPurpose::Backup(asker));
-            }
-            _ => BackupPart::Unavailable,
-        };
-        reply(asker, part, cx);
-    }
+/// `state` is None unless the replica has caught up.
+pub(super) fn serve(
+    shard: ShardId,
+    state: Option<&ShardState>,
+    asker: ClientRequest,
+    id: BackupId,
+    read: BackupRead,
+    cx: &mut Context,
+) {
+    let can_serve = cx.backup_reads() < MAX_READS
+        && cx.replay_allowance_bytes > 0
+        && !cx.is_congested(asker.connection);
+    let Some(backup) = state.and_then(|it| it.backups.get(id)).filter(|_| can_serve) else {
+        return reply(asker, BackupPart::Unavailable, cx);
+    };
+    let part = match (read, &backup.snapshot) {
+        (BackupRead::Snapshot(offset), Some((whole, checksum))) => {
+            let start = offset.min(whole.len() as u64) as usize;
+            let data = whole.slice(start..whole.len().min(start + cx.tuning.page_bytes));
+            cx.replay_allowance_bytes -= data.len() as i64;
+            BackupPart::Snapshot { len: whole.len() as u64, checksum: *checksum, data }
+        }
+        (BackupRead::Slices(tags), _)
+            if tags.len() <= MAX_BACKUP_READ_TAGS
+                && tags.is_sorted_by(|first, second| first.0 < second.0)
+                && tags.iter().all(|&(tag, after)| backup.pins(tag, after)) =>
+        {
+            let ticket = cx.store.read(shard, tags, backup.cut, cx.tuning.page_bytes);
+            return cx.await_store(ticket, shard, ReadPurpose::Backup(asker));
+        }
+        _ => BackupPart::Unavailable,
+    };
+    reply(asker, part, cx);
+}
 
-    pub(crate) fn finish_backup_read(
-        &mut self,
-        asker: ClientRequest,
-        page: Result<Page, ReadFailure>,
-        cx: &mut Context,
-    ) {
-        let part = match page {
-            Ok(Page { slices, through }) if self.is_caught_up() => {
-                let weight: usize = slices.iter().map(Slice::weight).sum();
-                cx.replay_allowance_bytes -= weight as i64;
-                BackupPart::Slices {
-                    slices: slices.into_iter().collect(),
-                    through,
-                    is_strained: cx.copy_pacer.serve(cx.ticks),
-                }
+pub(super) fn finish(
+    state: &ShardState,
+    is_caught_up: bool,
+    asker: ClientRequest,
+    page: Result<Page, ReadFailure>,
+    cx: &mut Context,
+) {
+    let part = match page {
+        Ok(Page { slices, through }) if is_caught_up => {
+            let weight: usize = slices.iter().map(Slice::weight).sum();
+            cx.replay_allowance_bytes -= weight as i64;
+            BackupPart::Slices {
+                slices: slices.into_iter().collect(),
+                through,
+                is_strained: cx.copy_pacer.serve(cx.ticks),
             }
-            Err(ReadFailure::Trimmed(tag)) if self.state.tags.retired().has(tag) => {
-                BackupPart::Deleted(tag)
-            }
-            _ => BackupPart::Unavailable,
-        };
-        reply(asker, part, cx);
-    }
+        }
+        Err(ReadFailure::Trimmed(tag)) if state.tags.retired().has(tag) => BackupPart::Deleted(tag),
+        _ => BackupPart::Unavailable,
+    };
+    reply(asker, part, cx);
 }
 
 pub(crate) fn reply(asker: ClientRequest, part: BackupPart, cx: &mut Context) {

@@ -1,6 +1,188 @@
-//! Serving subscriptions and reads.
+//! Everything that a replica reads for others: subscriptions, queries, and copies for its peers.
 
 pub(crate) mod backup_reads;
-pub(crate) mod store_reads;
-pub(crate) mod subscriptions;
+pub(super) mod queries;
+pub(super) mod subscriptions;
 mod tag_subscribers;
+
+use rustc_hash::FxHashMap;
+use tagline_log::backup::{BackupId, BackupRead};
+use tagline_log::protocol::{EndReason, Subscription};
+use tagline_log::{NodeId, Slice, SliceMeta, Stamp, Tag};
+use tagline_store::{Event, Page, ReadFailure, StoreReadId};
+
+use crate::context::Context;
+use crate::interface::{ClientRequest, ReadPurpose};
+use crate::peer::message::{CopiedPage, Message};
+use crate::replica::Replica;
+use crate::replica::repair::catch_up::MAX_DOUBLINGS;
+
+impl Replica {
+    pub fn subscribe(&mut self, asker: ClientRequest, wish: Subscription, cx: &mut Context) {
+        let can_serve =
+            if wish.leader_only { self.leadership.is_some() } else { self.is_in_touch(cx) };
+        let retired = self.state.tags.retired();
+        if !can_serve || !self.is_caught_up() {
+            self.wake_group(cx);
+            cx.end_subscription(asker, EndReason::Moved(self.leader()));
+        } else if let Some(&(tag, _)) = wish.tags.iter().find(|it| retired.has(it.0)) {
+            // Its guests and its next home are forgotten, and the reader would miss what they have.
+            cx.end_subscription(asker, EndReason::Trimmed(tag));
+        } else {
+            self.feed.subscribe(asker, wish, &self.state);
+        }
+    }
+
+    pub fn unsubscribe(&mut self, asker: ClientRequest) {
+        self.feed.unsubscribe(asker);
+    }
+
+    pub fn credit(&mut self, asker: ClientRequest, bytes: u32) {
+        self.feed.credit(asker, bytes);
+    }
+
+    pub fn nudge(&mut self, asker: ClientRequest, stamp: Stamp, cx: &Context) {
+        self.feed.nudge(asker, stamp);
+        if stamp > self.frontier() {
+            self.promise(stamp, cx);
+        }
+    }
+
+    /// Whether news of commits is reaching this replica, and can be passed on. A leader keeps its
+    /// readers whatever its disk does: if another replica's is better, it hands over.
+    fn is_in_touch(&self, cx: &Context) -> bool {
+        self.leader().is_some()
+            && !self.copier.is_catching_up()
+            && !self.is_behind()
+            && (self.leadership.is_some() || !self.is_disk_hung(cx) && !cx.health.is_crawling())
+    }
+
+    pub(crate) fn serve_readers(&mut self, cx: &mut Context) {
+        if self.is_caught_up() && self.is_in_touch(cx) {
+            self.feed.flush(self.frontier(), &self.state, cx);
+        } else {
+            self.feed.end_all(self.leader(), |_| true, cx);
+        }
+    }
+
+    pub fn serve_backup(
+        &self,
+        asker: ClientRequest,
+        id: BackupId,
+        read: BackupRead,
+        cx: &mut Context,
+    ) {
+        backup_reads::serve(
+            self.shard,
+            self.is_caught_up().then_some(&self.state),
+            asker,
+            id,
+            read,
+            cx,
+        );
+    }
+
+    pub(crate) fn serve_copy(
+        &mut self,
+        peer: NodeId,
+        id: u64,
+        mut tags: Vec<(Tag, Stamp)>,
+        through: Stamp,
+        doublings: u8,
+        cx: &mut Context,
+    ) {
+        if let Some(lack) = self.copier.tell_of_lack(id, &tags) {
+            return self.send(peer, lack, cx);
+        }
+        // A new leader serves before it has caught up: its first commit may wait for this copy.
+        let is_trusted = self.standing.is_cleared() && !self.has_diverged() && self.has_past();
+        let has_all = is_trusted && self.state.last_stamp >= through;
+        // A store that has lost track may have lost its ballot too. It then has a new id.
+        let is_named = self.logged_disks().upcoming.counts(cx.me, self.disk);
+        if !has_all || !is_named || cx.replay_allowance_bytes <= 0 {
+            return self.send(peer, Message::Copied { id, page: None }, cx);
+        }
+        tags.iter_mut()
+            .for_each(|(tag, after)| *after = cx.store.trimmed(self.shard, *tag).max(*after));
+        tags.retain(|&(_, after)| after < through);
+        let page_bytes = cx.tuning.page_bytes << doublings.min(MAX_DOUBLINGS);
+        let ticket = cx.store.read(self.shard, tags, through, page_bytes);
+        cx.await_store(ticket, self.shard, ReadPurpose::Copy(peer, id));
+    }
+
+    /// The last defence against a store that has lost slices without knowing: a tag's offsets are
+    /// dense. Only a replica that has yet to apply a trim that its peers made may lack some.
+    ///
+    /// What an operator has given up is left out, even if part of it could be read here.
+    fn refuse_holes(&self, mut page: Page, cx: &mut Context) -> Result<Page, ReadFailure> {
+        let losses = &self.state.losses;
+        page.slices.retain(|it| !losses.overlaps(it.tag, it.mark.stamp.previous(), it.mark.stamp));
+        let (mut lasts, mut is_whole) = (FxHashMap::<Tag, SliceMeta>::default(), true);
+        for &Slice { tag, mark, .. } in page.slices.iter().filter(|_| self.is_caught_up()) {
+            if let Some(last) = lasts.insert(tag, mark).filter(|it| it.end_offset() != mark.offset)
+                && !losses.overlaps(tag, last.stamp, mark.stamp)
+                && self.state.tags.gaps(tag, self.shard).skip(last.end_offset()) != mark.offset
+            {
+                tracing::error!(shard = %self.shard, %tag, offset = last.end_offset(), "slices are missing");
+                // With both neighbours, so that a peer with the same hole finds it too.
+                cx.store.condemn(self.shard, tag, last.stamp.previous(), mark.stamp);
+                is_whole = false;
+            }
+        }
+        is_whole.then_some(page).ok_or(ReadFailure::Damaged)
+    }
+
+    /// Finishes an errand with what the store found.
+    pub fn handle_read(
+        &mut self,
+        ticket: StoreReadId,
+        errand: ReadPurpose,
+        event: Event,
+        cx: &mut Context,
+    ) {
+        match (errand, event) {
+            (ReadPurpose::Page(asker), Event::Read { result, .. }) => {
+                let result = result.and_then(|page| self.refuse_holes(page, cx));
+                self.feed.handle_page(asker, ticket, result, cx);
+            }
+            (ReadPurpose::Copy(peer, id), Event::Read { result, .. }) => {
+                let page = result.and_then(|page| self.refuse_holes(page, cx)).ok().map(|page| {
+                    let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
+                    cx.replay_allowance_bytes -= bytes as i64;
+                    let applied = self.newest_effect();
+                    let shard_bytes = self.state.counters.weight();
+                    let is_strained = cx.copy_pacer.serve(cx.ticks);
+                    CopiedPage {
+                        slices: page.slices,
+                        through: page.through,
+                        applied,
+                        shard_bytes,
+                        is_strained,
+                    }
+                });
+                self.send(peer, Message::Copied { id, page }, cx);
+            }
+            (ReadPurpose::Backup(asker), Event::Read { result, .. }) => {
+                let result = result.and_then(|page| self.refuse_holes(page, cx));
+                backup_reads::finish(&self.state, self.is_caught_up(), asker, result, cx);
+            }
+            (ReadPurpose::Salvage(range), Event::Read { result, .. }) => {
+                self.handle_salvage(range, result.ok(), cx)
+            }
+            (ReadPurpose::Last(asker), event) => queries::finish_last(asker, event, cx),
+            (ReadPurpose::Seek(asker, tag), event) => {
+                queries::finish_seek(self.shard, &self.state, asker, tag, event, cx)
+            }
+            (ReadPurpose::Abandoned, _) => {}
+            (
+                ReadPurpose::Page(_)
+                | ReadPurpose::Copy(..)
+                | ReadPurpose::Salvage(_)
+                | ReadPurpose::Backup(_),
+                _,
+            ) => {
+                unreachable!("a read ends as a read")
+            }
+        }
+    }
+}

@@ -14,9 +14,9 @@ use tagline_log::shard::{ShardState, Stored};
 use tagline_log::{Moved, NodeId, ShardId, Slice, Spaces, Stamp, Tag};
 use tagline_store::{Page, ReadFailure, StoreReadId};
 
-use super::store_reads::ReadPurpose;
 use super::tag_subscribers::TagSubscribers;
-use crate::context::{ClientRequest, Context};
+use crate::context::Context;
+use crate::interface::{ClientRequest, ReadPurpose};
 
 /// How many reads of the store one feed has running.
 const MAX_READS: usize = 16;

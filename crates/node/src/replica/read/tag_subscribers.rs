@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tagline_log::Stamp;
 
-use crate::context::ClientRequest;
+use crate::interface::ClientRequest;
 
 /// Subscribers, each with the stamp after which it wants the tag's slices.
 #[derive(Default)]

@@ -13,9 +13,9 @@ use tagline_store::Page;
 
 use super::catch_up::{MissingRange, ReplicaFetcher};
 use crate::context::Context;
+use crate::interface::ReadPurpose;
 use crate::peer::message::Message;
 use crate::replica::Replica;
-use crate::replica::read::store_reads::ReadPurpose;
 
 /// How many lost ranges a status names.
 const MOST_REPORTED: usize = 1000;

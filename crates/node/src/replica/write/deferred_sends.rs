@@ -14,13 +14,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::ProgressState;
+use raft::{ProgressState, ProgressTracker};
 use tagline_log::NodeId;
+use tagline_log::shard::Members;
 
 use crate::context::Context;
 use crate::health::Fitness;
 use crate::peer::message::PeerMessage;
-use crate::replica::Replica;
 
 /// How many messages of entries a follower may have left unanswered.
 pub(crate) const WINDOW_MESSAGES: usize = 64;
@@ -51,44 +51,43 @@ impl DeferredSends {
             self.near_until_tick = cx.ticks + NEAR_TICKS;
         }
     }
-}
 
-impl Replica {
-    /// Narrows the windows of the followers that are far behind, and widens the others' again.
-    pub(crate) fn fit_windows(&mut self) {
-        let committed = self.raft.raft.raft_log.committed;
-        for (_, progress) in self.raft.raft.mut_prs().iter_mut() {
-            let is_far = progress.matched + (WINDOW_MESSAGES as u64) < committed;
-            progress.ins.set_cap(if is_far { NARROW_WINDOW_MESSAGES } else { WINDOW_MESSAGES });
-        }
-    }
-
-    /// Sends a follower entries, now or at the next tick.
-    pub(crate) fn post_entries(&mut self, follower: NodeId, letter: PeerMessage, cx: &mut Context) {
-        self.thrift.held.push((follower, letter));
-        if cx.ticks < self.thrift.near_until_tick || !self.can_spare(follower, cx) {
-            self.release_held(|to| to == follower, cx);
-        }
-    }
-
-    /// Sends what was held back for the followers that `is_due` picks.
-    pub(crate) fn release_held(&mut self, is_due: impl Fn(NodeId) -> bool, cx: &mut Context) {
-        let mut held = std::mem::take(&mut self.thrift.held);
-        held.extract_if(.., |(to, _)| is_due(*to)).for_each(|(to, it)| self.post(to, it, cx));
-        self.thrift.held = held;
-    }
-
-    /// Whether this leader and the voters that are ahead of `follower` are a majority, without
-    /// any that is sick.
-    fn can_spare(&self, follower: NodeId, cx: &Context) -> bool {
-        let progress = |node: NodeId| self.raft.raft.prs().get(node.0.into());
+    /// Whether entries for `follower` can wait for the next tick: this leader and the voters that are
+    /// ahead of it are a majority, without any that is degraded.
+    pub fn can_spare(
+        &self,
+        follower: NodeId,
+        tracker: &ProgressTracker,
+        members: &Members,
+        cx: &Context,
+    ) -> bool {
+        let progress = |node: NodeId| tracker.get(node.0.into());
         let matched = |node| progress(node).map(|it| it.matched);
         let is_counted_on = |voter| {
             (voter == cx.me || matched(voter) > matched(follower))
                 && cx.fitness(voter) != Fitness::Sick
         };
         // Finding out what a follower has takes several exchanges, and each would cost a tick.
-        progress(follower).is_some_and(|it| it.state == ProgressState::Replicate)
-            && self.state.members.is_quorum(is_counted_on)
+        cx.ticks >= self.near_until_tick
+            && progress(follower).is_some_and(|it| it.state == ProgressState::Replicate)
+            && members.is_quorum(is_counted_on)
+    }
+
+    pub fn hold(&mut self, follower: NodeId, message: PeerMessage) {
+        self.held.push((follower, message));
+    }
+
+    /// The oldest message that is held for `follower`, or for anybody.
+    pub fn release(&mut self, follower: Option<NodeId>) -> Option<(NodeId, PeerMessage)> {
+        let nth = self.held.iter().position(|(to, _)| follower.is_none_or(|it| it == *to))?;
+        Some(self.held.remove(nth))
+    }
+}
+
+/// Narrows the windows of the followers that are far behind, and widens the others' again.
+pub(crate) fn fit_windows(tracker: &mut ProgressTracker, committed: u64) {
+    for (_, progress) in tracker.iter_mut() {
+        let is_far = progress.matched + (WINDOW_MESSAGES as u64) < committed;
+        progress.ins.set_cap(if is_far { NARROW_WINDOW_MESSAGES } else { WINDOW_MESSAGES });
     }
 }

@@ -8,15 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_log::{LogEnd, NodeId};
-
-use crate::context::Context;
-use crate::peer::message::Message;
-use crate::replica::Replica;
-
 const MAX_LAG: Duration = Duration::from_secs(2);
-/// How often a replica that is overdue is told so.
-const REMINDER_TICKS: u64 = 50;
 
 /// What each replica is being timed on, by its Raft id.
 #[derive(Default)]
@@ -29,46 +21,27 @@ struct Target {
     was_on_time: bool,
 }
 
-impl Replica {
-    pub(crate) fn time_followers(&mut self, cx: &mut Context) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let (raft, FollowerLag(targets)) = (&self.raft.raft, &mut leadership.follower_lag);
-        let (index, due) = (raft.raft_log.committed, cx.time() + MAX_LAG);
-        targets.retain(|&id, _| raft.prs().get(id).is_some());
-        for (&id, progress) in raft.prs().iter() {
-            let target = targets.entry(id).or_insert(Target { index, due, was_on_time: false });
-            if progress.matched >= target.index {
-                *target = Target { index, due, was_on_time: cx.time() <= target.due };
-            }
-        }
-        if cx.ticks.is_multiple_of(REMINDER_TICKS) {
-            let overdue = targets.iter().filter(|(_, target)| cx.time() > target.due);
-            let overdue = overdue.map(|(&id, _)| NodeId(id as u32)).filter(|&node| node != cx.me);
-            for node in Vec::from_iter(overdue) {
-                self.send(node, Message::Behind(index), cx);
-            }
-        }
+impl FollowerLag {
+    /// Takes in the last index that each replica has acknowledged.
+    pub fn update(
+        &mut self,
+        matched: impl Iterator<Item = (u64, u64)>,
+        committed: u64,
+        now: Duration,
+    ) {
+        let next = |was_on_time| Target { index: committed, due: now + MAX_LAG, was_on_time };
+        let mut earlier = std::mem::take(&mut self.0);
+        self.0.extend(matched.map(|(id, matched)| {
+            let target = earlier.remove(&id).unwrap_or(next(false));
+            (id, if matched >= target.index { next(now <= target.due) } else { target })
+        }));
     }
 
-    pub(crate) fn handle_behind(&mut self, sender: NodeId, committed: u64) {
-        if self.leader() == Some(sender) {
-            self.behind = LogEnd { term: self.raft.raft.term, index: committed };
-        }
+    pub fn overdue(&self, now: Duration) -> impl Iterator<Item = u64> {
+        self.0.iter().filter(move |(_, target)| now > target.due).map(|(&id, _)| id)
     }
 
-    /// Whether its leader has found it overdue, and it has yet to apply what was committed then.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.behind.term == self.raft.raft.term && self.applied.index < self.behind.index
-    }
-
-    /// The voters that do not keep up, if this replica leads.
-    pub(crate) fn lagging(&self, cx: &Context) -> Vec<NodeId> {
-        let Some(leadership) = &self.leadership else { return Vec::new() };
-        let (raft, FollowerLag(targets)) = (&self.raft.raft, &leadership.follower_lag);
-        let keeps_up = |id: u64| {
-            raft.prs().get(id).is_some_and(|it| it.matched >= raft.raft_log.committed)
-                || targets.get(&id).is_some_and(|it| it.was_on_time && cx.time() <= it.due)
-        };
-        self.state.members.voters.iter().copied().filter(|node| !keeps_up(node.0.into())).collect()
+    pub fn is_on_time(&self, id: u64, now: Duration) -> bool {
+        self.0.get(&id).is_some_and(|target| target.was_on_time && now <= target.due)
     }
 }

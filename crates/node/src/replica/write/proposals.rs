@@ -1,5 +1,4 @@
-//! What only a leader does: gathering operations into proposals, answering them, and promising
-//! frontiers.
+//! A leader gathers operations into proposals, answers them, and promises frontiers.
 //!
 //! Only a few proposals are in flight, so under load they grow instead of multiplying. A query
 //! rides with a proposal and is answered after it, which proves that the answer is not stale.
@@ -7,34 +6,29 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::StateRole;
 use tagline_log::backup::BackupStep;
 use tagline_log::shard::{Proposal, ShardState};
 use tagline_log::{
-    Answer, Command, FORMAT, Failure, Intake, Operation, PublishItem, Query, Refusal, ShardId,
-    Stamp,
+    Answer, Command, FORMAT, Failure, Intake, NodeId, Operation, PublishItem, Query, Refusal,
+    ShardId, Stamp,
 };
 use tagline_store::DiskSpace;
 
 use super::entry::{self, Payload};
 use super::expiry_check::{Holds, drop_held_trims};
-use super::follower_lag::FollowerLag;
-use crate::context::{ClientRequest, Context};
-use crate::replica::Replica;
+use crate::context::Context;
+use crate::interface::ClientRequest;
 use crate::replica::clock::intake;
 use crate::replica::clock::reader::ClockReader;
-use crate::replica::disk_full::admission::{Stalls, UnansweredTicks, takes_room};
+use crate::replica::disk_full::admission::takes_room;
 use crate::replica::disk_full::awaited_input::{AwaitedInput, LeftOut};
-use crate::replica::leadership::reconcile::Reconciler;
 use crate::tuning::Tuning;
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
 const CEILING_MARGIN: u64 = 2_000_000_000;
 
-pub(crate) struct Leadership {
-    pub term: u64,
-    /// Whether clients have been told of it.
-    is_proclaimed: bool,
+pub(super) struct Proposer {
+    shard: ShardId,
     /// Whether its next proposal must be a [cold start](crate::replica::rejoin::cold_start).
     owes_cold_start: bool,
     /// Whether its first proposal must follow a switch to this build's format.
@@ -50,11 +44,7 @@ pub(crate) struct Leadership {
     proposed_ceiling: Stamp,
     awaited_input: AwaitedInput,
     intake: Intake,
-    pub steering: Reconciler,
-    pub follower_lag: FollowerLag,
-    pub unanswered_ticks: UnansweredTicks,
-    pub stalls: Stalls,
-    pub clock_reader: ClockReader,
+    clock_reader: ClockReader,
 }
 
 struct InFlight {
@@ -69,11 +59,10 @@ struct InFlight {
     holds: Holds,
 }
 
-impl Leadership {
-    fn new(term: u64, owes_cold_start: bool, state: &ShardState) -> Self {
+impl Proposer {
+    pub fn new(shard: ShardId, owes_cold_start: bool, state: &ShardState) -> Self {
         Self {
-            term,
-            is_proclaimed: false,
+            shard,
             owes_cold_start,
             owes_format_switch: state.format < FORMAT,
             queue: VecDeque::new(),
@@ -84,10 +73,6 @@ impl Leadership {
             proposed_ceiling: Stamp::ZERO,
             awaited_input: AwaitedInput::default(),
             intake: Intake::default(),
-            steering: Reconciler::default(),
-            follower_lag: FollowerLag::default(),
-            unanswered_ticks: UnansweredTicks::default(),
-            stalls: Stalls::default(),
             clock_reader: ClockReader::default(),
         }
     }
@@ -120,7 +105,6 @@ impl Leadership {
     fn admit(
         &mut self,
         operation: &mut Operation,
-        shard: ShardId,
         state: &ShardState,
         space: DiskSpace,
         cx: &Context,
@@ -129,7 +113,7 @@ impl Leadership {
         if space == DiskSpace::Plenty {
             self.awaited_input = AwaitedInput::default();
         }
-        if fits(operation, shard, space) {
+        if fits(operation, self.shard, space) {
             return Some(LeftOut::default());
         }
         let Operation::Command(Command::Publish(items)) = operation else { return None };
@@ -143,204 +127,153 @@ impl Leadership {
             || self.wanted_ceiling > self.proposed_ceiling
             || self.clock_reader.is_due
     }
-}
 
-impl Replica {
-    /// `run_bytes` is as in [`Vetted`](tagline_log::validation::ValidOperation).
-    pub fn handle_call(
+    /// Queues an operation. `space` is the group's, and `run_bytes` is as in
+    /// [`ValidOperation`](tagline_log::validation::ValidOperation).
+    pub fn enqueue(
         &mut self,
         asker: ClientRequest,
-        mut operation: Operation,
-        run_bytes: usize,
-        cx: &mut Context,
-    ) {
-        let leader = self.leader().filter(|&leader| leader != cx.me);
-        let (lacks_milestone, space) = (self.lacks_milestone(), self.group_space(cx));
-        let is_unproven = self.is_unproven_loss(&operation, cx);
-        let refusal = match self.leadership.as_mut().filter(|_| !lacks_milestone) {
-            None => Refusal::NotLeader(leader),
-            Some(_) if is_unproven => Refusal::Busy,
-            Some(_)
-                if space >= DiskSpace::Low && self.state.backups.prolongs_deferral(&operation) =>
-            {
-                Refusal::DiskFull
-            }
-            Some(it) if it.queued_bytes > cx.tuning.backlog_bytes => Refusal::Busy,
-            Some(leadership) => {
-                if let Some(left_out) =
-                    leadership.admit(&mut operation, self.shard, &self.state, space, cx)
-                {
-                    let weight = weight(&operation, run_bytes, &cx.tuning);
-                    leadership.queued_bytes += weight;
-                    return leadership.queue.push_back((asker, operation, weight, left_out));
-                }
-                Refusal::DiskFull
-            }
-        };
-        // The client may have come to a follower because the leader did not answer.
-        self.wake_group(cx);
-        cx.answer(asker, Err(refusal.into()));
+        (mut operation, run_bytes): (Operation, usize),
+        state: &ShardState,
+        space: DiskSpace,
+        cx: &Context,
+    ) -> Result<(), Refusal> {
+        if space >= DiskSpace::Low && state.backups.prolongs_deferral(&operation) {
+            return Err(Refusal::DiskFull);
+        } else if self.queued_bytes > cx.tuning.backlog_bytes {
+            return Err(Refusal::Busy);
+        }
+        let left_out = self.admit(&mut operation, state, space, cx).ok_or(Refusal::DiskFull)?;
+        let weight = weight(&operation, run_bytes, &cx.tuning);
+        self.queued_bytes += weight;
+        self.queue.push_back((asker, operation, weight, left_out));
+        Ok(())
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !self.queue.is_empty()
     }
 
     /// What was admitted while there was room can be more than a small reserve holds.
-    fn refuse_queued_if_full(&mut self, cx: &mut Context) {
-        let has_queued = self.leadership.as_ref().is_some_and(|it| !it.queue.is_empty());
-        let is_full = has_queued && self.group_space(cx) >= DiskSpace::Critical;
-        let Some(leadership) = self.leadership.as_mut().filter(|_| is_full) else { return };
-        leadership.queue.retain(|(asker, operation, weight, _)| {
+    pub fn refuse_queued_for_space(&mut self, cx: &mut Context) {
+        self.queue.retain(|(asker, operation, weight, _)| {
             let stays = fits(operation, self.shard, DiskSpace::Critical);
             if !stays {
-                leadership.queued_bytes -= weight;
+                self.queued_bytes -= weight;
                 cx.answer(*asker, Err(Refusal::DiskFull.into()));
             }
             stays
         });
     }
 
-    pub(crate) fn propose(&mut self, cx: &mut Context) {
-        self.follow_role(cx);
-        self.refuse_queued_if_full(cx);
-        // A plan to recover a shard that was rolled back is bound to the end of its log.
-        let is_idle = self.leadership.as_ref().is_some_and(|it| it.queue.is_empty());
-        let is_confirmed = self.is_confirmed() && !(is_idle && self.is_rolled_back());
-        let Some(leadership) = self.leadership.as_mut().filter(|_| is_confirmed) else { return };
-        while leadership.has_work()
-            && leadership.has_room(&cx.tuning)
-            && leadership.steering.heir.is_none()
-            && self.raft.raft.lead_transferee.is_none()
+    /// The data of the next entry, which must be appended at `index`, if one is due. `is_current` says
+    /// whether `state` has all entries of earlier terms.
+    pub fn poll_entry(
+        &mut self,
+        index: u64,
+        state: &ShardState,
+        is_current: bool,
+        cx: &Context,
+    ) -> Option<Vec<u8>> {
+        if !self.has_work() || !self.has_room(&cx.tuning) {
+            return None;
+        } else if std::mem::take(&mut self.owes_format_switch) {
+            return Some(entry::encode(&Payload::Format(FORMAT), 0));
+        }
+        let (mut askers, mut commands, mut queries) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut bytes, key) = (0, self.next_value_log_key(&cx.tuning));
+        while bytes < cx.tuning.proposal_bytes
+            && self.next_value_log_key(&cx.tuning) == key
+            && let Some((asker, operation, weight, left_out)) = self.queue.pop_front()
         {
-            if std::mem::take(&mut leadership.owes_format_switch) {
-                let data = entry::encode(&Payload::Format(FORMAT), 0);
-                self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
+            bytes += weight;
+            match operation {
+                Operation::Query(query) => queries.push((asker, query)),
+                Operation::Command(command) => {
+                    askers.push((asker, left_out));
+                    commands.push(command);
+                }
             }
-            let (mut askers, mut commands, mut queries) = (Vec::new(), Vec::new(), Vec::new());
-            let (mut bytes, key) = (0, leadership.next_value_log_key(&cx.tuning));
-            while bytes < cx.tuning.proposal_bytes
-                && leadership.next_value_log_key(&cx.tuning) == key
-                && let Some((asker, operation, weight, left_out)) = leadership.queue.pop_front()
+        }
+        self.queued_bytes -= bytes;
+        let unapplied = self.in_flight.iter().map(|entry| &entry.holds);
+        let unapplied = is_current.then_some(unapplied);
+        let holds = drop_held_trims(&mut commands, state, unapplied);
+
+        let (clock, now) = self.clock_reader.take(self.shard, &state.clock, cx);
+        self.promised = self.promised.max(now);
+        self.proposed_ceiling = self.wanted_ceiling;
+        let (floor, ceiling) = (self.promised, self.wanted_ceiling);
+        // The floor orders these appends already, and a stamp of zero takes eight bytes less.
+        for command in &mut commands {
+            if let Command::Append(append) = command
+                && append.after <= floor
             {
-                bytes += weight;
-                match operation {
-                    Operation::Query(query) => queries.push((asker, query)),
-                    Operation::Command(command) => {
-                        askers.push((asker, left_out));
-                        commands.push(command);
-                    }
-                }
+                append.after = Stamp::ZERO;
             }
-            leadership.queued_bytes -= bytes;
-            let unapplied = leadership.in_flight.iter().map(|entry| &entry.holds);
-            let unapplied = (leadership.term == self.applied.term).then_some(unapplied);
-            let holds = drop_held_trims(&mut commands, &self.state, unapplied);
-
-            let (clock, now) = leadership.clock_reader.take(self.shard, &self.state.clock, cx);
-            leadership.promised = leadership.promised.max(now);
-            leadership.proposed_ceiling = leadership.wanted_ceiling;
-            let (floor, ceiling) = (leadership.promised, leadership.wanted_ceiling);
-            // The floor orders these appends already, and a stamp of zero takes eight bytes less.
-            for command in &mut commands {
-                if let Command::Append(append) = command
-                    && append.after <= floor
-                {
-                    append.after = Stamp::ZERO;
-                }
-            }
-            let proposal = Proposal { floor, ceiling, clock, commands };
-            let payload = match key {
-                _ if std::mem::take(&mut leadership.owes_cold_start) => {
-                    Payload::ColdStart(proposal)
-                }
-                Some(space) => Payload::Values(space, proposal),
-                None => Payload::Proposal(proposal),
-            };
-            let is_in_value_log = matches!(payload, Payload::Values(..));
-            let data = entry::encode(&payload, bytes);
-            self.raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
-            let index = self.raft.raft.raft_log.last_index();
-            leadership.in_flight.push_back(InFlight {
-                index,
-                proposed_at: cx.time(),
-                floor,
-                bytes,
-                is_in_value_log,
-                askers,
-                queries,
-                holds,
-            });
         }
-    }
-
-    /// Tells clients of a new leadership, once it can serve them.
-    pub(crate) fn proclaim(&mut self, cx: &mut Context) {
-        let leadership = self.leadership.as_mut().filter(|it| it.term == self.applied.term);
-        if leadership.is_some_and(|it| !std::mem::replace(&mut it.is_proclaimed, true)) {
-            cx.proclaim(self.shard);
-        }
-    }
-
-    /// Answers those who wait for the entry that was just applied.
-    pub(crate) fn answer(&mut self, outcomes: Vec<Result<Answer, Refusal>>, cx: &mut Context) {
-        let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == self.applied.term)
-        else {
-            return;
+        let proposal = Proposal { floor, ceiling, clock, commands };
+        let payload = match key {
+            _ if std::mem::take(&mut self.owes_cold_start) => Payload::ColdStart(proposal),
+            Some(space) => Payload::Values(space, proposal),
+            None => Payload::Proposal(proposal),
         };
-        let done = leadership.in_flight.pop_front().expect("this term's proposals are ours");
-        assert_eq!(done.index, self.applied.index, "proposals commit in order");
+        let is_in_value_log = matches!(payload, Payload::Values(..));
+        let data = entry::encode(&payload, bytes);
+        self.in_flight.push_back(InFlight {
+            index,
+            proposed_at: cx.time(),
+            floor,
+            bytes,
+            is_in_value_log,
+            askers,
+            queries,
+            holds,
+        });
+        Some(data)
+    }
+
+    /// Answers the commands of the entry that was just applied, and returns its queries.
+    pub fn handle_applied(
+        &mut self,
+        index: u64,
+        outcomes: Vec<Result<Answer, Refusal>>,
+        state: &ShardState,
+        cx: &mut Context,
+    ) -> Vec<(ClientRequest, Query)> {
+        let done = self.in_flight.pop_front().expect("this term's proposals are ours");
+        assert_eq!(done.index, index, "proposals commit in order");
         cx.copy_pacer.note_latency(cx.time() - done.proposed_at);
-        leadership.clock_reader.handle_applied(self.shard, &self.state.clock);
+        self.clock_reader.handle_applied(self.shard, &state.clock);
         for ((asker, left_out), outcome) in done.askers.into_iter().zip(outcomes) {
-            let outcome =
-                outcome.map(|it| intake::complete(&mut leadership.intake, it, &self.state.clock));
+            let outcome = outcome.map(|it| intake::complete(&mut self.intake, it, &state.clock));
             cx.answer(asker, outcome.map(|it| left_out.complete(it)).map_err(Failure::from));
         }
-        for (asker, query) in done.queries {
-            self.answer_query(asker, query, cx);
+        done.queries
+    }
+
+    pub fn handle_tick(&mut self, state: &ShardState, cx: &mut Context) {
+        self.clock_reader.handle_tick(self.shard, &state.clock, cx);
+    }
+
+    /// All that it has yet to apply will be stamped above this.
+    pub fn floor(&self) -> Stamp {
+        self.in_flight.front().map_or(self.promised, |oldest| oldest.floor)
+    }
+
+    /// Sees to it that the frontier reaches `stamp`.
+    pub fn promise(&mut self, stamp: Stamp, state: &ShardState, cx: &Context) {
+        let now = self.clock_reader.stamp(self.shard, &state.clock, cx);
+        self.promised = self.promised.max(stamp).max(now);
+        if self.promised.plus(CEILING_MARGIN / 2) > self.wanted_ceiling {
+            self.wanted_ceiling = self.promised.plus(CEILING_MARGIN);
         }
     }
 
-    /// The highest stamp at or below which nothing more will commit.
-    ///
-    /// Any replica can give the last stamp that it applied. A leader can promise more without
-    /// asking anyone, even if it has been deposed: its own later records are stamped above the
-    /// promise, and its successors' above the ceiling. Until an entry of its own term has been
-    /// applied, though, its predecessors' records may still be on their way.
-    pub(crate) fn frontier(&self) -> Stamp {
-        let leadership = self.leadership.as_ref().filter(|it| it.term == self.applied.term);
-        let promised = leadership.map_or(Stamp::ZERO, |leadership| {
-            leadership.in_flight.front().map_or(leadership.promised, |oldest| oldest.floor)
-        });
-        self.state.last_stamp.max(promised.min(self.state.ceiling))
-    }
-
-    /// Sees to it that the frontier reaches `stamp`, if this replica leads.
-    pub(crate) fn promise(&mut self, stamp: Stamp, cx: &Context) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let now = leadership.clock_reader.stamp(self.shard, &self.state.clock, cx);
-        leadership.promised = leadership.promised.max(stamp).max(now);
-        if leadership.promised.plus(CEILING_MARGIN / 2) > leadership.wanted_ceiling {
-            leadership.wanted_ceiling = leadership.promised.plus(CEILING_MARGIN);
-        }
-    }
-
-    /// Takes up or lays down leadership, to match Raft.
-    pub(crate) fn follow_role(&mut self, cx: &mut Context) {
-        let is_leader = self.raft.raft.state == StateRole::Leader && self.halted.is_none();
-        let term = is_leader.then_some(self.raft.raft.term);
-        if self.leadership.as_ref().map(|leadership| leadership.term) != term {
-            tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some(), "leadership changed");
-            if self.leadership.as_ref().is_some_and(|lost| lost.steering.heir.is_none()) {
-                cx.health.note_lost_lead(cx.ticks);
-            }
-            self.abdicate(cx);
-            self.leadership = term.map(|term| Leadership::new(term, self.is_cold(), &self.state));
-        }
-    }
-
-    pub(crate) fn abdicate(&mut self, cx: &mut Context) {
-        let Some(leadership) = self.leadership.take() else { return };
-        let heir = self.leader().filter(|&it| it != cx.me).or(leadership.steering.heir);
-        let not_leader = Err(Refusal::NotLeader(heir).into());
-        for proposal in leadership.in_flight {
+    /// Answers all who still wait, since the replica no longer leads.
+    pub fn close(self, next_leader: Option<NodeId>, cx: &mut Context) {
+        let not_leader = Err(Refusal::NotLeader(next_leader).into());
+        for proposal in self.in_flight {
             proposal
                 .askers
                 .into_iter()
@@ -350,8 +283,7 @@ impl Replica {
                 .into_iter()
                 .for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
         }
-        leadership.queue.into_iter().for_each(|(asker, ..)| cx.answer(asker, not_leader.clone()));
-        self.feed.end_all(heir, |leader_only| leader_only, cx);
+        self.queue.into_iter().for_each(|(asker, ..)| cx.answer(asker, not_leader.clone()));
     }
 }
 

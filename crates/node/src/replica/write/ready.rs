@@ -1,35 +1,22 @@
 //! Raft's output: entries go to the disk and to the followers at the same time, acknowledgements
 //! wait for the disk, and committed entries are applied.
 
-use std::time::Duration;
-
 use raft::eraftpb::{Entry, MessageType};
 use tagline_log::shard::{Effect, Proposal, Stored};
 use tagline_log::{Command, FORMAT, Halt, LogEnd, NodeId};
-use tagline_store::{DurableRaftState, WriteSeq};
+use tagline_store::DurableRaftState;
 
 use super::entry::{self, Decoded, Payload};
 use super::raft_log;
+use super::sync_queue::Unsynced;
 use crate::context::Context;
 use crate::peer::message::{PeerMessage, to_stored};
 use crate::replica::Replica;
 
-/// A replica whose entries wait this long for the disk takes it for hung.
-const HUNG_WRITE: Duration = Duration::from_secs(2);
-
-/// One round of Raft's output, until the disk has reached `mark`.
-pub(crate) struct Unsynced {
-    mark: WriteSeq,
-    number: u64,
-    bytes: usize,
-    written_at: Duration,
-    letters: Vec<(NodeId, PeerMessage)>,
-}
-
 impl Replica {
     pub(crate) fn handle_ready(&mut self, cx: &mut Context) {
         let mut ready = self.raft.ready();
-        let mut mark = self.unsynced.back().map_or(WriteSeq::default(), |last| last.mark);
+        let mut mark = self.unsynced.last_mark();
 
         let ballot = DurableRaftState {
             term: self.raft.raft.term,
@@ -61,7 +48,7 @@ impl Replica {
         // A leader's messages and a heartbeat's answer promise nothing about this disk's entries.
         let (is_leader, has_ballot) =
             (!ready.messages().is_empty(), self.ballot.1 <= cx.store.synced());
-        let mut letters = Vec::new();
+        let mut messages = Vec::new();
         for mut message in ready.take_messages().into_iter().chain(ready.take_persisted_messages())
         {
             let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;
@@ -70,24 +57,23 @@ impl Replica {
                 self.fit_append(&mut message, cx);
             }
             if message.msg_type == MessageType::MsgHeartbeat {
-                self.thrift.note_heartbeat(NodeId(message.to as u32), cx);
+                self.deferred_sends.note_heartbeat(NodeId(message.to as u32), cx);
             }
             match self.address(message) {
-                Some((to, letter)) if is_free && has_ballot && is_append => {
-                    self.post_entries(to, letter, cx)
+                Some((to, message)) if is_free && has_ballot && is_append => {
+                    self.post_entries(to, message, cx)
                 }
-                Some((to, letter)) if is_free && has_ballot => self.post(to, letter, cx),
-                addressed => letters.extend(addressed),
+                Some((to, message)) if is_free && has_ballot => self.post(to, message, cx),
+                addressed => messages.extend(addressed),
             }
         }
-        self.unsynced.push_back(Unsynced {
+        self.unsynced.push(Unsynced {
             mark,
             number: ready.number(),
             bytes,
             written_at: cx.time(),
-            letters,
+            messages,
         });
-        self.unsynced_bytes += bytes;
 
         let committed = ready.take_committed_entries();
         self.raft.advance_append_async(ready);
@@ -96,20 +82,45 @@ impl Replica {
         self.release_synced(cx);
     }
 
+    /// Sends a follower entries, now or at the next tick.
+    fn post_entries(&mut self, follower: NodeId, message: PeerMessage, cx: &mut Context) {
+        if self.deferred_sends.can_spare(follower, self.raft.raft.prs(), &self.state.members, cx) {
+            return self.deferred_sends.hold(follower, message);
+        }
+        self.release_held(Some(follower), cx);
+        self.post(follower, message, cx);
+    }
+
+    /// Sends what was held back for one follower, or for all.
+    pub(crate) fn release_held(&mut self, follower: Option<NodeId>, cx: &mut Context) {
+        while let Some((to, message)) = self.deferred_sends.release(follower) {
+            self.post(to, message, cx);
+        }
+    }
+
+    pub(crate) fn handle_behind(&mut self, sender: NodeId, committed: u64) {
+        if self.leader() == Some(sender) {
+            self.behind = LogEnd { term: self.raft.raft.term, index: committed };
+        }
+    }
+
+    /// Whether its leader has found it overdue, and it has yet to apply what was committed then.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.behind.term == self.raft.raft.term && self.applied.index < self.behind.index
+    }
+
     /// Whether its disk keeps it from applying entries or from reading, although it answers its peers.
     pub(crate) fn is_disk_hung(&self, cx: &Context) -> bool {
-        cx.health.vitals.has_hung_read
-            || self.unsynced.front().is_some_and(|it| cx.time() >= it.written_at + HUNG_WRITE)
+        cx.health.vitals.has_hung_read || self.unsynced.is_hung(cx.time())
     }
 
     pub(crate) fn release_synced(&mut self, cx: &mut Context) {
-        while let Some(done) = self.unsynced.pop_front_if(|it| it.mark <= cx.store.synced()) {
-            self.unsynced_bytes -= done.bytes;
+        while let Some(done) = self.unsynced.pop_synced(cx.store.synced()) {
             if done.bytes > 0 && self.raft.raft.promotable() && self.is_caught_up() {
                 cx.copy_pacer.note_latency(cx.time() - done.written_at);
             }
             self.raft.on_persist_ready(done.number);
-            done.letters.into_iter().for_each(|(to, letter)| self.post(to, letter, cx));
+            done.messages.into_iter().for_each(|(to, message)| self.post(to, message, cx));
         }
         // Raft is told here of all that was applied, since a snapshot counts only once it is durable.
         let log = &self.raft.raft.raft_log;
