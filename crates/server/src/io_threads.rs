@@ -42,7 +42,7 @@ impl IoThreads {
         let (_, queue) = self
             .queues
             .iter()
-            .find(|(lane, _)| *lane == job.lane())
+            .find(|(lane, _)| *lane == job.class())
             .expect("every lane has a crew");
         assert!(queue.send(job).is_ok(), "a disk thread has died");
     }

@@ -135,7 +135,7 @@ impl Node {
             }
         }
         while let Some(job) = self.store.poll_job() {
-            self.lanes[job.lane() as usize].0.send(job).expect("the lane is running");
+            self.lanes[job.class() as usize].0.send(job).expect("the lane is running");
         }
         self.done.recv_timeout(patience).into_iter().for_each(|done| self.store.handle_done(done));
         None

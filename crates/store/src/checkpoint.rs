@@ -21,7 +21,7 @@ use super::{DiskSpace, Event, FileName, Store, WriteSeq};
 
 /// The stream waits for a cut once it is this many cuts' worth ahead of the last one saved.
 const MAX_CUTS_BEHIND: u64 = 8;
-/// While there is room, changes to the shelf wait this many rounds for a cut to save them.
+/// While there is room, changes to the table set wait this many rounds for a cut to save them.
 const SAVE_ROUNDS: u32 = 4;
 /// They wait longer if the manifest is large: a round for each this much of it.
 const SAVED_BYTES_PER_ROUND: u64 = 128 << 10;
@@ -205,7 +205,7 @@ impl Store {
 
     fn finish_first_cut(&mut self) -> io::Result<()> {
         while self.cuts.cutting.is_some()
-            && (!self.upkeep.is_resting || self.cuts.is_save_due)
+            && (!self.maintenance.is_resting || self.cuts.is_save_due)
             && let Some(mut chore) = self.poll_chore()
         {
             match chore.run(&self.pages) {
@@ -255,7 +255,7 @@ impl Store {
     }
 
     pub(super) fn next_cut_chore(&mut self) -> Option<MaintenanceJob> {
-        if !self.upkeep.is_resting
+        if !self.maintenance.is_resting
             && let Some(cutting) = &mut self.cuts.cutting
             && cutting.mark <= self.logs.synced
         {
@@ -293,8 +293,8 @@ impl Store {
             extents: self.folder.extents.iter().filter_map(extent).collect(),
             witness: if is_new_cut { SyncProof::default() } else { self.cuts.witness.clone() },
             cut,
-            tables: self.shelf.tables().iter().cloned().chain(new_tables).collect(),
-            last_table: self.upkeep.last_table,
+            tables: self.table_set.tables().iter().cloned().chain(new_tables).collect(),
+            last_table: self.maintenance.last_table,
             trims: self.shards.trims(),
             gaps,
             has_older_format: false,
@@ -325,12 +325,18 @@ impl Store {
                 shard.mended.retain(|&(filled_by, _)| filled_by > cut.number);
             }
         }
-        self.shelf.replace(self.now, &[], cutting.into_iter().flat_map(|cutting| cutting.tables));
+        self.table_set.replace(
+            self.now,
+            &[],
+            cutting.into_iter().flat_map(|cutting| cutting.tables),
+        );
         (cuts.has_unsaved_changes, cuts.saved_at) = (false, self.now);
 
         let mut needed = manifest.files();
         let filing = cuts.cutting.iter().flat_map(|cutting| &cutting.filings);
-        needed.extend(filing.chain(self.upkeep.rewrite.as_deref()).map(|rewrite| rewrite.file()));
+        needed.extend(
+            filing.chain(self.maintenance.rewrite.as_deref()).map(|rewrite| rewrite.file()),
+        );
         needed.extend(cuts.cutting.iter().flat_map(|it| &it.tables).map(|table| table.file()));
         let is_needed = |file| match file {
             FileName::LossNote
@@ -342,7 +348,7 @@ impl Store {
         };
         self.folder.release(is_needed, &self.config);
         self.folder.extents.retain(|&number, _| is_needed(FileName::Segment(number)));
-        self.upkeep.suspects.retain(|&file| is_needed(file));
+        self.maintenance.suspects.retain(|&file| is_needed(file));
         [0, 1].into_iter().for_each(|copy| self.folder.grow(FileName::Manifest(copy), len));
     }
 }

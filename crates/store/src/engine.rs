@@ -59,11 +59,11 @@ pub struct Store {
     pub(super) pages: Pages,
     pub(super) shards: Shards,
     pub(super) logs: Logs,
-    pub(super) shelf: TableSet,
+    pub(super) table_set: TableSet,
     pub(super) folder: FilePool,
     pub(super) reads: Reads,
     pub(super) cuts: Checkpointer,
-    pub(super) upkeep: Maintenance,
+    pub(super) maintenance: Maintenance,
     pub(super) track: LossState,
     pub(super) events: VecDeque<Event>,
     /// The time since the first tick.
@@ -102,9 +102,9 @@ impl Store {
                 LossState::Kept
             },
             cuts: Checkpointer::new(&manifest, weaker_copy),
-            upkeep: Maintenance::new(manifest.last_table),
+            maintenance: Maintenance::new(manifest.last_table),
             logs: Logs::new(&pages, config.segment_bytes, next, next_values),
-            shelf: TableSet::found(manifest.tables),
+            table_set: TableSet::found(manifest.tables),
             folder: FilePool::new(files, manifest.extents, free_bytes),
             reads: Reads::default(),
             events: gaps.collect(),
@@ -122,7 +122,7 @@ impl Store {
     }
 
     pub(super) fn write(&mut self, head: Head, data: Bytes) {
-        let place = self.logs.wal.push(&head, data.clone(), || self.shards.standings());
+        let place = self.logs.wal.push(&head, data.clone(), || self.shards.summaries());
         self.shards.apply(head, &data, place);
         self.cuts.note_change();
     }
@@ -350,11 +350,11 @@ impl Store {
             disk_bytes: self.folder.used_bytes(),
             free_bytes: self.folder.free_bytes(&self.config),
             written_bytes: self.logs.all().map(|log| log.synced_bytes).sum(),
-            rewritten_bytes: self.upkeep.rewritten_bytes,
-            scrubbed_bytes: self.upkeep.scrubber.scrubbed_bytes,
+            rewritten_bytes: self.maintenance.rewritten_bytes,
+            scrubbed_bytes: self.maintenance.scrubber.scrubbed_bytes,
             syncs: self.logs.all().map(|log| log.syncs).sum(),
             segments: self.folder.extents.len() as u64,
-            tables: self.shelf.tables().len() as u64,
+            tables: self.table_set.tables().len() as u64,
             damaged_ranges: self.shards.present.values().map(|it| it.gaps.len() as u64).sum(),
         }
     }
@@ -363,9 +363,9 @@ impl Store {
     pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
         self.now += elapsed;
-        self.logs.wal.witness_if_quiet(self.now, || self.shards.standings());
+        self.logs.wal.witness_if_quiet(self.now, || self.shards.summaries());
         self.reads.wake(self.logs.synced);
-        self.tick_upkeep(elapsed);
+        self.tick_maintenance(elapsed);
         self.tick_cuts();
         self.tick_track();
     }

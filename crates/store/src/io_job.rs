@@ -114,7 +114,7 @@ pub(super) fn synced(result: io::Result<()>) -> Result<(), IoFailure> {
 
 impl IoJob {
     /// The kind of thread that should run it.
-    pub fn lane(&self) -> IoClass {
+    pub fn class(&self) -> IoClass {
         match &self.work {
             Work::Write(batch) if LogId::of_segment(batch.segment()) == LogId::WAL => IoClass::Log,
             Work::Write(_) => IoClass::Values,

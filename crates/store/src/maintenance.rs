@@ -1,6 +1,6 @@
 //! Background work: which chore comes next, and what follows from each.
 //!
-//! One chore runs at a time, and only chores change the shelf. So when a manifest has been saved,
+//! One chore runs at a time, and only chores change the table_set. So when a manifest has been saved,
 //! the tables in it are still exactly those in use.
 
 use std::collections::BTreeSet;
@@ -69,9 +69,9 @@ impl Maintenance {
 }
 
 impl Store {
-    pub(super) fn tick_upkeep(&mut self, elapsed: Duration) {
+    pub(super) fn tick_maintenance(&mut self, elapsed: Duration) {
         self.log_space();
-        let (now, upkeep) = (self.now, &mut self.upkeep);
+        let (now, upkeep) = (self.now, &mut self.maintenance);
         if now >= upkeep.next_round_at {
             upkeep.next_round_at = now + self.config.round_interval;
             (upkeep.is_survey_due, upkeep.is_resting) = (true, false);
@@ -93,11 +93,11 @@ impl Store {
     }
 
     fn log_space(&mut self) {
-        let (space, (logged, quiet_until)) = (self.space(), self.upkeep.logged_space);
+        let (space, (logged, quiet_until)) = (self.space(), self.maintenance.logged_space);
         if space == logged || self.now < quiet_until {
             return;
         }
-        self.upkeep.logged_space = (space, self.now + SPACE_LOG_PAUSE);
+        self.maintenance.logged_space = (space, self.now + SPACE_LOG_PAUSE);
         let (used_bytes, free_bytes) =
             (self.folder.used_bytes(), self.folder.free_bytes(&self.config));
         match space {
@@ -112,13 +112,14 @@ impl Store {
     }
 
     pub(super) fn next_table(&mut self) -> u32 {
-        self.upkeep.last_table = self.upkeep.last_table.checked_add(1).expect("table numbers last");
-        self.upkeep.last_table
+        self.maintenance.last_table =
+            self.maintenance.last_table.checked_add(1).expect("table numbers last");
+        self.maintenance.last_table
     }
 
     /// Has everything that is in a damaged file moved out of it, which finds what was lost.
     pub(super) fn suspect(&mut self, file: FileName) {
-        if self.upkeep.suspects.insert(file) {
+        if self.maintenance.suspects.insert(file) {
             tracing::warn!(folder = self.pages.disk.location(), %file, "a file is damaged");
         }
         if let FileName::Segment(segment) = file {
@@ -127,20 +128,20 @@ impl Store {
             }
             self.cuts.hasten_cut();
         }
-        self.upkeep.is_choice_due = true;
+        self.maintenance.is_choice_due = true;
     }
 
     pub(super) fn poll_chore(&mut self) -> Option<MaintenanceJob> {
-        if self.upkeep.is_busy {
+        if self.maintenance.is_busy {
             return None;
         }
         let chore = self.next_chore()?;
-        self.upkeep.is_busy = true;
+        self.maintenance.is_busy = true;
         Some(chore)
     }
 
     fn next_chore(&mut self) -> Option<MaintenanceJob> {
-        if std::mem::take(&mut self.upkeep.is_survey_due) {
+        if std::mem::take(&mut self.maintenance.is_survey_due) {
             return Some(MaintenanceJob::Survey(self.survey()));
         }
         let removal = self.folder.next_doomed().map(MaintenanceJob::Remove);
@@ -151,13 +152,15 @@ impl Store {
         if urgent.is_some() {
             return urgent;
         }
-        if self.upkeep.rewrite.is_none() && std::mem::take(&mut self.upkeep.is_choice_due) {
-            self.upkeep.rewrite = self.choose_rewrite();
+        if self.maintenance.rewrite.is_none() && std::mem::take(&mut self.maintenance.is_choice_due)
+        {
+            self.maintenance.rewrite = self.choose_rewrite();
         }
-        let can_wait = self.folder.is_roomy(&self.config) && self.upkeep.suspects.is_empty();
-        let is_paused = self.upkeep.is_resting || can_wait && self.now < self.upkeep.paused_until;
-        let may_write = self.upkeep.allowance_bytes > 0 && !is_paused;
-        self.upkeep
+        let can_wait = self.folder.is_roomy(&self.config) && self.maintenance.suspects.is_empty();
+        let is_paused =
+            self.maintenance.is_resting || can_wait && self.now < self.maintenance.paused_until;
+        let may_write = self.maintenance.allowance_bytes > 0 && !is_paused;
+        self.maintenance
             .rewrite
             .take_if(|_| may_write)
             .map(MaintenanceJob::Rewrite)
@@ -166,7 +169,8 @@ impl Store {
 
     fn survey(&self) -> SpaceScan {
         let trims_version = self.shards.trims_version;
-        let due = self.shelf.due_for_survey(self.now, self.config.round_interval, trims_version);
+        let due =
+            self.table_set.due_for_survey(self.now, self.config.round_interval, trims_version);
         let trims = if due.is_empty() { Trims::default() } else { self.shards.trims() };
         let tables = due.into_iter().map(|table| (table, None)).collect();
         SpaceScan { trims, trims_version, tables, free_bytes: 0 }
@@ -182,13 +186,13 @@ impl Store {
             false => self.folder.len_of(FileName::Segment(segment)).unwrap_or(0),
         };
         let is_short_of_space = self.space() > DiskSpace::Plenty;
-        let inputs = self.shelf.choose(&CompactionInputs {
+        let inputs = self.table_set.choose(&CompactionInputs {
             now: self.now,
             config: &self.config,
             is_roomy: self.folder.is_roomy(&self.config),
             is_nearly_full: self.is_nearly_full(),
             is_short_of_space,
-            suspects: &self.upkeep.suspects,
+            suspects: &self.maintenance.suspects,
             segment_bytes: &segment_bytes,
         });
         (!inputs.is_empty()).then(|| {
@@ -198,14 +202,14 @@ impl Store {
     }
 
     fn scrub(&mut self) -> Option<MaintenanceJob> {
-        if !self.upkeep.scrubber.is_due(self.now) {
+        if !self.maintenance.scrubber.is_due(self.now) {
             return None;
         }
-        let (tables, extents) = (self.shelf.tables(), &self.folder.extents);
-        if self.upkeep.scrubber.is_between_passes() {
+        let (tables, extents) = (self.table_set.tables(), &self.folder.extents);
+        if self.maintenance.scrubber.is_between_passes() {
             let segments =
                 extents.iter().map(|(&number, &pages)| (FileName::Segment(number), pages));
-            self.upkeep
+            self.maintenance
                 .scrubber
                 .begin_pass(segments.chain(tables.iter().map(|it| (it.file(), it.pages))));
             // The manifest is not checked but written afresh.
@@ -215,12 +219,12 @@ impl Store {
             FileName::Segment(number) => extents.contains_key(&number),
             _ => tables.binary_search_by_key(&file, |table| table.file()).is_ok(),
         };
-        let stretch = self.upkeep.scrubber.next(self.now, &self.config, is_in_use)?;
+        let stretch = self.maintenance.scrubber.next(self.now, &self.config, is_in_use)?;
         Some(MaintenanceJob::Scrub { stretch, is_intact: true })
     }
 
     pub(super) fn handle_chore(&mut self, chore: MaintenanceJob, result: Result<(), IoFailure>) {
-        self.upkeep.is_busy = false;
+        self.maintenance.is_busy = false;
         if let MaintenanceJob::Save { weaker_copy, .. } = chore {
             self.cuts.weaker_copy = weaker_copy;
         }
@@ -238,9 +242,9 @@ impl Store {
     }
 
     fn handle_no_room(&mut self, chore: MaintenanceJob) {
-        self.upkeep.is_resting = true;
+        self.maintenance.is_resting = true;
         // A rewrite's room is better spent on the cut and the stream.
-        let mut abandoned = self.upkeep.rewrite.take();
+        let mut abandoned = self.maintenance.rewrite.take();
         match chore {
             MaintenanceJob::Rewrite(rewrite) => abandoned = Some(rewrite),
             MaintenanceJob::File(filing) => self.cuts.resume_filing(filing),
@@ -258,7 +262,7 @@ impl Store {
         if written > 0 {
             self.folder.grow(rewrite.file(), self.pages.start_of(rewrite.pages_written));
         }
-        self.upkeep.rewritten_bytes += written;
+        self.maintenance.rewritten_bytes += written;
         written
     }
 
@@ -268,24 +272,24 @@ impl Store {
     }
 
     fn handle_rewriting(&mut self, mut rewrite: Box<TableCompaction>) {
-        self.upkeep.allowance_bytes -= self.note_step(&mut rewrite) as i64;
+        self.maintenance.allowance_bytes -= self.note_step(&mut rewrite) as i64;
         if !rewrite.is_finished {
             if let Some(len) = rewrite.forecast_bytes.take().filter(|_| rewrite.pages_written == 0)
             {
                 rewrite.spare = self.folder.start_table(rewrite.file(), len);
             }
-            self.upkeep.rewrite = Some(rewrite);
+            self.maintenance.rewrite = Some(rewrite);
             return;
         }
         let replaced: Vec<u32> = rewrite.inputs.iter().map(|input| input.table.number).collect();
         let table = self.finish_table(rewrite);
-        self.shelf.replace(self.now, &replaced, table);
+        self.table_set.replace(self.now, &replaced, table);
         self.cuts.note_new_tables();
         // Only a saved manifest frees the inputs, and the next rewrite may need their room.
         if self.is_nearly_full() {
             self.consider_saving();
         }
-        self.upkeep.is_choice_due = true;
+        self.maintenance.is_choice_due = true;
     }
 
     fn note_loss(&mut self, loss: &Loss) {
@@ -313,7 +317,7 @@ impl Store {
         self.folder.handle_measured(survey.free_bytes, &self.config);
         let mut dead = Vec::new();
         for (table, live) in survey.tables {
-            let inputs = self.upkeep.rewrite.iter().flat_map(|rewrite| &rewrite.inputs);
+            let inputs = self.maintenance.rewrite.iter().flat_map(|rewrite| &rewrite.inputs);
             let is_input =
                 inputs.map(|Input { table, .. }| table.number).any(|it| it == table.number);
             match live {
@@ -321,17 +325,17 @@ impl Store {
                 Some(live) if live.total() == 0 && !is_input => dead.push(table.number),
                 Some(live) if live.total() == 0 => {}
                 Some(live) => {
-                    self.shelf.note_survey(self.now, survey.trims_version, table.number, live)
+                    self.table_set.note_survey(self.now, survey.trims_version, table.number, live)
                 }
             }
         }
         if !dead.is_empty() {
-            self.shelf.replace(self.now, &dead, None);
+            self.table_set.replace(self.now, &dead, None);
             self.cuts.note_new_tables();
         }
         self.consider_saving();
         // However slow surveys are, they leave a round for other chores.
-        self.upkeep.next_round_at = self.now + self.config.round_interval;
-        (self.upkeep.is_survey_due, self.upkeep.is_choice_due) = (false, true);
+        self.maintenance.next_round_at = self.now + self.config.round_interval;
+        (self.maintenance.is_survey_due, self.maintenance.is_choice_due) = (false, true);
     }
 }

@@ -40,8 +40,8 @@ pub(super) struct Query {
     shard: ShardId,
     question: Question,
     snapshot: Snapshot,
-    /// The shelf's version when it was planned.
-    shelf_version: u64,
+    /// The table set's version when it was planned.
+    table_set_version: u64,
     /// The gaps that a seek may run into, as they were when it was planned.
     gaps: Vec<Gap>,
 }
@@ -193,7 +193,7 @@ impl Store {
             Ok(range) => range,
             Err(failure) => return self.events.push_back(question.failed(ticket, failure)),
         };
-        let (runs, filed, tables) = (Vec::new(), Vec::new(), self.shelf.tables());
+        let (runs, filed, tables) = (Vec::new(), Vec::new(), self.table_set.tables());
         let mut snapshot = Snapshot { tenancy: shard.tenancy, runs, filed, tables, through };
         let (mut needs, mut gaps) = (WriteSeq::default(), Vec::new());
         for (tag, after) in tags {
@@ -220,8 +220,8 @@ impl Store {
         }
         snapshot.filed.sort_unstable();
 
-        let shelf_version = self.shelf.version();
-        let query = Query { ticket, shard: id, question, snapshot, shelf_version, gaps };
+        let table_set_version = self.table_set.version();
+        let query = Query { ticket, shard: id, question, snapshot, table_set_version, gaps };
         if query.snapshot.is_empty() {
             let nothing = match query.question {
                 Question::Read { .. } => Reply::Page(Page { slices: Vec::new(), through }),
@@ -240,7 +240,7 @@ impl Store {
         self.reads.running -= 1;
         let tenancy = self.shards.present.get(&query.shard).map(|shard| shard.tenancy);
         let is_present = tenancy == Some(query.snapshot.tenancy);
-        let is_stale = query.shelf_version != self.shelf.version();
+        let is_stale = query.table_set_version != self.table_set.version();
         match result {
             Ok(reply) => self.answer(query, reply),
             Err(QueryError::Damaged(_)) if is_stale && is_present => {

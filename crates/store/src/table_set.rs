@@ -75,12 +75,12 @@ impl TableSet {
     pub fn found(tables: Vec<Arc<Table>>) -> Self {
         let last = |table: &Table| table.sections.iter().map(|it| it.last.0).max().unwrap_or(0);
         let newest = tables.iter().map(|table| last(table)).max().unwrap_or(0);
-        let mut shelf = Self::default();
-        shelf.replace(Duration::ZERO, &[], tables);
-        for it in shelf.shelved.values_mut() {
+        let mut table_set = Self::default();
+        table_set.replace(Duration::ZERO, &[], tables);
+        for it in table_set.shelved.values_mut() {
             it.earlier_age = Duration::from_nanos(newest - last(&it.table));
         }
-        shelf
+        table_set
     }
 
     pub fn tables(&self) -> Arc<Vec<Arc<Table>>> {

@@ -307,7 +307,7 @@ impl World {
     /// Whether a node is running, and has synced all that it has written to its log.
     pub(crate) fn is_synced(&self, id: NodeId) -> bool {
         self.hosts[&id].process.as_ref().is_some_and(|process| {
-            let is_writing = process.jobs.values().any(|job| job.lane() == IoClass::Log);
+            let is_writing = process.jobs.values().any(|job| job.class() == IoClass::Log);
             !is_writing && process.inbox.is_empty() && !process.node.status().disk_full
         })
     }
@@ -373,7 +373,7 @@ impl World {
             match output {
                 Output::Job(job) => {
                     let (serial, time) = (self.next_serial(), self.up_to(self.weather.disk_time));
-                    let is_read = job.lane() == IoClass::Read;
+                    let is_read = job.class() == IoClass::Read;
                     let time = time + self.hosts[&id].read_delay * u32::from(is_read);
                     self.process(id).expect("it just ran").jobs.insert(serial, job);
                     self.schedule(time + disk_delay, Event::JobEnds(id, serial));
