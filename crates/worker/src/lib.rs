@@ -10,6 +10,7 @@ mod changelog_reader;
 mod clock_check;
 mod cpu;
 mod fetcher;
+mod gap_check;
 mod log_maintenance;
 pub mod process;
 mod run_queue;

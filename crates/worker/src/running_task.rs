@@ -11,6 +11,7 @@ use tagline_log::{
 };
 
 use super::clock_check::ClockCheck;
+use super::gap_check::GapCheck;
 use super::start_offset_check::StartOffsetCheck;
 use super::task_session::TaskSession;
 
@@ -28,6 +29,7 @@ struct Reading {
     /// Whether it started at the task's cursor, and not at the oldest slices retained.
     is_resumed: bool,
     overlap: TruncationCheck,
+    gap_check: GapCheck,
     /// Whether the session may have something for it.
     is_readable: bool,
     /// Slices that have been taken, and wait for the log to say what came before them.
@@ -36,7 +38,9 @@ struct Reading {
 
 impl Reading {
     fn is_ready(&self) -> bool {
-        self.late_start.as_ref().map_or(self.is_readable, StartOffsetCheck::is_answered)
+        let has_slices =
+            self.late_start.as_ref().map_or(self.is_readable, StartOffsetCheck::is_answered);
+        has_slices && self.gap_check.is_answered() || self.gap_check.lost().is_some()
     }
 }
 
@@ -70,6 +74,7 @@ impl RunningTask {
         result: &Result<Answer, Failure>,
     ) {
         self.clock_check.iter_mut().for_each(|check| check.handle_answer(call, result));
+        self.readings.iter_mut().for_each(|it| it.gap_check.handle_answer(link, call, result));
         let starts = self.readings.iter_mut().filter_map(|it| it.late_start.as_mut());
         starts.for_each(|start| start.handle_answer(link, call, result));
     }
@@ -127,6 +132,8 @@ impl RunningTask {
         for reading in &mut self.readings {
             if !reading.is_ready() || !task.wants(reading.feed) {
                 continue;
+            } else if let Some(tag) = reading.gap_check.lost() {
+                return Err(TaskError::Lost(tag));
             } else if let Some(start) = reading.late_start.take() {
                 task.offer(reading.feed, start.finish(task)?);
                 continue;
@@ -145,7 +152,7 @@ impl RunningTask {
                     }
                 }
                 // One cursor covers many tags, and some may have been trimmed before the job
-                // started. The task skips what it has had, and notices a real gap by its offsets.
+                // started. The task skips what it has had.
                 Err(ReadError::Trimmed(_)) if reading.is_resumed => {
                     link.close_read(reading.read);
                     *reading = subscribe(link, task, reading.feed, false);
@@ -160,6 +167,7 @@ impl RunningTask {
         self.clock_check.into_iter().for_each(|check| check.close(link));
         for reading in self.readings {
             link.close_read(reading.read);
+            reading.gap_check.close(link);
             reading.late_start.into_iter().for_each(|start| start.close(link));
         }
     }
@@ -181,12 +189,16 @@ fn subscribe(
         window_bytes: WINDOW_BYTES,
         push_interval,
         barrier_tag: task.barrier_tag(feed),
-        ..ReadSpec::new(tags)
+        ..ReadSpec::new(tags.clone())
     };
     let overlap = if is_resumed { task.overlap(feed) } else { TruncationCheck::default() };
+    let read = link.read(spec);
+    let begun =
+        task.offsets().into_iter().filter(|(it, offset)| *offset > 0 && tags.contains(&it.0));
     Reading {
         feed,
-        read: link.read(spec),
+        read,
+        gap_check: GapCheck::ask(link, begun.filter(|_| !is_resumed)),
         is_resumed,
         overlap,
         is_readable: false,

@@ -159,3 +159,37 @@ fn judge(firings: &[Firing], saved: &[(Time, Vec<u64>)]) -> Verdict {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Setup, Shape};
+
+    #[test]
+    fn a_replaced_instance_fires_no_timer_by_ticks_that_follow_records_which_were_trimmed() {
+        let world = &mut World::new(Shape { nodes: 3, shards: 2, replicas: 3 }, 1);
+        let setup = Setup { partitions: 1, tasks: 2, is_ahead: true, ballast_bytes: 0 };
+        let mut job = Deployment::planned(world, setup, Some("deadlines"), |_| {});
+        job.start_ticker(world);
+        for (payments, is_cut_off) in [(200, true), (1000, false)] {
+            let worker = job.hire(world);
+            job.tasks().into_iter().for_each(|task| job.assign(task, worker));
+            job.brief(world, worker);
+            for _ in 0..payments {
+                job.pay(world, 0, 0);
+                world.run_for(ms(10));
+            }
+            if is_cut_off {
+                world.isolate(worker);
+            }
+        }
+        // The first instance can read at once, and hears only later that its marker was refused.
+        world.nodes().for_each(|node| world.slow_disk(node, ms(150)));
+        world.heal();
+        world.run_for(ms(5000));
+        let firings = FIRINGS.take();
+        assert!(firings.iter().any(|it| it.key == 0));
+        assert_eq!(judge(&firings, &[(0, vec![0])]), Ok(()));
+        assert!(world.coverage().count("replaced by a later instance") > 0);
+    }
+}
