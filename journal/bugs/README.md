@@ -184,6 +184,8 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md)
 - [A task that turned without committing was never replaced.](stalled-task-is-never-replaced.md)
 - [A standby that had caught up could seem to be restoring for ever](standby-seems-to-restore-for-ever.md)
+- [A takeover replayed all of the changelog that had not been trimmed yet](takeover-replays-what-was-not-trimmed.md)
+- [A task took ticks that came after records which it had missed](ticks-pass-a-gap-in-the-input.md)
 - [A standby that began just before a restore never caught up](standby-waits-for-an-undone-marker.md)
 - [A restarted static consumer kept an assignment that no longer suited it](static-consumer-keeps-its-old-topics.md)
 - [A static member was fenced although no other process had its instance id](static-member-fenced-by-nobody.md)

@@ -11,8 +11,8 @@
 //! The stores that upgrades have added are numbered from [`FIRST_ADDED_STORE`], so that both the engine and
 //! the job can gain stores without renumbering any.
 //!
-//! `reach` is how far back the state depends, in bytes. `recent` is the stamp of a later marker from
-//! which a replay gives all but what can be [fetched on demand](super::block_store), or else zero.
+//! `reach` is how far back the state depends, in bytes. `recent` is the stamp of a marker from which a
+//! replay gives all but what can be [fetched on demand](super::block_store), or else zero.
 
 use std::cell::RefMut;
 
@@ -130,13 +130,13 @@ impl Changelog {
     }
 
     /// Writes every change since the last commit, for a marker that will be at `place`. `start_before`
-    /// gives the place and stamp of a saved marker at or before some place.
+    /// gives the stamp of a saved marker at or before some place. Gives the stamp `recent`.
     pub fn write_commit(
         &mut self,
         place: u64,
         out: &mut Vec<u8>,
-        start_before: impl FnOnce(u64) -> Option<(u64, Stamp)>,
-    ) {
+        start_before: impl FnOnce(u64) -> Option<Stamp>,
+    ) -> Stamp {
         self.renew(place);
         self.arenas().for_each(|mut arena| arena.prepare_commit(place));
         let (mut oldest, mut recent) = (place, place);
@@ -158,10 +158,9 @@ impl Changelog {
         self.scratch.shrink_to(64 << 10);
         // A restored store may think that it needs more than the instance before it said.
         self.needed_from = self.needed_from.max(oldest);
-        // An earlier instance may yet trim to anywhere before what is needed.
-        let start = (recent > self.needed_from).then(|| start_before(recent)).flatten();
-        let start = start.filter(|&(place, _)| place > self.needed_from).unwrap_or_default();
-        put(out, &(0_usize, place - self.needed_from, start.1));
+        let start = start_before(recent.max(self.needed_from)).unwrap_or_default();
+        put(out, &(0_usize, place - self.needed_from, start));
+        start
     }
 
     fn renew(&mut self, place: u64) {

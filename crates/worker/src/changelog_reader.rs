@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tagline_dataflow::task::{Task, TaskError};
-use tagline_log::{Cursor, Position, ReadKey, ReadSpec, ShardId, Slice, Source, Stamp, Start, Tag};
+use tagline_log::{
+    Cursor, Position, ReadError, ReadKey, ReadSpec, ShardId, Slice, Source, Stamp, Start, Tag,
+};
 
 use super::task_session::TaskSession;
 
@@ -26,6 +28,8 @@ pub(super) struct ChangelogReader {
     has_ended: bool,
     /// While only the last marker is being read, to learn where to start: where to stop after that.
     last_only: Option<Option<Stamp>>,
+    /// The same, while the read that starts there has given nothing.
+    from_recent: Option<Option<Stamp>>,
 }
 
 /// Where a read starts whose first slice has this stamp, on whichever shard.
@@ -36,7 +40,15 @@ pub(super) fn starting_at(stamp: Stamp) -> Start {
 impl ChangelogReader {
     pub fn new(tag: Tag) -> Self {
         let queue = VecDeque::new();
-        Self { tag, read: None, queue, applied: None, has_ended: false, last_only: None }
+        Self {
+            tag,
+            read: None,
+            queue,
+            applied: None,
+            has_ended: false,
+            last_only: None,
+            from_recent: None,
+        }
     }
 
     pub fn applied(&self) -> Option<Position> {
@@ -75,7 +87,7 @@ impl ChangelogReader {
         source: Source,
     ) {
         self.close(link);
-        self.last_only = None;
+        (self.last_only, self.from_recent) = (None, None);
         self.has_ended = through.is_some_and(|it| it <= self.applied.unwrap_or_default().stamp);
         let spec = ReadSpec {
             from,
@@ -91,11 +103,12 @@ impl ChangelogReader {
     /// Applies a turn's worth. Fails if a standby fell so far behind that there is a gap.
     pub fn turn(&mut self, link: &mut TaskSession<'_>, task: &mut Task) -> Result<(), TaskError> {
         let mut bytes = 0;
-        while self.refill(link)? && bytes < TURN_BYTES {
+        while self.refill(link, task)? && bytes < TURN_BYTES {
             let slice = self.queue.pop_front().expect("just refilled");
             if let Some(through) = self.last_only.take() {
                 let from = task.recent_start(&slice)?.map_or(Start::Earliest, starting_at);
                 self.read_from(link, from, through, Source::Follower);
+                self.from_recent = Some(through);
                 continue;
             }
             task.replay(&slice)?;
@@ -104,11 +117,22 @@ impl ChangelogReader {
         Ok(())
     }
 
-    fn refill(&mut self, link: &mut TaskSession<'_>) -> Result<bool, TaskError> {
-        if let (true, Some(read)) = (self.queue.is_empty(), self.read)
-            && let Some(batch) = link.session.take(read)?
-        {
-            (self.queue, self.has_ended) = (batch.slices.into(), batch.ended);
+    fn refill(&mut self, link: &mut TaskSession<'_>, task: &mut Task) -> Result<bool, TaskError> {
+        let Some(read) = self.read.filter(|_| self.queue.is_empty()) else {
+            return Ok(self.has_backlog());
+        };
+        match (link.session.take(read), self.from_recent) {
+            (Ok(None), _) => {}
+            (Ok(Some(batch)), _) => {
+                (self.queue, self.has_ended) = (batch.slices.into(), batch.ended);
+                self.from_recent = None;
+            }
+            // Any instance may trim to anywhere before what is needed, which can be after that start.
+            (Err(ReadError::Trimmed(_)), Some(through)) => {
+                task.start_at_oldest();
+                self.read(link, through, Source::Follower);
+            }
+            (Err(error), _) => return Err(error.into()),
         }
         Ok(self.has_backlog())
     }

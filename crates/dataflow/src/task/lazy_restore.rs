@@ -9,9 +9,9 @@
 use std::time::Duration;
 
 use tagline_log::{Slice, Stamp};
-use tagline_state::{Changelog, Fetch, Memory};
+use tagline_state::{Fetch, Memory};
 
-use super::marker::{commits_in, whole_commit};
+use super::marker::{commits_in, replay_start};
 use super::{Task, TaskError};
 
 /// The most blocks that one store moves to the cache in a sweep.
@@ -24,18 +24,23 @@ impl Task {
     }
 
     /// Whether it has any store that is fetched on demand.
-    pub fn can_start_early(&self) -> bool {
+    fn can_start_early(&self) -> bool {
         self.changelog.arenas().any(|arena| arena.is_on_demand)
     }
 
     /// Given the changelog's last marker, gives the first that has to be replayed, unless all do.
     pub fn recent_start(&mut self, last: &Slice) -> Result<Option<Stamp>, TaskError> {
-        let start = whole_commit(last)?.map(Changelog::recent_start).transpose()?.flatten();
-        self.markers.is_recent_only = start.is_some();
-        if let Some(start) = start {
+        let start = replay_start(last)?;
+        self.markers.is_recent_only = start.is_some() && self.can_start_early();
+        if let Some(start) = start.filter(|_| self.markers.is_recent_only) {
             tracing::debug!(task = ?self.id, %start, "replaying only the recent markers");
         }
         Ok(start)
+    }
+
+    /// Notes that the replay starts at the oldest marker that is retained after all.
+    pub fn start_at_oldest(&mut self) {
+        self.markers.is_recent_only = false;
     }
 
     /// Asks for the indexes that lie before the start of a replay that has come to the last marker.

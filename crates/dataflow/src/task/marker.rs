@@ -10,7 +10,8 @@
 //! pieces, joined  = commit, outputs
 //! ```
 //!
-//! The kind is part of a [`Header`].
+//! The kind is part of a [`Header`]. Every marker says where a replay that ends with it may start: a whole
+//! one in its commit, and any other in its header.
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
@@ -18,10 +19,10 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_batch::Batch;
-use tagline_log::{Position, Slice, Tag};
+use tagline_log::{Position, Slice, Stamp, Tag};
 use tagline_metadata::lag::Progress;
 use tagline_state::Changelog;
-use tagline_state::encoding::{DecodeError, put, recall, take};
+use tagline_state::encoding::{DecodeError, put, take};
 
 use super::TaskError;
 
@@ -30,6 +31,8 @@ const FIRST: u8 = 1;
 const MIDDLE: u8 = 2;
 const LAST: u8 = 3;
 const DELIVERED: u8 = 4;
+/// The true kind follows, and then the stamp at which a replay may start. Format 18 lacks this.
+const WITH_START: u8 = 5;
 
 /// A commit over this size is staged, in pieces of this size.
 const PIECE_BYTES: usize = 2 << 20;
@@ -50,7 +53,18 @@ pub(super) struct Header {
 
 impl Header {
     pub fn of(slice: &Slice) -> Result<Self, DecodeError> {
-        take(&mut &slice.data[..])
+        Ok(Self::take(&mut &slice.data[..])?.0)
+    }
+
+    /// Also gives the start of a replay, if the header has one.
+    fn take(input: &mut &[u8]) -> Result<(Self, Option<Stamp>), DecodeError> {
+        let header: Self = take(input)?;
+        if header.kind() != WITH_START {
+            return Ok((header, None));
+        }
+        let (kind, start): (u8, Stamp) = take(input)?;
+        let code = header.instance() * 8 + u64::from(kind % 8);
+        Ok((Self { code, ..header }, Some(start).filter(|&it| it > Stamp::ZERO)))
     }
 
     fn kind(self) -> u8 {
@@ -93,10 +107,11 @@ fn step_bytes(changelog: &Changelog) -> u64 {
     CHECKPOINT_BLOCKS * changelog.sizes().block_bytes as u64
 }
 
-/// The commit in a marker, unless it is staged.
-pub(super) fn whole_commit(slice: &Slice) -> Result<Option<&[u8]>, DecodeError> {
+/// The first marker that a replay through this one needs, if this one says.
+pub(super) fn replay_start(slice: &Slice) -> Result<Option<Stamp>, DecodeError> {
     let mut body = &slice.data[..];
-    Ok((take::<Header>(&mut body)?.kind() == WHOLE).then_some(body))
+    let (header, start) = Header::take(&mut body)?;
+    if header.kind() == WHOLE { Changelog::recent_start(body) } else { Ok(start) }
 }
 
 /// The commits that lie wholly within some consecutive markers.
@@ -104,7 +119,7 @@ pub(super) fn commits_in(slices: &[Slice]) -> Result<Vec<Cow<'_, [u8]>>, DecodeE
     let (mut commits, mut staged) = (Vec::new(), None::<Vec<u8>>);
     for slice in slices {
         let mut body = &slice.data[..];
-        match (take::<Header>(&mut body)?.kind(), staged.take()) {
+        match (Header::take(&mut body)?.0.kind(), staged.take()) {
             (WHOLE, _) => commits.push(body.into()),
             (FIRST, _) => staged = Some(body.to_vec()),
             (MIDDLE, Some(pieces)) => staged = Some([&pieces, body].concat()),
@@ -121,6 +136,8 @@ pub(super) struct Markers {
     instance: u64,
     /// That of the last commit.
     progress: Progress,
+    /// Where a replay of the last staged commit may start, or of the commit before one that is being staged.
+    replay_start: Stamp,
     /// The place of the first slice that was replayed.
     replayed_from: Option<u64>,
     /// Whether the replay leaves out what can be fetched on demand.
@@ -148,6 +165,7 @@ impl Markers {
             tag,
             instance: 0,
             progress: Progress::default(),
+            replay_start: Stamp::ZERO,
             replayed_from: None,
             is_recent_only: false,
             commit_start: Default::default(),
@@ -194,7 +212,8 @@ impl Markers {
     pub fn replay(&mut self, slice: &Slice, changelog: &mut Changelog) -> Result<(), DecodeError> {
         let place = slice.mark.bytes_before;
         let mut body = &slice.data[..];
-        let header = take::<Header>(&mut body)?;
+        let (header, start) = Header::take(&mut body)?;
+        self.replay_start = start.unwrap_or_default();
         let kind = header.kind();
         self.progress = header.progress;
         self.replayed_from.get_or_insert(place);
@@ -254,10 +273,11 @@ impl Markers {
         let mut commit = Vec::with_capacity(changelog.pending_bytes() + 64);
         put(&mut commit, &self.header(WHOLE));
         let start = commit.len();
-        changelog.write_commit(self.end, &mut commit, |place| {
+        let replay_start = changelog.write_commit(self.end, &mut commit, |place| {
             let later = self.checkpoints.partition_point(|it| it.0 <= place);
-            later.checked_sub(1).map(|at| (self.checkpoints[at].0, self.checkpoints[at].1.stamp))
+            later.checked_sub(1).map(|at| self.checkpoints[at].1.stamp)
         });
+        let start_before = std::mem::replace(&mut self.replay_start, replay_start);
         let bytes = commit.len() + outputs.iter().map(|it| it.data.len() + 16).sum::<usize>();
         let tags = || outputs.iter().map(|it| it.tag).collect::<BTreeSet<_>>().len();
         // A record has one slice for each tag. Only a commit that filled a slice can repeat a tag.
@@ -267,11 +287,11 @@ impl Markers {
         put(&mut commit, &outputs);
         // The last byte goes alone, so that there are always a first piece and a last.
         let (most, last) = commit[start..].split_at(commit.len() - start - 1);
-        self.progress = before;
+        (self.progress, self.replay_start) = (before, start_before);
         for (number, piece) in most.chunks(PIECE_BYTES).enumerate() {
             self.queue(self.begin(if number == 0 { FIRST } else { MIDDLE }, piece), []);
         }
-        self.progress = progress;
+        (self.progress, self.replay_start) = (progress, replay_start);
         self.queue(self.begin(LAST, last), []);
         outputs.into_iter().for_each(|output| self.queue(self.begin(DELIVERED, &[]), [output]));
     }
@@ -282,7 +302,7 @@ impl Markers {
 
     fn begin(&self, kind: u8, body: &[u8]) -> Vec<u8> {
         let mut slice = Vec::new();
-        put(&mut slice, &self.header(kind));
+        put(&mut slice, &(self.header(WITH_START), kind, self.replay_start));
         slice.extend_from_slice(body);
         slice
     }
@@ -296,8 +316,8 @@ impl Markers {
     /// The next marker to append, if there is room for it.
     pub fn poll(&mut self) -> Option<Marker> {
         let marker = self.has_room().then(|| self.queued.pop_front())??;
-        self.in_flight
-            .push_back((recall::<Header>(&marker[0].data).kind(), marker[0].data.len() as u64));
+        let (header, _) = Header::take(&mut &marker[0].data[..]).expect("it was written here");
+        self.in_flight.push_back((header.kind(), marker[0].data.len() as u64));
         Some(marker)
     }
 

@@ -155,6 +155,11 @@ impl Deployment {
         }
     }
 
+    /// The tag that has a task's markers.
+    pub fn changelog(&self, task: TaskId) -> Tag {
+        self.job.changelog(task.index)
+    }
+
     /// The job's tasks: first those that read payments, then those that keep accounts.
     pub fn tasks(&self) -> Vec<TaskId> {
         self.job.tasks().map(|(task, _)| task).collect()

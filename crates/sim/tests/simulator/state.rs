@@ -2,8 +2,9 @@
 
 mod short_lives;
 
+use tagline_log::{Answer, Query, Seek, Stamp};
 use tagline_metadata::Phase;
-use tagline_sim::{Deployment, Setup, Shape, WorkerId, World, ms};
+use tagline_sim::{Deployment, RecordingClient, Setup, Shape, SharedHistory, WorkerId, World, ms};
 
 const SHAPE: Shape = Shape { nodes: 3, shards: 2, replicas: 3 };
 const SETUP: Setup = Setup { partitions: 1, tasks: 2, is_ahead: true, ballast_bytes: 0 };
@@ -101,6 +102,25 @@ fn a_successor_runs_before_it_has_fetched_any_entry() {
 }
 
 #[test]
+fn a_successor_replays_only_what_the_last_marker_needs_although_nothing_was_trimmed() {
+    let mut world = World::new(SHAPE, 1);
+    let mut job = Deployment::new(&mut world, Setup { ballast_bytes: 1500, ..SETUP });
+    job.cramp_memory(0.0);
+    let worker = job.hire(&mut world);
+    let mut scene = Scene { world, job, worker, paid: 9000 };
+    (0..9000).for_each(|number| scene.job.pay(&mut scene.world, 0, number % 300));
+    scene.hand_over(worker);
+    scene.pay_and_wait(0);
+
+    let lost_at = scene.world.now();
+    scene.lose(true);
+    scene.pay_and_wait(1);
+    let took = scene.world.now() - lost_at;
+    assert!(took < ms(1500), "the takeover took {took:?}");
+    scene.finish();
+}
+
+#[test]
 fn a_successor_reports_its_progress_while_it_restores() {
     let mut scene = Scene::new(0.0);
     scene.lose(true);
@@ -171,34 +191,37 @@ fn a_job_that_does_not_announce_its_keys_is_restored_in_full_and_goes_on() {
     scene.finish();
 }
 
-/// How many markers the keeper of the accounts replays in each of several lives of this length.
-fn replays_in_lives_of(mut scene: Scene, life_ms: u64, lives: usize) -> Vec<u64> {
-    let keeper = scene.job.tasks()[1];
+/// How many markers the log retains for the keeper of the accounts, as each of several lives of this length begins.
+fn retained_in_lives_of(mut scene: Scene, life_ms: u64, lives: usize) -> Vec<u64> {
+    let (tag, history) = (scene.job.changelog(scene.job.tasks()[1]), SharedHistory::default());
+    let user = scene.world.launch(|topology, seed| RecordingClient::new(&history, topology, seed));
     let live = |_| {
         scene.lose(true);
-        let (heir, end, mut replayed) = (scene.worker, scene.world.now() + ms(life_ms), 0);
+        let calls = [Query::Seek(tag, Seek::Offset(0)), Query::LastThrough(tag, Stamp::MAX)]
+            .map(|query| scene.world.client(user).call(tag.anchor(), query));
+        let end = scene.world.now() + ms(life_ms);
         while scene.world.now() < end {
             scene.pay(1);
             scene.world.run_for(ms(20));
-            let report = scene.job.report(&mut scene.world, heir, keeper).unwrap_or_default();
-            replayed = report.restored_slices.max(replayed);
         }
-        replayed
+        let [first, last] = calls.map(|call| match &history.borrow()[call].answer {
+            Some((_, Ok(Answer::Found(Some(marker))))) => *marker,
+            other => panic!("no marker was found: {other:?}"),
+        });
+        last.end_offset() - first.offset
     };
-    let replays = (0..lives).map(live).collect();
+    let retained = (0..lives).map(live).collect();
     scene.finish();
-    replays
+    retained
 }
 
 #[test]
 fn a_task_trims_its_changelog_however_short_its_lives_are() {
     // The state is two accounts throughout, and the keeper saves 50 markers a second.
     for life_ms in [300, 1000, 2500] {
-        let replays = replays_in_lives_of(Scene::new(0.0), life_ms, 20);
-        let most = *replays.iter().max().unwrap();
-        assert!(most <= 150, "each restore replays more than the last: {replays:?}");
-        // A short replay can end before it is reported.
-        assert!(most > 0 || life_ms < 2500, "no replay was reported");
+        let retained = retained_in_lives_of(Scene::new(0.0), life_ms, 20);
+        let most = *retained.iter().max().unwrap();
+        assert!(most <= 150, "each life leaves more than the last: {retained:?}");
     }
 }
 
@@ -209,6 +232,6 @@ fn short_lives_neither_cut_a_jobs_history_short_nor_keep_it_for_ever() {
         job.keep_history(ms(3000));
     });
     // That history is 150 markers, and the lives save 1,500 in all.
-    let replays = replays_in_lives_of(scene, 500, 60);
-    assert!(replays[20..].iter().all(|replay| (150..500).contains(replay)), "{replays:?}");
+    let retained = retained_in_lives_of(scene, 500, 60);
+    assert!(retained[20..].iter().all(|it| (150..500).contains(it)), "{retained:?}");
 }

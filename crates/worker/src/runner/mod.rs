@@ -255,13 +255,10 @@ impl Runner {
                 }
                 let State::Fencing(mut replay) = self.take_state() else { unreachable!() };
                 let last = fence.last.unwrap_or_default().stamp;
-                let starts_early = self.task.as_ref().is_some_and(Task::can_start_early);
                 match replay.applied() {
                     // A standby has only the last moments to fetch, and the leader has them first.
                     Some(_) => replay.read(link, Some(last), Source::Leader),
-                    None if starts_early && !self.reads_all => {
-                        replay.read_recent(link, last, Some(last))
-                    }
+                    None if !self.reads_all => replay.read_recent(link, last, Some(last)),
                     None => replay.read(link, Some(last), Source::Follower),
                 }
                 (self.report.instance, self.report.markers) = (fence.instance, 0);
@@ -290,9 +287,7 @@ impl Runner {
                     }
                     _ => Goal::Known(info.and_then(|it| it.last).unwrap_or_default().stamp),
                 };
-                if let Goal::Known(last) = *goal
-                    && self.task.as_ref().is_some_and(Task::can_start_early)
-                {
+                if let Goal::Known(last) = *goal {
                     replay.read_recent(link, last, None);
                 }
             }
@@ -439,8 +434,7 @@ impl Runner {
         };
         task.attach(&self.memory);
         self.stop(link);
-        let starts_early = task.can_start_early();
-        let (tag, mut replay) = (task.changelog(), ChangelogReader::new(task.changelog()));
+        let (tag, replay) = (task.changelog(), ChangelogReader::new(task.changelog()));
         (self.task, self.started_at) = (Some(task), now);
         self.has_lost_connection = false;
         self.ends.clear();
@@ -451,10 +445,7 @@ impl Runner {
         match self.duty {
             AssignedTask::Run { claim } => self.fence(link, claim, replay),
             AssignedTask::Standby => {
-                // One that starts early must first learn which marker is the last.
-                if !starts_early {
-                    replay.read(link, None, Source::Follower);
-                }
+                // It must first learn which marker is the last.
                 let call = link.query(tag.anchor(), Query::Describe(vec![tag]));
                 self.state = State::Following(replay, Goal::Asked(call));
             }
