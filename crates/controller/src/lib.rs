@@ -278,10 +278,10 @@ impl Controller {
             self.busy_at = now;
         }
         let interval = self.beat_interval(now);
-        let (catalog, mut missed) = (self.scribe.ahead(), beat.missed_nodes.clone());
-        missed.retain(|&node| self.healer.is_alive(catalog, node));
+        let is_alive = |&node| self.healer.is_alive(self.scribe.ahead(), node);
+        let misses_any = beat.missed_nodes.iter().any(is_alive);
         if self.liveness.heard(now, id, interval)
-            | self.cut_workers.handle_beat(now, catalog, id, missed)
+            | self.cut_workers.handle_beat(now, id, misses_any)
         {
             self.stir(now);
         }
@@ -336,11 +336,6 @@ impl Controller {
         self.replies.push_back((asker, Reply::Noted));
     }
 
-    /// Notes whether workers look for the controller at other nodes, while none reaches its `own`.
-    pub fn handle_sought(&mut self, now: Duration, own: NodeId, is_sought: bool) {
-        self.cut_workers.handle_sought(now, own, is_sought);
-    }
-
     /// Notes that one of [`Catalog::moves`] has been made, or else refused by the log.
     pub fn handle_moved(&mut self, now: Duration, number: u64, is_made: bool) {
         self.scribe.stage([Change::MoveEnded(number, is_made)]);
@@ -393,8 +388,7 @@ impl Controller {
             self.place(now, &hung);
         }
         self.scribe.stage(self.hangs.forgive(now));
-        let steps =
-            self.healer.handle_tick(now, self.scribe.ahead(), self.cut_workers.shunned(now));
+        let steps = self.healer.handle_tick(now, self.scribe.ahead());
         if !steps.is_empty() {
             self.scribe.stage(steps);
             self.place_at = Some(now);
@@ -487,15 +481,6 @@ impl Controller {
         let cut_workers = self.cut_workers.avoided(words.keys().copied());
         let scene =
             PlacementInputs { now, catalog, liveness, words, hung, sick_hosts, cut_workers, calm };
-        for job in catalog.jobs.values().filter(|job| job.running) {
-            let is_able =
-                |&id: &WorkerId| scene.can_take(id, job) && !catalog.draining.contains(&id.0);
-            self.cut_workers.shun_if_stranded(
-                now,
-                words.keys().copied().filter(is_able),
-                words.len(),
-            );
-        }
         let mut changes = self.placer.place(&scene, &self.weights);
         for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
             if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {

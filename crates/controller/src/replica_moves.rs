@@ -1,8 +1,7 @@
 //! Chooses the next moves of replicas and preferred leaders, for all shards in one pass.
 //!
-//! Every dead replica is replaced at once, and so is a leader that workers cannot reach. Other moves
-//! are not urgent. They wait until all replicas are alive, and then run side by side as long as no
-//! node takes part in two.
+//! Every dead replica is replaced at once. Other moves are not urgent. They wait until all replicas
+//! are alive, and then run side by side as long as no node takes part in two.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +18,6 @@ const NOBODY: NodeId = NodeId(0);
 pub(super) struct NodeHealth {
     pub fresh: BTreeSet<NodeId>,
     pub dead: BTreeSet<NodeId>,
-    /// Those that should not lead, because [workers cannot reach them](super::disconnected_workers).
-    pub shunned: BTreeSet<NodeId>,
     /// The shards that the fresh nodes lead.
     pub led: BTreeSet<ShardId>,
 }
@@ -32,7 +29,6 @@ pub(super) fn plan(catalog: &Catalog, health: &NodeHealth) -> BTreeMap<ShardId, 
         planner.record(shard, place);
     }
     planner.apply(Planner::replacement);
-    planner.apply(Planner::reachable_leader);
     if all_replicas_are_fresh(catalog, health) {
         planner.apply_where_free(Planner::evacuation);
         let wider = planner.wider_control_shard().map(|(_, place)| place);
@@ -59,7 +55,6 @@ struct Planner<'a> {
     catalog: &'a Catalog,
     fresh: &'a BTreeSet<NodeId>,
     dead: &'a BTreeSet<NodeId>,
-    shunned: &'a BTreeSet<NodeId>,
     led: &'a BTreeSet<ShardId>,
     loads: BTreeMap<NodeId, Load>,
     /// Of how many data shards each node is the preferred leader.
@@ -70,9 +65,9 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, shunned, led }: &'a NodeHealth) -> Self {
+    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, led }: &'a NodeHealth) -> Self {
         let (loads, leads, spares, steps) = Default::default();
-        let mut planner = Self { catalog, fresh, dead, shunned, led, loads, leads, spares, steps };
+        let mut planner = Self { catalog, fresh, dead, led, loads, leads, spares, steps };
         catalog.nodes.keys().for_each(|&node| planner.change_load(node, |_| {}));
         for (&shard, place) in &catalog.shards {
             planner.count(shard, place, !place.leaving.is_empty());
@@ -208,19 +203,9 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// A leader hands over to any fit replica that comes before it, so the shunned go last.
-    fn reachable_leader(&self, _: ShardId, place: &Placement) -> Option<Placement> {
-        let is_shunned = |id: &NodeId| self.shunned.contains(id);
-        let mut place = (!place.replicas.is_sorted_by_key(is_shunned)).then(|| place.clone())?;
-        place.replicas.sort_by_key(is_shunned);
-        Some(place)
-    }
-
     fn better_leader(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
         let leads = |at: usize| self.leads.get(&place.replicas[at]).copied().unwrap_or(0);
-        let able =
-            (0..place.replicas.len()).filter(|&at| !self.shunned.contains(&place.replicas[at]));
-        let best = able.min_by_key(|&at| leads(at))?;
+        let best = (0..place.replicas.len()).min_by_key(|&at| leads(at))?;
         let is_better = shard != ShardId::CONTROL && leads(best) + 1 < leads(0);
         let mut place = is_better.then(|| place.clone())?;
         place.replicas.swap(0, best);

@@ -85,18 +85,13 @@ impl ReplicaPlacer {
     }
 
     /// The next steps toward a healthy cluster, if it is time to look.
-    pub fn handle_tick(
-        &mut self,
-        now: Duration,
-        catalog: &Catalog,
-        shunned: BTreeSet<NodeId>,
-    ) -> Vec<Change> {
+    pub fn handle_tick(&mut self, now: Duration, catalog: &Catalog) -> Vec<Change> {
         if now < self.next_round {
             return Vec::new();
         }
         self.next_round = now + ROUND;
         catalog.nodes.keys().for_each(|&id| *self.silent.entry(id).or_default() += 1);
-        let inputs = (catalog.version, self.health(catalog, shunned));
+        let inputs = (catalog.version, self.health(catalog));
         if self.planned_for.as_ref() == Some(&inputs) {
             return Vec::new();
         }
@@ -115,7 +110,7 @@ impl ReplicaPlacer {
         steps.into_iter().map(change).collect()
     }
 
-    fn health(&self, catalog: &Catalog, shunned: BTreeSet<NodeId>) -> NodeHealth {
+    fn health(&self, catalog: &Catalog) -> NodeHealth {
         let silence = |id: &NodeId| ROUND * self.silent[id];
         let fresh_for = fresh_for(catalog);
         let dead_after = Duration::from_millis(catalog.settings.heal_after_ms).max(fresh_for);
@@ -124,7 +119,6 @@ impl ReplicaPlacer {
         NodeHealth {
             fresh: nodes().filter(is_fresh).collect(),
             dead: nodes().filter(|id| silence(id) > dead_after).collect(),
-            shunned,
             led: nodes().filter(is_fresh).flat_map(|id| self.led[&id].clone()).collect(),
         }
     }

@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagline_log::{
-    Answer, CatalogPolicy, Command, CommitPoint, Failure, NodeId, ShardId, Symptom, Tick, Topology,
-};
+use tagline_log::{CommitPoint, NodeId, ShardId, Symptom, Topology};
 
 use crate::{
     Account, AssignedTasks, Catalog, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker,
@@ -52,8 +50,6 @@ pub enum Request {
     CatalogAfter(u64),
     /// For any node. Gives [`Reply::Budgets`].
     Sizes(SizeReport),
-    /// For any node, which passes it on to the shard's leader. Gives [`Reply::Relayed`].
-    Enforce(ShardId, CatalogPolicy),
     /// For any node. Gives [`Reply::Catalog`] with the copy that it keeps on its disk.
     SavedCatalog {
         /// If the copy has this version, [`Reply::Noted`] is given instead.
@@ -70,8 +66,6 @@ pub enum Request {
         /// Its branch. A catalog that has this is one of its own making.
         branch: u64,
     },
-    /// For any node, which passes it on to the shard's leader. Gives [`Reply::Relayed`].
-    Tick(ShardId, Tick<Bytes>),
 }
 
 /// A node's answer to a [`Request`].
@@ -108,19 +102,6 @@ pub enum Reply {
     Unconfirmed(ShardId),
     /// How many bytes the shard may keep of each stream in its report, in order.
     Budgets(Vec<u64>),
-    /// What the shard said to the command that was passed on.
-    Relayed(Result<Answer, Failure>),
-}
-
-impl Request {
-    /// The command that it asks a node to pass on, if it does.
-    pub fn shard_command(&self) -> Option<(ShardId, Command)> {
-        match self {
-            Self::Enforce(shard, policy) => Some((*shard, Command::Enforce(policy.clone().into()))),
-            Self::Tick(shard, tick) => Some((*shard, Command::Tick(tick.clone()))),
-            _ => None,
-        }
-    }
 }
 
 /// A worker's sign of life.
@@ -191,6 +172,8 @@ pub struct RecentWorkers {
     pub catalog_version: u64,
     /// Each worker's last beat, and its age in milliseconds.
     pub workers: Vec<(WorkerHeartbeat, u64)>,
+    /// The nodes to which it relays connections, for callers that cannot reach those directly.
+    pub relays_to: Vec<NodeId>,
 }
 
 /// The bytes of a message.

@@ -57,6 +57,9 @@ impl Metrics {
         page.gauge("network_connections", "Connections that speak the log's protocol", open);
         page.counter("network_messages", "Messages on them", both_ways(|it| it.messages));
         page.counter("network_bytes", "Bytes in those messages", both_ways(|it| it.bytes));
+        let relayed = Traffic::relayed().into_iter();
+        let relayed = relayed.map(|(to, count)| (vec![("to", to.to_string())], count as f64));
+        page.gauge("relayed_connections", "Connections passed on around a cut link", relayed);
         let closed = [("idle", evicted), ("slow", too_slow)]
             .map(|(reason, count)| (vec![("reason", reason.into())], count));
         page.counter("connections_evicted", "Clients closed to make room for others", closed);

@@ -107,6 +107,7 @@ impl Driver {
             credentials: wiring.credentials.clone(),
             topology: wiring.topology.subscribe(),
             processes: PeerProcesses::new(wiring.identity.node, process).into(),
+            dialler: Default::default(),
         });
         let door = Arc::new(PortListener {
             callers: Arc::clone(&callers),

@@ -6,9 +6,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tagline_log::net::connection::{FramedConnection, Hello, HelloReply, Input, PeerHello};
+use tagline_log::net::connection::{
+    FramedConnection, Hello, HelloReply, Input, PeerHello, Purpose,
+};
 use tagline_log::net::connection_limit::Connections;
 use tagline_log::net::frame::MAGIC;
+use tagline_log::net::relay;
 use tagline_log::net::socket::tune;
 use tagline_log::net::tcp_info::Endpoints;
 use tagline_log::protocol::{Request, Response};
@@ -103,8 +106,17 @@ impl PortListener {
             Ok(pass) => (self.greeting(&hello), pass),
             Err(reason) => (HelloReply::Refused(reason), None),
         };
-        let greeting = match (greeting, &hello.from) {
-            (HelloReply::Welcome, Some(caller)) => {
+        if let (HelloReply::Welcome, Purpose::Relay(target, address)) = (&greeting, &hello.purpose)
+        {
+            if self.topology.borrow().nodes.get(target) != Some(address) {
+                let reason = format!("it does not list node {target} at {address}");
+                return stream.greet(&HelloReply::Refused(reason)).await;
+            }
+            slot.let_in();
+            return relay::serve(stream, *target, address).await;
+        }
+        let greeting = match (greeting, &hello.purpose) {
+            (HelloReply::Welcome, Purpose::Peer(caller)) => {
                 let Some(greeting) = self.callers.greeting(caller).await else { return Ok(()) };
                 greeting
             }
@@ -114,15 +126,18 @@ impl PortListener {
         slot.let_in();
         // A peer is never kept waiting or evicted. It has two connections, since new ones replace old.
         let is_listed = |peer: &PeerHello| self.topology.borrow().nodes.contains_key(&peer.node);
-        if !hello.from.as_ref().is_some_and(is_listed) {
+        if !matches!(&hello.purpose, Purpose::Peer(peer) if is_listed(peer)) {
             stream.input.limit_to(slot);
         }
-        match (greeting, hello.from) {
-            (HelloReply::Peer(_), Some(PeerHello { node, route: Some(route), process, .. })) => {
+        match (greeting, hello.purpose) {
+            (
+                HelloReply::Peer(_),
+                Purpose::Peer(PeerHello { node, route: Some(route), process, .. }),
+            ) => {
                 let stream = FramedConnection { endpoints, ..stream };
                 drop(self.arrivals.send(DriverEvent::Peer(node, process, route, stream)).await)
             }
-            (HelloReply::Welcome, None) => {
+            (HelloReply::Welcome, Purpose::Client) => {
                 drop(self.arrivals.send(DriverEvent::Client(stream, from.to_string(), pass)).await)
             }
             (HelloReply::Refused(reason) | HelloReply::Displaced(reason), _) => {

@@ -4,7 +4,8 @@
 //! that the listed address leads to the same process. [`PeerProcesses`] keeps the account.
 
 use parking_lot::Mutex;
-use tagline_log::net::connection::{FramedConnection, Hello, HelloReply, PeerHello};
+use tagline_log::net::connection::{FramedConnection, Hello, HelloReply, PeerHello, Purpose};
+use tagline_log::net::relay::{Call, Dialler};
 use tagline_log::{
     ConnectError, Credentials, Identity, NodeId, ProcessId, Route, Topology, WireError,
 };
@@ -18,6 +19,7 @@ pub(crate) struct PeerVerifier {
     pub credentials: Credentials,
     pub topology: watch::Receiver<Topology>,
     pub processes: Mutex<PeerProcesses>,
+    pub dialler: Dialler,
 }
 
 /// Why a process is not taken for the peer that it says it is.
@@ -37,8 +39,9 @@ impl PeerVerifier {
                 let reason = format!("another process has taken this one's place as node {peer}");
                 return Err(PeerMismatch::Displaced(reason));
             }
-            let Some(address) = self.address_of(peer) else { break };
-            match self.dial(peer, &address, None, || {}).await {
+            let Some(call) = self.call(&self.topology.borrow(), peer) else { break };
+            let address = call.address().to_owned();
+            match self.dial(peer, call, None, || {}).await {
                 Ok((_, found)) if found == process => {}
                 Ok(_) => {
                     let reason = format!("node {peer} is at {address}, where another process runs");
@@ -53,27 +56,34 @@ impl PeerVerifier {
         Ok(())
     }
 
-    /// Calls `peer` at its listed `address`, and notes which process answers. Without a route, that
+    /// Prepares a call to `peer`, unless `topology` lacks it.
+    pub fn call(&self, topology: &Topology, peer: NodeId) -> Option<Call> {
+        self.dialler.call(topology, Some(self.identity.node), peer)
+    }
+
+    /// Calls `peer` at its listed address, and notes which process answers. Without a route, that
     /// is all that the connection is for.
     pub async fn dial(
         &self,
         peer: NodeId,
-        address: &str,
+        call: Call,
         route: Option<Route>,
         on_reach: impl FnOnce(),
     ) -> Result<(FramedConnection, ProcessId), ConnectError> {
         let Identity { cluster, node } = self.identity.clone();
         let own_address = self.address_of(node).unwrap_or_default();
         let caller = PeerHello { node, route, process: self.process, address: own_address };
-        let hello = Hello { to: Some((cluster, peer)), from: Some(caller), login: None };
+        let hello =
+            Hello { to: Some((cluster, peer)), purpose: Purpose::Peer(caller), login: None };
+        let address = call.address().to_owned();
         let check = self.processes.lock().begin_check(peer);
-        match FramedConnection::dial_with(address, &hello, &self.credentials, on_reach).await? {
+        match call.dial(&hello, &self.credentials, on_reach).await? {
             (stream, HelloReply::Peer(process)) => {
                 self.processes.lock().finish_check(check, process);
                 Ok((stream, process))
             }
-            (_, HelloReply::Displaced(why)) => Err(ConnectError::Displaced(address.into(), why)),
-            _ => Err(ConnectError::Unreachable(address.into(), WireError::Malformed)),
+            (_, HelloReply::Displaced(why)) => Err(ConnectError::Displaced(address, why)),
+            _ => Err(ConnectError::Unreachable(address, WireError::Malformed)),
         }
     }
 

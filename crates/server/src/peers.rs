@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tagline_log::net::connection::{Backlog, FrameSender, FramedConnection, MAX_NODE_FRAME_BYTES};
+use tagline_log::net::relay::Call;
 use tagline_log::{ConnectError, NodeId, ProcessId, Route, Topology, WireError};
 use tagline_node::Envelope;
 use tokio::sync::mpsc;
@@ -78,8 +79,8 @@ impl Peers {
 
     pub fn send(&mut self, to: NodeId, route: Route, envelope: &Envelope, topology: &Topology) {
         if self.lines.get(&(to, route)).is_none_or(|line| line.link.is_closed()) {
-            let Some(address) = topology.nodes.get(&to).cloned() else { return };
-            self.lines.insert((to, route), self.dial(to, route, address));
+            let Some(call) = self.callers.call(topology, to) else { return };
+            self.lines.insert((to, route), self.dial(to, route, call));
         }
         let Line { link, told_version, .. } =
             self.lines.get_mut(&(to, route)).expect("just dialled");
@@ -142,13 +143,13 @@ impl Peers {
         }
     }
 
-    fn dial(&self, peer: NodeId, route: Route, address: String) -> Line {
+    fn dial(&self, peer: NodeId, route: Route, call: Call) -> Line {
         let (callers, arrivals) = (Arc::clone(&self.callers), self.arrivals.clone());
         let has_reached = Arc::new(AtomicBool::new(false));
         let reach = Arc::clone(&has_reached);
         let on_reach = move || reach.store(true, Relaxed);
         let link = FrameSender::spawn(|backlog| async move {
-            match callers.dial(peer, &address, Some(route), on_reach).await {
+            match callers.dial(peer, call, Some(route), on_reach).await {
                 Ok((stream, process)) => match callers.judge(peer, process).await {
                     Ok(()) => {
                         converse((peer, process), route, stream, backlog, arrivals, callers).await

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use tagline_log::net::connection::{FramedConnection, Hello, HelloReply};
+use tagline_log::net::connection::{FramedConnection, Hello, HelloReply, Purpose};
 use tagline_log::net::connection_limit::Connections;
 use tagline_log::net::node_info::MAX_INIT_BYTES;
 use tagline_log::{
@@ -88,7 +88,7 @@ async fn answer(
                 stream.greet(&outcome).await?;
             }
         }
-        Hello { from: Some(caller), .. } => callers.send_modify(|addresses| {
+        Hello { purpose: Purpose::Peer(caller), .. } => callers.send_modify(|addresses| {
             addresses.retain(|address| *address != caller.address);
             addresses.truncate(MAX_CALLERS - 1);
             addresses.push_front(caller.address);

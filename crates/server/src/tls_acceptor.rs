@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 
-use tagline_log::net::connection::{FramedConnection, Hello, HelloReply};
+use tagline_log::net::connection::{FramedConnection, Hello, HelloReply, Purpose};
 use tagline_log::net::frame::MAGIC;
 use tagline_log::{
     ADMISSION_TIME, AccessRights, ConnectionPermit, LoginRequest, Membership, Socket, WireError,
@@ -70,7 +70,7 @@ impl SecureAcceptor {
 
     /// The pass for a client that is not a member, or why it gets none.
     pub async fn vet(&self, hello: &Hello, from: SocketAddr) -> Result<AccessRights, String> {
-        let (None, Some(login)) = (&hello.from, hello.login.clone()) else {
+        let (Purpose::Client, Some(login)) = (&hello.purpose, hello.login.clone()) else {
             return Err("that needs a member's certificate".into());
         };
         let (verdict, given) = oneshot::channel();

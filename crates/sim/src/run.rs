@@ -50,6 +50,8 @@ pub enum Subject {
     Restore,
     /// The log, which must go on working while a minority of its nodes has faults that do not end.
     Minority,
+    /// A job under the real controller, which must not wait for one or two links that are cut for good.
+    Links,
     /// The log on disks of unequal sizes, which fill and are trimmed.
     Room,
     /// A job that grows while backups and cold copies are taken, and then a cluster restored from one.
@@ -111,6 +113,7 @@ impl SeededRun {
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
         let mut world = match self.subject {
             Subject::Producers => World::forgetful(shape, seed, self.bug),
+            Subject::Links => World::full_size(jobs::cut_links::shape(&mut rng), seed),
             _ => World::with_bug(shape, seed, self.bug),
         };
         world.narrate(self.verbosity);
@@ -123,6 +126,7 @@ impl SeededRun {
                 producer_eviction::play(&mut world, &history).map(|()| Vec::new())
             }
             Subject::Age => jobs::age::play(&mut world),
+            Subject::Links => jobs::cut_links::play(&mut world),
             Subject::Retention => retention::play(&mut world),
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),

@@ -129,6 +129,7 @@ impl Worker {
 
     /// Makes `duties` all that it does.
     pub fn assign(&mut self, session: &mut Session, duties: &AssignedTasks) {
+        session.watch_feeds_closely();
         let owners = &mut self.owners;
         let is_over = |task: &TaskId, runner: &mut Runner| {
             !duties.tasks.get(task).is_some_and(|&it| runner.suits(it, &duties.jobs[&task.job]))

@@ -11,15 +11,15 @@ use tagline_log::{
     Appended, Client, Command, Failure, NodeId, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
     WriterSpec,
 };
-use tagline_metadata::protocol::{Request, decode};
+use tagline_metadata::protocol::decode;
 use tagline_metadata::{CATALOG_TAG, Catalog, Entry, Settings};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::RETRY_PAUSE;
 use super::mover::Mover;
 use super::redial::Redial;
 use super::rollback_check::{self, RollbackCheck};
-use super::{RETRY_PAUSE, detour};
 use crate::Controller;
 
 /// A catalog that cannot be decoded will hardly be better soon, and each attempt costs a fence.
@@ -94,10 +94,7 @@ impl CatalogLog {
         self.mover.follow(&self.client, self.controller.catalog());
         self.recall.poll(&self.client, &self.controller);
         while let Some((shard, policy)) = self.controller.poll_policy() {
-            let placement = self.controller.catalog().shards.get(&shard);
-            let replicas = placement.into_iter().flat_map(|it| it.holders()).collect();
-            let outcome =
-                detour::deliver(self.client.clone(), Request::Enforce(shard, policy), replicas);
+            let outcome = self.client.call(shard, Command::Enforce(policy.into()));
             self.policies.spawn(async move { (shard, outcome.await.map(drop)) });
         }
         while let Some(draft) = self.controller.poll_draft() {

@@ -7,7 +7,6 @@
 mod catalog_follower;
 mod catalog_log;
 mod commit_points;
-mod detour;
 mod mover;
 mod new_shards;
 mod redial;

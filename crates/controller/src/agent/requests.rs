@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Fuse, join_all};
-use tagline_log::{Client, Failure, NodeId, ShardId};
+use futures::future::{BoxFuture, Fuse};
+use tagline_log::{Client, Failure, NodeId, ShardId, Traffic};
+use tagline_metadata::Catalog;
 use tagline_metadata::protocol::{
     MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
 };
-use tagline_metadata::{Admin, Catalog};
 use tagline_node::ConnectionId;
 use tagline_server::{Presence, Question};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -82,9 +82,6 @@ pub(super) struct RequestHandler {
     askers: u64,
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerHeartbeat)>,
-    /// Each says whether workers are looking for the controller at other nodes.
-    inquiries: JoinSet<bool>,
-    next_inquiry: Instant,
     sizes: Sizes,
 }
 
@@ -112,8 +109,6 @@ impl RequestHandler {
             call_backs: JoinSet::new(),
             askers: 0,
             sightings: BTreeMap::new(),
-            inquiries: JoinSet::new(),
-            next_inquiry: Instant::now(),
             sizes: Sizes::default(),
         }
     }
@@ -152,12 +147,6 @@ impl RequestHandler {
                     if let Some(beat) = called.expect("a call does not panic") {
                         self.reached.insert(beat.connection, beat.presence.clone());
                         self.handle(beat);
-                    }
-                }
-                Some(is_sought) = self.inquiries.join_next() => {
-                    let is_sought = is_sought.expect("a call does not panic");
-                    if let Some(office) = &mut self.office {
-                        office.controller.handle_sought(self.epoch.elapsed(), self.id, is_sought);
                     }
                 }
                 office = &mut takeover => self.take_office(office),
@@ -209,13 +198,6 @@ impl RequestHandler {
             self.lines.insert(connection, (asker, presence.clone()));
         }
         let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
-        if let Some((shard, command)) = request.as_ref().and_then(Request::shard_command) {
-            let client = self.client.clone();
-            return drop(tokio::spawn(async move {
-                let outcome = client.call(shard, command).await;
-                drop(reply.send(encode(&Reply::Relayed(outcome))));
-            }));
-        }
         if let Some(Request::Topology(topology)) = request {
             tokio::spawn(redial::answer(self.client.clone(), topology));
             return drop(reply.send(encode(&Reply::Noted)));
@@ -246,7 +228,7 @@ impl RequestHandler {
         let is_controller = controller.is_some();
         let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
-            (None | Some(Request::Enforce(..) | Request::Tick(..) | Request::Topology(_)), _) => {
+            (None | Some(Request::Topology(_)), _) => {
                 return Some(Reply::Unreadable);
             }
             (Some(Request::CatalogAfter(known)), _) => {
@@ -310,35 +292,12 @@ impl RequestHandler {
             is_placing: self.office.as_ref().is_some_and(|it| it.controller.is_placing()),
             catalog_version: self.catalogs.live.borrow().version,
             workers: self.sightings.values().map(aged).collect(),
+            relays_to: Traffic::relayed().into_keys().collect(),
         }
-    }
-
-    /// A controller that hears no worker asks the control shard's other replicas whether they do.
-    fn inquire_after_workers(&mut self) {
-        let Some(office) = self.office.as_ref().filter(|_| Instant::now() >= self.next_inquiry)
-        else {
-            return;
-        };
-        self.next_inquiry = Instant::now() + SIGHTING;
-        let catalog = office.controller.catalog();
-        let hears_any = self.sightings.values().any(|(at, ..)| at.elapsed() < SIGHTING);
-        if hears_any || !catalog.jobs.values().any(|job| job.running) {
-            return;
-        }
-        let mut peers = catalog.shards[&ShardId::CONTROL].replicas.clone();
-        peers.retain(|&node| node != self.id);
-        let admin = Admin::new(self.client.with_patience(SIGHTING));
-        self.inquiries.spawn(async move {
-            let replies = join_all(peers.iter().map(|&node| admin.ask(node, &Request::Sightings))).await;
-            replies.iter().any(|reply| {
-                matches!(reply, Some(Reply::Sightings(seen)) if seen.workers.iter().any(|(beat, _)| beat.searching))
-            })
-        });
     }
 
     fn tick(&mut self) {
         self.notice_hangups();
-        self.inquire_after_workers();
         if let Some(office) = &mut self.office {
             office.controller.handle_tick(self.epoch.elapsed());
         }

@@ -26,6 +26,11 @@ const SILENCE_FACTOR: u32 = 4;
 const SILENCE_DECAY: u32 = 8;
 /// The longest silence that goes without a ping.
 const KEEPALIVE_TICKS: u32 = 1000;
+/// The same for a session that watches its feeds closely. It then gets round a cut link within two
+/// seconds, however quiet that was.
+const CLOSE_KEEPALIVE_TICKS: u32 = 120;
+/// But such a session pings its quiet feeds no more often than once in so many ticks, all together.
+const TICKS_PER_PING: u32 = 3;
 /// A node is suspected if a ping stays unanswered for this long, or for a few of its round trips if
 /// that is longer. Each time, the wait doubles, so that a very slow network still works.
 const PATIENCE_TICKS: u32 = 20;
@@ -62,6 +67,8 @@ pub(super) struct NodeKeepalive {
     held: Vec<RequestId>,
     /// Whether it has a replica of a shard whose leader we read from, and so may have news for us.
     is_candidate: bool,
+    /// The longest silence of its feeds that goes without a ping, if that is less than usual.
+    close_keepalive_ticks: Option<u32>,
     /// Whether the present connection has been pinged. A node announces itself only on those.
     has_pinged: bool,
     /// Whether the present connection has been used for more than pings.
@@ -99,6 +106,12 @@ impl NodeKeepalive {
             (self.has_pinged, self.ping_ticks, self.silent_ticks) = (true, Some(0), PING_TICKS);
         }
         is_due
+    }
+
+    /// Has its feeds watched as closely as can be afforded, if so many nodes feed the session.
+    pub fn watch_closely(&mut self, feeding_nodes: usize) {
+        let affordable = TICKS_PER_PING * feeding_nodes as u32;
+        self.close_keepalive_ticks = Some(affordable.clamp(CLOSE_KEEPALIVE_TICKS, KEEPALIVE_TICKS));
     }
 
     /// Has the node watched closely again, because something should soon come from it.
@@ -194,7 +207,8 @@ impl NodeKeepalive {
             Some(short)
         } else if !self.feeds.is_empty() {
             let usual = SILENCE_FACTOR.saturating_mul(self.usual_silence_ticks);
-            let most = if self.held.is_empty() { KEEPALIVE_TICKS } else { HELD_PING_TICKS };
+            let keepalive = self.close_keepalive_ticks.unwrap_or(KEEPALIVE_TICKS);
+            let most = if self.held.is_empty() { keepalive } else { HELD_PING_TICKS };
             Some(usual.clamp(short, most))
         } else if !self.held.is_empty() {
             Some(HELD_PING_TICKS)
@@ -249,6 +263,16 @@ mod tests {
         assert_eq!(steps(&mut owing(FEED)), [12, 32]);
         assert_eq!(steps(&mut quiet_feed()), [1000, 1020]);
         assert_eq!(steps(&mut owing(Expectation::Held)), [70, 1070]);
+    }
+
+    #[test]
+    fn quiet_feeds_are_watched_less_closely_the_more_of_them_there_are() {
+        let ticks = [3, 40, 100, 1000].map(|feeding_nodes| {
+            let mut keepalive = quiet_feed();
+            keepalive.watch_closely(feeding_nodes);
+            ping(&mut keepalive)
+        });
+        assert_eq!(ticks, [120, 120, 300, 1000]);
     }
 
     #[test]

@@ -20,6 +20,7 @@ pub(super) struct Router {
     links: BTreeMap<NodeId, NodeKeepalive>,
     /// Whether feeds or the topology have changed since the candidates were worked out.
     are_candidates_stale: bool,
+    pub watches_feeds_closely: bool,
     outbox: VecDeque<Transmit>,
     last_id: u64,
     pub connections_lost: u64,
@@ -36,6 +37,7 @@ impl Router {
             leaders,
             links,
             are_candidates_stale: false,
+            watches_feeds_closely: false,
             outbox,
             last_id: 0,
             connections_lost: 0,
@@ -261,7 +263,11 @@ impl Router {
         let places = shards.filter_map(|shard| self.topology.shards.get(&shard));
         let candidates: BTreeSet<_> = places.flat_map(|place| place.holders()).collect();
         candidates.iter().for_each(|&node| _ = self.links.entry(node).or_default());
+        let feeding_nodes = self.links.values().filter(|it| it.feeds().next().is_some()).count();
         for (&node, link) in &mut self.links {
+            if self.watches_feeds_closely {
+                link.watch_closely(feeding_nodes);
+            }
             if link.set_candidate(candidates.contains(&node)) {
                 self.outbox.push_back(Transmit::Send(node, Request::Ping));
             }

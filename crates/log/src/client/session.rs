@@ -96,6 +96,12 @@ impl Session {
         self.router.learn(topology);
     }
 
+    /// Has the nodes that feed later reads pinged about once a second while they are quiet, instead
+    /// of once in ten. Only a ping shows that the link to such a node has been cut.
+    pub fn watch_feeds_closely(&mut self) {
+        self.router.watches_feeds_closely = true;
+    }
+
     /// Asks the driver to look for the cluster beyond the nodes of the session's topology.
     pub fn request_search(&mut self) {
         self.wants_search = true;

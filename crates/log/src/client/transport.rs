@@ -18,6 +18,7 @@ use super::interval::TickInterval;
 use crate::net::ConnectError;
 use crate::net::connection::{Backlog, FrameSender, FramedConnection, Hello, MAX_NODE_FRAME_BYTES};
 use crate::net::local::{Link, LocalNode};
+use crate::net::relay::Dialler;
 use crate::protocol::{EndReason, Request, RequestId, Response};
 use crate::{
     ClusterIdentity, Contact, Credentials, NodeId, Route, Session, Topology, Transmit, WireError,
@@ -45,6 +46,7 @@ pub struct Transport {
     inbox: (mpsc::Sender<TransportEvent>, mpsc::Receiver<TransportEvent>),
     metronome: TickInterval,
     refusals: RefusalLog,
+    dialler: Dialler,
     /// None in a node, which has its topology from the catalog.
     rediscovery: Option<Rediscovery>,
 }
@@ -113,6 +115,7 @@ impl Transport {
             inbox,
             metronome: TickInterval::new(),
             refusals: RefusalLog::default(),
+            dialler: Dialler::default(),
             rediscovery: None,
         };
         (transport, Session::new(topology, rand::random()))
@@ -255,7 +258,7 @@ impl Transport {
     fn send(&mut self, node: NodeId, request: Request, topology: &Topology) {
         let route = self.route_of(node, &request);
         if !self.lines.contains_key(&(node, route)) {
-            self.open(node, route, topology.nodes.get(&node).cloned());
+            self.open(node, route, topology);
         }
         let line = self.lines.get_mut(&(node, route)).expect("just opened");
         match (route, &request) {
@@ -283,13 +286,13 @@ impl Transport {
         if is_replay { Route::Bulk } else { Route::Live }
     }
 
-    fn open(&mut self, node: NodeId, route: Route, address: Option<String>) {
+    fn open(&mut self, node: NodeId, route: Route, topology: &Topology) {
         self.last_serial += 1;
         let (serial, inbox) = (self.last_serial, self.inbox.0.clone());
         let origin = Origin { node, route, serial };
         let link = match self.shortcut.as_ref().filter(|shortcut| shortcut.node == node) {
             Some(shortcut) => open_local(shortcut, origin, inbox),
-            None => Link::Socket(self.dial(origin, address)),
+            None => Link::Socket(self.dial(origin, topology)),
         };
         let (replays, ping_ticks) = (FxHashSet::default(), PING_TICKS);
         let line =
@@ -297,25 +300,24 @@ impl Transport {
         self.lines.insert((node, route), line);
     }
 
-    fn dial(&mut self, origin: Origin, address: Option<String>) -> FrameSender {
+    fn dial(&mut self, origin: Origin, topology: &Topology) -> FrameSender {
         let (node, inbox) = (origin.node, self.inbox.0.clone());
         let hello = Hello { to: Some((self.cluster.clone(), node)), ..Hello::default() };
         let (credentials, refusals) = (self.credentials.clone(), self.refusals.clone());
+        let call = self.dialler.call(topology, self.shortcut.as_ref().map(|it| it.node), node);
         FrameSender::spawn(|backlog| async move {
-            let stream = match address {
-                Some(address) => {
-                    match FramedConnection::dial(&address, &hello, &credentials).await {
-                        Ok((stream, _)) => Some(stream),
-                        Err(error @ ConnectError::Refused(..)) => {
-                            refusals.report(&error);
-                            None
-                        }
-                        Err(error) => {
-                            tracing::debug!(%node, %error, "cannot connect");
-                            None
-                        }
+            let stream = match call {
+                Some(call) => match call.dial(&hello, &credentials, || {}).await {
+                    Ok((stream, _)) => Some(stream),
+                    Err(error @ ConnectError::Refused(..)) => {
+                        refusals.report(&error);
+                        None
                     }
-                }
+                    Err(error) => {
+                        tracing::debug!(%node, %error, "cannot connect");
+                        None
+                    }
+                },
                 None => None,
             };
             if let Some(stream) = stream {

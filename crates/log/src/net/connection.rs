@@ -23,7 +23,7 @@ use crate::{ClusterId, ClusterIdentity, Credentials, NodeId, NodeInfo, ProcessId
 /// The largest frame that a node sends, bar a shard's state: a window and a record of slices.
 pub const MAX_NODE_FRAME_BYTES: usize = 64 << 20;
 /// How long connecting and greeting may take.
-const GREETING_TIME: Duration = Duration::from_secs(5);
+pub(super) const GREETING_TIME: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 1024;
 const PILE_BYTES: usize = 16 << 10;
 
@@ -35,10 +35,21 @@ pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
 pub struct Hello {
     /// The cluster and node that it expects, unless it is only finding its way in.
     pub to: Option<(ClusterIdentity, NodeId)>,
-    /// Set if it is a node that calls a peer.
-    pub from: Option<PeerHello>,
+    pub purpose: Purpose,
     /// Set if it is a visitor to a secured cluster.
     pub login: Option<Bytes>,
+}
+
+/// What a connection is for.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A client's requests.
+    #[default]
+    Client,
+    /// A node calls a peer.
+    Peer(PeerHello),
+    /// The caller wants to be [relayed](super::relay) to this node, which is listed at this address.
+    Relay(NodeId, String),
 }
 
 /// What a node says of itself when it calls a peer.
@@ -123,7 +134,7 @@ impl FramedConnection {
     }
 
     /// The same, calling `on_reach` as soon as the node's machine has answered.
-    pub async fn dial_with(
+    pub(super) async fn dial_with(
         address: &str,
         hello: &Hello,
         credentials: &Credentials,
@@ -133,13 +144,9 @@ impl FramedConnection {
             let socket = TcpStream::connect(address).await?;
             on_reach();
             tune(&socket)?;
-            let endpoints = hello.from.as_ref().and_then(|_| Endpoints::of(&socket));
-            let mut stream = match credentials.secure(DelayedAck(socket)) {
-                Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),
-                Err(socket) => Self::split(socket),
-            };
-            stream.greet(&Hello { login: credentials.login.clone(), ..hello.clone() }).await?;
-            let greeting = stream.be_greeted(MAX_NODE_FRAME_BYTES).await?;
+            let endpoints =
+                Endpoints::of(&socket).filter(|_| matches!(hello.purpose, Purpose::Peer(_)));
+            let (stream, greeting) = Self::open(DelayedAck(socket), hello, credentials).await?;
             Ok((Self { endpoints, ..stream }, greeting))
         };
         match tokio::time::timeout(GREETING_TIME, dial).await.unwrap_or(Err(WireError::Stalled)) {
@@ -147,6 +154,26 @@ impl FramedConnection {
             Ok(greeted) => Ok(greeted),
             Err(error) => Err(ConnectError::Unreachable(address.into(), error)),
         }
+    }
+
+    /// Greets the node at the other end of `wire`.
+    pub(super) async fn open(
+        wire: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        hello: &Hello,
+        credentials: &Credentials,
+    ) -> Result<(Self, HelloReply), WireError> {
+        let mut stream = match credentials.secure(wire) {
+            Ok(handshake) => Self::split(handshake.await.map_err(WireError::Handshake)?),
+            Err(wire) => Self::split(wire),
+        };
+        stream.greet(&Hello { login: credentials.login.clone(), ..hello.clone() }).await?;
+        let greeting = stream.be_greeted(MAX_NODE_FRAME_BYTES).await?;
+        Ok((stream, greeting))
+    }
+
+    /// The bytes that follow the greetings. The other side must not have sent any yet.
+    pub(super) fn into_stream(self) -> impl AsyncRead + AsyncWrite + Send + Unpin {
+        tokio::io::join(self.input.into_stream(), self.output)
     }
 
     pub async fn greet(&mut self, message: &impl Serialize) -> Result<(), WireError> {

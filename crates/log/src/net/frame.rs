@@ -148,6 +148,11 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         Self { stream, buffer: BytesMut::new(), limited: None, on_progress, on_huge_frame }
     }
 
+    /// The stream, without whatever has been read of it.
+    pub(super) fn into_stream(self) -> R {
+        self.stream
+    }
+
     /// From now on it reads within the node's budget, and fails once the slot is evicted.
     pub fn limit_to(&mut self, slot: ConnectionPermit) {
         self.limited = Some(RequestReader::new(slot));

@@ -9,6 +9,8 @@ mod handoff;
 pub mod local;
 pub mod node_info;
 mod receive_budget;
+pub mod relay;
+pub mod relay_choice;
 pub mod socket;
 pub mod tcp_info;
 mod tls;

@@ -2,13 +2,19 @@
 //!
 //! Like CPU time, these are figures of the whole process, so they are kept in one place for it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use crate::NodeId;
 
 pub(super) static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
 pub(super) static EVICTED: AtomicU64 = AtomicU64::new(0);
 pub(super) static TOO_SLOW: AtomicU64 = AtomicU64::new(0);
 pub(super) static SENT: Meter = Meter::new();
 pub(super) static RECEIVED: Meter = Meter::new();
+static RELAYED: Mutex<BTreeMap<NodeId, u64>> = Mutex::new(BTreeMap::new());
 
 /// A process's use of the network. A node's links to its own Kafka door count at both ends.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +50,30 @@ impl Traffic {
             sent: SENT.read(),
             received: RECEIVED.read(),
         }
+    }
+
+    /// How many connections this process is [relaying](super::relay) to each node, if any.
+    pub fn relayed() -> BTreeMap<NodeId, u64> {
+        RELAYED.lock().clone()
+    }
+}
+
+/// Counts as one relayed connection until it is dropped.
+pub(super) struct Relaying(NodeId);
+
+impl Relaying {
+    pub fn to(target: NodeId) -> Self {
+        *RELAYED.lock().entry(target).or_default() += 1;
+        Self(target)
+    }
+}
+
+impl Drop for Relaying {
+    fn drop(&mut self) {
+        RELAYED.lock().retain(|&target, count| {
+            *count -= u64::from(target == self.0);
+            *count > 0
+        });
     }
 }
 

@@ -38,6 +38,7 @@ struct NodeReplies {
     pids: BTreeMap<NodeId, u32>,
     controller: Option<NodeId>,
     is_placing: bool,
+    relay_warning: Option<String>,
     /// By worker's name, the freshest beat of the incarnation that the catalog knows.
     beats: BTreeMap<String, WorkerHeartbeat>,
 }
@@ -111,6 +112,7 @@ impl NodeReplies {
         let controllers = sightings.iter().filter(|(_, it)| it.controller);
         let controller = controllers.max_by_key(|(_, it)| it.catalog_version).map(|(&id, _)| id);
         let is_placing = sightings.values().any(|it| it.is_placing);
+        let relay_warning = super::relays::warning(&sightings);
         let pids = sightings.iter().map(|(&id, it)| (id, it.pid)).collect();
         let known: BTreeMap<_, _> =
             catalog.workers.values().map(|it| (it.name.clone(), it.incarnation)).collect();
@@ -118,7 +120,7 @@ impl NodeReplies {
         beats.retain(|(it, _)| known.get(&it.worker.name) == Some(&it.worker.incarnation));
         beats.sort_by_key(|&(_, age_ms)| std::cmp::Reverse(age_ms));
         let beats = beats.into_iter().map(|(beat, _)| (beat.worker.name.clone(), beat)).collect();
-        Self { catalog, nodes, pids, controller, is_placing, beats }
+        Self { catalog, nodes, pids, controller, is_placing, relay_warning, beats }
     }
 
     fn into_status(self, cluster: &log::ClusterIdentity, has_catalog: bool) -> Status {
@@ -365,6 +367,7 @@ impl NodeReplies {
             warnings
                 .extend(failure.map(|it| format!("the rollout of job {name} has halted: {it}")));
         }
+        warnings.extend(self.relay_warning.clone());
         warnings.extend(self.certificate_warning());
         warnings
     }

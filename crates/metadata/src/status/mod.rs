@@ -7,6 +7,7 @@ mod halts;
 mod inputs;
 mod losses;
 mod lost_moves;
+pub(crate) mod relays;
 mod stalls;
 mod stops;
 

@@ -12,6 +12,7 @@ mod lost_records;
 mod many_subscriptions;
 mod reads_and_writes;
 mod rediscovery;
+mod relays;
 mod skips;
 mod slow_copies;
 mod three_nodes;

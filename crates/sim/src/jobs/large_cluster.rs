@@ -126,8 +126,11 @@ impl LargeCluster {
     /// Makes a run in which so many workers lose their links to a data shard's leader, for good. Gives
     /// the number of their tasks before that, and after each of 30 seconds. Fails if any output is wrong,
     /// or never comes.
-    pub fn cut_links(self, workers: usize) -> Result<Vec<usize>, Breach> {
+    pub fn cut_links(self, workers: usize, has_relays: bool) -> Result<Vec<usize>, Breach> {
         let mut cluster = Cluster::gather(self)?;
+        if has_relays {
+            cluster.world.use_relays();
+        }
         cluster.start_job()?;
         cluster.work_for(RUN_IN);
         let (workers, world) = (cluster.workers[..workers].to_vec(), &mut cluster.world);

@@ -9,6 +9,7 @@ mod backup;
 mod cache;
 mod check;
 mod consumer;
+pub(crate) mod cut_links;
 mod evolving_job;
 mod grace;
 mod growth;

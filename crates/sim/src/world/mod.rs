@@ -12,6 +12,7 @@ mod machines;
 mod message_counts;
 mod network;
 mod recover_command;
+mod relays;
 mod restore;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,6 +101,7 @@ pub struct World {
     /// The client that is asked each node's questions, if it has one.
     owners: BTreeMap<NodeId, usize>,
     network: Network,
+    relays: Option<relays::Relays>,
     machines: Machines,
     paused: BTreeSet<Endpoint>,
     waking: BTreeSet<Endpoint>,
@@ -169,6 +171,7 @@ impl World {
             clients: Vec::new(),
             owners: BTreeMap::new(),
             network: Network::default(),
+            relays: None,
             machines: Machines::default(),
             paused: BTreeSet::new(),
             waking: BTreeSet::new(),

@@ -73,6 +73,8 @@ impl Network {
 struct Connection {
     client: usize,
     node: NodeId,
+    /// The node that it goes through, if any, and when that began to pass it on.
+    relay: Option<(NodeId, Duration)>,
     /// The life of the node that accepted it, once one has.
     life: Option<u64>,
     requests: Pipe<Request>,
@@ -183,6 +185,15 @@ impl World {
         self.network.cuts.contains(&(from.into(), to.into()))
     }
 
+    /// Whether nothing gets from one end of a connection to the other at present.
+    fn is_blocked(&self, id: ConnectionId, from: Endpoint, to: Endpoint) -> bool {
+        match self.network.connections[&id].relay {
+            Some((relay, since)) if self.now < since || self.node(relay).is_none() => true,
+            Some((relay, _)) => self.is_cut(from, relay) || self.is_cut(relay, to),
+            None => self.is_cut(from, to),
+        }
+    }
+
     fn travel_time(&mut self) -> Duration {
         let straggles = self.rng.random_bool(self.weather.straggling);
         let spread = if straggles { STRAGGLE_TIME } else { self.weather.jitter };
@@ -198,7 +209,9 @@ impl World {
     pub(super) fn send_envelope(&mut self, from: NodeId, to: NodeId, envelope: Envelope) {
         let (to, sender) = self.route(from, to);
         self.machines.note_message(self.now, from.into(), to.into(), Purpose::Replication);
-        if self.is_cut(from, to) || self.rng.random_bool(self.weather.loss) {
+        if self.is_cut(from, to) && !self.is_relayed(from, to)
+            || self.rng.random_bool(self.weather.loss)
+        {
             return;
         }
         let twin = self.rng.random_bool(self.weather.duplication).then(|| envelope.clone());
@@ -238,7 +251,17 @@ impl World {
     pub(super) fn connect(&mut self, client: usize, node: NodeId) -> ConnectionId {
         let (id, requests, responses) =
             (ConnectionId(self.next_serial()), Pipe::new(), Pipe::new());
-        let it = Connection { client, node, life: None, requests, responses, is_congested: false };
+        let relay = self.find_relay(Endpoint::Client(client), node);
+        let relay = relay.map(|(relay, delay)| (relay, self.now + delay));
+        let it = Connection {
+            client,
+            node,
+            relay,
+            life: None,
+            requests,
+            responses,
+            is_congested: false,
+        };
         self.network.connections.insert(id, it);
         id
     }
@@ -272,7 +295,7 @@ impl World {
 
     pub(super) fn deliver_request(&mut self, id: ConnectionId) {
         let Connection { client, node, .. } = self.network.connections[&id];
-        if self.is_cut(Endpoint::Client(client), node) {
+        if self.is_blocked(id, Endpoint::Client(client), node.into()) {
             return self.schedule(RETRANSMIT_TIME, Event::Requests(id));
         }
         let is_running = self.node(node).is_some();
@@ -303,7 +326,7 @@ impl World {
 
     pub(super) fn deliver_response(&mut self, id: ConnectionId) {
         let Connection { client, node, .. } = self.network.connections[&id];
-        if self.is_cut(node, Endpoint::Client(client))
+        if self.is_blocked(id, node.into(), Endpoint::Client(client))
             || self.paused.contains(&Endpoint::Client(client))
         {
             return self.schedule(RETRANSMIT_TIME, Event::Responses(id));

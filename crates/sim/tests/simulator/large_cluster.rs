@@ -40,14 +40,15 @@ fn a_task_whose_thread_hangs_commits_again_within_two_seconds() {
 #[test]
 fn a_worker_that_cannot_reach_one_leader_loses_its_tasks_and_is_not_given_them_again() {
     for seed in 1..=3 {
-        let tasks = LargeCluster { workers: 10, seed }.cut_links(1).unwrap();
+        let tasks = LargeCluster { workers: 10, seed }.cut_links(1, false).unwrap();
         assert!(tasks[0] > 0 && tasks[8..].iter().all(|&count| count == 0), "{tasks:?}");
     }
 }
 
 #[test]
 fn a_job_goes_on_if_every_worker_is_cut_off_from_a_leader_that_its_peers_reach() {
-    LargeCluster { workers: 10, seed: 1 }.cut_links(10).unwrap();
+    let tasks = LargeCluster { workers: 10, seed: 1 }.cut_links(10, true).unwrap();
+    assert!(tasks.iter().all(|&count| count == 10), "{tasks:?}");
 }
 
 #[test]

@@ -68,6 +68,11 @@ fn work_goes_on_while_a_minority_has_faults_that_do_not_end() {
 }
 
 #[test]
+fn a_job_does_not_wait_for_links_that_are_cut_for_good() {
+    passes_and_reaches(Subject::Links, 12, &["connected through a relay"]);
+}
+
+#[test]
 fn producers_that_are_forgotten_have_nothing_lost_doubled_or_reordered() {
     let branches = ["told that they are unknown", "batches left in doubt"];
     passes_and_reaches(Subject::Producers, 25, &branches);

@@ -107,7 +107,11 @@ async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
 /// The first bytes of a node that wants to send Raft's messages.
 fn peers_hello(login: Option<Bytes>) -> Vec<u8> {
     let hello = (None::<()>, Some((NodeId(2), Some(Route::Live), 1u64, "")), login);
-    let body = &encode(&hello)[..];
+    first_bytes(&encode(&hello))
+}
+
+/// The preamble, and a frame with `body`.
+fn first_bytes(body: &[u8]) -> Vec<u8> {
     let words = [tagline_log::WIRE_VERSION, body.len() as u32, crc_fast::crc32_iscsi(body)]
         .map(u32::to_le_bytes);
     [b"\xffTGL", words.as_flattened(), body].concat()
@@ -123,6 +127,16 @@ fn only_a_members_certificate_opens_the_peer_protocol() {
         assert_eq!(last_words(rig.tls(address, Some(&rig.impostor)), hello), "");
         assert!(last_words(rig.tls(address, Some(&rig.member)), hello).contains("local-"));
     }
+}
+
+#[test]
+fn only_a_members_certificate_gets_a_connection_relayed() {
+    let rig = Harness::start(3, 0);
+    let purpose = tagline_log::net::connection::Purpose::Relay(NodeId(2), rig.addresses[1].clone());
+    let login = Bytes::from(format!("\0root\0{PASSWORD}"));
+    let hello = first_bytes(&encode(&(None::<()>, purpose, Some(login))));
+    let answer = last_words(rig.tls(&rig.addresses[0], None), &hello);
+    assert!(answer.contains("needs a member's certificate"), "{answer}");
 }
 
 #[test]

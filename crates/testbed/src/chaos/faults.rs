@@ -80,6 +80,7 @@ impl FaultInjector<'_> {
             }
             Fault::Hang => self.hang(),
             Fault::RestartBesideDead => self.restart_beside_a_dead_peer(),
+            Fault::CutLinks(count) => self.cut_links(count),
             Fault::Upgrade => self.upgrade(),
         }
     }

@@ -10,6 +10,7 @@ use nix::unistd::Pid;
 use rand::seq::IndexedRandom;
 
 use super::faults::{FaultInjector, log_node};
+use super::network::Member;
 use crate::cluster::{Role, Status};
 
 impl FaultInjector<'_> {
@@ -35,6 +36,27 @@ impl FaultInjector<'_> {
         let took = thread::scope(|scope| scope.spawn(trace).join().expect("it does not panic"))?;
         (self.announce)(format!("all run again after {} ms", took.as_millis()));
         Ok(())
+    }
+
+    /// Cuts links between machines, of which each has the log node and the worker of its number.
+    /// The cluster must be whole again while that lasts, and stop relaying afterwards.
+    pub fn cut_links(&mut self, count: usize) -> Result<()> {
+        let stage = self.stage;
+        let processes = stage.members(Role::Log).into_iter().zip(stage.members(Role::Worker));
+        let machines = Vec::from_iter(processes.map(<[Member; 2]>::from));
+        let ends = (0..machines.len()).flat_map(|one| (0..one).map(move |other| (one, other)));
+        let links = Vec::from_iter(ends.map(|(one, other)| (machines[one], machines[other])));
+        let mut directions = Vec::new();
+        for (near, far) in links.sample(&mut self.dice, count) {
+            (self.announce)(format!("{} from {}", self.names(near), self.names(far)));
+            directions
+                .extend(near.iter().flat_map(|&a| far.iter().flat_map(move |&b| [(a, b), (b, a)])));
+        }
+        let cut = stage.network.cut(directions);
+        sleep(self.lasts);
+        ensure!(stage.wait_for_everything()?.has_relays(), "status does not tell of the cut");
+        drop(cut);
+        stage.cli().wait_until("nothing is relayed", self.lasts, |it| !it.has_relays()).map(drop)
     }
 
     /// Kills one replica of a shard, and restarts the other two in turn with SIGTERM.

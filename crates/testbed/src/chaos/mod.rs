@@ -16,4 +16,4 @@ mod socket_owner;
 mod zombies;
 
 pub(crate) use proxied_cluster::ProxiedCluster;
-pub(crate) use schedule::{Schedule, Step};
+pub(crate) use schedule::{Fault, Schedule, Step};

@@ -16,6 +16,8 @@ use crate::cluster::Layout;
 const ZOMBIE_SLEEP: Duration = Duration::from_secs(5);
 /// How long the cluster has for each stage of a fault that it must heal by itself.
 const HEALING_LIMIT: Duration = Duration::from_secs(10);
+/// Longer than any timeout, so that the cut might as well be for good.
+const LASTING_CUT: Duration = Duration::from_secs(15);
 /// The calm at each end of a run.
 const MARGIN: Duration = Duration::from_secs(2);
 
@@ -95,6 +97,8 @@ pub(crate) enum Fault {
     Hang,
     /// With one replica of a shard dead, the other two are restarted in turn by SIGTERM.
     RestartBesideDead,
+    /// Cuts so many links, each between two machines that have a log node and a worker.
+    CutLinks(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,6 +163,17 @@ impl Schedule {
         };
         let steps = [(4, Fault::Hang), (10, Fault::RestartBesideDead), (24, Fault::Hang)].map(step);
         (Self { tracks: vec![steps.into()] }, Duration::from_secs(30))
+    }
+
+    /// One cut link and then two, with nothing else going on, and how long that takes.
+    pub fn links(seed: u64) -> (Self, Duration) {
+        let step = |(at_s, count)| Step {
+            at: Duration::from_secs(at_s),
+            fault: Fault::CutLinks(count),
+            lasts: LASTING_CUT,
+            seed: seed.wrapping_add(at_s),
+        };
+        (Self { tracks: vec![[(4, 1), (26, 2)].map(step).into()] }, Duration::from_secs(44))
     }
 
     /// Each kind of zombie in turn, with nothing else going on, and how long that takes.
@@ -327,6 +342,7 @@ impl fmt::Display for Fault {
             Self::Drain(victim) => write!(f, "drain {victim}"),
             Self::Hang => write!(f, "hang a worker's task threads"),
             Self::RestartBesideDead => write!(f, "restart log nodes beside a dead one"),
+            Self::CutLinks(count) => write!(f, "cut {count} of the links between machines"),
             Self::Upgrade => write!(f, "upgrade the job"),
         }
     }

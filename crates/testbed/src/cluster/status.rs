@@ -105,7 +105,16 @@ pub struct Task {
     pub standbys_ready: Vec<u64>,
 }
 
+fn is_about_relays(warning: &str) -> bool {
+    warning.starts_with("a link is down")
+}
+
 impl Status {
+    /// Whether some connection goes through a third node. That keeps nothing from working.
+    pub fn has_relays(&self) -> bool {
+        self.warnings.iter().any(|warning| is_about_relays(warning))
+    }
+
     /// The nodes of one role.
     pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role == role)
@@ -138,7 +147,8 @@ impl Status {
         let tasks = self.tasks.iter().filter(|task| !task.is_running()).take(5);
         let tasks = tasks.map(|task| format!("{} is {}", task.name, task.phase));
         let is_about_input = |it: &String| self.jobs.iter().any(|job| job.warnings.contains(it));
-        let warnings = self.warnings.iter().filter(|it| !is_about_input(it)).cloned();
+        let warnings =
+            self.warnings.iter().filter(|it| !is_about_input(it) && !is_about_relays(it)).cloned();
         down.chain(shards).chain(tasks).chain(warnings).collect()
     }
 

@@ -9,13 +9,15 @@ use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
 
 use super::setup::{Setup, cores, fresh_seed, group};
-use crate::chaos::{ProxiedCluster, Schedule, Step};
+use crate::chaos::{Fault, ProxiedCluster, Schedule, Step};
 use crate::cluster::{Role, Status};
 use crate::load::{Load, Mess, Params};
 use crate::oracle::Rule;
 use crate::run::{LoadRun, Plan, Report};
 use crate::stream::Stream;
 
+/// How long a charge may wait beside a cut link.
+const CUT_LINK_WAIT_MS: f64 = 2000.0;
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Runs billing while processes, network and disks fail, and checks every promise.
@@ -41,6 +43,9 @@ pub struct Chaos {
     /// while each lasts
     #[arg(long, conflicts_with_all = ["seconds", "zombies", "planned", "grow"])]
     healing: bool,
+    /// Only cut one link between two machines, and then two. No charge may wait over 2 s
+    #[arg(long, conflicts_with_all = ["seconds", "zombies", "healing", "planned", "sick", "grow"])]
+    links: bool,
     /// Keep the outputs only this long, such as 2m, so that a long run's disk can level off. Each
     /// is then read again halfway through that time
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
@@ -95,6 +100,8 @@ impl Chaos {
             (schedule, duration) = Schedule::zombies(seed);
         } else if self.healing {
             (schedule, duration) = Schedule::healing(seed);
+        } else if self.links {
+            (schedule, duration) = Schedule::links(seed);
         } else if self.planned {
             schedule = Schedule::planned(seed, duration, &layout);
         } else if self.sick {
@@ -129,7 +136,12 @@ impl Chaos {
         }
         let plan = Plan { audits: true, output_retention, ..Plan::new(load) };
         let mut trial = LoadRun::start(stage.cli().address(), plan)?;
-        let run = Run { stage: &stage, trial: &trial, strict: self.zombies, faults: 0.into() };
+        let run = Run {
+            stage: &stage,
+            trial: &trial,
+            strict: self.zombies || self.links,
+            faults: 0.into(),
+        };
         thread::scope(|scope| {
             if self.grow {
                 scope.spawn(|| run.grow(seed));
@@ -203,7 +215,11 @@ impl Run<'_> {
                 ensure!(!self.strict, "the run ended before it could {}", step.fault);
                 break;
             }
-            if self.strict { self.demand_refusal(step) } else { self.perform(step) }?;
+            match step.fault {
+                Fault::CutLinks(_) => self.demand_prompt_charges(step),
+                _ if self.strict => self.demand_refusal(step),
+                _ => self.perform(step),
+            }?;
         }
         Ok(())
     }
@@ -215,6 +231,16 @@ impl Run<'_> {
         self.stage
             .perform(step, &announce)
             .map_err(|it| it.context(format!("about to {}", step.fault)))
+    }
+
+    fn demand_prompt_charges(&self, step: &Step) -> Result<()> {
+        self.stage.wait_for_everything()?;
+        let start = self.trial.now().as_secs();
+        self.perform(step)?;
+        let waits = self.trial.oracle().timings.charges.summary(start..self.trial.now().as_secs());
+        println!("           no charge took over {:.0} ms", waits.max_ms);
+        ensure!(waits.max_ms <= CUT_LINK_WAIT_MS, "charges waited on: {}", step.fault);
+        Ok(())
     }
 
     fn demand_refusal(&self, step: &Step) -> Result<()> {
