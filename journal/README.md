@@ -24,6 +24,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [catching-up.md](catching-up.md): a replica that is far behind copies by tag
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster
 - [flapping.md](flapping.md): leaders that kept changing on a starved machine, and a `status` that saw nobody
+- [cut-links.md](cut-links.md): connections go round a cut link, and nothing is placed around it
 - [sick-nodes.md](sick-nodes.md): a node that is much worse than its peers gives up its leads
 - [proving-loss.md](proving-loss.md): a node is blamed for lost packets only once its peers' links are known to be sound
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names

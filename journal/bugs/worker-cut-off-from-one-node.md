@@ -21,3 +21,5 @@ It costs an uneven spread of leaders meanwhile. A new controller does not know w
 **A third fix.** Workers that are cut off from the controller's own node cannot tell it so. They do leave beats with the control shard's other replicas. So a controller that hears no worker while a job runs
 asks those once a second (`controller/src/agent/requests.rs`). If workers have been looking for it there for four seconds, it shuns its own node, and another replica becomes the controller.
 The tests are the case `workers-cut-off-from-the-controller` and `a_controller_that_workers_look_for_gives_up_its_leads_only_if_it_hears_none_of_them`. The simulator cannot move a controller.
+
+**Since then,** [relays](../cut-links.md) have replaced the second and third fixes.
