@@ -6,13 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::edit::check_name;
-use crate::{Catalog, Change, Edit, Rejection};
-
-const MAX_ACCOUNTS: usize = 10_000;
-const MAX_GRANTS: usize = 256;
-/// Fewer are too quick to guess, and more would let a user make each login a burden.
-const ITERATIONS: std::ops::RangeInclusive<u32> = 4096..=16_384;
+use crate::Catalog;
 
 /// One user.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,14 +93,6 @@ impl Account {
         self.may(Right::Admin, "")
     }
 
-    /// Whether the user may ask for this edit.
-    pub fn may_edit(&self, edit: &Edit) -> bool {
-        match edit {
-            Edit::User(name, UserEdit::Password(_)) if *name == self.name => true,
-            _ => self.may(Right::Admin, edit.stream().unwrap_or_default()),
-        }
-    }
-
     fn rights_over(&self, name: &str) -> impl Iterator<Item = Right> {
         self.grants.iter().filter(move |it| name.starts_with(&it.prefix)).map(|it| it.right)
     }
@@ -121,17 +107,6 @@ impl std::fmt::Debug for Secret {
 impl std::fmt::Display for Grant {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{} {}*", format!("{:?}", self.right).to_lowercase(), self.prefix)
-    }
-}
-
-impl Secret {
-    fn checked(&self) -> Result<Option<Self>, Rejection> {
-        let fits = |it: &Verifier, len| it.stored_key.len() == len && it.server_key.len() == len;
-        let is_sound = fits(&self.sha256, 32) && fits(&self.sha512, 64);
-        match is_sound && ITERATIONS.contains(&self.iterations.get()) {
-            true => Ok(Some(self.clone())),
-            false => Err(Rejection::InvalidUser("the password's hash is malformed".into())),
-        }
     }
 }
 
@@ -163,45 +138,5 @@ impl Catalog {
             seen.tags.clear();
         }
         seen
-    }
-
-    pub(crate) fn edit_user(&self, name: &str, edit: &UserEdit) -> Result<Change, Rejection> {
-        let invalid = |problem: String| Err(Rejection::InvalidUser(problem));
-        check_name(name)?;
-        let mut account = match (self.accounts.get(name), edit) {
-            (None, UserEdit::Add(..)) if self.accounts.len() >= MAX_ACCOUNTS => {
-                return Err(Rejection::Full);
-            }
-            (None, UserEdit::Add(..)) => {
-                Account { name: name.into(), secret: None, grants: BTreeSet::new() }
-            }
-            (None, _) => return invalid(format!("there is no user named {name}")),
-            (Some(_), UserEdit::Add(..)) => return invalid(format!("user {name} already exists")),
-            (Some(account), _) => Account::clone(account),
-        };
-        if let UserEdit::Add(secret, _) | UserEdit::Password(secret) = edit {
-            account.secret = secret.checked()?;
-        }
-        match edit {
-            UserEdit::Add(_, grants) | UserEdit::Grant(grants) => {
-                // With a letter added, any prefix of a valid name is one.
-                let is_odd = |it: &&Grant| check_name(&format!("{}x", it.prefix)).is_err();
-                if let Some(odd) = grants.iter().find(is_odd) {
-                    return invalid(format!("no stream's name can start with {:?}", odd.prefix));
-                }
-                account.grants.extend(grants.iter().cloned());
-            }
-            UserEdit::Revoke(grants) => {
-                if let Some(missing) = grants.iter().find(|it| !account.grants.remove(it)) {
-                    return invalid(format!("user {name} was not granted {missing}"));
-                }
-            }
-            UserEdit::Password(_) => {}
-            UserEdit::Remove => return Ok(Change::AccountGone(name.into())),
-        }
-        if account.grants.len() > MAX_GRANTS {
-            return invalid(format!("a user may have at most {MAX_GRANTS} grants"));
-        }
-        Ok(Change::Account(Arc::new(account)))
     }
 }

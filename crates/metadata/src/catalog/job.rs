@@ -162,7 +162,7 @@ impl Job {
     /// Stands for all of it. Its id and revision cannot, because a catalog that is restored from a
     /// backup gives them out again.
     pub fn fingerprint(&self) -> u64 {
-        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &crate::protocol::encode(self))
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &tagline_log::format::encode(self))
     }
 
     /// Whether its tasks are made from just what those of `other` are.

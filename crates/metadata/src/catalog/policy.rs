@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::format::encoded_len;
 use tagline_log::{CatalogPolicy, ShardId, Tag};
 
-use crate::protocol::encoded_len;
 use crate::{Access, Catalog, Change, Job, Stream};
 
 /// What a change is about. It goes by name, so that whatever takes the name next waits for it too.

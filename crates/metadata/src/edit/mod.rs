@@ -11,6 +11,7 @@ mod jobs;
 mod new_outputs;
 mod nodes;
 mod streams;
+mod users;
 
 use std::sync::Arc;
 use std::time::Duration;
