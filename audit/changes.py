@@ -67,7 +67,7 @@ class Changes:
         """`history` changes no outcome, so the judges need not know when each task took the new value."""
         kept_ms = self.random.choice([0, 0, 1000, 60_000]) + 1 + len(self.history.changes)
         self.cluster.insist("job", "upgrade", "billing", "--param", f"history={kept_ms}ms", "--wait", "30s")
-        self.cluster.insist("job", "upgrade", "billing", "--param", "attribution=77s", unless=["is not adjustable"])
+        self.cluster.insist("job", "upgrade", "billing", "--param", "skew=77s", unless=["is not adjustable"])
 
     def rollback(self):
         return "upgrade" in self.history.changes and self.cluster.insist("job", "rollback", "billing", "--wait", "30s")

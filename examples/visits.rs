@@ -24,6 +24,7 @@ struct View {
 
 fn visits(job: &mut Job) {
     let gap = job.duration("gap", Duration::from_secs(30 * 60));
+    job.adjustable("gap");
     let source = Source::json("views").timed_by(|view: &View| view.ts);
     let (views, late) = job.read(source.lateness(Duration::from_secs(5))).split_late();
     late.write(Sink::json("late-views"));

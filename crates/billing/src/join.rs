@@ -18,10 +18,15 @@ const RELEASE_CLICKS: usize = 256;
 /// A click that is to be charged.
 #[derive(Serialize, Deserialize)]
 pub struct Billable {
+    /// The click's id.
     pub click_id: Id,
+    /// The id of the impression that it matched.
     pub impression_id: Id,
+    /// That impression's advertiser.
     pub advertiser: Id,
+    /// That impression's `cpc`, in micros.
     pub amount: u64,
+    /// The click's event time.
     pub ts: Time,
 }
 
@@ -44,7 +49,7 @@ pub enum Reason {
 
 type Outcome = Either<Billable, Unbilled>;
 
-/// An impression. Its `ts` is its expiry less the attribution.
+/// An impression. Its `ts` is its expiry less the attribution that the job started with.
 #[derive(Serialize, Deserialize)]
 pub struct Held {
     advertiser: Packed,
@@ -55,12 +60,15 @@ pub struct Held {
 /// The job's parameters of these names.
 pub struct Limits {
     pub attribution: Duration,
+    pub initial_attribution: Duration,
     pub grace: Duration,
     pub skew: Duration,
 }
 
 pub struct Join {
     attribution: Time,
+    /// From an impression's `ts` to its expiry. Floors are expiries too, so this never changes.
+    expiry_offset: Time,
     grace: Time,
     skew: Time,
     /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution.
@@ -74,15 +82,20 @@ pub struct Join {
 }
 
 impl Join {
-    pub fn new(state: &mut State<Id>, Limits { attribution, grace, skew }: Limits) -> Self {
+    pub fn new(state: &mut State<Id>, limits: Limits) -> Self {
+        let Limits { grace, skew, .. } = limits;
+        // An expiry must not saturate, since it stands for the impression's `ts` too.
+        let [attribution, expiry_offset] = [limits.attribution, limits.initial_attribution]
+            .map(|it| millis(it).min(Time::MAX / 2));
         let deadlines = state.timers_on("click deadlines", Side::Left);
+        let held = state.expiring_once("impressions", limits.attribution);
         Self {
-            // An expiry must not saturate, since it stands for the impression's `ts` too.
-            attribution: millis(attribution).min(Time::MAX / 2),
+            attribution,
+            expiry_offset,
             grace: millis(grace),
             skew: millis(skew).min(Time::MAX / 2),
             // Every impression goes in here, and `Packed` has its own tests of being read back.
-            held: state.expiring_once("impressions", attribution).without_read_back().on_demand(),
+            held: held.delayed_by(attribution - expiry_offset).without_read_back().on_demand(),
             old_floors: OldFloors::new(state),
             waiting: WaitingClicks::new(state),
             deadlines: state.aged_timers("young clicks", deadlines),
@@ -91,7 +104,7 @@ impl Join {
     }
 
     fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
-        let (key, expiry) = (pack(id), out.time() + self.attribution);
+        let (key, expiry) = (pack(id), out.time() + self.expiry_offset);
         // Rule 6: one at or below the floor may have been charged and let go already.
         let is_old = expiry <= self.held.floor() || self.old_floors.cover(&impression, expiry);
         if is_old || self.held.get_held(&key).is_some() {
@@ -102,7 +115,7 @@ impl Join {
         if self.waiting.has_any(id) {
             self.match_waiting(id, &mut held, expiry, out);
         }
-        self.held.insert_capped(&key, &held, expiry, steady + self.attribution);
+        self.held.insert_capped(&key, &held, expiry, steady + self.expiry_offset);
     }
 
     /// Gives the waiting clicks that match this impression their outcomes.
@@ -150,7 +163,8 @@ impl Join {
 
     /// Rule 1: the times of the clicks that match an impression with this expiry.
     fn click_times(&self, expiry: Time) -> RangeInclusive<Time> {
-        expiry - self.attribution - self.skew..=expiry
+        let ts = expiry - self.expiry_offset;
+        ts - self.skew..=ts + self.attribution
     }
 
     /// Rule 6: the clicks that are no longer held.

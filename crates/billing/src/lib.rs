@@ -20,12 +20,14 @@ mod waiting_clicks;
 
 use std::time::Duration;
 
-use tagline_stream::{Definition, Job, Partitioner, Priority, Sink, Source};
+use tagline_stream::{Definition, Job, Partitioner, Priority, Sink, Source, Stream};
 
 use events::{Bid, Budget, Click, Impression};
 use join::{Join, Limits, Unbilled};
 use ledger::{Account, Charge, Cutoff, Entry};
 use spend::{Activity, Counts, Spend};
+
+pub use join::Billable;
 
 /// The job, for a worker to run.
 pub const BILLING: Definition = Definition::new("billing", billing).version(2);
@@ -36,11 +38,22 @@ const DROPPED_STATES: [&str; 4] =
     ["notices", "suspected ids", "unnamed suspects", "watermarks at notices"];
 
 fn billing(job: &mut Job) {
+    _ = billing_with(job, |_| ());
+}
+
+/// All of billing, for a later version to add to. Gives a stream of what `derive` takes from each click that
+/// is charged.
+pub fn billing_with<T: 'static>(
+    job: &mut Job,
+    derive: impl Fn(&Billable) -> T + 'static,
+) -> Stream<T> {
     let attribution = job.duration("attribution", 10 * MINUTE);
+    let initial_attribution = job.initial_duration("attribution", attribution);
     let grace = job.duration("grace", 60 * MINUTE);
     let skew = job.duration("skew", Duration::from_secs(5));
     let lateness = job.duration("lateness", Duration::from_secs(5));
     let partitioner = job.param("partitioner", Partitioner::Murmur2);
+    job.adjustable("attribution");
     job.adjustable("grace");
     job.adjustable("lateness");
     job.grace(grace);
@@ -60,17 +73,19 @@ fn billing(job: &mut Job) {
     job.rejects().write(Sink::json("rejects"));
 
     // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.
+    let limits = Limits { attribution, initial_attribution, grace, skew };
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (billable, unbilled) = impressions
         .key_by(|impression| impression.impression_id.clone())
         .partitioned_by(partitioner)
         .connect(clicks.key_by(|click| click.impression_id.clone()).partitioned_by(partitioner))
-        .process_movable(|state| Join::new(state, Limits { attribution, grace, skew }))
+        .process_movable(|state| Join::new(state, limits))
         .split();
     unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id.clone()));
 
     // Rules 3 and 4: the ledger, and cutoffs. It waits for no shard but the one that has news.
     let (billable, charged) = billable.branch(Activity::of_charge);
+    let (billable, derived) = billable.branch(derive);
     let (charges, cutoffs) = billable
         .map(Entry::Click)
         .merge(budgets.map(Entry::Budget))
@@ -91,4 +106,5 @@ fn billing(job: &mut Job) {
         .aggregate("spend", |sum: &mut Counts, activity| sum.add(&activity.counts), Counts::add)
         .map(Spend::of)
         .write(Sink::json("spend").keyed_by(|it: &Spend| it.advertiser.clone()));
+    derived
 }

@@ -66,6 +66,40 @@ impl Site {
 }
 
 #[test]
+fn another_attribution_applies_to_held_impressions_and_lets_none_be_charged_again() {
+    let mut site = Site::new();
+    let change = |site: &mut Site, attribution| {
+        site.job.upgrade_with(BILLING, &[("attribution", attribution), ("grace", "1m")]).unwrap();
+    };
+    let wait_minutes = |site: &mut Site, minutes| (0..minutes).for_each(|_| site.wait(MINUTE));
+    change(&mut site, "10m");
+    let long_ago = site.now;
+    site.pair("gone", long_ago);
+    wait_minutes(&mut site, 15);
+    let then = site.now;
+    ["far", "too far"].iter().for_each(|id| site.impression(id, then));
+    assert_eq!(site.outcomes(), [1, 0]);
+
+    change(&mut site, "30m");
+    site.pair("gone", long_ago);
+    wait_minutes(&mut site, 29);
+    site.click("far", then + 30 * MINUTE);
+    site.click("too far", then + 30 * MINUTE + 1);
+    assert_eq!(site.outcomes(), [1, 1]);
+
+    let now = site.now;
+    ["new", "new and too far"].iter().for_each(|id| site.impression(id, now));
+    site.job.run();
+    change(&mut site, "2m");
+    site.click("new", now + 2 * MINUTE);
+    site.click("new and too far", now + 2 * MINUTE + 1);
+    wait_minutes(&mut site, 6);
+    site.pair("new", now);
+    wait_minutes(&mut site, 3);
+    assert_eq!(site.outcomes(), [1, 3]);
+}
+
+#[test]
 fn what_producers_kept_during_an_outage_is_charged_however_long_that_was() {
     let mut site = Site::new();
     let then = site.now;

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tagline_metadata::Priority;
 use tagline_state::schema::conversion::DeclaredConversion;
 use tagline_state::schema::probe::Schema;
@@ -20,7 +21,9 @@ use crate::api::movable::Mover;
 use crate::api::sink::ForwardedRecords;
 use crate::api::{Message, Params, WatermarkCap};
 use crate::blocked_events::BlockedEvent;
+use crate::initial_values::InitialGaps;
 use crate::input_meter::InputMeter;
+use crate::replay::InputSpan;
 use crate::shuffle::Shuffle;
 use crate::shuffle::forward::Forward;
 use crate::task::{InlineWatermarkSender, Origin, Outbox};
@@ -171,7 +174,7 @@ impl Due {
 
 /// A task reads all its inputs of one feed together, so they keep the log's order among them.
 /// Earlier feeds are served first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum InputGroup {
     /// In the total order.
     Ordered,
@@ -181,6 +184,15 @@ pub enum InputGroup {
     Forwarded,
     /// Like `Ahead`, for partial aggregates, which must not delay anything else.
     Bulk,
+    /// The inputs or shuffles that came with this version of the job's state. In an older feed they would
+    /// start at its cursor, which may be past their first records.
+    Added { version: u32, is_ordered: bool },
+}
+
+impl InputGroup {
+    pub fn is_ordered(self) -> bool {
+        matches!(self, Self::Ordered | Self::Added { is_ordered: true, .. })
+    }
 }
 
 /// A stream that the job reads.
@@ -239,6 +251,8 @@ pub struct NamedStore {
     /// Where a table keeps all but its newest entries.
     pub overflow: Option<SharedStore>,
     pub view: View,
+    /// How many shuffles the job had declared before it.
+    pub shuffles_before: usize,
 }
 
 impl NamedStore {
@@ -299,6 +313,11 @@ pub struct Graph {
     pub conversions: Vec<DeclaredConversion>,
     pub dropped_states: Vec<String>,
     pub dropped_fields: Vec<String>,
+    pub dropped_outputs: Vec<String>,
+    pub(crate) initial_gaps: InitialGaps,
+    /// Why an operator cannot be built as the job asks.
+    pub(crate) refusal: Option<String>,
+    pub span: InputSpan,
     /// The types of the stores' keys and values, each under its subject.
     types: Vec<(String, StoredType)>,
 }
@@ -316,7 +335,8 @@ impl Graph {
         self.types.push((format!("{subject} key"), StoredType::of::<K>()));
         self.types.push((format!("{subject} value"), StoredType::of::<V>()));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
-        self.stores.push(NamedStore { stage, name: name.into(), store, overflow: None, view });
+        let (name, shuffles_before) = (name.into(), self.shuffles.len());
+        self.stores.push(NamedStore { stage, name, store, overflow: None, view, shuffles_before });
     }
 
     /// Notes that something in this stage waits for age.

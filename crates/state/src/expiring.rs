@@ -59,6 +59,14 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self
     }
 
+    /// Has a map from `State::expiring_once` wait until the watermark is this far past an expiry, or before
+    /// it if negative. An upgrade can thus change how long entries last, while stored expiries and the
+    /// [floor](Expiring::floor) keep their meaning.
+    pub fn delayed_by(self, delay: Time) -> Self {
+        self.floor.iter().for_each(|floor| floor.borrow_mut().delay = delay);
+        self
+    }
+
     pub fn view(arena: Rc<RefCell<BlockStore>>) -> View {
         let codec = arena.borrow().codec.clone();
         Box::new(move |viewer| {

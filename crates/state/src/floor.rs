@@ -35,11 +35,13 @@ pub struct Floor {
     next_born: Time,
     /// None that is old enough is passed until the watermark is above this.
     next_expiry: Time,
+    /// How far the watermark must be past an expiry.
+    pub delay: Time,
 }
 
 impl Floor {
     pub fn new(arena: Rc<RefCell<BlockStore>>) -> Self {
-        Self { arena, offers: Table::new(), next_born: Time::MIN, next_expiry: Time::MIN }
+        Self { arena, offers: Table::new(), next_born: Time::MIN, next_expiry: Time::MIN, delay: 0 }
     }
 
     /// Notes an entry that may raise the floor to its expiry, but not above `cap`.
@@ -65,7 +67,7 @@ impl Floor {
     #[inline]
     pub fn advance(&mut self) {
         let mut arena = self.arena.borrow_mut();
-        let (born, watermark) = (arena.cutoff().born, arena.watermark());
+        let (born, watermark) = (arena.cutoff().born, arena.watermark().saturating_sub(self.delay));
         if born <= self.next_born && watermark <= self.next_expiry || arena.is_cutoff_early() {
             return;
         }

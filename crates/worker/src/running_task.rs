@@ -181,7 +181,7 @@ fn subscribe(
 ) -> Reading {
     let (tags, cursor) = task.subscription(feed);
     let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
-    let order = if feed == InputGroup::Ordered { Order::Ordered } else { Order::Ahead };
+    let order = if feed.is_ordered() { Order::Ordered } else { Order::Ahead };
     let push_interval = push_interval(link, task);
     let spec = ReadSpec {
         from,

@@ -28,7 +28,12 @@ fn join<const CHECKS: bool>(job: &mut Job) {
             .connect(clicks.partitioned_by(Partitioner::Murmur2)),
         false => impressions.already_partitioned().connect(clicks.already_partitioned()),
     };
-    let limits = Limits { attribution: MINUTE, grace: MINUTE, skew: Duration::ZERO };
+    let limits = Limits {
+        attribution: MINUTE,
+        initial_attribution: MINUTE,
+        grace: MINUTE,
+        skew: Duration::ZERO,
+    };
     let (charges, unbilled) = both.process_movable(|state| Join::new(state, limits)).split();
     charges.write(Sink::json("charges"));
     unbilled.write(Sink::json("unbilled"));

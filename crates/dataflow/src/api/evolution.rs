@@ -1,9 +1,12 @@
 //! What a new version of a job says about the state that it inherits. The rules are in [`crate::evolution`].
 
+use std::time::Duration;
+
 use tagline_state::Data;
 use tagline_state::schema::conversion::DeclaredConversion;
 
 use super::job::Job;
+use crate::initial_values::initial_parameter;
 
 impl Job {
     /// Says how stored values of an old type become values of a new one, and how they go back.
@@ -37,7 +40,24 @@ impl Job {
         forward: impl Fn(Old) -> New + 'static,
         back: impl Fn(New) -> Old + 'static,
     ) {
-        self.graph.borrow_mut().conversions.push(DeclaredConversion::new(forward, back));
+        self.graph.borrow_mut().conversions.push(DeclaredConversion::new(forward, Some(back)));
+    }
+
+    /// The same with no function back. An upgrade that applies it cannot be rolled back.
+    pub fn convert_one_way<Old: Data, New: Data>(
+        &mut self,
+        forward: impl Fn(Old) -> New + 'static,
+    ) {
+        let conversion = DeclaredConversion::new(forward, None::<fn(New) -> Old>);
+        self.graph.borrow_mut().conversions.push(conversion);
+    }
+
+    /// The value that the parameter `name` had when the job first started. `present` is its value now.
+    ///
+    /// A parameter on which stored values depend can be made [adjustable](Job::adjustable) by storing
+    /// them in terms of this. An upgrade keeps it in the parameter `initial-NAME`.
+    pub fn initial_duration(&mut self, name: &str, present: Duration) -> Duration {
+        self.duration(&initial_parameter(name), present)
     }
 
     /// Says that this version is meant to lack a state that the last one had. An upgrade is refused
@@ -46,6 +66,11 @@ impl Job {
     /// The upgrade cannot be rolled back. Later versions can leave this call out.
     pub fn drop_state(&mut self, name: &str) {
         self.graph.borrow_mut().dropped_states.push(name.into());
+    }
+
+    /// The same for a stream that the job no longer writes. It keeps its records, and stays the job's.
+    pub fn drop_output(&mut self, stream: &str) {
+        self.graph.borrow_mut().dropped_outputs.push(stream.into());
     }
 
     /// The same for the fields of this name that the job's stored and shuffled types no longer have.

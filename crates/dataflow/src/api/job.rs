@@ -11,6 +11,7 @@ use super::sink::align_sinks;
 use super::source::{Reject, Source};
 use super::stream::Stream;
 use crate::graph::{Downstream, Graph};
+use crate::initial_values::InitialGaps;
 use crate::input_meter::InputMeter;
 use crate::plan::PlanError;
 use crate::watermark::{Watermark, millis};
@@ -42,7 +43,10 @@ impl Job {
             adjustable: vec!["marker-interval".into(), "history".into()],
             error: None,
         };
+        job.graph.borrow_mut().initial_gaps = InitialGaps::new(params);
         define(&mut job);
+        job.known.append(&mut job.graph.borrow_mut().initial_gaps.used);
+        job.apply_replay();
         align_sinks(&job.graph);
         let interval = job.duration("marker-interval", Duration::ZERO);
         job.graph.borrow_mut().marker_interval = Some(interval).filter(|it| !it.is_zero());
@@ -61,6 +65,7 @@ impl Job {
         }
         self.known.retain(|(name, _)| !self.adjustable.contains(name));
         let mut graph = self.graph.take();
+        graph.refusal.take().map_or(Ok(()), |reason| Err(PlanError::Unfit(reason)))?;
         graph.check_partitioners()?;
         graph.choose_serial_shuffles();
         graph.complete_groups();
@@ -90,6 +95,14 @@ impl Job {
         };
         self.known.push((name.into(), value.to_string()));
         value
+    }
+
+    /// A parameter that the job has only if it is given, so that it changes no other job's fingerprint.
+    pub(super) fn param_if_given<T>(&mut self, name: &str, if_bad: T) -> Option<T>
+    where
+        T: FromStr<Err: Display> + Display,
+    {
+        self.params.contains_key(name).then(|| self.param(name, if_bad))
     }
 
     /// Lets an upgrade change a parameter: what the job has stored means the same for any value.

@@ -9,6 +9,7 @@ mod job;
 mod keyed;
 pub(crate) mod movable;
 mod process;
+mod replay;
 pub(crate) mod sink;
 mod source;
 mod stream;

@@ -22,6 +22,8 @@ pub struct Binding {
     places: Option<[Vec<Place>; 2]>,
     /// By the subject of each type that has changed.
     translators: BTreeMap<String, Rc<Translator>>,
+    added_inputs: BTreeMap<String, u32>,
+    added_shuffles: BTreeMap<usize, u32>,
 }
 
 impl Binding {
@@ -47,7 +49,22 @@ impl Binding {
             translators.insert(subject.clone(), Rc::new(translator));
         }
         let (first, added) = history.places.split_at(history.first_places);
-        Ok(Self { places: Some([first.into(), added.into()]), translators })
+        Ok(Self {
+            places: Some([first.into(), added.into()]),
+            translators,
+            added_inputs: history.added_inputs.clone(),
+            added_shuffles: history.added_shuffles.clone(),
+        })
+    }
+
+    /// The version of the job's state with which it began to read this stream, unless it always has.
+    pub fn input_added_at(&self, stream: &str) -> Option<u32> {
+        self.added_inputs.get(stream).copied()
+    }
+
+    /// The same for a shuffle.
+    pub fn shuffle_added_at(&self, shuffle: usize) -> Option<u32> {
+        self.added_shuffles.get(&shuffle).copied()
     }
 
     /// Tells a new graph's stores and shuffles the earlier forms of their types.
@@ -66,7 +83,11 @@ impl Binding {
 
     /// The stores of a task's lanes as its changelog numbers them: those that the job started with, and
     /// those that upgrades have added. Each lane is given by its stage, and its states.
-    pub fn stores(&self, lanes: &[(usize, &[NamedStore])]) -> [Vec<SharedStore>; 2] {
+    pub fn stores(
+        &self,
+        lanes: &[(usize, &[NamedStore])],
+        of_shuffle: impl Fn(usize) -> Vec<SharedStore>,
+    ) -> [Vec<SharedStore>; 2] {
         let Some([first_places, added_places]) = &self.places else {
             let states = lanes.iter().flat_map(|&(_, states)| states);
             return [states.flat_map(NamedStore::parts).cloned().collect(), Vec::new()];
@@ -79,6 +100,7 @@ impl Binding {
         }
         // Place by place, so that a further one changes no earlier one's numbers.
         for place in added_places {
+            added.extend(place.shuffle.into_iter().flat_map(&of_shuffle));
             unplaced
                 .iter_mut()
                 .for_each(|(stage, states)| added.extend(fill(place, *stage, states)));

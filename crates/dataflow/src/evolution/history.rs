@@ -12,7 +12,7 @@ use tagline_state::encoding::DecodeError;
 use tagline_state::schema::change::Change;
 use tagline_state::schema::facts::Facts;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct SchemaHistory {
     /// The last version that the job's state was given, counting from 0. A rollback does not lower it,
     /// since values of the version that was undone may still be stored.
@@ -23,6 +23,10 @@ pub(super) struct SchemaHistory {
     pub first_places: usize,
     /// For the subject of each type that has changed: at which versions, and how.
     pub changes: BTreeMap<String, Vec<(u32, Change)>>,
+    /// The inputs that upgrades have added, each with the version that it came with.
+    pub added_inputs: BTreeMap<String, u32>,
+    /// The same for shuffles, by their numbers.
+    pub added_shuffles: BTreeMap<usize, u32>,
     /// Set from an upgrade that changes what is stored, until that is finalized or rolled back.
     pub trial: Option<Trial>,
 }
@@ -35,6 +39,8 @@ pub(super) struct Place {
     pub stage: usize,
     /// How many stores it is made of.
     pub stores: usize,
+    /// Set if the place is not for a state, but for whatever stores receive this added shuffle.
+    pub shuffle: Option<usize>,
 }
 
 /// An upgrade that can be rolled back. It has dropped nothing.

@@ -10,8 +10,11 @@ mod binding;
 mod history;
 mod rollout;
 mod succession;
+mod topology;
+mod wording;
 
 pub(crate) use binding::Binding;
+pub(crate) use topology::{inputs, outputs};
 
 use history::SchemaHistory;
 

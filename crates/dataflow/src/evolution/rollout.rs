@@ -1,12 +1,14 @@
 //! What to ask of the controller, to upgrade a job, to roll it back, or to end that possibility.
 
-use tagline_metadata::{Edit, Evolution, Job, Rejection, Release};
+use tagline_metadata::{Addition, Edit, Evolution, Job, Rejection, Release};
 use tagline_state::schema::conversion::DeclaredConversion;
 
 use super::succession::evolve;
+use super::topology::additions;
 use super::{Binding, SchemaHistory};
 use crate::api::{Definition, Params};
-use crate::plan::PlanError;
+use crate::initial_values;
+use crate::plan::{PlanError, PlannedJob};
 
 /// A refusal gives at most this many reasons.
 const MAX_REASONS: usize = 4;
@@ -23,12 +25,14 @@ pub struct Rollout {
 impl Rollout {
     /// Has the job go on with this code and these parameters.
     pub fn upgrade(job: &Job, definition: &Definition, params: &Params) -> Result<Self, PlanError> {
-        let (release, graph) = (definition.release(params)?, definition.build(params)?);
         let (name, now) = (&job.plan.name, &job.plan.release);
+        let mut all_params = initial_values::to_keep(now, &definition.release(params)?);
+        all_params.extend(params.clone());
+        let (release, graph) = (definition.release(&all_params)?, definition.build(&all_params)?);
         let mut history = SchemaHistory::of(job).map_err(misfit)?;
         let check_functions = |history: &_| Binding::new(history, &graph).map(drop).map_err(misfit);
         DeclaredConversion::resolve(&graph.conversions).map_err(misfit)?;
-        if release.shape == now.shape {
+        if release.shape == now.shape && release.first_outputs.is_superset(&now.first_outputs) {
             job.check_upgrade(&release).map_err(misfit)?;
             history.iter().try_for_each(check_functions)?;
             let edit =
@@ -41,7 +45,8 @@ impl Rollout {
         let (history, changes) = evolve(history, [now, &release], &graph).map_err(summarize)?;
         check_functions(&history)?;
         let step = if history.trial.is_some() { Evolution::OnTrial } else { Evolution::Final };
-        Ok(Self { edit: edit(job, release, &history, step), changes })
+        let additions = additions(&PlannedJob::new(job.clone().into()).map_err(misfit)?, &graph);
+        Ok(Self { edit: edit(job, release, &history, step, additions), changes })
     }
 
     /// Has the job go on with the release that it had before. That takes none of its code.
@@ -68,7 +73,7 @@ impl Rollout {
         Ok(SchemaHistory::of(job).map_err(misfit)?.and_then(|mut history| {
             let changes = history.trial.take()?.differences;
             let release = job.plan.release.clone();
-            Some(Self { edit: edit(job, release, &history, Evolution::Final), changes })
+            Some(Self { edit: edit(job, release, &history, Evolution::Final, Vec::new()), changes })
         }))
     }
 
@@ -95,13 +100,19 @@ impl Rollout {
             now.check_successor(&release).map_err(misfit)?;
         }
         let changes = trial.differences.iter().map(|it| format!("undone: {it}")).collect();
-        Ok(Self { edit: edit(job, release, history, Evolution::Rollback), changes })
+        Ok(Self { edit: edit(job, release, history, Evolution::Rollback, Vec::new()), changes })
     }
 }
 
-fn edit(job: &Job, release: Release, history: &SchemaHistory, step: Evolution) -> Edit {
+fn edit(
+    job: &Job,
+    release: Release,
+    history: &SchemaHistory,
+    step: Evolution,
+    additions: Vec<Addition>,
+) -> Edit {
     let (name, from) = (job.plan.name.clone(), (job.id, job.revision));
-    Edit::EvolveJob { name, from, release, schema_history: history.to_bytes(), step }
+    Edit::EvolveJob { name, from, release, schema_history: history.to_bytes(), step, additions }
 }
 
 fn misfit(reason: impl ToString) -> PlanError {

@@ -3,6 +3,8 @@
 //! An upgrade that only adds and converts is *on trial*: it can be rolled back until it is finalized. One
 //! that discards or moves anything is final at once.
 
+use std::collections::BTreeSet;
+
 use tagline_metadata::Release;
 use tagline_state::schema::change::Comparison;
 use tagline_state::schema::conversion::{Conversion, DeclaredConversion};
@@ -12,23 +14,20 @@ use tagline_state::schema::shape::Shape;
 use super::SchemaHistory;
 use super::binding::event_codecs;
 use super::history::{Place, Trial};
+use super::topology::shuffle_in;
+use super::wording::{explain, given_names, in_the_jobs_words};
 use crate::graph::Graph;
 
-/// How the operators that have several states name them after the name that the job gave.
-const NAME_PREFIX: &str = "pieces of ";
-const NAME_SUFFIXES: [&str; 7] =
-    [" spans", " floor", " left", " right", " expiries", " panes", " ends"];
-
 /// A history on its way to a new release.
-struct Successor<'a> {
-    old: &'a Release,
-    new: &'a Release,
-    graph: &'a Graph,
+pub(super) struct Successor<'a> {
+    pub old: &'a Release,
+    pub new: &'a Release,
+    pub graph: &'a Graph,
     conversions: Vec<Conversion>,
-    history: SchemaHistory,
-    differences: Vec<String>,
-    refusals: Vec<String>,
-    is_final: bool,
+    pub history: SchemaHistory,
+    pub differences: Vec<String>,
+    pub refusals: Vec<String>,
+    pub is_final: bool,
 }
 
 /// The history for the release `new`, which built `graph`, and what changes in words. Or else all the
@@ -46,9 +45,13 @@ pub(super) fn evolve(
     let mut successor =
         Successor { old, new, graph, conversions, history, differences, refusals, is_final: false };
     successor.compare_states();
-    event_codecs(graph).for_each(|(subject, _)| successor.compare_type(&subject));
-    successor.compare_the_rest();
+    successor.compare_streams();
+    if successor.add_shuffles() {
+        event_codecs(graph).for_each(|(subject, _)| successor.compare_type(&subject));
+        successor.compare_the_rest();
+    }
     let Successor { mut history, differences, refusals, is_final, .. } = successor;
+    let [differences, refusals] = [differences, refusals].map(|it| in_the_jobs_words(it, graph));
     history.trial = (!is_final).then(|| Trial {
         code_version_before: old.code.version,
         shape_before: old.shape.clone(),
@@ -62,8 +65,7 @@ pub(super) fn evolve(
 fn first_history(release: &Release, graph: &Graph) -> SchemaHistory {
     let all = states(&release.shape);
     let places = Vec::from_iter(all.iter().map(|state| place_for(state, &all, graph)));
-    let (first_places, changes) = (places.len(), Default::default());
-    SchemaHistory { version: 0, places, first_places, changes, trial: None }
+    SchemaHistory { first_places: places.len(), places, ..SchemaHistory::default() }
 }
 
 fn place_for(state: &DeclaredState<'_>, all: &[DeclaredState<'_>], graph: &Graph) -> Place {
@@ -75,13 +77,13 @@ fn place_for(state: &DeclaredState<'_>, all: &[DeclaredState<'_>], graph: &Graph
     let built =
         in_stage.filter(|it| escaped(&it.name) == state.name).nth(earlier_namesakes.count());
     let stores = built.map_or_else(|| stores_of_dropped(state, all), |it| it.parts().count());
-    Place { name: Some(state.name.into()), stage: state.stage, stores }
+    Place { name: Some(state.name.into()), stage: state.stage, stores, shuffle: None }
 }
 
 /// Tables and queues have a second store for their overflow, but for the two tables that a window keeps.
 fn stores_of_dropped(state: &DeclaredState<'_>, all: &[DeclaredState<'_>]) -> usize {
     let window = state.name.strip_suffix(" stamps of late events");
-    let window = window.or(state.name.strip_prefix(NAME_PREFIX));
+    let window = window.or(state.name.strip_prefix("pieces of "));
     let is_of_window = all.iter().any(|it| Some(it.name) == window && it.kind.starts_with("panes"));
     1 + usize::from(state.kind == "queues" || state.kind == "a table" && !is_of_window)
 }
@@ -104,7 +106,7 @@ impl Successor<'_> {
             if was.is_empty() {
                 let added = new.iter().filter(|state| state.name == *name);
                 self.history.places.extend(added.map(|state| place_for(state, &new, self.graph)));
-                self.differences.push(format!("state \"{name}\" is added"));
+                self.differences.push(format!("state \"{}\" is added", given_name(name, self.new)));
             } else if would_be.is_empty() {
                 self.drop_state(name);
             } else {
@@ -117,7 +119,12 @@ impl Successor<'_> {
         let subject = format!("state \"{name}\" key");
         let [old_key, new_key] =
             [self.old, self.new].map(|it| Shape::of_subject(&it.shape, &subject));
-        let change = if was != would_be {
+        let window = format!("window \"{}\"", given_name(name, self.old));
+        let sizes = self.old.shape.get(&window).zip(self.new.shape.get(&window));
+        let change = if sizes.is_some_and(|(old, new)| old != new) {
+            // That is refused once, and not for each of the window's states.
+            return;
+        } else if was != would_be {
             format!("state \"{name}\" was {was} and would be {would_be}")
         } else if old_key != new_key {
             first_difference(&subject, &old_key, &new_key)
@@ -132,20 +139,18 @@ impl Successor<'_> {
 
     /// A state must be dropped by name, or renaming one would empty it without a word.
     fn drop_state(&mut self, name: &str) {
-        let mut names = std::iter::successors(Some(name), |longer| {
-            let shorter = NAME_SUFFIXES.iter().find_map(|suffix| longer.strip_suffix(suffix));
-            shorter.or(longer.strip_prefix(NAME_PREFIX))
-        });
-        if !names.any(|name| self.graph.dropped_states.iter().any(|it| escaped(it) == name)) {
+        let given = given_name(name, self.old);
+        let is_dropped = |name| self.graph.dropped_states.iter().any(|it| escaped(it) == name);
+        if !given_names(name).any(is_dropped) {
             self.refusals.push(format!(
-                "state \"{name}\" would be gone; keep its name, or say job.drop_state(\"{name}\")"
+                "state \"{given}\" would be gone; keep its name, or say job.drop_state(\"{given}\")"
             ));
         }
         for place in &mut self.history.places {
             place.name.take_if(|its_name| its_name == name);
         }
         self.history.changes.remove(&values_of(name));
-        self.differences.push(format!("state \"{name}\" is dropped"));
+        self.differences.push(format!("state \"{given}\" is dropped"));
         self.is_final = true;
     }
 
@@ -170,7 +175,7 @@ impl Successor<'_> {
         };
         match comparison.compare("", &old, &new) {
             Ok(change) => {
-                self.is_final |= change.drops_a_field();
+                self.is_final |= change.is_one_way(&self.conversions);
                 let changes = self.history.changes.entry(subject.into()).or_default();
                 changes.push((self.history.version, change));
             }
@@ -179,7 +184,7 @@ impl Successor<'_> {
         self.differences.extend(comparison.differences);
     }
 
-    /// Inputs, outputs, shuffles, windows and fixed parameters must stay as they are.
+    /// The inputs, shuffles, windows and fixed parameters that the job had must stay as they are.
     fn compare_the_rest(&mut self) {
         let (was, would_be) = (&self.old.shape, &self.new.shape);
         let begins_forwarding =
@@ -187,6 +192,9 @@ impl Successor<'_> {
         let may_differ = |subject: &str| {
             let is_in_both = was.contains_key(subject) && would_be.contains_key(subject);
             subject.starts_with("state \"")
+                || subject.starts_with("output ")
+                || !is_in_both && subject.starts_with("input ")
+                || shuffle_in(subject).is_some_and(|it| !was.contains_key(&format!("shuffle {it}")))
                 || event_codecs(self.graph)
                     .any(|(it, _)| was.contains_key(&it) && below(subject, &it).is_some())
                 || !is_in_both
@@ -212,8 +220,25 @@ impl Successor<'_> {
             self.differences.push("misplaced events and state go to their keys' partitions".into());
             self.is_final = true;
         }
-        self.refusals.extend(old.check_successor(&new).err());
+        let subjects = BTreeSet::from_iter(old.shape.keys().chain(new.shape.keys()));
+        let reasons =
+            subjects.into_iter().filter_map(|it| explain(it, old.shape.get(it), new.shape.get(it)));
+        self.refusals.splice(..0, reasons);
+        // Only the parameters are left to compare.
+        let new =
+            Release { shape: old.shape.clone(), first_outputs: old.first_outputs.clone(), ..new };
+        self.refusals.splice(..0, old.check_successor(&new).err());
     }
+}
+
+/// The name that the job gave the operator to which a state belongs.
+fn given_name<'a>(state: &'a str, release: &Release) -> &'a str {
+    let is_declared = |name: &&str| {
+        ["state", "join"]
+            .iter()
+            .any(|kind| release.shape.contains_key(&format!("{kind} \"{name}\"")))
+    };
+    given_names(state).filter(is_declared).last().unwrap_or(state)
 }
 
 /// Says where two shapes first differ, and how.

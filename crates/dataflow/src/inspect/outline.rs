@@ -5,6 +5,7 @@ use tagline_metadata::{Access, Job};
 use tagline_state::encoding::take;
 use tagline_state::schema::facts::state_names;
 
+use crate::evolution::{inputs, outputs};
 use crate::graph::Graph;
 use crate::plan::Layout;
 
@@ -44,9 +45,11 @@ impl Outline {
         let Ok(Layout { mut outline, .. }) = take(&mut &job.plan.layout[..]) else {
             return Self::default();
         };
-        if let Some(StageOutline { writes, .. }) = outline.stages.first_mut() {
-            let added = job.plan.release.first_outputs.iter().filter(|it| !writes.contains(it));
-            writes.extend(Vec::from_iter(added.cloned()));
+        let (inputs, outputs) = (inputs(&job.plan.release), outputs(&job.plan.release));
+        for (number, StageOutline { reads, writes, .. }) in outline.stages.iter_mut().enumerate() {
+            let written = outputs.iter().filter(|it| it.1.contains(&number)).map(|it| it.0);
+            add_missing(reads, inputs.iter().filter(|_| number == 0));
+            add_missing(writes, written);
         }
         if !job.schema_history.is_empty() {
             for (number, stage) in outline.stages.iter_mut().enumerate() {
@@ -71,4 +74,9 @@ impl Outline {
         let shuffles = graph.shuffles.iter().map(|it| (it.from, it.to)).collect();
         Self { stages: (0..graph.stages()).map(stage).collect(), shuffles }
     }
+}
+
+fn add_missing<'a>(names: &mut Vec<String>, all: impl Iterator<Item = &'a &'a str>) {
+    let missing = Vec::from_iter(all.map(|&it| it.to_owned()).filter(|it| !names.contains(it)));
+    names.extend(missing);
 }

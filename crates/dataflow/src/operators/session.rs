@@ -24,6 +24,9 @@ pub struct Sessions<K, T> {
 
 impl<K: Key, T: 'static> Keyed<K, T> {
     /// Windows that last for as long as each event is less than `gap` after the one before.
+    ///
+    /// An upgrade may change the gap, down to a quarter of the first. Each event keeps its session open for
+    /// the gap that the job had when it read that event.
     pub fn sessions(self, gap: Duration) -> Sessions<K, T> {
         Sessions { keyed: self, gap: millis(gap).max(1) }
     }
@@ -42,9 +45,20 @@ impl<K: Key, T: 'static> Sessions<K, T> {
         merge: impl Fn(&mut A, &A) + 'static,
     ) -> Stream<Window<K, A>> {
         let gap = self.gap;
-        let span = (format!("window {name:?}"), format!("sessions with a gap of {gap} ms"));
-        self.keyed.stream.graph.borrow_mut().constants.push(span);
-        let width = (gap / PANES_PER_GAP).max(1);
+        let width = {
+            // Panes that are stored or on their way must keep their width when the gap changes.
+            let mut graph = self.keyed.stream.graph.borrow_mut();
+            let (first_gap, fact) = graph.initial_gaps.of(name, gap);
+            graph.constants.push(fact);
+            let width = (first_gap / PANES_PER_GAP).max(1);
+            if gap < width {
+                graph.refusal = Some(format!(
+                    "the gap of {name:?} can shrink only to {width} ms, a quarter of what the job \
+                     started with; for a shorter one, add sessions under another name"
+                ));
+            }
+            width
+        };
         let late = LateEvent::JoinsItsPane;
         let panes = self.keyed.panes(name, width, late, move |run: &mut Run<A>, time, event| {
             run.cover(time, time.saturating_add(gap));

@@ -3,6 +3,7 @@
 //! ```text
 //! the job's first space      changelogs, one for each task
 //!                            forwarded events and progress, in shared tags
+//!                            the tags of each shuffle that an upgrade has added, in the order below
 //! then, for each shuffle     its events, a tag for each receiving task
 //!                            its watermarks, one tag that all receiving tasks read
 //!                            its senders' ages, another such tag
@@ -42,6 +43,11 @@ pub struct Stage {
 }
 
 impl Stage {
+    /// The indexes in the job of its tasks.
+    pub fn indexes(&self) -> Range<u32> {
+        self.first_task..self.first_task + self.tasks
+    }
+
     pub fn partitions(&self) -> u32 {
         self.owners.len() as u32
     }
@@ -70,6 +76,9 @@ impl Stage {
 pub(super) fn events_space(shuffle: usize) -> u32 {
     1 + 2 * shuffle as u32
 }
+
+/// The first space's shared tags from this index on are for the shuffles that upgrades add.
+const FIRST_ADDED_INDEX: u32 = 3 * MAX_TASKS;
 
 /// A job and its layout, shared by its tasks on one thread.
 pub struct PlannedJob {
@@ -132,18 +141,31 @@ impl PlannedJob {
     /// Where `task` of stage `to` gets the events of a shuffle.
     pub fn events(&self, shuffle: usize, to: usize, task: u32) -> Tag {
         let anchor = self.changelog(self.layout.stages[to].first_task + task).anchor();
-        Tag::shared(anchor, self.job.first_space + events_space(shuffle), task)
+        let (space, first) = match self.added_index(shuffle) {
+            Some(first) => (0, first),
+            None => (events_space(shuffle), 0),
+        };
+        Tag::shared(anchor, self.job.first_space + space, first + task)
+    }
+
+    /// The index of a shuffle's first tag, unless the job started with that shuffle.
+    pub(crate) fn added_index(&self, shuffle: usize) -> Option<u32> {
+        let earlier = shuffle.checked_sub(self.layout.outline.shuffles.len())?;
+        Some(FIRST_ADDED_INDEX + earlier as u32 * (MAX_TASKS + 2))
     }
 
     /// Sorts after the shuffle's events, so within a marker too a watermark follows what it covers.
     pub fn watermarks(&self, shuffle: usize, to: usize) -> Tag {
         let events = self.events(shuffle, to, 0);
-        Tag::shared(events.anchor(), events.space() + 1, 0)
+        match self.added_index(shuffle) {
+            Some(first) => Tag::shared(events.anchor(), events.space(), first + MAX_TASKS),
+            None => Tag::shared(events.anchor(), events.space() + 1, 0),
+        }
     }
 
     /// Where a shuffle's senders say their ages. It sorts after their events too.
     pub fn ages(&self, shuffle: usize, to: usize) -> Tag {
         let watermarks = self.watermarks(shuffle, to);
-        Tag::shared(watermarks.anchor(), watermarks.space(), 1)
+        Tag::shared(watermarks.anchor(), watermarks.space(), watermarks.index() + 1)
     }
 }

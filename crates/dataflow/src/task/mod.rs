@@ -5,6 +5,7 @@
 //! [markers](Task::poll_marker). Each marker holds all that has happened since the one before, and
 //! the log saves only a prefix of them, so processing never waits for one to be saved.
 
+mod additions;
 mod aging;
 mod alignment_backlog;
 mod clock_jump;
@@ -21,6 +22,7 @@ mod offset_reader;
 mod operator_chain;
 mod outbox;
 mod sorter;
+mod span;
 mod truncation_check;
 mod turn;
 mod watermark_catch_up;
@@ -40,6 +42,7 @@ use crate::api::Definition;
 use crate::graph::{InputGroup, NamedStore, OperatorContext, Output};
 use crate::plan::{PlanError, PlannedJob};
 use crate::watermark::Watermark;
+use additions::{ShuffleStores, separate_feeds};
 use aging::Aging;
 use clock_jump::ClockJumpCheck;
 use commit::CommitPolicy;
@@ -220,12 +223,14 @@ impl Task {
         let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
         let aging = Aging::new(&wiring, &lanes, number, &mut inputs);
 
-        let own =
-            [inputs.store()].into_iter().chain(gatherers.values().map(WatermarkMerger::store));
+        separate_feeds(&mut inputs, binding, &lanes[0].graph);
+
+        let receivers = ShuffleStores { binding, lanes: &lanes, mergers: &gatherers };
+        let own = [inputs.store()].into_iter().chain(receivers.first_mergers());
         let states = Vec::from_iter(lanes.iter().map(|lane| (lane.stage, &lane.graph.stores[..])));
-        let [jobs, added] = binding.stores(&states);
+        let [jobs, added] = binding.stores(&states, |shuffle| receivers.of(shuffle));
         let received = Table::new();
-        let sorted = lanes.iter().flat_map(|lane| &lane.sorters).flat_map(Sorter::stores);
+        let sorted = receivers.first_sorters();
         let stores =
             own.chain(jobs).chain([inputs.backlogs.store(), received.store()]).chain(sorted);
         let pinning = HoldTracker::default();

@@ -162,6 +162,13 @@ impl Task {
         let is_believed = self.probation.is_believed(slice);
         step.origin = Some(Origin::new(tag, shard, offset));
         match input {
+            Input::Source { inlet, .. } if !lane.graph.span.contains(mark.logged_ms) => {
+                let clock = &lane.graph.inlets[inlet].clock;
+                if lane.graph.span.has_ended_by(mark.logged_ms) {
+                    clock.raise(Time::MAX);
+                }
+                (offset, watermark) = (mark.end_offset(), Some(clock.get()));
+            }
             Input::Source { inlet, .. } => {
                 lane.show_source_clocks(step);
                 let (graph, birth) = (&mut lane.graph, Some(self.aging.birth()));

@@ -349,7 +349,7 @@ impl Rehearsal {
     }
 
     fn tag(&self, stream: &str, partition: u32) -> Tag {
-        let tag = self.wiring.job.tag(stream, partition);
+        let tag = self.catalog.stream(stream).and_then(|it| it.tag(partition));
         tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))
     }
 

@@ -62,7 +62,10 @@ impl Release {
         }
         let params = self.fixed.iter().filter_map(|(name, old)| {
             let new = next.fixed.get(name).filter(|&new| new != old)?;
-            Some(format!("parameter {name} was {old} and would be {new}, but is not adjustable"))
+            Some(format!(
+                "parameter {name} was {old} and would be {new}, but is not adjustable; if what the job \
+                 has stored means the same for both, say job.adjustable({name:?})"
+            ))
         });
         let subjects: BTreeSet<_> = self.shape.keys().chain(next.shape.keys()).collect();
         let shape =

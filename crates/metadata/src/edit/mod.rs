@@ -6,9 +6,9 @@
 //! here, from the latest catalog. A release, which only the job's program can make, names the one
 //! that it was made from.
 
+mod additions;
 mod evolution;
 mod jobs;
-mod new_outputs;
 mod nodes;
 mod streams;
 mod users;
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, ShardId};
 
 use crate::catalog::Subject;
+pub use additions::Addition;
 pub use evolution::Evolution;
 
 use crate::{
@@ -112,6 +113,8 @@ pub enum Edit {
         schema_history: Vec<u8>,
         /// Whether there is a way back.
         step: Evolution,
+        /// What the release adds to the job's plan.
+        additions: Vec<Addition>,
     },
 }
 
@@ -132,7 +135,11 @@ impl Edit {
                 let streams = plan.streams.iter().map(|used| Subject::Stream(used.name.clone()));
                 streams.chain([Subject::Job(plan.name.clone())]).collect()
             }
-            Self::UpgradeJob { release, .. } | Self::EvolveJob { release, .. } => {
+            Self::EvolveJob { release, additions, .. } => {
+                let added = additions.iter().filter_map(Addition::stream);
+                added.chain(&release.first_outputs).cloned().map(Subject::Stream).collect()
+            }
+            Self::UpgradeJob { release, .. } => {
                 release.first_outputs.iter().cloned().map(Subject::Stream).collect()
             }
             Self::RemoveJob(name) => vec![Subject::Job(name.clone())],
@@ -263,17 +270,13 @@ impl Catalog {
             Edit::User(name, edit) => self.edit_user(name, edit)?,
             Edit::Drain(id, drain) => self.drain(*id, *drain)?,
             Edit::UpgradeJob { name, from, release } => {
-                return self.add_outputs(self.upgrade_job(name, *from, release)?);
+                return self.extend_plan(self.upgrade_job(name, *from, release)?, &[]);
             }
             Edit::RollBackJob { name, from } => self.roll_back_job(name, *from)?.into(),
-            Edit::EvolveJob { name, from, release, schema_history, step } => {
-                return self.add_outputs(self.evolve_job(
-                    name,
-                    *from,
-                    release,
-                    schema_history,
-                    *step,
-                )?);
+            Edit::EvolveJob { name, from, release, schema_history, step, additions } => {
+                let job = self.evolve_job(name, *from, release, schema_history, *step)?;
+                let is_repeat = self.jobs[&job.id].revision == job.revision;
+                return self.extend_plan(job, if is_repeat { &[] } else { additions });
             }
             Edit::Forget(id) => self.forget(*id)?,
             Edit::AddShard(nodes) => self.add_shard(nodes)?,

@@ -11,7 +11,8 @@ use super::conversion::Conversion;
 use super::facts::below;
 use super::shape::{Container, Shape};
 
-const BY_FUNCTION: &str = "give Job::convert a function from the old type to the new, and one back";
+const BY_FUNCTION: &str = "give Job::convert a function from the old type to the new, and one back, or give \
+    Job::convert_one_way only the first";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -24,13 +25,20 @@ pub enum Change {
     Convert(Shape, Shape),
     /// One for each part that either shape has.
     Parts(Container, Vec<Change>),
+    /// A variant that comes after all of the old shape's.
+    AddVariant,
 }
 
 impl Change {
-    pub fn drops_a_field(&self) -> bool {
+    /// Whether new values cannot be given the old shape.
+    pub fn is_one_way(&self, conversions: &[Conversion]) -> bool {
         match self {
-            Self::Parts(_, parts) => parts.iter().any(Self::drops_a_field),
-            other => matches!(other, Self::Drop(_)),
+            Self::Keep(_) | Self::Add(..) => false,
+            Self::Drop(_) | Self::AddVariant => true,
+            Self::Convert(from, to) => {
+                conversions.iter().any(|it| (&it.from, &it.to) == (from, to) && it.is_one_way())
+            }
+            Self::Parts(_, parts) => parts.iter().any(|part| part.is_one_way(conversions)),
         }
     }
 }
@@ -70,9 +78,14 @@ impl Comparison<'_> {
             let is_shared = |step: &String| *container != Container::Struct || has(others, step);
             Vec::from_iter(parts.iter().map(|(step, _)| step.clone()).filter(is_shared))
         };
+        let kept = if *container == Container::Enum { old_parts.len() } else { usize::MAX };
+        let (new_parts, new_variants) = new_parts.split_at(kept.min(new_parts.len()));
         if container != new_container
             || shared_steps(old_parts, new_parts) != shared_steps(new_parts, old_parts)
         {
+            if container == new_container && !new_variants.is_empty() {
+                return Err(refusal() + ". A new variant needs no function if it comes last");
+            }
             return Err(refusal());
         } else if self.aliased.contains(path) {
             return Err(self.unmeasurable(path));
@@ -89,6 +102,10 @@ impl Comparison<'_> {
                 }
                 None => self.drop_field(path, &step[1..], old_part)?,
             });
+        }
+        for (step, _) in new_variants {
+            self.differences.push(format!("{subject}{step} is added"));
+            changes.push(Change::AddVariant);
         }
         Ok(Change::Parts(*container, changes))
     }

@@ -24,15 +24,21 @@ pub struct Conversion {
     /// The names of its two types, for messages.
     name: String,
     forward: Transcoder,
-    back: Transcoder,
+    back: Option<Transcoder>,
+}
+
+impl Conversion {
+    pub(super) fn is_one_way(&self) -> bool {
+        self.back.is_none()
+    }
 }
 
 impl DeclaredConversion {
     pub fn new<Old: Data, New: Data>(
         forward: impl Fn(Old) -> New + 'static,
-        back: impl Fn(New) -> Old + 'static,
+        back: Option<impl Fn(New) -> Old + 'static>,
     ) -> Self {
-        let (forward, back) = (transcoder(forward), transcoder(back));
+        let (forward, back) = (transcoder(forward), back.map(transcoder));
         Self(Box::new(move || Conversion {
             from: Shape::of_type::<Old>(),
             to: Shape::of_type::<New>(),
@@ -94,6 +100,7 @@ impl Change {
                 out.extend_from_slice(&default);
                 Ok(())
             }),
+            (Self::AddVariant, _) => Rc::new(|_, _| Err(DecodeError)),
             (Self::Drop(_), Direction::Back) => unreachable!("dropping a field is final"),
             (Self::Add(shape, _), Direction::Back) | (Self::Drop(shape), Direction::Forward) => {
                 Rc::new(move |input, _| shape.take(input).map(drop))
@@ -124,7 +131,7 @@ fn function(
     let mut candidates = all.iter().filter(|conversion| conversion.from == *from);
     match (candidates.clone().find(|conversion| conversion.to == *to), direction) {
         (Some(conversion), Direction::Forward) => Some(conversion.forward.clone()),
-        (Some(conversion), Direction::Back) => Some(conversion.back.clone()),
+        (Some(conversion), Direction::Back) => conversion.back.clone(),
         (None, Direction::Forward) => candidates.find_map(|it| without_later_fields(it, to)),
         (None, Direction::Back) => None,
     }
@@ -143,6 +150,7 @@ fn without_later_fields(conversion: &Conversion, first_result: &Shape) -> Option
         differences,
     };
     let growth = comparison.compare("", first_result, &conversion.to).ok()?;
+    let growth = Some(growth).filter(|it| !it.is_one_way(&[]))?;
     let (forward, cut) =
         (conversion.forward.clone(), growth.transcoder(Direction::Back, &[]).ok()?);
     Some(Rc::new(move |input, out| {

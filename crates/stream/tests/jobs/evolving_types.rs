@@ -160,7 +160,7 @@ fn what_cannot_be_carried_over_is_refused_with_the_field_and_what_would_work() {
         struct Fewer { a: u32 }
         struct Wider { a: u64, b: Kind }
         struct MoreKinds { a: u32, b: Kinds }
-        enum Kinds { One, Two }
+        enum Kinds { Two, One }
         struct Aliased { #[serde(alias = "z")] a: u32, b: Kind }
     }
     let mut job = Register::holding::<Pair>(json!({"a": 1, "b": "One"}));
@@ -173,7 +173,7 @@ fn what_cannot_be_carried_over_is_refused_with_the_field_and_what_would_work() {
     refuses(register::<Swapped>, "value? was {a, b} and would be {b, a}");
     refuses(register::<Fewer>, "value?.b would be gone; keep its name, say job.drop_field");
     refuses(register::<Wider>, "value?.a was u32 and would be u64");
-    refuses(register::<MoreKinds>, "value?.b was one of One and would be one of One | Two");
+    refuses(register::<MoreKinds>, "value?.b was one of One and would be one of Two | One");
     refuses(register::<Aliased>, "value?");
 }
 

@@ -92,8 +92,8 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
         let load =
             scope.spawn(|| fleet.tagline(&format!("{load} --cluster {}", fleet.0.address())));
         thread::sleep(Duration::from_secs(2));
-        let refusal = fleet.run("billing-3", "upgrade billing --param attribution=2s").unwrap_err();
-        assert!(refusal.contains("attribution was 1s and would be 2s"), "{refusal}");
+        let refusal = fleet.run("billing-3", "upgrade billing --param skew=2s").unwrap_err();
+        assert!(refusal.contains("skew was 5s and would be 2s"), "{refusal}");
         assert_eq!(new.map(|it| fleet.tasks_on(it)), [0, 0]);
 
         let upgrade = scope.spawn(|| fleet.run("billing-3", "upgrade billing"));

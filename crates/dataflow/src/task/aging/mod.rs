@@ -146,6 +146,7 @@ impl Task {
             }
         }
         self.aging.ticks.take(feed, tick)?;
+        self.end_quiet_partitions(feed, tick);
         (self.aging.is_saved, self.reading_lane) = (false, None);
         self.show_ticks();
         self.cadence.is_wanted |=

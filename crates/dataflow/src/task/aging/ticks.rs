@@ -22,19 +22,16 @@ type Passed = (Time, Stamp);
 pub(super) struct Ticks {
     /// The greatest [`Reading::bound_ms`].
     pub bound: Time,
-    /// The last tick from each shard in the ordered feed. Each follows all records before it.
-    ordered: BTreeMap<ShardId, Passed>,
-    /// The same for the feed that runs ahead, where each follows only its own shard's records.
-    ahead: BTreeMap<ShardId, Passed>,
+    /// Each feed's last tick from each shard. In an ordered feed a tick follows all records before it, and in
+    /// any other only those of its own shard.
+    last: BTreeMap<InputGroup, BTreeMap<ShardId, Passed>>,
 }
 
 impl Ticks {
     pub fn take(&mut self, feed: InputGroup, tick: &Slice) -> Result<(), DecodeError> {
         let Reading { passed_ms, bound_ms } = take(&mut &tick.data[..])?;
         let time = |ms| Time::try_from(ms).map_err(|_| DecodeError);
-        let by_shard =
-            if feed == InputGroup::Ordered { &mut self.ordered } else { &mut self.ahead };
-        let last = by_shard.entry(tick.shard).or_default();
+        let last = self.last.entry(feed).or_default().entry(tick.shard).or_default();
         *last = (last.0.max(time(passed_ms)?), last.1.max(tick.mark.stamp));
         self.bound = self.bound.max(time(bound_ms)?);
         Ok(())
@@ -48,16 +45,17 @@ impl Ticks {
     /// The stamp above which ticks are still needed, for each shard that may have some for the task.
     pub fn holds(&self, inputs: &Inputs) -> Vec<(ShardId, Stamp)> {
         let mut shards = BTreeSet::from_iter(inputs.partitions().map(|(tag, _)| tag.anchor()));
-        shards.extend(self.ordered.keys().chain(self.ahead.keys()));
+        shards.extend(self.last.values().flat_map(BTreeMap::keys));
         let (_, stamp) = self.slowest(inputs).unwrap_or_default();
         shards.into_iter().map(|shard| (shard, stamp)).collect()
     }
 
     /// The last tick that every partition has been read up to.
     fn slowest(&self, inputs: &Inputs) -> Option<Passed> {
-        let passed = inputs.partitions().map(|(tag, feed)| match feed {
-            InputGroup::Ordered => self.ordered.values().max(),
-            _ => self.ahead.get(&inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home)),
+        let passed = inputs.partitions().map(|(tag, feed)| {
+            let home = || inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
+            let last = self.last.get(&feed)?;
+            if feed.is_ordered() { last.values().max() } else { last.get(&home()) }
         });
         passed.map(|it| it.copied().unwrap_or_default()).min()
     }
