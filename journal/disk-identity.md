@@ -35,7 +35,9 @@ majority of those same disks, or of disks whose enrolment is in its uncommitted 
 has the entry, and refuses. That holds for any choice of present and absent disks. If most of the named disks are absent, nobody is elected, nobody
 is enrolled, and the shard stops until they are back.
 
-That takes disks which keep their entries, and a node that leaves a shard deletes them. So once a shard has moved, an empty replica [waits for a leader](reviews/disk-identity-and-recovery.md).
+That takes disks which keep their entries, and a node that leaves a shard deletes them. So an empty replica on a node that has left the shard before [waits for a leader](reviews/disk-identity-and-recovery.md).
+At first the placement said only whether *any* node had left. One seed of the simulator's `growth` (191381486698568, at 7732d005) showed what that costs: a founder had received
+nothing yet, another replica moved, two of five disks were wiped, and the three sound replicas elected nobody. The placement now lists the nodes that have left.
 
 A leader proposes one enrolment at a time. So after a power cut, when nobody remembers what had committed, at most one disk is in doubt, and the others can decide.
 

@@ -3,7 +3,7 @@
 //! The log does not decide this. Its owner hands each node a [`Topology`]; nodes then create
 //! replicas, and leaders change their groups, until the cluster looks like it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -78,9 +78,9 @@ pub struct Placement {
     /// records any that replace them. Empty for a shard of format 18.
     #[serde(with = "FieldSince::<19>")]
     pub disks: BTreeMap<NodeId, DiskId>,
-    /// Whether a move has ever ended, so that some node has deleted its copy. Format 18 did not say.
+    /// The nodes that have ever left the shard and deleted their copies. Format 18 did not say.
     #[serde(with = "FieldSince::<19>")]
-    pub has_moved: bool,
+    pub former: BTreeSet<NodeId>,
     /// The lowest offset that the shard gives a new record. Never changes. It is zero unless the cluster
     /// was restored, and is then the same for all shards, including those that are added later.
     #[serde(with = "FieldSince::<19>")]
@@ -101,13 +101,15 @@ impl Placement {
 
     /// The same shard once its move has ended. The nodes that were leaving then delete their copies.
     pub fn after_move(&self) -> Self {
-        Self { leaving: Vec::new(), has_moved: true, ..self.clone() }
+        let former = self.former.iter().chain(&self.leaving).copied().collect();
+        Self { leaving: Vec::new(), former, ..self.clone() }
     }
 
-    /// Whether some node may have left the shard, and deleted its copy. In a shard of format 18 that
-    /// matters from its next move on, which may ask such a node back.
-    pub fn may_have_moved(&self) -> bool {
-        self.has_moved || self.disks.is_empty() && !self.leaving.is_empty()
+    /// Whether `node` may have left the shard, and deleted its copy. In a shard of format 18 any node
+    /// may have. That matters from its next move on, which may ask such a node back.
+    pub fn may_have_left(&self, node: NodeId) -> bool {
+        let has_moved = !self.former.is_empty() || !self.leaving.is_empty();
+        self.former.contains(&node) || self.disks.is_empty() && has_moved
     }
 
     /// Every node that has or should have a copy.

@@ -1,6 +1,6 @@
 //! What the replicas of one node share: the store, the way out, and what is known of the peers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -96,7 +96,7 @@ impl Context {
             founders: Vec::new(),
             replicas: Vec::new(),
             leaving: Vec::new(),
-            has_moved: false,
+            former: BTreeSet::new(),
             offset_floor: 0,
             disks: BTreeMap::new(),
         };

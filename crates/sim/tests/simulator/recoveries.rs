@@ -190,3 +190,19 @@ fn offsets_do_not_jump_by_a_clock_that_only_one_of_two_survivors_has_ahead() {
     stage.recover();
     assert!(stage.recoveries()[0].at_ms <= stage.node(KEEPER).unwrap().survey().wall_ms);
 }
+
+/// The laggard is as empty as a replica that had left the shard and was asked back.
+#[test]
+fn a_founder_that_has_received_nothing_needs_no_operator_after_another_has_left() {
+    let mut stage = Stage::unstarted(Shape { nodes: 6, shards: 1, replicas: 5 }, None);
+    let ([first, second, third, _, laggard], newcomer) = (NODES, NodeId(6));
+    stage.step_until(|it| it.replica(first, HOME).is_some_and(|it| it.term > 0));
+    stage.stop(laggard, Stop::PowerCut);
+    let saved = save_once(&mut stage);
+    stage.begin_move(&[first, second, third, newcomer, laggard]);
+    stage.wait_for("the move", |it| it.topology().shards[&HOME].leaving.is_empty());
+
+    [first, newcomer].into_iter().for_each(|node| stage.restart(node, |disk| disk.wipe()));
+    start(&mut stage, &[laggard]);
+    assert_eq!(orders(&mut stage), [saved]);
+}

@@ -99,7 +99,7 @@ impl Replica {
     /// it knows of could then be a group of the past, whose successors are on the wrong disks.
     pub(crate) fn may_have_left(&self, cx: &Context) -> bool {
         self.is_empty()
-            && cx.placement(self.shard).may_have_moved()
+            && cx.placement(self.shard).may_have_left(cx.me)
             && !self.recovery.is_first(self.life)
             && !self.standing.reports().any(|(_, it)| it.is_leader)
     }
