@@ -218,7 +218,7 @@ impl Shards {
         self.present.values_mut().chain(&mut self.leaving)
     }
 
-    pub fn summaries(&self) -> RaftSummaries {
+    pub fn standings(&self) -> RaftSummaries {
         let standing = |log: &RaftLog| RaftSummary { ballot: log.ballot, end: log.end() };
         self.present.iter().map(|(&id, shard)| (id, standing(&shard.log))).collect()
     }

@@ -234,7 +234,7 @@ impl LogWriter {
 }
 
 impl Batch {
-    fn new(start: Boundary, summaries: RaftSummaries) -> Self {
+    fn new(start: Boundary, standings: RaftSummaries) -> Self {
         let (heads, frames, buffer) = Default::default();
         let mut batch = Self {
             start,
@@ -246,7 +246,7 @@ impl Batch {
             zero_pages: 0,
             buffer,
         };
-        batch.push(&Head::RollCall(summaries), Bytes::new());
+        batch.push(&Head::RollCall(standings), Bytes::new());
         batch
     }
 
