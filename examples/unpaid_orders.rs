@@ -15,7 +15,8 @@ use tagline_stream::{
     Definition, Either, Job, Out, Process, Sink, Source, Table, Time, Timers, millis,
 };
 
-const UNPAID_ORDERS: Definition = Definition::new("unpaid-orders", unpaid_orders);
+/// The job.
+pub const UNPAID_ORDERS: Definition = Definition::new("unpaid-orders", unpaid_orders);
 
 /// An order, or its payment.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

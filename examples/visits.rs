@@ -13,7 +13,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Definition, Job, Sink, Source, Time, Window};
 
-const VISITS: Definition = Definition::new("visits", visits);
+/// The job.
+pub const VISITS: Definition = Definition::new("visits", visits);
 
 #[derive(Serialize, Deserialize)]
 struct View {

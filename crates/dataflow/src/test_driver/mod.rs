@@ -334,6 +334,12 @@ impl Rehearsal {
         self.log.values().flat_map(|tail| &tail.slices)
     }
 
+    /// The job and its tasks, for a driver of another kind.
+    #[doc(hidden)]
+    pub fn into_tasks(self) -> (tagline_metadata::Job, Vec<Task>) {
+        ((*self.wiring.job).clone(), self.tasks.into_iter().map(|reader| reader.task).collect())
+    }
+
     /// The first task, with all of its input offered.
     #[cfg(test)]
     pub(crate) fn into_first_task(mut self) -> Task {
