@@ -83,7 +83,8 @@ impl<T> Out<'_, T> {
     /// The watermark of all the process's input, as of this very record or timer.
     ///
     /// Without timers or expiring state, events from several partitions do not wait for each other, so
-    /// it is then only as far as the task has heard from all of them.
+    /// it is then only as far as the task has heard from all of them. Each tells it once in a millisecond for
+    /// each pair of a sending and a receiving task, and at most ten times a second.
     pub fn watermark(&self) -> Time {
         self.input.get().min(self.firing.unwrap_or(Time::MAX))
     }

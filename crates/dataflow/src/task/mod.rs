@@ -213,9 +213,13 @@ impl Task {
             let sending = lanes.iter().filter(|lane| lane.stage == it.from);
             let sent = Vec::from_iter(sending.map(|it| it.graph.shuffles[shuffle].sent.clone()));
             if let (false, Some(grain)) = (sent.is_empty() || it.is_serial, grain) {
-                announcers.push(WatermarkSender::new(tag, number, Watermark::least(sent), grain));
+                let announcer = WatermarkSender::new(tag, number, Watermark::least(sent), grain);
                 let [senders, receivers] =
                     [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
+                announcers.push(match it.received.is_awaited() || it.received.wants_order() {
+                    true => announcer,
+                    false => announcer.unawaited(senders, receivers),
+                });
                 wait = wait.max(stagger(number, senders, receivers));
             }
         }

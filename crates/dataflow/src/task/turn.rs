@@ -9,7 +9,6 @@ use tagline_state::Time;
 
 use super::inputs::{Input, InputPosition};
 use super::operator_chain::settle;
-use super::watermarks::WatermarkSender;
 use super::{Origin, StreamRecord, Task, TaskError};
 use crate::api::{Message, WatermarkCap};
 use crate::graph::InputGroup;
@@ -82,7 +81,7 @@ impl Task {
         self.advance_forwarding();
         self.follow_senders();
         self.keep_received_clocks();
-        self.announcers.iter_mut().for_each(WatermarkSender::read_clock);
+        self.announcers.iter_mut().for_each(|it| it.read_clock(now));
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         Ok(())
     }

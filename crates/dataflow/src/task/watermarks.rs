@@ -4,6 +4,9 @@
 //! the events that it covers or a later one. Receivers read that tag together with their events,
 //! so it never overtakes them. It is sent only when it passes a time that matters downstream.
 //!
+//! Each slice reaches every receiver. So if no result waits for a watermark, as with a process that has no
+//! timers, all senders together announce it at a fixed rate, however many tasks the job has.
+//!
 //! ```text
 //! slice = sender, watermark
 //! ```
@@ -22,6 +25,10 @@ use crate::watermark::{Watermark, floor};
 /// What a stage's senders allow for each pair of a sender and a receiver, and the most in all.
 const PAIR_TIME: Duration = Duration::from_micros(20);
 const MAX_STAGGER: Duration = Duration::from_secs(2);
+/// The same for a watermark that no result waits for. Its slices reach a thousand receivers a second.
+const UNAWAITED_PAIR_TIME: Duration = Duration::from_millis(1);
+/// A job with no more pairs than this announces every watermark as often as its commits allow.
+const FEW_PAIRS: u64 = 100;
 
 /// How long a sender waits before it passes on the end of a window. Each has a message for every
 /// receiver then, so in a large job they go one after another. A small job does not wait.
@@ -41,15 +48,42 @@ pub(super) struct WatermarkSender {
     /// What the clock showed after the last turn, rounded down to the grain.
     reached: Time,
     announced: Time,
+    /// The least time between two readings of the clock.
+    period: Duration,
+    /// How long the first reading waits, so that the senders take turns.
+    phase: Duration,
+    next_reading: Option<Duration>,
 }
 
 impl WatermarkSender {
     pub fn new(tag: Tag, sender: u32, clock: Watermark, grain: Time) -> Self {
-        Self { tag, sender, clock, grain, reached: Time::MIN, announced: Time::MIN }
+        Self {
+            tag,
+            sender,
+            clock,
+            grain,
+            reached: Time::MIN,
+            announced: Time::MIN,
+            period: Duration::ZERO,
+            phase: Duration::ZERO,
+            next_reading: None,
+        }
     }
 
-    pub fn read_clock(&mut self) {
-        self.reached = floor(self.clock.get(), self.grain);
+    /// The same for a watermark that no result waits for.
+    pub fn unawaited(self, senders: u32, receivers: u32) -> Self {
+        if u64::from(senders) * u64::from(receivers) <= FEW_PAIRS {
+            return self;
+        }
+        let each = UNAWAITED_PAIR_TIME * receivers;
+        Self { period: each * senders, phase: each * self.sender, ..self }
+    }
+
+    pub fn read_clock(&mut self, now: Duration) {
+        if now >= *self.next_reading.get_or_insert(now + self.phase) {
+            self.next_reading = Some(now + self.period);
+            self.reached = floor(self.clock.get(), self.grain);
+        }
     }
 
     pub fn has_news(&self) -> bool {

@@ -92,6 +92,20 @@ fn a_process_without_timers_sees_the_least_watermark_of_several_partitions() {
     assert_eq!(job.take::<Time>("seen")[2], 3_000);
 }
 
+#[test]
+fn a_watermark_that_nothing_waits_for_reaches_a_thousand_tasks_a_second_and_still_arrives() {
+    let mut job = rehearse(watermarks::<true>, 40, 80);
+    for tenth in 0..40 {
+        let time = (100 * tenth).to_string();
+        (0..40).for_each(|it| job.send_batch("times", it, [(None, Some(time.as_bytes()))]));
+        job.leap(Duration::from_millis(100));
+    }
+    assert!(job.take::<Time>("seen").into_iter().max() > Some(2_000));
+    let tag = job.stored().map(|it| it.tag).filter(|it| it.is_shared()).max_by_key(|it| it.space());
+    let deliveries = 40 * job.stored().filter(|it| Some(it.tag) == tag).count() as u128;
+    assert!((1_600..=job.now().as_millis() + 40).contains(&deliveries), "{deliveries}");
+}
+
 /// The even numbers and the odd ones.
 fn halves(job: &mut Job) -> (Stream<u32>, Stream<u32>) {
     let sort = |n: u32| if n.is_multiple_of(2) { Either::Left(n) } else { Either::Right(n) };
