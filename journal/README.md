@@ -97,6 +97,7 @@ A review names tests as they were then, and some have since been renamed or repl
 
 - [backups.md](backups.md): a backup cuts all shards at one stamp, while all but the data path waits
 - [restores.md](restores.md): a restore makes a new cluster, whose offsets and epochs follow from the time
+- [postgres-sink.md](postgres-sink.md): a sink's offsets and fence commit with its rows, and what its seeded model found
 - [restored-logs.md](restored-logs.md): a task notices that the log has lost what it read
 - [halting.md](halting.md): a replica that cannot decode an entry, or whose state differs, stops and is mended
 - [workers-ahead-of-the-log.md](workers-ahead-of-the-log.md): running workers go on from a backup of all nodes

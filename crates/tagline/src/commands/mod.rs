@@ -15,6 +15,7 @@ mod remove;
 mod restore;
 mod settings;
 mod shard;
+mod sink;
 mod skip;
 mod status;
 mod stream;
@@ -44,6 +45,8 @@ pub enum Command {
     Job(job::Args),
     /// Create, write and read streams, which Kafka clients see as topics
     Stream(stream::Args),
+    /// Copy streams into Postgres tables, exactly once
+    Sink(sink::Args),
     /// Append to and read the raw tagged log
     Log(log::Args),
     /// Add shards, and move partitions and tasks onto them
@@ -94,6 +97,7 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Job(args) => job::run(args).await,
             Self::Stream(args) => stream::run(args).await,
+            Self::Sink(args) => sink::run(args).await,
             Self::Log(args) => log::run(args).await,
             Self::Shard(args) => shard::run(args).await,
             Self::Drain(args) => drain::run(args).await,

@@ -1,4 +1,4 @@
-//! `tagline worker`: a process that runs tasks of the jobs that are built into this program.
+//! `tagline worker`: a process that runs tasks of sinks, and of the jobs that are built into this program.
 
 use tagline_security::ClusterArg;
 use tagline_stream::Definition;
@@ -17,5 +17,6 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let membership = args.cluster.membership()?;
-    args.worker.serve(args.cluster.contact()?, membership, JOBS).await
+    let worker = args.worker.with_connector(tagline_connect::postgres_connector());
+    worker.serve(args.cluster.contact()?, membership, JOBS).await
 }

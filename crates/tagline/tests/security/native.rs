@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use tagline_batch::BatchBuilder;
+use tagline_connect::{Address, SinkSpec};
 use tagline_log::*;
 use tagline_metadata::protocol::{Reply, Request, decode, encode};
-use tagline_metadata::{Admin, CATALOG_TAG};
+use tagline_metadata::{Admin, CATALOG_TAG, Edit};
 
 use crate::harness::{Harness, PASSWORD, eventually, last_words, plain, run};
 
@@ -147,4 +148,26 @@ fn a_host_gets_only_so_many_silent_connections_and_not_for_long() {
     assert_eq!(last_words(plain(address), &peers_hello(None)), "");
     silent.into_iter().for_each(|it| assert_eq!(last_words(it, &[]), ""));
     eventually("there is room again", || run(&mut rig.as_user("rob"), "status").is_ok());
+}
+
+#[tokio::test]
+async fn no_user_is_given_a_sinks_password() {
+    let rig = Harness::start(1, 0);
+    let root = log_in(&rig, "root").await;
+    let (postgres, password) = Address::parse("postgres://sink:hush-7Qx@localhost/ads").unwrap();
+    let (stream, table) = ("ads.clicks".into(), "clicks".into());
+    let (key, rejects, rewind) = Default::default();
+    let cluster = (&root.catalog().await.unwrap(), root.client().cluster().id);
+    let spec = SinkSpec { stream, postgres, table, key, rejects, rewind };
+    let plan = spec.plan("copy", None, password.unwrap(), cluster).unwrap();
+    let has_password = |bytes: Bytes| bytes.windows(8).any(|it| it == b"hush-7Qx");
+    assert!(has_password(encode(&plan)));
+
+    let edit =
+        Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: true };
+    let version = root.edit(edit).await.unwrap();
+    for user in ["ann", "root"] {
+        let catalog = log_in(&rig, user).await.catalog_with(version).await.unwrap();
+        assert!(catalog.job("copy").is_some() && !has_password(encode(&catalog)));
+    }
 }

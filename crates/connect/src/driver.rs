@@ -1,0 +1,195 @@
+//! Running a sink's task on a worker: the real log, the real clock, and one attempt after another.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{FutureExt, Stream, TryStreamExt};
+use tagline_log::{
+    Batch, Client, Command, Cursor, Failure, Order, Position, ReadSpec, Record, Refusal, Seek,
+    ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
+};
+use tagline_metadata::{Access, Phase, TaskReport};
+use tagline_worker::{Connector, ConnectorTask};
+use tokio::time::{Instant, sleep};
+
+use crate::SinkSpec;
+use crate::plan::{SinkLayout, code};
+use crate::postgres::PostgresTable;
+use crate::sink::{Cluster, Extent, Owner, Policy, Stop, attempt};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// What the log may send to one task that it has not taken yet, over all its partitions.
+const READ_AHEAD_BYTES: usize = 16 << 20;
+
+/// What a worker needs to run the tasks of sinks to Postgres.
+pub fn postgres_connector() -> Connector {
+    Connector { code: code(), run: |task| run(task).boxed_local() }
+}
+
+async fn run(task: ConnectorTask) -> Infallible {
+    let client = loop {
+        match Client::connect(task.cluster.clone()).await {
+            Ok(client) => break client,
+            Err(_) => sleep(FIRST_BACKOFF).await,
+        }
+    };
+    let tags = task.job.partitions(task.id, Access::Read).map(|tag| (tag.index(), tag)).collect();
+    let driver = Driver { client, tags, task };
+    let mut backoff = FIRST_BACKOFF;
+    loop {
+        let began = Instant::now();
+        let Err(stop) = driver.attempt().await;
+        if began.elapsed() > MAX_BACKOFF {
+            backoff = FIRST_BACKOFF;
+        }
+        driver.report(|report| {
+            if report.error.replace(stop.to_string()) != report.error {
+                let (sink, task) = (&driver.task.job.plan.name, driver.task.id.index);
+                tracing::warn!(sink, task, "{stop}");
+            }
+            report.phase = Phase::Failed;
+            report.higher_claim = match stop {
+                Stop::Replaced { higher_claim } => higher_claim,
+                Stop::Failed(_) => None,
+            };
+        });
+        sleep(backoff).await;
+        backoff = MAX_BACKOFF.min(2 * backoff);
+    }
+}
+
+struct Driver {
+    client: Client,
+    /// The tag of each of the task's partitions.
+    tags: BTreeMap<u32, Tag>,
+    task: ConnectorTask,
+}
+
+impl Driver {
+    async fn attempt(&self) -> Result<Infallible, Stop> {
+        let ConnectorTask { job, id, claim, .. } = &self.task;
+        let layout = SinkLayout::of(job).ok_or(Stop::Failed("its plan cannot be read".into()))?;
+        let cluster = self.client.cluster().id.to_string();
+        let owner = Owner { cluster, claim: *claim, fence: rand::random_range(1..1 << 63) };
+        let table = PostgresTable::open(job, id.index, &layout, owner.fence).await?;
+        let SinkSpec { rejects, rewind, .. } = layout.spec;
+        attempt(self, table, &owner, Policy { has_rejects: rejects.is_some(), rewind }).await
+    }
+
+    fn changelog(&self) -> Tag {
+        self.task.job.changelog(self.task.id.index)
+    }
+
+    fn batches(&self, spec: ReadSpec) -> impl Stream<Item = Result<Batch, Stop>> + use<> {
+        futures::stream::try_unfold(self.client.reader(spec), async |mut reader| {
+            let batch = reader.next().await.map_err(|error| Stop::Failed(error.to_string()))?;
+            Ok(batch.map(|batch| (batch, reader)))
+        })
+    }
+}
+
+impl From<Failure> for Stop {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(Refusal::Replaced) => Self::Replaced { higher_claim: None },
+            failure => Self::Failed(format!("the log failed: {failure}")),
+        }
+    }
+}
+
+impl Cluster for Driver {
+    type Writer = Writer;
+
+    async fn survey(&self) -> Result<BTreeMap<u32, Extent>, Stop> {
+        let infos = self.client.survey(&Vec::from_iter(self.tags.values().copied())).await?;
+        let extent = |info: TagInfo| Extent {
+            end: info.end_offset(),
+            last: info.last.unwrap_or_default().stamp.max(info.trimmed),
+            trimmed: info.trimmed,
+            compacted: 0..0,
+            expired_below: info.expired_below,
+            gaps: info.gaps,
+        };
+        Ok(self.tags.keys().copied().zip(infos.into_iter().map(extent)).collect())
+    }
+
+    async fn seek(&self, partition: u32, seek: Seek) -> Result<Option<SliceMeta>, Stop> {
+        let tag = self.tags[&partition];
+        Ok(self.client.seek(tag.anchor(), tag, seek).await?)
+    }
+
+    fn read(
+        &self,
+        partition: u32,
+        _: u64,
+        after: Stamp,
+    ) -> impl Stream<Item = Result<Batch, Stop>> {
+        self.batches(ReadSpec {
+            order: Order::Ahead,
+            from: Start::After(Cursor::after(Position { stamp: after, shard: ShardId::MAX })),
+            window_bytes: READ_AHEAD_BYTES / self.tags.len().max(4),
+            ..ReadSpec::new([self.tags[&partition]])
+        })
+    }
+
+    /// Each home that a partition has had is trimmed by itself, and so needs its own hold.
+    async fn hold(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop> {
+        let trails = self.client.trace(&Vec::from_iter(self.tags.values().copied())).await?;
+        let mut holds = BTreeMap::<ShardId, Vec<_>>::new();
+        for (shard, TagInfo { tag, .. }) in trails.into_iter().flatten() {
+            holds.entry(shard).or_default().push((
+                self.task.id.holder(),
+                tag,
+                stamps[&tag.index()],
+            ));
+        }
+        let calls = holds.into_iter().map(|(shard, it)| self.client.call(shard, Command::Hold(it)));
+        Ok(try_join_all(calls).await.map(drop)?)
+    }
+
+    async fn fence(&self, claim: u64) -> Result<(Writer, Vec<Slice>), Stop> {
+        let (id, home) = (self.task.id.writer(), self.changelog().anchor());
+        let writer = self.client.writer(WriterSpec { id, home, claim, reserved: true }).await?;
+        self.report(|report| report.instance = writer.fence().instance);
+        let through = Some(writer.fence().position.stamp);
+        let markers = self.batches(ReadSpec { through, ..ReadSpec::new([self.changelog()]) });
+        Ok((writer, markers.map_ok(|batch| batch.slices).try_concat().await?))
+    }
+
+    async fn append(
+        &self,
+        writer: &Writer,
+        marker: Bytes,
+        rejects: Option<Bytes>,
+    ) -> Result<Stamp, Stop> {
+        let mut record = Record::new().with(self.changelog(), marker);
+        if let Some(bytes) = rejects {
+            let batch = tagline_batch::Batch::parse(&bytes).expect("the task has built it");
+            let tag = self.task.job.partitions(self.task.id, Access::Write).next();
+            let (count, time_ms) = (batch.count(), batch.max_timestamp_ms().max(0) as u64);
+            record.push_timed(tag.expect("it has such a stream"), count, Some(time_ms), bytes);
+        }
+        let pending = writer.append(record).await.map_err(|it| Stop::Failed(it.to_string()))?;
+        Ok(pending.await?.stamp)
+    }
+
+    async fn trim(&self, through: Stamp) -> Result<(), Stop> {
+        Ok(self.client.trim(self.changelog(), through).await?)
+    }
+
+    fn now_ms(&self) -> u64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    async fn sleep(&self, time: Duration) {
+        sleep(time).await;
+    }
+
+    fn report(&self, change: impl FnOnce(&mut TaskReport)) {
+        self.task.report.send_modify(change);
+    }
+}

@@ -1,0 +1,144 @@
+//! A sink as a job in the catalog. Of N tasks, task `i` copies the partitions `i`, `i + N` and so on.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use serde::{Deserialize, Serialize};
+use tagline_log::{ClusterId, format};
+use tagline_metadata::{
+    Access, Catalog, CodeVersion, ConnectorSecret, Job, Plan, Priority, Rejection, Release,
+    StreamUse, TaskPlan,
+};
+
+use crate::Address;
+
+/// One transaction may have to move the cursor of each.
+const MAX_PARTITIONS_OF_TASK: u32 = 1000;
+
+/// What a sink does. It has no password.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SinkSpec {
+    /// The stream that it reads.
+    pub stream: String,
+    /// The database.
+    pub postgres: Address,
+    /// The table's name, perhaps after its schema's and a dot.
+    pub table: String,
+    /// The columns by which rows are upserted. With none, they are appended.
+    pub key: Vec<String>,
+    /// The stream for records that do not fit. With none, such a record stops the sink.
+    pub rejects: Option<String>,
+    /// For how long records are held once they are in the table, in case the database loses commits.
+    pub rewind: Duration,
+}
+
+/// What is in a sink's [`Plan::layout`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SinkLayout {
+    pub spec: SinkSpec,
+    /// Tells the stream from any other of its name, in this cluster or another. A restore keeps it.
+    pub stream_id: String,
+}
+
+impl SinkLayout {
+    pub fn of(job: &Job) -> Option<Self> {
+        (job.plan.release.code == code()).then(|| format::decode(&job.plan.layout).ok())?
+    }
+}
+
+pub(crate) fn code() -> CodeVersion {
+    CodeVersion::first("postgres-sink")
+}
+
+impl SinkSpec {
+    /// What a job does, if it is a sink.
+    pub fn of(job: &Job) -> Option<Self> {
+        SinkLayout::of(job).map(|layout| layout.spec)
+    }
+
+    /// The job that does it. If a sink of this name exists, it must be the same but for its password.
+    pub fn plan(
+        &self,
+        name: &str,
+        tasks: Option<u32>,
+        password: Vec<u8>,
+        (catalog, cluster): (&Catalog, ClusterId),
+    ) -> anyhow::Result<Plan> {
+        self.check_others(name, catalog)?;
+        let unknown = || Rejection::UnknownStream(self.stream.clone());
+        let stream = catalog.stream(&self.stream).ok_or_else(unknown)?;
+        let connector = Some(ConnectorSecret::new(password));
+        if let Some(job) = catalog.job(name) {
+            let is_same = Self::of(job).as_ref() == Some(self)
+                && tasks.is_none_or(|tasks| tasks as usize == job.plan.tasks.len());
+            ensure!(job.plan.connector.is_some(), "{name} is the name of a job");
+            ensure!(
+                is_same,
+                "sink {name} exists with other options. Remove it first; the new one goes on where it stopped"
+            );
+            return Ok(Plan { connector, ..job.plan.clone() });
+        }
+        let allowed = stream.partitions().div_ceil(MAX_PARTITIONS_OF_TASK)..=stream.partitions();
+        let (least, most) = (*allowed.start(), *allowed.end());
+        let tasks = tasks.unwrap_or(least);
+        ensure!(
+            allowed.contains(&tasks),
+            "a sink of {} takes {least} to {most} tasks",
+            self.stream
+        );
+
+        let used = |name: &str, access, homes, priority| StreamUse {
+            name: name.into(),
+            access,
+            homes,
+            priority,
+        };
+        let mut streams =
+            vec![used(&self.stream, Access::Read, stream.homes.clone(), Priority::Normal)];
+        let mut homes =
+            Vec::from_iter(stream.tags().take(tasks as usize).map(|it| catalog.home(it)));
+        if let Some(rejects) = &self.rejects {
+            let mut first_homes = homes.clone();
+            // A task writes only on its own shard, so it must be where its partition of rejects is.
+            if let Some(existing) = catalog.stream(rejects) {
+                first_homes.clone_from(&existing.homes);
+                homes = existing.tags().map(|it| catalog.home(it)).collect();
+            }
+            streams.push(used(rejects, Access::Write, first_homes, Priority::default()));
+        }
+        let task = |index| TaskPlan {
+            name: format!("copy-{index}"),
+            home: homes[index as usize % homes.len()],
+            weight: 1,
+            partitions: (index..most).step_by(tasks as usize).collect(),
+            streams: (0..streams.len() as u32).collect(),
+            shuffles: Vec::new(),
+        };
+        let params = [("stream", &self.stream), ("table", &self.table)];
+        let params = params.map(|(name, value)| (name.into(), value.clone())).into();
+        let stream_id =
+            format!("{}@{}/{}", self.stream, catalog.first_cluster(cluster), stream.space);
+        Ok(Plan {
+            name: name.into(),
+            release: Release { code: code(), params, ..Release::default() },
+            tasks: (0..tasks).map(task).collect(),
+            streams,
+            spaces: 1,
+            layout: format::encode(&SinkLayout { spec: self.clone(), stream_id }),
+            connector,
+            ..Plan::default()
+        })
+    }
+
+    fn check_others(&self, name: &str, catalog: &Catalog) -> anyhow::Result<()> {
+        for job in catalog.jobs.values().filter(|job| job.plan.name != name) {
+            if let Some(other) = Self::of(job)
+                && (&other.stream, &other.postgres, &other.table)
+                    == (&self.stream, &self.postgres, &self.table)
+            {
+                bail!("sink {} already copies {} into that table", job.plan.name, self.stream);
+            }
+        }
+        Ok(())
+    }
+}

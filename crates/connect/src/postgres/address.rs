@@ -1,0 +1,160 @@
+//! A database's URL, as libpq has it, and connecting to it.
+//!
+//! The password is taken out at once, and no error quotes any part of a URL that does not parse.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use percent_encoding::percent_decode_str;
+use serde::{Deserialize, Serialize};
+use tokio_postgres::config::{SslMode, TargetSessionAttrs};
+use tokio_postgres::{Client, Config};
+
+use super::tls::{self, Check};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection whose other end does not even acknowledge packets is given up after this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const EXAMPLE: &str = "the URL must look like postgres://USER:PASSWORD@HOST:PORT/DATABASE?sslmode=verify-full, \
+    with any @, ? or & of the password percent-encoded";
+const PARAMETERS: [&str; 7] =
+    ["host", "hostaddr", "port", "user", "dbname", "options", "channel_binding"];
+
+/// Where a database is, and how to check that it is the right one. It has no password.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    /// The URL without the parameters below.
+    url: String,
+    ssl_mode: Option<String>,
+    /// What the file `sslrootcert` had, so that workers need no copy of it.
+    roots: Option<Vec<u8>>,
+}
+
+impl Address {
+    /// Splits a URL into an address and a password. It reads the file that `sslrootcert` names.
+    pub fn parse(url: &str) -> anyhow::Result<(Self, Option<Vec<u8>>)> {
+        let rest = url.strip_prefix("postgres://").or(url.strip_prefix("postgresql://"));
+        let rest = rest.context(EXAMPLE)?;
+        let (place, query) = rest.split_once('?').unwrap_or((rest, ""));
+        ensure!(place.matches('@').count() <= 1 && !query.contains('@'), EXAMPLE);
+        let (place, mut password) = match place.split_once('@') {
+            Some((login, hosts)) => match login.split_once(':') {
+                Some((user, password)) => (format!("{user}@{hosts}"), Some(password)),
+                None => (place.into(), None),
+            },
+            None => (place.into(), None),
+        };
+        let (mut ssl_mode, mut roots, mut kept) = (None, None, Vec::new());
+        for parameter in query.split('&').filter(|it| !it.is_empty()) {
+            match parameter.split_once('=').context(EXAMPLE)? {
+                ("password", value) => password = Some(value),
+                ("sslmode", value) => ssl_mode = Some(value.to_owned()),
+                ("sslrootcert", value) => {
+                    let path = percent_decode_str(value).decode_utf8_lossy();
+                    roots = Some(std::fs::read(&*path).context("reading sslrootcert")?);
+                }
+                (name, _) if PARAMETERS.contains(&name) => kept.push(parameter),
+                _ => bail!(
+                    "the URL may have only the parameters password, sslmode, sslrootcert, {}",
+                    PARAMETERS.join(", ")
+                ),
+            }
+        }
+        let mark = if kept.is_empty() { "" } else { "?" };
+        let address =
+            Self { url: format!("postgres://{place}{mark}{}", kept.join("&")), ssl_mode, roots };
+        let (config, check) = address.config()?;
+        ensure!(!config.get_hosts().is_empty() && config.get_user().is_some(), EXAMPLE);
+        if address.roots.is_some() {
+            tls::connector(check, address.roots.as_deref())?;
+        }
+        Ok((address, password.map(|it| percent_decode_str(it).collect())))
+    }
+
+    fn config(&self) -> anyhow::Result<(Config, Check)> {
+        let mut config: Config = self.url.parse().map_err(|_| anyhow!(EXAMPLE))?;
+        let least = if self.roots.is_some() { Check::Issuer } else { Check::Nothing };
+        let (mode, check) = match self.ssl_mode.as_deref() {
+            Some("disable") => (SslMode::Disable, Check::Nothing),
+            None | Some("prefer") => (SslMode::Prefer, least),
+            Some("require") => (SslMode::Require, least),
+            Some("verify-ca") => (SslMode::Require, Check::Issuer),
+            Some("verify-full") => (SslMode::Require, Check::IssuerAndName),
+            Some(_) => bail!("sslmode must be disable, prefer, require, verify-ca or verify-full"),
+        };
+        // Anybody can get a certificate from a public authority, for some name.
+        ensure!(check != Check::Issuer || self.roots.is_some(), "verify-ca needs sslrootcert");
+        config.ssl_mode(mode);
+        Ok((config, check))
+    }
+
+    /// Connects to the first of its hosts that takes writes. The connection ends with the client.
+    pub(super) async fn connect(&self, password: &[u8], name: &str) -> anyhow::Result<Client> {
+        let (mut config, check) = self.config()?;
+        if !password.is_empty() {
+            config.password(password);
+        }
+        config
+            .application_name(name)
+            .target_session_attrs(TargetSessionAttrs::ReadWrite)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .keepalives_idle(SILENCE_TIMEOUT / 2)
+            .keepalives_interval(Duration::from_secs(1))
+            .tcp_user_timeout(SILENCE_TIMEOUT);
+        let limit = CONNECT_TIMEOUT * (config.get_hosts().len() as u32 + 1);
+        let connecting = config.connect(tls::connector(check, self.roots.as_deref())?);
+        let (client, connection) =
+            tokio::time::timeout(limit, connecting).await.context("it does not answer")??;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.url)?;
+        let mark = if self.url.contains('?') { '&' } else { '?' };
+        self.ssl_mode.iter().try_for_each(|mode| write!(f, "{mark}sslmode={mode}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_password_is_taken_out_wherever_it_is() {
+        for url in [
+            "postgres://ann:a%40b:c@db1:5433,db2/ads?sslmode=require",
+            "postgresql://ann@db1:5433,db2/ads?sslmode=require&password=a%40b:c",
+        ] {
+            let (address, password) = Address::parse(url).unwrap();
+            assert_eq!(address.to_string(), "postgres://ann@db1:5433,db2/ads?sslmode=require");
+            assert_eq!(password.unwrap(), b"a@b:c");
+        }
+    }
+
+    #[test]
+    fn no_part_of_a_password_is_shown_even_if_it_was_not_encoded() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..5_000 {
+            let parts = ["XQ", "XQ", "@", ":", "/", "?", "&", "=", "#", "%", ",", "[", " "];
+            let password = String::from_iter(
+                (0..rng.random_range(1..7)).map(|_| *parts.choose(&mut rng).unwrap()),
+            );
+            for url in [
+                format!("postgres://ann:{password}@db/ads"),
+                format!("postgres://ann@db/ads?password={password}"),
+                format!("host=db password={password}"),
+            ] {
+                let shown = format!("{:?}", Address::parse(&url).map(|(address, _)| address));
+                assert!(!shown.contains("XQ"), "{url} gave {shown}");
+            }
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! The table `tagline_sink_progress`, which has a cursor and a fence for each partition, and
+//! `tagline_sink_rejected`, which lists the records that were left out.
+//!
+//! A row belongs to a stream and a table, and not to a sink. So a sink that is removed and created
+//! again goes on where it stopped, under any name, and two sinks can never copy a record twice.
+
+use std::collections::BTreeMap;
+
+use tagline_log::Stamp;
+use tokio_postgres::{Client, Error, Statement};
+
+use super::{Target, application_name, literal, quote};
+use crate::sink::{Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
+
+const NAME: &str = "tagline_sink_progress";
+/// Every statement has the table as its first parameter, and the stream as its second.
+const OWN: &str = "p.target = $1::oid AND p.stream = $2";
+
+/// The rows of one task.
+pub struct ProgressTable {
+    /// Quoted, and with its schema.
+    name: String,
+    /// The same for the list of records that were left out.
+    rejected: String,
+    target: Target,
+    stream: String,
+    partitions: Vec<i32>,
+    /// The task's index, and how many there are.
+    share: (u32, usize),
+    advance: Statement,
+}
+
+impl ProgressTable {
+    /// Creates the table, in the target's schema, unless it is there.
+    pub async fn open(
+        client: &Client,
+        target: &Target,
+        stream: &str,
+        partitions: &[u32],
+        share: (u32, usize),
+    ) -> Result<Self, Stop> {
+        let name = format!("{}.{NAME}", quote(&target.schema));
+        let rejected = format!("{}.tagline_sink_rejected", quote(&target.schema));
+        // Even `IF NOT EXISTS` takes the right to create, and fails when two tasks come at once.
+        if client.query_one("SELECT to_regclass($1) IS NULL", &[&name]).await?.get(0) {
+            let create = format!(
+                "SELECT pg_advisory_xact_lock(hashtext('{NAME}'));
+                 CREATE TABLE IF NOT EXISTS {name} (
+                     target regclass NOT NULL, stream text NOT NULL, partition integer NOT NULL,
+                     target_name text NOT NULL, next_offset bigint NOT NULL, stamp bigint NOT NULL,
+                     cluster text NOT NULL, claim bigint NOT NULL, fence bigint NOT NULL,
+                     resume_offset bigint, PRIMARY KEY (target, stream, partition)
+                 ) WITH (fillfactor = 20);
+                 CREATE TABLE IF NOT EXISTS {rejected} (
+                     target regclass, stream text, partition integer, record_offset bigint, stamp bigint,
+                     PRIMARY KEY (target, stream, partition, record_offset, stamp)
+                 )"
+            );
+            client.batch_execute(&create).await?;
+        }
+        let advance = format!(
+            "UPDATE {name} p SET next_offset = n.next_offset, stamp = n.stamp, resume_offset = NULL
+             FROM unnest($4::int[], $5::bigint[], $6::bigint[], $7::bigint[]) n(partition, old, next_offset, stamp)
+             WHERE {OWN} AND p.partition = n.partition AND p.fence = $3 AND p.next_offset = n.old"
+        );
+        let advance = client.prepare(&advance).await?;
+        let partitions = partitions.iter().map(|&it| it as i32).collect();
+        let table = Self {
+            name,
+            rejected,
+            target: target.clone(),
+            stream: stream.into(),
+            partitions,
+            share,
+            advance,
+        };
+        table.check_not_replaced(client).await?;
+        Ok(table)
+    }
+
+    /// A new table under the old name may be empty, or a copy. Only its maker knows which.
+    async fn check_not_replaced(&self, client: &Client) -> Result<(), Stop> {
+        let Self { name, target, stream, .. } = self;
+        let sql = format!(
+            "SELECT FROM {name} WHERE target <> $1::oid AND stream = $2 AND target_name = $3"
+        );
+        if client.execute(&sql, &[&target.oid, stream, &target.name]).await? == 0 {
+            return Ok(());
+        }
+        let table = literal(&target.name);
+        let rows = format!("WHERE target_name = {table} AND stream = {}", literal(stream));
+        Err(Stop::Failed(format!(
+            "the stream was copied to another table of this name. To fill the new one from the start, run: \
+             DELETE FROM {name} {rows}; If it has the old one's rows, run: UPDATE {name} SET target = \
+             {table} {rows};"
+        )))
+    }
+
+    pub async fn load(&self, client: &Client) -> Result<Progress, Error> {
+        let sql = format!(
+            "SELECT partition, cluster, claim, fence, next_offset, stamp FROM {} p
+             WHERE {OWN} AND partition = ANY($3)",
+            self.name
+        );
+        let rows = client.query(&sql, &[&self.target.oid, &self.stream, &self.partitions]).await?;
+        let entry = |row: &tokio_postgres::Row| {
+            let [claim, fence, offset, stamp] = [2, 3, 4, 5].map(|at| row.get::<_, i64>(at) as u64);
+            let owner = Owner { cluster: row.get(1), claim, fence };
+            (row.get::<_, i32>(0) as u32, (owner, SinkCursor { offset, stamp: Stamp(stamp) }))
+        };
+        Ok(rows.iter().map(entry).collect())
+    }
+
+    /// First it ends the earlier owners' connections. One that is frozen in the middle of a `COPY`
+    /// holds the locks on these rows, and none of Postgres's timeouts applies to it.
+    pub async fn claim(
+        &self,
+        client: &Client,
+        owner: &Owner,
+        starts: &Cursors,
+    ) -> Result<(), Error> {
+        let earlier = self.load(client).await?.into_values().map(|(other, _)| other);
+        let earlier = earlier.filter(|it| it.cluster == owner.cluster && it.claim <= owner.claim);
+        let names = Vec::from_iter(earlier.map(|it| application_name(it.fence)));
+        let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+                         WHERE application_name = ANY($1) AND usename = current_user";
+        client.execute(terminate, &[&names]).await?;
+
+        let sql = format!(
+            "INSERT INTO {} AS p (target, stream, partition, target_name, next_offset, stamp, cluster, claim, fence)
+             SELECT $1::oid, $2, n.partition, $3, n.next_offset, 0, $4, $5, $6
+             FROM unnest($7::int[], $8::bigint[]) n(partition, next_offset)
+             ON CONFLICT (target, stream, partition) DO UPDATE
+             SET claim = excluded.claim, fence = excluded.fence, target_name = excluded.target_name
+             WHERE p.cluster = excluded.cluster AND p.claim <= excluded.claim",
+            self.name
+        );
+        let (Target { oid, name, .. }, claim, fence) =
+            (&self.target, owner.claim as i64, owner.fence as i64);
+        let (partitions, offsets) = (keys(starts), each(starts, |_, it| it.offset));
+        client
+            .execute(
+                &sql,
+                &[oid, &self.stream, name, &owner.cluster, &claim, &fence, &partitions, &offsets],
+            )
+            .await
+            .map(drop)
+    }
+
+    pub async fn propose(
+        &self,
+        client: &Client,
+        seen: &Progress,
+        offsets: &BTreeMap<u32, u64>,
+    ) -> Result<(), Error> {
+        // It waits for no lock, so it cannot deadlock with a running task of another cluster.
+        let sql = format!(
+            "UPDATE {0} p SET resume_offset = n.resume
+             FROM unnest($3::int[], $4::bigint[], $5::bigint[]) n(partition, seen, resume)
+             WHERE {OWN} AND p.partition = n.partition AND p.next_offset = n.seen
+             AND p.resume_offset IS DISTINCT FROM n.resume
+             AND p.partition IN (SELECT partition FROM {0} p WHERE {OWN} AND partition = ANY($3) FOR UPDATE SKIP LOCKED)",
+            self.name
+        );
+        let resume = Vec::from_iter(seen.keys().map(|it| offsets.get(it).map(|&it| it as i64)));
+        let (partitions, seen) = (keys(seen), each(seen, |_, it| it.1.offset));
+        client
+            .execute(&sql, &[&self.target.oid, &self.stream, &partitions, &seen, &resume])
+            .await
+            .map(drop)
+    }
+
+    /// The statement by which an operator agrees to what was proposed.
+    pub fn resume_statement(&self, cluster: &str) -> String {
+        let Self { name, target, stream, .. } = self;
+        let [cluster, table, stream] = [cluster, &target.name, stream].map(literal);
+        let share = match self.share {
+            (_, 1) => String::new(),
+            (index, tasks) => format!(" AND partition % {tasks} = {index}"),
+        };
+        format!(
+            "UPDATE {name} SET next_offset = resume_offset, resume_offset = NULL, stamp = 0, claim = 0, \
+             fence = 0, cluster = {cluster} WHERE target = {table}::regclass AND stream = {stream} AND \
+             resume_offset IS NOT NULL{share};"
+        )
+    }
+
+    pub async fn left_out(&self, client: &Client, from: &Cursors) -> Result<Rejected, Error> {
+        let sql = format!(
+            "SELECT partition, record_offset, stamp FROM {} p
+             JOIN unnest($3::int[], $4::bigint[]) n(partition, first) USING (partition)
+             WHERE {OWN} AND record_offset >= n.first",
+            self.rejected
+        );
+        let firsts = each(from, |_, it| it.offset);
+        let rows =
+            client.query(&sql, &[&self.target.oid, &self.stream, &keys(from), &firsts]).await?;
+        let id = |row: &tokio_postgres::Row| {
+            let [offset, stamp] = [1, 2].map(|at| row.get::<_, i64>(at) as u64);
+            (row.get::<_, i32>(0) as u32, offset, Stamp(stamp))
+        };
+        Ok(rows.iter().map(id).collect())
+    }
+
+    pub async fn leave_out(&self, client: &Client, records: &Rejected) -> Result<(), Error> {
+        let sql = format!(
+            "INSERT INTO {} SELECT $1::oid, $2, * FROM unnest($3::int[], $4::bigint[], $5::bigint[])
+             ON CONFLICT DO NOTHING",
+            self.rejected
+        );
+        let (partitions, offsets, stamps): (Vec<_>, Vec<_>, Vec<_>) =
+            records.iter().map(|it| (it.0 as i32, it.1 as i64, it.2.0 as i64)).collect();
+        client
+            .execute(&sql, &[&self.target.oid, &self.stream, &partitions, &offsets, &stamps])
+            .await
+            .map(drop)
+    }
+
+    /// Says whether all the cursors were the owner's and at `from`.
+    pub async fn advance(
+        &self,
+        client: &Client,
+        owner: &Owner,
+        from: &Cursors,
+        to: &Cursors,
+    ) -> Result<bool, Error> {
+        let (fence, old) = (owner.fence as i64, each(to, |partition, _| from[&partition].offset));
+        let (offsets, stamps) = (each(to, |_, it| it.offset), each(to, |_, it| it.stamp.0));
+        let moved = client
+            .execute(
+                &self.advance,
+                &[&self.target.oid, &self.stream, &fence, &keys(to), &old, &offsets, &stamps],
+            )
+            .await?;
+        Ok(moved == to.len() as u64)
+    }
+}
+
+fn keys<T>(partitions: &BTreeMap<u32, T>) -> Vec<i32> {
+    partitions.keys().map(|&it| it as i32).collect()
+}
+
+fn each<T>(partitions: &BTreeMap<u32, T>, of: impl Fn(u32, &T) -> u64) -> Vec<i64> {
+    partitions.iter().map(|(&partition, it)| of(partition, it) as i64).collect()
+}

@@ -1,0 +1,163 @@
+//! What a sink's task needs from the log and from the table. Tests put models in place of both.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::Stream;
+use serde::{Deserialize, Serialize};
+use tagline_log::{Batch, OffsetGaps, Seek, Slice, SliceMeta, Stamp};
+use tagline_metadata::TaskReport;
+
+/// How much of one partition a table has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SinkCursor {
+    /// The offset after the last record that was copied. It never directly follows a gap.
+    pub offset: u64,
+    /// That record's stamp, which no record of another history shares. Zero if it is not known.
+    pub stamp: Stamp,
+}
+
+/// A cursor for each partition.
+pub type Cursors = BTreeMap<u32, SinkCursor>;
+
+/// What the log has of one partition.
+#[derive(Clone, Debug, Default)]
+pub struct Extent {
+    /// The offset that the next record will get.
+    pub end: u64,
+    /// No slice so far has a higher stamp.
+    pub last: Stamp,
+    /// The slices up to this stamp cannot be searched. They are gone, or compacted.
+    pub trimmed: Stamp,
+    /// The offsets that are compacted.
+    pub compacted: Range<u64>,
+    /// The records below this offset are deleted, even if their slice is not.
+    pub expired_below: u64,
+    pub gaps: OffsetGaps,
+}
+
+/// Who may copy a partition into a table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Owner {
+    /// The cluster's id. A restored cluster has a new one.
+    pub cluster: String,
+    /// The task's assignment epoch, which orders the owners within one cluster.
+    pub claim: u64,
+    /// Random, and new for each connection, so it also fences a task's own earlier transactions.
+    pub fence: u64,
+}
+
+/// What the table's database has of each of the task's partitions.
+pub type Progress = BTreeMap<u32, (Owner, SinkCursor)>;
+
+/// One record, on its way to the table.
+#[derive(Clone, Debug, Default)]
+pub struct Row {
+    pub partition: u32,
+    pub offset: u64,
+    pub stamp: Stamp,
+    pub timestamp_ms: i64,
+    pub key: Option<Bytes>,
+    pub value: Option<Bytes>,
+}
+
+impl Row {
+    pub fn id(&self) -> (u32, u64, Stamp) {
+        (self.partition, self.offset, self.stamp)
+    }
+}
+
+/// Records, by partition, offset and stamp.
+pub type Rejected = BTreeSet<(u32, u64, Stamp)>;
+
+/// Why the table will not take a row, however often it is tried.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Misfit(pub String);
+
+/// Why an attempt has ended. The next one starts from what the table's database says.
+#[derive(Debug, thiserror::Error)]
+pub enum Stop {
+    #[error("another task has taken over this stream's place in the table")]
+    Replaced { higher_claim: Option<u64> },
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// One connection to a table. After any error it is dropped, and a transaction may or may not have
+/// committed.
+pub trait Table {
+    /// The committed progress of the task's partitions.
+    async fn load(&mut self) -> Result<Progress, Stop>;
+
+    /// Gives `owner` each partition that belongs to its cluster under no higher claim, and adds those
+    /// of `starts` that are new. From then on, no earlier owner of those can commit.
+    async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop>;
+
+    /// Notes where each partition would go on, if an operator agreed. It withdraws earlier notes.
+    async fn propose(&mut self, seen: &Progress, offsets: &BTreeMap<u32, u64>) -> Result<(), Stop>;
+
+    /// What an operator does to agree to that, for a task of this cluster.
+    fn how_to_resume(&self, cluster: &str) -> String;
+
+    /// Begins a transaction that moves cursors `to`, if they are still the owner's and at `from`.
+    async fn begin(&mut self, owner: &Owner, from: &Cursors, to: &Cursors) -> Result<(), Stop>;
+
+    /// Writes all of the rows in order, or none if one does not fit. The transaction goes on either way.
+    async fn write(&mut self, rows: &[Row]) -> Result<Result<(), Misfit>, Stop>;
+
+    /// The records that transactions have left out, from these cursors on.
+    async fn left_out(&mut self, from: &Cursors) -> Result<Rejected, Stop>;
+
+    /// Commits, with a list of the records that the transaction leaves out.
+    async fn commit(&mut self, left_out: &Rejected) -> Result<(), Stop>;
+
+    async fn roll_back(&mut self) -> Result<(), Stop>;
+}
+
+/// The task's side of the cluster: its partitions, its changelog, a clock and the controller.
+pub trait Cluster {
+    /// One instance of the task's writer.
+    type Writer;
+
+    /// The state of each of the task's partitions.
+    async fn survey(&self) -> Result<BTreeMap<u32, Extent>, Stop>;
+
+    /// The partition's first retained slice that meets a condition.
+    async fn seek(&self, partition: u32, seek: Seek) -> Result<Option<SliceMeta>, Stop>;
+
+    /// The partition's slices from the one that has `offset`, without end. Of those that are not
+    /// compacted, that is the first above the stamp `after`.
+    fn read(
+        &self,
+        partition: u32,
+        offset: u64,
+        after: Stamp,
+    ) -> impl Stream<Item = Result<Batch, Stop>>;
+
+    /// Keeps each partition's slices above a stamp from being trimmed.
+    async fn hold(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop>;
+
+    /// Ends the earlier instances of the task's writer, and gives all their retained markers.
+    async fn fence(&self, claim: u64) -> Result<(Self::Writer, Vec<Slice>), Stop>;
+
+    /// Saves a marker, and with it a batch for the stream of rejects.
+    async fn append(
+        &self,
+        writer: &Self::Writer,
+        marker: Bytes,
+        rejects: Option<Bytes>,
+    ) -> Result<Stamp, Stop>;
+
+    /// Drops the markers up to this stamp.
+    async fn trim(&self, through: Stamp) -> Result<(), Stop>;
+
+    /// Milliseconds since the Unix epoch.
+    fn now_ms(&self) -> u64;
+
+    async fn sleep(&self, time: Duration);
+
+    /// Changes what the controller is told of the task.
+    fn report(&self, change: impl FnOnce(&mut TaskReport));
+}

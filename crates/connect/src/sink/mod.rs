@@ -1,0 +1,227 @@
+//! One task of a sink: copying some partitions into a table, exactly once.
+//!
+//! It does no I/O and reads no clock, other than through a [`Cluster`] and a [`Table`]. Each
+//! transaction first moves the partitions' cursors, on condition that they still have the task's
+//! fence, and then writes the rows. No outcome is ever guessed: after any error the attempt ends, and
+//! the next one sets a new fence and goes on from the cursors that it finds.
+
+mod changelog;
+mod input;
+mod interface;
+mod lost_rejects;
+mod takeover;
+#[cfg(test)]
+mod tests;
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select, try_join};
+use futures::lock::Mutex;
+use tagline_metadata::{Phase, TaskReport};
+
+use changelog::Changelog;
+use input::{Input, Rows};
+pub use interface::*;
+
+/// The least time from one transaction to the next. Each rewrites a row for every partition that it
+/// has records of, so more would cost the database much and gain a few milliseconds.
+const COMMIT_INTERVAL_MS: u64 = 10;
+/// How often an idle task checks that the database still has what was committed.
+const IDLE_CHECK: Duration = Duration::from_secs(2);
+/// How often progress goes to the changelog, and lag is measured.
+const UPKEEP_PERIOD: Duration = Duration::from_millis(500);
+
+/// What a sink's user has chosen.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// Whether a row that does not fit goes to a stream. Otherwise it stops the task.
+    pub has_rejects: bool,
+    /// For how long records are held once they are in the table, in case the database loses commits.
+    pub rewind: Duration,
+}
+
+/// Copies until something goes wrong.
+pub async fn attempt(
+    cluster: &impl Cluster,
+    mut table: impl Table,
+    owner: &Owner,
+    policy: Policy,
+) -> Result<Infallible, Stop> {
+    takeover::check_owners(cluster, &mut table, owner).await?;
+    let (mut changelog, mut rejected) = Changelog::open(cluster, owner.claim).await?;
+    let confirmed_ms = Cell::new(cluster.now_ms());
+    let starts = takeover::claim(cluster, &mut table, owner).await?;
+    let committed = starts.iter().map(|(&at, start)| (at, start.cursor)).collect();
+    if policy.has_rejects {
+        lost_rejects::replace(cluster, &mut table, &mut changelog, &committed, &mut rejected)
+            .await?;
+    }
+    let committed = RefCell::new(committed);
+    let task =
+        Task { cluster, owner, policy, committed, confirmed_ms, changelog: Mutex::new(changelog) };
+    task.upkeep().await?;
+    // One that keeps failing shows as failed, until it has committed or has nothing to do.
+    cluster.report(|it| it.phase = if it.error.is_none() { Phase::Running } else { it.phase });
+    let copying = task.copy(table, Input::open(cluster, starts), rejected);
+    try_join(copying, task.keep_up()).await.map(|(never, _)| never)
+}
+
+struct Task<'a, C: Cluster> {
+    cluster: &'a C,
+    owner: &'a Owner,
+    policy: Policy,
+    committed: RefCell<Cursors>,
+    /// When the database last showed that it has all that was committed. Holds go by this time, and
+    /// not by the present, since it may have lost commits meanwhile.
+    confirmed_ms: Cell<u64>,
+    changelog: Mutex<Changelog<'a, C>>,
+}
+
+impl<C: Cluster> Task<'_, C> {
+    fn committed(&self) -> Cursors {
+        self.committed.borrow().clone()
+    }
+
+    async fn copy(
+        &self,
+        mut table: impl Table,
+        mut input: Input<'_>,
+        rejected: Rejected,
+    ) -> Result<Infallible, Stop> {
+        loop {
+            let idle = self.cluster.sleep(IDLE_CHECK);
+            let mut batch = match select(pin!(input.next()), pin!(idle)).await {
+                Either::Left((batch, _)) => batch?,
+                Either::Right(_) => {
+                    let asked_ms = self.cluster.now_ms();
+                    self.check_unchanged(&table.load().await?)?;
+                    self.confirmed_ms.set(asked_ms);
+                    continue;
+                }
+            };
+            let began_ms = self.cluster.now_ms();
+            let left_out = batch.rows.extract_if(.., |row| rejected.contains(&row.id()));
+            let left_out = left_out.map(|row| row.id()).collect();
+            self.deliver(&mut table, batch, left_out).await?;
+            self.confirmed_ms.set(began_ms);
+            let left_ms =
+                COMMIT_INTERVAL_MS.saturating_sub(self.cluster.now_ms().saturating_sub(began_ms));
+            if left_ms > 0 {
+                self.cluster.sleep(Duration::from_millis(left_ms)).await;
+            }
+        }
+    }
+
+    fn check_unchanged(&self, progress: &Progress) -> Result<(), Stop> {
+        let own = progress.iter().filter(|(_, (owner, _))| owner == self.owner);
+        match own.map(|(&partition, &(_, cursor))| (partition, cursor)).eq(self.committed()) {
+            true => Ok(()),
+            false => Err(Stop::Replaced { higher_claim: None }),
+        }
+    }
+
+    /// Commits the rows. If one stops the task, it commits those before that one.
+    async fn deliver(
+        &self,
+        table: &mut impl Table,
+        batch: Rows,
+        mut left_out: Rejected,
+    ) -> Result<(), Stop> {
+        let Rows { mut rows, mut ends, oldest_ms } = batch;
+        let mut outcome = Ok(());
+        loop {
+            table.begin(self.owner, &self.committed(), &ends).await?;
+            let misfits = self.write(table, &rows).await?;
+            let Some(&(first, Misfit(ref reason))) = misfits.first() else { break };
+            if self.policy.has_rejects {
+                left_out.extend(misfits.iter().map(|&(at, _)| rows[at].id()));
+                let misfits = misfits.into_iter().map(|(at, misfit)| (&rows[at], misfit));
+                self.changelog.lock().await.reject(&self.committed(), misfits).await?;
+                break;
+            }
+            let Row { partition, offset, .. } = rows[first];
+            outcome = Err(Stop::Failed(format!(
+                "the record at offset {offset} of partition {partition} does not fit: {reason}. Alter \
+                 the table, or remove the sink and create it again with --rejects"
+            )));
+            table.roll_back().await?;
+            rows.truncate(first);
+            let after = |row: &Row| SinkCursor { offset: row.offset + 1, stamp: row.stamp };
+            ends = rows.iter().map(|row| (row.partition, after(row))).collect();
+        }
+        table.commit(&left_out).await?;
+        self.committed.borrow_mut().extend(ends);
+        let latency = Duration::from_millis(self.cluster.now_ms().saturating_sub(oldest_ms));
+        outcome.map(|()| {
+            self.cluster.report(|report| {
+                report.markers += 1;
+                report.records += rows.len() as u64;
+                report.latencies.record(latency);
+                self.report_health(report);
+            });
+        })
+    }
+
+    /// Writes the rows that fit, and finds the others by halving. It ends at the first of them, unless
+    /// they have a stream to go to.
+    async fn write(
+        &self,
+        table: &mut impl Table,
+        rows: &[Row],
+    ) -> Result<Vec<(usize, Misfit)>, Stop> {
+        let mut misfits = Vec::new();
+        let mut parts = Vec::from_iter((!rows.is_empty()).then_some(0..rows.len()));
+        while let Some(part) = parts.pop().filter(|_| self.policy.has_rejects || misfits.is_empty())
+        {
+            match table.write(&rows[part.clone()]).await? {
+                Ok(()) => {}
+                Err(misfit) if part.len() == 1 => misfits.push((part.start, misfit)),
+                Err(_) => {
+                    let middle = part.start.midpoint(part.end);
+                    parts.extend([middle..part.end, part.start..middle]);
+                }
+            }
+        }
+        Ok(misfits)
+    }
+
+    /// This goes on beside the copying, so that no row waits for the log's answers.
+    async fn keep_up(&self) -> Result<Infallible, Stop> {
+        loop {
+            self.cluster.sleep(UPKEEP_PERIOD).await;
+            self.upkeep().await?;
+        }
+    }
+
+    async fn upkeep(&self) -> Result<(), Stop> {
+        let committed = self.committed();
+        let survey = self.cluster.survey().await?;
+        let (mut consumed, mut lag) = (0, 0);
+        for (partition, info) in &survey {
+            let cursor = committed[partition];
+            if takeover::is_beyond(cursor, info) {
+                return Err(input::changed(*partition));
+            }
+            consumed += info.gaps.count(0..cursor.offset);
+            lag += info.gaps.count(cursor.offset..info.end);
+        }
+        let rewind_ms = self.policy.rewind.as_millis().try_into().unwrap_or(u64::MAX);
+        let settled_ms = self.confirmed_ms.get().saturating_sub(rewind_ms);
+        self.changelog.lock().await.note(&committed, consumed, settled_ms).await?;
+        self.cluster.report(|report| {
+            report.lag = lag;
+            if lag == 0 {
+                self.report_health(report);
+            }
+        });
+        Ok(())
+    }
+
+    fn report_health(&self, report: &mut TaskReport) {
+        (report.phase, report.error, report.higher_claim) = (Phase::Running, None, None);
+        report.counted_at_ms = self.cluster.now_ms();
+    }
+}

@@ -1,0 +1,191 @@
+"""What a sink does with records and options, against a real Postgres."""
+
+import datetime
+import json
+import re
+import subprocess
+import unittest
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+from confluent_kafka import Producer
+from servers import PASSWORD, ROOT, TAGLINE, Cluster, Postgres, wait_for
+
+
+class SinkTest(unittest.TestCase):
+    postgres: Postgres
+    cluster: Cluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.postgres = Postgres()
+        cls.addClassCleanup(cls.postgres.close)
+        cls.cluster = Cluster("--shards", "2", "--workers", "2", "--worker-threads", "1")
+        cls.addClassCleanup(cls.cluster.close)
+
+    def prepare(self, name: str, columns: str, *options: str) -> None:
+        """The stream, the table and the sink all have this name."""
+        self.name = name
+        self.postgres.sql(f"CREATE TABLE {name} ({columns})")
+        self.cluster.run("stream", "create", name, *options)
+
+    def command(self, *options: str, url: str = "", table: str = "") -> list[str]:
+        return ["sink", "create", self.name, "--stream", self.name, "--postgres", url or self.postgres.url(), "--table", table or self.name, *options]
+
+    def send(self, *records: tuple[str | None, Any]) -> None:
+        """Sends them in one batch. A value that is no string is sent as JSON."""
+        producer = Producer({"bootstrap.servers": self.cluster.address, "enable.idempotence": True, "linger.ms": 1000, "compression.type": "lz4"})
+        for key, value in records:
+            producer.produce(self.name, value if value is None or isinstance(value, str) else json.dumps(value), key)
+        self.assertEqual(producer.flush(60), 0)
+
+    def show(self) -> Any:
+        return self.cluster.json("sink", "show", self.name)
+
+    def expect(self, rows: list[tuple[Any, ...]], table: str = "") -> None:
+        query = f"SELECT * FROM {table or self.name} ORDER BY 1"
+        try:
+            wait_for("the rows", lambda: self.postgres.sql(query) == rows, 40)
+        except AssertionError:
+            self.assertEqual(self.postgres.sql(query), rows, self.cluster.run("sink", "show", self.name))
+
+    def assert_refused(self, command: list[str], reason: str) -> None:
+        done = self.cluster.attempt(*command)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertIn(reason, done.stderr)
+        self.assertNotIn(PASSWORD, done.stderr)
+        self.assertNotIn(self.name, [sink["name"] for sink in self.cluster.json("sink", "list")])
+
+    def test_the_guide_prints_what_it_says(self) -> None:
+        guide = (ROOT / "docs/charges-into-postgres.md").read_text()
+        script = "".join(re.findall(r"```sh\n(.*?)```", guide, re.DOTALL))
+        path = f"{Path(TAGLINE).parent}:{self.cluster.environment['PATH']}"
+        environment = self.cluster.environment | {"DATABASE_URL": self.postgres.url(), "PATH": path}
+        output = subprocess.check_output(["bash", "-euc", script], env=environment, text=True, timeout=90)
+        (expected,) = re.findall(r"```text\n(.*?)```", guide, re.DOTALL)
+        self.assertIn(" ".join(expected.split()), " ".join(output.split()))
+
+    def test_fields_go_to_columns_of_any_type(self) -> None:
+        self.prepare("kinds", "id serial, t text, n numeric, ok boolean, at timestamptz, doc jsonb, tags text[], d int DEFAULT 5, "
+                              "twice int GENERATED ALWAYS AS (d * 2) STORED, _key bytea")
+        text = 'a\tb\n\\.\n\\N "é" \U0001f600'
+        self.send(("k", {"t": text, "n": 2**70, "ok": True, "at": 1500, "doc": {"a": [text]}, "tags": [text, None, "NULL"], "d": 1, "other": 1}),
+                  (None, {"t": "", "at": "1970-01-01T01:00:01.5+01"}), (None, {"d": None}))
+        self.cluster.run(*self.command())
+        at = datetime.datetime.fromtimestamp(1.5, datetime.UTC)
+        self.expect([(1, text, 2**70, True, at, {"a": [text]}, [text, None, "NULL"], 1, 2, b"k"),
+                     (2, "", None, None, at, None, None, 5, 10, None), (3, *[None] * 9)])
+
+    def test_names_are_only_names(self) -> None:
+        self.prepare("names", "n int")
+        table, column = '"Odd.schema"."it\'s ""a""; table --"', '"a"") $1; --"'
+        self.postgres.sql(f'CREATE SCHEMA "Odd.schema"; CREATE TABLE {table} ({column} text PRIMARY KEY, "select" int)')
+        self.send(("x", {'a") $1; --': "x", "select": 1}))
+        self.cluster.run(*self.command(table='Odd.schema.it\'s "a"; table --'))
+        self.expect([("x", 1)], table)
+        self.cluster.run("sink", "remove", "names")
+        self.cluster.run(*self.command("--key", 'a") $1; --', table='Odd.schema.it\'s "a"; table --'))
+        self.send(("x", None), ("y", {"select": 2}))
+        self.expect([("y", 2)], table)
+
+    def test_upserts_and_tombstones_take_effect_in_order(self) -> None:
+        self.prepare("latest", "id int PRIMARY KEY, n int", "--partitions", "3")
+        self.cluster.run(*self.command("--key", "id", "--tasks", "2"))
+        changes = [(n * n % 101, None if n % 3 == 0 else n) for n in range(5_000)]
+        self.send(*[(str(key), n and {"n": n}) for key, n in changes])
+        self.expect(sorted((key, n) for key, n in dict(changes).items() if n))
+
+    def test_a_record_that_does_not_fit_stops_it_until_the_table_is_altered(self) -> None:
+        self.prepare("narrow", "n smallint")
+        self.cluster.run(*self.command())
+        self.send(*[(None, {"n": n}) for n in (1, 2, 70_000, 3)])
+        error = wait_for("the error", lambda: self.show()["tasks"][0]["error"])
+        self.assertRegex(error, "offset 2 of partition 0 does not fit: .*out of range.*, in column n")
+        self.expect([(1,), (2,)])
+        wait_for("its lag", lambda: (self.show()["state"], self.show()["lag"]) == ("failed", 2))
+        self.postgres.sql("ALTER TABLE narrow ALTER n TYPE int")
+        self.expect([(1,), (2,), (3,), (70_000,)])
+        wait_for("its recovery", lambda: (self.show()["state"], self.show()["lag"]) == ("running", 0))
+        self.postgres.sql("TRUNCATE narrow; ALTER TABLE narrow ADD added int")
+        self.send((None, {"n": 4, "added": 5}))
+        self.expect([(4, 5)])
+
+    def test_records_that_do_not_fit_go_to_a_stream_if_asked(self) -> None:
+        for name, options in (("appended", []), ("upserted", ["--key", "n"])):
+            self.prepare(name, "n int PRIMARY KEY CHECK (n < 9), t varchar(2) UNIQUE DEFERRABLE INITIALLY DEFERRED")
+            self.cluster.run(*self.command("--rejects", f"{name}-rejects", *options))
+            values = [{"n": 1, "t": "a"}, "not json", {"n": "x"}, {"n": 2}, {"n": 9}, {"n": 3, "t": "long"}, {"n": 4, "t": "a"},
+                      {"n": 5, "t": "\0"}, None, {"N": 6}, {"n": 7}]
+            self.send(*[(None, value) for value in values])
+            self.expect([(1, "a"), (2, None), (7, None)])
+            rejects = [json.loads(record["value"]) for record in self.cluster.records(f"{name}-rejects")]
+            self.assertEqual([reject["offset"] for reject in rejects], [1, 2, 4, 5, 6, 7, 8, 9])
+            self.assertEqual(rejects[0]["value"], "not json")
+
+    def test_a_new_sink_goes_on_where_the_table_stopped(self) -> None:
+        self.prepare("again", "n int", "--partitions", "2")
+        self.send(*[(str(n), {"n": n}) for n in range(10)])
+        self.cluster.run(*self.command())
+        self.expect([(n,) for n in range(10)])
+        self.cluster.run("sink", "remove", "again")
+        self.send(("10", {"n": 10}))
+        self.cluster.run(*self.command("--tasks", "2"))
+        self.expect([(n,) for n in range(11)])
+        self.postgres.sql("DROP TABLE again; CREATE TABLE again (n int)")
+        self.send(("11", {"n": 11}))
+        advice = wait_for("the error", lambda: re.search("DELETE FROM .*?;", self.cluster.run("sink", "show", "again")))
+        self.postgres.sql(advice[0])
+        self.expect([(n,) for n in range(12)])
+
+    def test_it_follows_a_partition_to_another_shard_and_leaves_a_drained_worker(self) -> None:
+        self.prepare("moved", "n int")
+        self.cluster.run(*self.command("--rejects", "moved-rejects"))
+        self.send((None, {"n": 1}), (None, "bad"))
+        self.expect([(1,)])
+        task = self.show()["tasks"][0]
+        self.cluster.run("shard", "move", "--job", "moved", "--task", "copy-0", "--to", str(3 - task["shard"]))
+        self.addCleanup(self.cluster.run, "drain", str(task["worker"]), "--undo")
+        self.cluster.run("drain", str(task["worker"]))
+        self.send((None, {"n": 2}), (None, "bad"))
+        self.expect([(1,), (2,)])
+        self.assertEqual(len(self.cluster.records("moved-rejects")), 2)
+
+    def test_a_sink_that_cannot_work_is_not_created(self) -> None:
+        self.prepare("refused", "n int")
+        self.postgres.sql("CREATE UNLOGGED TABLE fleeting (n int)")
+        self.assert_refused(self.command(table="missing"), 'there is no table "missing"')
+        self.assert_refused(self.command(table="fleeting"), "not a logged table")
+        self.assert_refused(self.command("--key", "m"), 'no column "m"')
+        self.assert_refused(self.command("--key", "n"), "no unique")
+        self.assert_refused(self.command("--tasks", "2"), "takes 1 to 1 tasks")
+        self.assert_refused(self.command(url=self.postgres.url(password=PASSWORD + "x")), "password authentication failed")
+        self.assert_refused(self.command(url=self.postgres.url(password="a@" + PASSWORD)), "percent-encoded")
+
+    def test_tls_checks_what_sslmode_says(self) -> None:
+        self.prepare("secured", "n int")
+        ours, other = (f"&sslrootcert={self.postgres.folder}/{name}.pem" for name in ("ca", "other-ca"))
+        self.assert_refused(self.command(url=self.postgres.url("?sslmode=disable")), "no encryption")
+        self.assert_refused(self.command(url=self.postgres.url("?sslmode=verify-full")), "certificate")
+        self.assert_refused(self.command(url=self.postgres.url("?sslmode=verify-ca" + other)), "UnknownIssuer")
+        self.assert_refused(self.command(url=self.postgres.url("?sslmode=verify-full" + ours, "127.0.0.1")), "not valid for name")
+        for n, (mode, host) in enumerate([("verify-full", "localhost"), ("verify-ca", "127.0.0.1")]):
+            self.send((None, {"n": n}))
+            self.cluster.run(*self.command(url=self.postgres.url(f"?sslmode={mode}{ours}", host)))
+            self.expect([(0,), (1,)][: n + 1])
+            self.cluster.run("sink", "remove", "secured")
+
+    def test_the_password_can_be_changed_and_is_shown_nowhere(self) -> None:
+        self.prepare("quiet", "n int")
+        self.cluster.run(*self.command())
+        self.cluster.attempt(*self.command(url=self.postgres.url(password=PASSWORD + "x")))
+        wait_for("the error", lambda: "password authentication failed" in str(self.show()))
+        commands = [["status"], ["sink", "list"], ["sink", "show", "quiet"], ["job", "list"], ["job", "show", "quiet"]]
+        shown = [self.cluster.run(*command, *form) for command in commands for form in ([], ["--json"])]
+        shown += [urllib.request.urlopen(f"http://{self.cluster.address}/{page}").read().decode() for page in ("api/overview", "metrics")]
+        logs = "".join(log.read_text() for log in self.cluster.folder.glob("**/*.log"))
+        self.assertIn("password authentication failed", logs)
+        self.assertNotIn(PASSWORD, "".join(shown) + logs)
+        self.cluster.attempt(*self.command(url=self.postgres.url().replace(":" + PASSWORD, "")), PGPASSWORD=PASSWORD)
+        self.send((None, {"n": 1}))
+        self.expect([(1,)])
