@@ -13,6 +13,8 @@ pub struct BatchBuilder {
     compressor: Compressor,
     records: Vec<u8>,
     count: u32,
+    /// How many of its offsets have no record.
+    skipped: u32,
     base_timestamp_ms: i64,
     max_timestamp_ms: i64,
 }
@@ -31,6 +33,7 @@ impl BatchBuilder {
             compressor: Compressor::new(compression),
             records: Vec::new(),
             count: 0,
+            skipped: 0,
             base_timestamp_ms: 0,
             max_timestamp_ms: 0,
         }
@@ -78,7 +81,7 @@ impl BatchBuilder {
             (self.base_timestamp_ms, self.max_timestamp_ms) = (timestamp_ms, timestamp_ms);
         }
         self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
-        let deltas = [timestamp_ms.wrapping_sub(self.base_timestamp_ms), self.count.into()];
+        let deltas = [timestamp_ms.wrapping_sub(self.base_timestamp_ms), self.offsets().into()];
         let len = 1
             + deltas.into_iter().map(varint::size).sum::<usize>()
             + varint::bytes_size(key)
@@ -94,6 +97,21 @@ impl BatchBuilder {
         varint::put_bytes(out, value);
         varint::put(out, header_count);
         self.count += 1;
+    }
+
+    /// Leaves so many offsets without a record, as compaction does. All must stay below 2^31.
+    pub fn skip_offsets(&mut self, offsets: u32) {
+        self.skipped += offsets;
+    }
+
+    /// Whether a record with this timestamp can join it. "None" is no base for the others, nor they for it.
+    pub fn suits_timestamp(&self, timestamp_ms: i64) -> bool {
+        self.base_timestamp_ms.min(timestamp_ms) >= 0 || self.base_timestamp_ms == timestamp_ms
+    }
+
+    /// How many offsets it takes.
+    pub fn offsets(&self) -> u32 {
+        self.count + self.skipped
     }
 
     /// How many records it holds.
@@ -114,7 +132,7 @@ impl BatchBuilder {
     /// Drops the records.
     pub fn clear(&mut self) {
         self.records.clear();
-        self.count = 0;
+        (self.count, self.skipped) = (0, 0);
     }
 
     /// Adds the batch to the end of `out`, and starts afresh. With no records it adds nothing.
@@ -134,7 +152,7 @@ impl BatchBuilder {
         set(batch, at::LEADER_EPOCH, (-1_i32).to_be_bytes());
         set(batch, at::MAGIC, [MAGIC]);
         set(batch, at::ATTRIBUTES, (self.compression as u16).to_be_bytes());
-        set(batch, at::LAST_OFFSET_DELTA, (self.count - 1).to_be_bytes());
+        set(batch, at::LAST_OFFSET_DELTA, (self.offsets() - 1).to_be_bytes());
         set(batch, at::BASE_TIMESTAMP, self.base_timestamp_ms.to_be_bytes());
         set(batch, at::MAX_TIMESTAMP, self.max_timestamp_ms.to_be_bytes());
         set(batch, at::PRODUCER_ID, producer.id.to_be_bytes());

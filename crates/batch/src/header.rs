@@ -82,6 +82,11 @@ impl<'a> Batch<'a> {
         u32::from_be_bytes(self.field(at::COUNT))
     }
 
+    /// How many offsets it takes. After compaction that may be more than its count.
+    pub fn offsets(self) -> u32 {
+        u32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA)).wrapping_add(1)
+    }
+
     /// The greatest timestamp that the header claims.
     pub fn max_timestamp_ms(self) -> i64 {
         i64::from_be_bytes(self.field(at::MAX_TIMESTAMP))
@@ -162,6 +167,16 @@ pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = Batch<'_>> {
         bytes = &bytes[batch.bytes.len()..];
         Some(batch)
     })
+}
+
+/// Gives all the records of the batch that is `bytes` a broker's timestamp: Kafka's `LogAppendTime`.
+pub fn set_append_time(bytes: &mut [u8], time_ms: i64) {
+    let Ok(batch) = Batch::parse(bytes) else { return };
+    let attributes = batch.attributes() | LOG_APPEND_TIME;
+    bytes[at::ATTRIBUTES..at::LAST_OFFSET_DELTA].copy_from_slice(&attributes.to_be_bytes());
+    bytes[at::MAX_TIMESTAMP..at::PRODUCER_ID].copy_from_slice(&time_ms.to_be_bytes());
+    let crc = crc_fast::crc32_iscsi(&bytes[at::ATTRIBUTES..]);
+    bytes[at::CRC..at::ATTRIBUTES].copy_from_slice(&crc.to_be_bytes());
 }
 
 /// Gives the batch that starts `bytes` a leader epoch, which its checksum does not cover.

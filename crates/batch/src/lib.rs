@@ -33,6 +33,8 @@ mod varint;
 pub use builder::{BatchBuilder, empty_batch};
 pub use compression::Compression;
 pub use error::BatchError;
-pub use header::{Batch, HEADER_BYTES, Producer, batches, set_base_offset, set_leader_epoch};
+pub use header::{
+    Batch, HEADER_BYTES, Producer, batches, set_append_time, set_base_offset, set_leader_epoch,
+};
 pub use record::{Header, Headers, Record, Records};
 pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};

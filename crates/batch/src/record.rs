@@ -32,6 +32,12 @@ impl<'a> Record<'a> {
         Headers(self.headers)
     }
 
+    /// The most that it can take in a batch, before compression.
+    pub fn max_bytes(&self) -> usize {
+        let fields = [self.key, self.value, Some(self.headers)].into_iter().flatten();
+        fields.map(<[u8]>::len).sum::<usize>() + 36
+    }
+
     /// A checksum of its contents and its time, which does not depend on the batch that it is in.
     pub fn checksum(&self) -> u32 {
         let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
@@ -74,7 +80,9 @@ fn take_header<'a>(input: &mut &'a [u8]) -> Option<Header<'a>> {
 #[derive(Clone, Debug)]
 pub struct Records<'a> {
     rest: &'a [u8],
+    /// The least index that the next record can have. Compaction leaves some out.
     index: u32,
+    /// How many records are still to come.
     count: u32,
     base_timestamp_ms: i64,
     common_timestamp_ms: Option<i64>,
@@ -113,7 +121,7 @@ impl<'a> Records<'a> {
 
     #[cold]
     fn fail(&mut self, reason: &'static str) -> Option<Result<Record<'a>, BatchError>> {
-        (self.rest, self.index) = (&[], self.count);
+        (self.rest, self.count) = (&[], 0);
         Some(Err(BatchError::Malformed(reason)))
     }
 }
@@ -123,13 +131,13 @@ impl<'a> Iterator for Records<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        match (self.index == self.count, self.rest.is_empty()) {
+        match (self.count == 0, self.rest.is_empty()) {
             (true, true) => None,
             (true, false) => self.fail("it holds more records than its count"),
             (false, true) => self.fail("it holds fewer records than its count"),
             (false, false) => match self.take_record() {
-                Some(record) if record.index == self.index => {
-                    self.index += 1;
+                Some(record) if record.index >= self.index => {
+                    (self.index, self.count) = (record.index + 1, self.count - 1);
                     Some(Ok(record))
                 }
                 Some(_) => self.fail("its records' offsets are not consecutive"),

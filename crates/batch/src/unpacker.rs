@@ -58,7 +58,10 @@ impl Unpacker {
         let mut max_timestamp_ms = i64::MIN;
         for record in Records::new(batch, payload) {
             let record = record?;
-            if !record.has_sound_headers() {
+            // Indexes rise, so one that was left out pushes the last beyond the count.
+            if record.index >= batch.count() {
+                return Err(BatchError::Malformed("its records' offsets are not consecutive"));
+            } else if !record.has_sound_headers() {
                 return Err(BatchError::Malformed("a record's headers cannot be read"));
             }
             max_timestamp_ms = max_timestamp_ms.max(record.timestamp_ms);

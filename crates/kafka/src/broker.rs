@@ -12,7 +12,7 @@ use crate::accumulator::Accumulator;
 use crate::groups::Coordinators;
 use crate::host::{Host, PATIENCE};
 use crate::leader_cache::LeaderCache;
-use crate::partitions::{TailCache, TimeSearch};
+use crate::partitions::{SurvivorReads, TailCache, TimeSearch};
 use crate::producer_ids::ProducerIds;
 use crate::request_budget::RequestBudget;
 use crate::response_budget::ResponseBudget;
@@ -27,6 +27,7 @@ pub struct Broker {
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
     pub(crate) tails: TailCache,
+    pub(crate) survivors: SurvivorReads,
     pub(crate) time_search: TimeSearch,
     pub(crate) seats: Coordinators,
     pub(crate) producer_ids: ProducerIds,
@@ -42,6 +43,7 @@ impl Broker {
             scout: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),
             tails: TailCache::new(host.client.clone()),
+            survivors: SurvivorReads::default(),
             time_search: TimeSearch::default(),
             seats: Coordinators::start(host.clone()),
             producer_ids: ProducerIds::default(),

@@ -128,6 +128,9 @@ pub enum Command<B = Bytes> {
     /// One step of a [backup](crate::backup).
     #[serde(with = "VariantSince::<19>")]
     Backup((crate::BackupId, crate::BackupStep)),
+    /// Replaces a tag's oldest slices by a smaller copy. Gives [`Answer::Done`].
+    #[serde(with = "VariantSince::<19>")]
+    Compact(Box<crate::Compact>),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -474,9 +477,39 @@ pub struct TagInfo {
     pub expired_below: u64,
     /// The offsets that were skipped, including any between the last slice and the next.
     pub gaps: OffsetGaps,
+    /// The copy that last replaced its oldest slices. See [`TagInfo::live_survivors`].
+    pub survivors: Option<Box<crate::Survivors>>,
 }
 
 impl TagInfo {
+    /// This home's state and the next one's, as if the tag had had one home all along.
+    pub fn followed_by(self, mut later: Self) -> Self {
+        later.gaps.merge(&self.gaps);
+        // The later home may still be waiting for it.
+        let survivors = if later.last.is_some() { later.survivors.take() } else { self.survivors };
+        Self {
+            last: later.last.or(self.last),
+            total_bytes: later.total_bytes.max(self.total_bytes),
+            trimmed: later.trimmed.max(self.trimmed),
+            expired_below: later.expired_below.max(self.expired_below),
+            first_lost: later.first_lost_since(self.first_lost),
+            survivors,
+            ..later
+        }
+    }
+
+    /// The copy that stands for its oldest slices, unless all that it stands for has expired.
+    pub fn live_survivors(&self) -> Option<&crate::Survivors> {
+        let survivors = self.survivors.as_deref();
+        survivors.filter(|it| self.trimmed <= it.through && self.expired_below < it.offsets.end)
+    }
+
+    /// Slices at or below this stamp have been trimmed or replaced. The trim of those that were
+    /// replaced may be waiting for a backup, or for an earlier home.
+    pub fn gone_through(&self) -> Stamp {
+        self.survivors.as_ref().map_or(self.trimmed, |it| it.through.max(self.trimmed))
+    }
+
     /// The offset that the next slice will get.
     pub fn end_offset(&self) -> u64 {
         self.gaps.skip(self.last.map_or(0, |mark| mark.end_offset()))
@@ -576,6 +609,9 @@ pub enum Refusal {
     /// A [step](crate::backup::BackupStep) of a backup came too late.
     #[error("the shard has given up the backup")]
     BackupLapsed,
+    /// The tag of a [`Compact`](crate::Compact) has changed since it was copied, or the copy has.
+    #[error("the tag has been moved, held or compacted since it was copied")]
+    CopyOutdated,
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

@@ -100,6 +100,14 @@ impl Record {
         }
     }
 
+    /// The record as the run of an [`Append`](crate::Append), for a writer that numbers its own.
+    pub fn into_run(mut self) -> Result<Bytes, RecordError> {
+        let mut run = Vec::new();
+        self.prepare()?;
+        self.pack_into(&mut run);
+        Ok(run.into())
+    }
+
     /// Adds a prepared record to the end of a run.
     pub(crate) fn pack_into(&self, run: &mut Vec<u8>) {
         run.reserve(self.packed_len());

@@ -114,7 +114,7 @@ impl<B: AsRef<[u8]>> Command<B> {
             }
             Self::Backup((_, BackupStep::SetCut { cut, .. })) => (0, *cut),
             Self::Backup((_, BackupStep::Renew { copied, .. })) => (copied.len(), Stamp::ZERO),
-            Self::Backup(_) => (0, Stamp::ZERO),
+            Self::Backup(_) | Self::Compact(_) => (0, Stamp::ZERO),
             Self::SkipOffsets(floor) => {
                 require(*floor <= crate::MAX_OFFSET_FLOOR, Violation::Malformed)?;
                 (0, Stamp::ZERO)

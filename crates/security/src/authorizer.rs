@@ -127,7 +127,8 @@ impl Authorizer {
 
     /// Tags that are no stream's, such as a job's state, are for those who may read every stream.
     fn may_read(&self, tag: Tag) -> bool {
-        let stream = self.stream(tag);
+        let compacted = self.catalog.borrow().stream_in(tag.space()).cloned();
+        let stream = self.stream(tag).or(compacted.filter(|it| it.keeps_survivors_in(tag)));
         let name = stream.as_ref().map_or("", |it| &it.name);
         tag.space() != CATALOG_TAG.space() && self.account.may(Right::Read, name)
     }
@@ -205,6 +206,9 @@ mod tests {
     #[test]
     fn only_an_administrator_gives_up_lost_records_and_only_those_of_streams() {
         let stream = Stream {
+            cleanup: Default::default(),
+            has_append_time: false,
+            inert_settings: Default::default(),
             name: "clicks".into(),
             space: 100,
             homes: vec![ShardId(1)],

@@ -64,6 +64,8 @@ pub enum Bug {
     TrimsByAnyCatalog,
     /// A policy is acknowledged, and leaves every space and writer open.
     IgnoresPolicy,
+    /// Compaction trims a little further than it has copied.
+    TrimsUncopied,
 }
 
 pub(crate) struct BugInjector {
@@ -129,6 +131,9 @@ impl BugInjector {
             (Bug::IgnoresHolds, Command::Hold(holds)) => holds.clear(),
             (Bug::IgnoresRetirement, Command::Retire(spaces)) => *spaces = Spaces::default(),
             (Bug::TrimsByAnyCatalog, Command::Expire { version, .. }) => *version = u64::MAX,
+            (Bug::TrimsUncopied, Command::Compact(what)) => {
+                what.new.iter_mut().for_each(|it| it.through = it.through.plus(30_000_000));
+            }
             (Bug::IgnoresPolicy, Command::Enforce(policy)) => {
                 **policy = CatalogPolicy { version: policy.version, ..CatalogPolicy::default() };
             }

@@ -46,6 +46,8 @@ pub enum Subject {
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
     Retention,
+    /// The same with the real cleaners, on a compacted stream that is changed, moved and read from its start.
+    Compaction,
     /// The log, with all disks rolled back. A disk of the history that this undid then comes back.
     Restore,
     /// The log, which must go on working while a minority of its nodes has faults that do not end.
@@ -108,6 +110,7 @@ impl SeededRun {
                     | Subject::Grace
                     | Subject::Age
                     | Subject::Retention
+                    | Subject::Compaction
                     | Subject::Backup
             ));
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
@@ -128,6 +131,7 @@ impl SeededRun {
             Subject::Age => jobs::age::play(&mut world),
             Subject::Links => jobs::cut_links::play(&mut world),
             Subject::Retention => retention::play(&mut world),
+            Subject::Compaction => retention::compaction::play(&mut world),
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Backup => jobs::live_backup::play(&mut world),

@@ -9,6 +9,7 @@
 mod changelog_reader;
 mod clock_check;
 mod cpu;
+mod earliest_read;
 mod fetcher;
 mod gap_check;
 mod log_maintenance;

@@ -6,11 +6,12 @@ use tagline_batch::Unpacker;
 use tagline_dataflow::graph::InputGroup;
 use tagline_dataflow::task::{Task, TaskError, TruncationCheck};
 use tagline_log::{
-    Answer, AppendError, CallId, Failure, Order, ReadError, ReadKey, ReadSpec, Record, Start,
-    WriterKey,
+    Answer, AppendError, CallId, Failure, Order, ReadError, ReadKey, ReadSpec, Record, Slice,
+    Start, WriterKey,
 };
 
 use super::clock_check::ClockCheck;
+use super::earliest_read::{EarliestRead, Polled};
 use super::gap_check::GapCheck;
 use super::start_offset_check::StartOffsetCheck;
 use super::task_session::TaskSession;
@@ -25,9 +26,10 @@ const MIN_LIMITED_SENDERS: usize = 10;
 
 struct Reading {
     feed: InputGroup,
-    read: ReadKey,
-    /// Whether it started at the task's cursor, and not at the oldest slices retained.
-    is_resumed: bool,
+    /// None while `earliest` does the reading.
+    read: Option<ReadKey>,
+    /// Set once a read from the task's cursor has failed as trimmed.
+    earliest: Option<Box<EarliestRead>>,
     overlap: TruncationCheck,
     gap_check: GapCheck,
     /// Whether the session may have something for it.
@@ -42,6 +44,52 @@ impl Reading {
             self.late_start.as_ref().map_or(self.is_readable, StartOffsetCheck::is_answered);
         has_slices && self.gap_check.is_answered() || self.gap_check.lost().is_some()
     }
+
+    /// The feed's next slices, if there are any yet.
+    fn take(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+    ) -> Result<Option<Vec<Slice>>, TaskError> {
+        match (self.read, &mut self.earliest) {
+            (Some(read), earliest) => match link.session.take(read) {
+                Ok(None) => self.is_readable = false,
+                Ok(Some(batch)) => {
+                    task.note_gaps(&batch.gaps);
+                    self.overlap.confirm(&batch.slices, task)?;
+                    return Ok(Some(batch.slices));
+                }
+                // One cursor covers many tags, and some may have been trimmed or compacted before the job
+                // started. The task skips what it has had.
+                Err(error @ ReadError::Trimmed(_)) => {
+                    link.close_read(read);
+                    (self.read, self.overlap) = Default::default();
+                    match earliest {
+                        Some(earliest) => earliest.restart(link, error),
+                        None => {
+                            let spec =
+                                ReadSpec { from: Start::Earliest, ..spec(link, task, self.feed) };
+                            *earliest = Some(EarliestRead::start(link, spec).into());
+                        }
+                    }
+                }
+                Err(error) => return Err(error.into()),
+            },
+            (None, earliest) => {
+                let earliest = earliest.as_mut().expect("one of them reads");
+                match earliest.poll(link, task)? {
+                    Polled::Planned => self.gap_check = earliest.gap_check(link, task),
+                    Polled::Pending => self.is_readable = false,
+                    Polled::Slices(slices) => return Ok(Some(slices)),
+                    Polled::Over(rest) => {
+                        self.read = Some(link.read(rest));
+                        self.gap_check = earliest.gap_check(link, task);
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
 }
 
 pub(super) struct RunningTask {
@@ -53,7 +101,7 @@ pub(super) struct RunningTask {
 
 impl RunningTask {
     pub fn open(link: &mut TaskSession<'_>, task: &Task) -> Self {
-        let readings = task.feeds().map(|feed| subscribe(link, task, feed, true)).collect();
+        let readings = task.feeds().map(|feed| subscribe(link, task, feed)).collect();
         Self { readings, has_joined: false, has_forwarded: false, clock_check: None }
     }
 
@@ -64,7 +112,10 @@ impl RunningTask {
     }
 
     pub fn handle_readable(&mut self, read: ReadKey) {
-        self.readings.iter_mut().filter(|it| it.read == read).for_each(|it| it.is_readable = true);
+        for it in &mut self.readings {
+            it.is_readable |=
+                it.read == Some(read) || it.earliest.as_ref().is_some_and(|it| it.has_read(read));
+        }
     }
 
     pub fn handle_answer(
@@ -77,6 +128,10 @@ impl RunningTask {
         self.readings.iter_mut().for_each(|it| it.gap_check.handle_answer(link, call, result));
         let starts = self.readings.iter_mut().filter_map(|it| it.late_start.as_mut());
         starts.for_each(|start| start.handle_answer(link, call, result));
+        for it in &mut self.readings {
+            it.is_readable |=
+                it.earliest.as_mut().is_some_and(|it| it.handle_answer(link, call, result));
+        }
     }
 
     /// When the task next needs a turn, unless the session has news for it first.
@@ -138,26 +193,12 @@ impl RunningTask {
                 task.offer(reading.feed, start.finish(task)?);
                 continue;
             }
-            match link.session.take(reading.read) {
-                Ok(None) => reading.is_readable = false,
-                Ok(Some(batch)) => {
-                    task.note_gaps(&batch.gaps);
-                    reading.overlap.confirm(&batch.slices, task)?;
-                    let firsts = task.late_starts(&batch.slices);
-                    if firsts.is_empty() {
-                        task.offer(reading.feed, batch.slices);
-                    } else {
-                        reading.late_start =
-                            Some(StartOffsetCheck::ask(link, firsts, batch.slices));
-                    }
-                }
-                // One cursor covers many tags, and some may have been trimmed before the job
-                // started. The task skips what it has had.
-                Err(ReadError::Trimmed(_)) if reading.is_resumed => {
-                    link.close_read(reading.read);
-                    *reading = subscribe(link, task, reading.feed, false);
-                }
-                Err(error) => return Err(error.into()),
+            let Some(slices) = reading.take(link, task)? else { continue };
+            let firsts = task.late_starts(&slices);
+            if firsts.is_empty() {
+                task.offer(reading.feed, slices);
+            } else {
+                reading.late_start = Some(StartOffsetCheck::ask(link, firsts, slices));
             }
         }
         Ok(())
@@ -166,41 +207,36 @@ impl RunningTask {
     pub fn close(self, link: &mut TaskSession<'_>) {
         self.clock_check.into_iter().for_each(|check| check.close(link));
         for reading in self.readings {
-            link.close_read(reading.read);
+            reading.read.into_iter().for_each(|read| link.close_read(read));
             reading.gap_check.close(link);
+            reading.earliest.into_iter().for_each(|mut earliest| earliest.close(link));
             reading.late_start.into_iter().for_each(|start| start.close(link));
         }
     }
 }
 
-fn subscribe(
-    link: &mut TaskSession<'_>,
-    task: &Task,
-    feed: InputGroup,
-    is_resumed: bool,
-) -> Reading {
+/// The read of a feed from the task's cursor.
+fn spec(link: &TaskSession<'_>, task: &Task, feed: InputGroup) -> ReadSpec {
     let (tags, cursor) = task.subscription(feed);
-    let from = if is_resumed { Start::After(cursor) } else { Start::Earliest };
     let order = if feed.is_ordered() { Order::Ordered } else { Order::Ahead };
     let push_interval = push_interval(link, task);
-    let spec = ReadSpec {
-        from,
+    ReadSpec {
+        from: Start::After(cursor),
         order,
         window_bytes: WINDOW_BYTES,
         push_interval,
         barrier_tag: task.barrier_tag(feed),
-        ..ReadSpec::new(tags.clone())
-    };
-    let overlap = if is_resumed { task.overlap(feed) } else { TruncationCheck::default() };
-    let read = link.read(spec);
-    let begun =
-        task.offsets().into_iter().filter(|(it, offset)| *offset > 0 && tags.contains(&it.0));
+        ..ReadSpec::new(tags)
+    }
+}
+
+fn subscribe(link: &mut TaskSession<'_>, task: &Task, feed: InputGroup) -> Reading {
     Reading {
         feed,
-        read,
-        gap_check: GapCheck::ask(link, begun.filter(|_| !is_resumed)),
-        is_resumed,
-        overlap,
+        read: Some(link.read(spec(link, task, feed))),
+        earliest: None,
+        gap_check: GapCheck::default(),
+        overlap: task.overlap(feed),
         is_readable: false,
         late_start: None,
     }

@@ -8,7 +8,7 @@ use tagline_log::{
     Answer, Command, Failure, HolderId, MAX_OPERATION_TAGS, Query, Seek, ShardId, SliceMeta, Stamp,
     Tag, TagInfo,
 };
-use tagline_metadata::{Access, Catalog, JobId, Retention, Stream, StreamSize};
+use tagline_metadata::{Catalog, JobId, Retention, Stream, StreamSize};
 
 use super::sizes::{Usage, level};
 use super::{Cluster, ROUND};
@@ -89,6 +89,9 @@ impl<C: Cluster> Round<'_, C> {
             outcome = outcome.and(self.first_failure(&found).await?);
             for (info, found) in some.iter().zip(found) {
                 match found {
+                    Ok(None) if self.may_have_survivors(info) => {
+                        trims.extend(self.trim_by_age(info))
+                    }
                     Ok(partition) => partitions.extend(partition),
                     Err(_) => trims.extend(self.trim_by_age(info)),
                 }
@@ -150,9 +153,23 @@ impl<C: Cluster> Round<'_, C> {
         Ok(Err(failure))
     }
 
+    /// The stream that a tag is a partition of. This shard may not have been told of changes that were
+    /// made before the partition came, so there is none until the catalog knows that it has.
+    fn stream_of(&self, tag: Tag) -> Option<&Stream> {
+        let stream = self.catalog.stream_in(tag.space())?;
+        (stream.tag(tag.index()) == Some(tag) && self.catalog.has_been_on(tag, self.shard))
+            .then_some(stream)
+    }
+
+    /// A search passes over slices that were compacted, and a trim up to what it finds would end their
+    /// survivors. So such a partition is trimmed here by age alone, and the cleaner sees to its size.
+    fn may_have_survivors(&self, info: &TagInfo) -> bool {
+        self.stream_of(info.tag).is_some_and(|it| it.cleanup.was_ever_compacted)
+    }
+
     /// The trim that needs no search.
     fn trim_by_age(&self, info: &TagInfo) -> Option<Trim> {
-        let stream = self.catalog.stream_in(info.tag.space())?;
+        let stream = self.stream_of(info.tag).filter(|it| it.cleanup.deletes())?;
         let end = self.expired[&stream.retention.ms?].min(info.last?.stamp);
         Some((info.tag, self.allowed_end(stream, info, end)?, 0))
     }
@@ -193,13 +210,10 @@ impl<C: Cluster> Round<'_, C> {
         info: &'a TagInfo,
         floors: &Floors,
     ) -> Result<Option<Partition<'a>>, Failure> {
-        let (Some(stream), Some(last)) = (self.catalog.stream_in(info.tag.space()), info.last)
-        else {
+        let (Some(stream), Some(last)) = (self.stream_of(info.tag), info.last) else {
             return Ok(None);
         };
-        // This shard may not have been told of changes that were made before the partition came.
-        let tag = info.tag;
-        if stream.tag(tag.index()) != Some(tag) || !self.catalog.has_been_on(tag, self.shard) {
+        if self.may_have_survivors(info) {
             return Ok(None);
         }
         let (floor, ends) = match floors.get(&info.tag) {
@@ -353,10 +367,7 @@ impl<C: Cluster> Round<'_, C> {
 
     /// How far to trim, given the holds, if that would change anything.
     fn allowed_end(&self, stream: &Stream, info: &TagInfo, end: Stamp) -> Option<Stamp> {
-        let end = info.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min);
-        let holds = |job| info.holds.iter().any(|&(holder, _)| JobId::of_holder(holder) == job);
-        let mut readers = self.catalog.users(stream).filter(|&(_, access)| access == Access::Read);
-        (end > info.trimmed && readers.all(|(job, _)| holds(job.id))).then_some(end)
+        Some(end.min(self.catalog.read_by_all(stream, info))).filter(|&end| end > info.trimmed)
     }
 }
 

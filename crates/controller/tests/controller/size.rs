@@ -108,7 +108,7 @@ fn limits_on_streams_count_towards_the_limit() {
     let limits = [Limit::Ms(most), Limit::PartitionBytes(most), Limit::BatchBytes(Some(1 << 20))];
     let mut controller = Controller::new(now, catalog);
     for number in 0..count {
-        let (token, edit) = (number as u64, Edit::LimitStream(name(number), limits.into()));
+        let (token, edit) = (number as u64, Edit::LimitStream(name(number), limits.to_vec()));
         controller.handle_edit(now, Asker(token), token, &edit);
         while let Some(draft) = controller.poll_draft() {
             assert!(draft.data.len() < MAX_RECORD_BYTES, "a record of {} bytes", draft.data.len());

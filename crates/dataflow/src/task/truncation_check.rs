@@ -86,6 +86,11 @@ impl Task {
         firsts.into_iter().map(|(tag, mark)| (tag, mark.stamp)).collect()
     }
 
+    /// The first offset of a partition that it has not processed, if it has processed any.
+    pub fn reached_offset(&self, partition: Tag) -> Option<u64> {
+        self.inputs.furthest(partition).map(|(reached, _)| reached.offset)
+    }
+
     /// The stamp of the last slice that it has read of each input, on each shard.
     pub fn last_read(&self) -> BTreeMap<(Tag, ShardId), Stamp> {
         let mut stamps = BTreeMap::new();

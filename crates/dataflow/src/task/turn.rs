@@ -172,15 +172,17 @@ impl Task {
                 lane.show_source_clocks(step);
                 let (graph, birth) = (&mut lane.graph, Some(self.aging.birth()));
                 let (partition, logged) = (tag.index(), mark.logged_ms as Time);
-                let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
-                records
-                    .by_ref()
-                    .take((start - mark.offset) as usize)
-                    .try_for_each(|it| it.map(drop))?;
+                let records = unpacker.records(Batch::parse(&slice.data)?)?;
+                let first = (start - mark.offset) as u32;
+                let mut records = records.skip_while(|it| it.is_ok_and(|it| it.index < first));
                 while offset < end && !step.outbox.is_full() && settle(graph, step) {
-                    let record = Some(StreamRecord { inlet: inlet as u32, partition, offset });
-                    step.origin = Some(Origin { record, birth, ..Origin::new(tag, shard, offset) });
-                    let record = records.next().ok_or(TaskError::Lost(tag))??;
+                    // Compaction leaves offsets without a record.
+                    let next = records.next().transpose()?;
+                    offset = next.map_or(mark.end_offset(), |it| mark.offset + u64::from(it.index));
+                    let Some(record) = next.filter(|_| offset < end) else { break };
+                    let place = Some(StreamRecord { inlet: inlet as u32, partition, offset });
+                    step.origin =
+                        Some(Origin { record: place, birth, ..Origin::new(tag, shard, offset) });
                     let (key, value) = (record.key, record.value);
                     let cap = WatermarkCap::new(&mark, record.timestamp_ms)
                         .disproved(is_disproved)

@@ -1,19 +1,16 @@
-//! IncrementalAlterConfigs: changes those of a topic's settings that it names, all or none.
+//! AlterConfigs: gives a topic the settings that it names, and the defaults for all others.
 
-use kafka_protocol::ResponseError::{InvalidConfig, InvalidRequest};
-use kafka_protocol::messages::incremental_alter_configs_request::AlterConfigsResource;
-use kafka_protocol::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
-use kafka_protocol::messages::{
-    IncrementalAlterConfigsRequest as Request, IncrementalAlterConfigsResponse as Response,
-};
+use kafka_protocol::messages::alter_configs_request::AlterConfigsResource;
+use kafka_protocol::messages::alter_configs_response::AlterConfigsResourceResponse;
+use kafka_protocol::messages::{AlterConfigsRequest, AlterConfigsResponse};
 use tagline_metadata::Edit;
 
-use super::{ApiError, RequestContext, topics};
+use super::{ApiError, RequestContext, topic_settings, topics};
 
-const SET: i8 = 0;
-const DELETE: i8 = 1;
-
-pub async fn serve(call: &RequestContext<'_>, request: Request) -> Response {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: AlterConfigsRequest,
+) -> AlterConfigsResponse {
     let mut results = Vec::new();
     for resource in request.resources {
         let (code, message) = ApiError::of(&alter(call, &resource, request.validate_only).await);
@@ -24,7 +21,7 @@ pub async fn serve(call: &RequestContext<'_>, request: Request) -> Response {
             .with_resource_name(resource.resource_name);
         results.push(result);
     }
-    Response::default().with_responses(results)
+    AlterConfigsResponse::default().with_responses(results)
 }
 
 async fn alter(
@@ -32,17 +29,10 @@ async fn alter(
     resource: &AlterConfigsResource,
     only_judge: bool,
 ) -> Result<(), ApiError> {
-    if resource.resource_type != topics::TOPIC {
-        return Err(ApiError::new(InvalidRequest, "only topics have settings"));
-    }
-    let mut limits = Vec::new();
+    topics::check_is_alterable(resource.resource_type)?;
+    let mut limits = topic_settings::defaults();
     for config in &resource.configs {
-        let value = match config.config_operation {
-            SET => config.value.as_deref(),
-            DELETE => None,
-            _ => return Err(ApiError::new(InvalidConfig, "no setting is a list")),
-        };
-        limits.extend(topics::limit(&config.name, value)?);
+        limits.extend(topic_settings::limit(&config.name, config.value.as_deref())?);
     }
     let edit = Edit::LimitStream(resource.resource_name.to_string(), limits);
     topics::edit(call.caller, edit, only_judge).await

@@ -6,7 +6,7 @@ use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
 use kafka_protocol::messages::{CreateTopicsRequest, CreateTopicsResponse};
 use tagline_metadata::Edit;
 
-use super::{ApiError, RequestContext, topics};
+use super::{ApiError, RequestContext, topic_settings, topics};
 
 pub async fn serve(
     call: &RequestContext<'_>,
@@ -38,7 +38,7 @@ async fn create(
     };
     let mut limits = Vec::new();
     for config in &topic.configs {
-        limits.extend(topics::limit(&config.name, config.value.as_deref())?);
+        limits.extend(topic_settings::limit(&config.name, config.value.as_deref())?);
     }
     let edit = Edit::CreateStream { name: topic.name.to_string(), partitions, limits };
     topics::edit(call.caller, edit, only_judge).await

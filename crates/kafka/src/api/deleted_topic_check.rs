@@ -125,6 +125,9 @@ mod tests {
         let mut catalog = Catalog::default();
         for (space, homes) in [(WIDE, &[2, 3][..]), (NARROW, &[2]), (NEAR, &[2, OWN])] {
             let stream = Stream {
+                cleanup: Default::default(),
+                has_append_time: false,
+                inert_settings: Default::default(),
                 name: format!("topic-{space}"),
                 space,
                 homes: homes.iter().copied().map(ShardId).collect(),

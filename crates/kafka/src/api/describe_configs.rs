@@ -1,4 +1,4 @@
-//! DescribeConfigs: a topic's settings. Other resources have none.
+//! DescribeConfigs: a topic's or a broker's settings. Other resources have none.
 
 use std::collections::BTreeSet;
 
@@ -8,8 +8,10 @@ use kafka_protocol::messages::describe_configs_response::{
 };
 use kafka_protocol::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
 
-use super::topics::{self, Setting};
-use super::{ApiError, RequestContext};
+use super::topic_settings::{self, Setting};
+use super::{ApiError, RequestContext, topics};
+
+const BROKER: i8 = 4;
 
 /// Where a value comes from, in Kafka's numbering.
 const SET_ON_TOPIC: i8 = 1;
@@ -26,7 +28,9 @@ pub async fn serve(
     let results = resources.into_iter().map(|resource| {
         let settings = settings(call, &resource);
         let (code, message) = ApiError::of(&settings);
-        let configs = settings.into_iter().flatten().map(|setting| {
+        let keys = resource.configuration_keys.unwrap_or_default();
+        let is_wanted = |it: &Setting| keys.is_empty() || keys.iter().any(|key| key == it.name);
+        let configs = settings.into_iter().flatten().filter(is_wanted).map(|setting| {
             DescribeConfigsResourceResult::default()
                 .with_name(setting.name.into())
                 .with_value(Some(setting.value.into()))
@@ -47,14 +51,13 @@ fn settings(
     call: &RequestContext<'_>,
     resource: &DescribeConfigsResource,
 ) -> Result<Vec<Setting>, ApiError> {
-    if resource.resource_type != topics::TOPIC {
+    // The broker without a name stands for what has been set for all of them.
+    if resource.resource_type == BROKER && !resource.resource_name.is_empty() {
+        return Ok(topic_settings::broker_settings(call.door.host.node, &call.door.catalog()));
+    } else if resource.resource_type != topics::TOPIC {
         return Ok(Vec::new());
     }
     let name = &resource.resource_name;
     let stream = call.caller.visible_stream(name)?;
-    let mut settings = topics::settings(&stream, &call.caller.door.catalog());
-    if let Some(keys) = resource.configuration_keys.as_ref().filter(|keys| !keys.is_empty()) {
-        settings.retain(|setting| keys.iter().any(|key| key == setting.name));
-    }
-    Ok(settings)
+    Ok(topic_settings::settings(&stream, &call.door.catalog()))
 }

@@ -1,6 +1,12 @@
 //! FindCoordinator: the leader of the group's shard.
 
-use kafka_protocol::ResponseError::{CoordinatorNotAvailable, TransactionalIdAuthorizationFailed};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use kafka_protocol::ResponseError::{
+    CoordinatorNotAvailable, InvalidRequest, TransactionalIdAuthorizationFailed,
+};
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
 use tagline_batch::BatchError;
@@ -9,28 +15,50 @@ use super::{ApiError, RequestContext, metadata};
 use crate::{Broker, groups, leader_cache};
 
 const GROUP: i8 = 0;
+const TRANSACTION: i8 = 1;
 
 pub async fn serve(
     call: &RequestContext<'_>,
     request: FindCoordinatorRequest,
 ) -> FindCoordinatorResponse {
-    let found = match request.key_type {
-        GROUP => match call.caller.check_group(&request.key) {
-            Ok(()) => find(call.door, &request.key).await.ok_or(CoordinatorNotAvailable.into()),
-            Err(error) => Err(error.into()),
-        },
-        // With any other error here, librdkafka would keep asking.
-        _ => Err(ApiError::new(TransactionalIdAuthorizationFailed, BatchError::Transactional)),
+    let is_batched = call.version() >= 4;
+    let keys = if is_batched { request.coordinator_keys } else { vec![request.key] };
+    let (catalog, mut leaders, mut coordinators) =
+        (call.door.catalog(), BTreeMap::new(), Vec::new());
+    for key in keys {
+        let found = match (request.key_type, call.caller.check_group(&key)) {
+            (GROUP, Ok(())) => {
+                let leader = match leaders.entry(groups::shard_of(&catalog, &key)) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(unknown) => unknown.insert(find(call.door, &key).await),
+                };
+                leader.clone().ok_or(CoordinatorNotAvailable.into())
+            }
+            (GROUP, Err(error)) => Err(error.into()),
+            // With any other error here, librdkafka would keep asking.
+            (TRANSACTION, _) => {
+                Err(ApiError::new(TransactionalIdAuthorizationFailed, BatchError::Transactional))
+            }
+            _ => Err(ApiError(InvalidRequest, Some("Tagline has no share groups".into()))),
+        };
+        let (code, message) = ApiError::of(&found);
+        let nobody = || MetadataResponseBroker::default().with_node_id((-1).into()).with_port(-1);
+        let broker = found.unwrap_or_else(|_| nobody());
+        let coordinator =
+            Coordinator::default().with_key(key).with_error_code(code).with_error_message(message);
+        coordinators.push(
+            coordinator.with_node_id(broker.node_id).with_host(broker.host).with_port(broker.port),
+        );
+    }
+    let Some(only) = coordinators.pop_if(|_| !is_batched) else {
+        return FindCoordinatorResponse::default().with_coordinators(coordinators);
     };
-    let (code, message) = ApiError::of(&found);
-    let nobody = || MetadataResponseBroker::default().with_node_id((-1).into()).with_port(-1);
-    let broker = found.unwrap_or_else(|_| nobody());
     FindCoordinatorResponse::default()
-        .with_error_code(code)
-        .with_error_message(message)
-        .with_node_id(broker.node_id)
-        .with_host(broker.host)
-        .with_port(broker.port)
+        .with_error_code(only.error_code)
+        .with_error_message(only.error_message)
+        .with_node_id(only.node_id)
+        .with_host(only.host)
+        .with_port(only.port)
 }
 
 async fn find(door: &Broker, group: &str) -> Option<MetadataResponseBroker> {

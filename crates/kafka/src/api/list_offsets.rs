@@ -1,23 +1,30 @@
-//! ListOffsets: the earliest offset, the latest, or the first at a time.
+//! ListOffsets: the earliest offset, the latest, the first at a time, or that of the greatest timestamp.
 //!
 //! The shard's leader gives the answer, wherever it is, so any node can be asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use kafka_protocol::ResponseError::{self, InvalidRequest, NotLeaderOrFollower};
 use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
+use tagline_batch::Batch;
+use tagline_compaction::Log;
 use tagline_log::{Stamp, Tag, TagInfo};
 
 use super::{RequestContext, code_of};
 use crate::broker::{Broker, tag_of};
-use crate::partitions::{ask_in_lots, first_offset};
+use crate::partitions::{ask_in_lots, log_start};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
+const MAX_TIMESTAMP: i64 = -3;
+/// These are about tiered storage. Everything here is local.
+const EARLIEST_LOCAL: i64 = -4;
+const LATEST_TIERED: i64 = -5;
+const EARLIEST_PENDING_UPLOAD: i64 = -6;
 const UNKNOWN: i64 = -1;
 
 const CONCURRENT_SEARCHES: usize = 32;
@@ -72,13 +79,46 @@ pub fn is_retired(info: &TagInfo) -> bool {
 /// An offset, and its record's timestamp if that was the question.
 async fn find(door: &Broker, info: &TagInfo, timestamp: i64) -> Result<(i64, i64), ResponseError> {
     let client = &door.host.client;
-    match timestamp {
-        LATEST => Ok((info.end_offset() as i64, UNKNOWN)),
-        EARLIEST => Ok((first_offset(client, info).await? as i64, UNKNOWN)),
-        0.. => {
-            let found = door.time_search.first_at_or_after(client, info, timestamp).await?;
-            Ok(found.map_or((UNKNOWN, UNKNOWN), |(offset, time)| (offset as i64, time)))
-        }
-        _ => Err(InvalidRequest),
+    let found = match timestamp {
+        LATEST => Some((info.end_offset(), UNKNOWN)),
+        EARLIEST | EARLIEST_LOCAL => Some((log_start(client, info).await?, UNKNOWN)),
+        MAX_TIMESTAMP => newest(door, info).await?,
+        LATEST_TIERED | EARLIEST_PENDING_UPLOAD => None,
+        0.. => search(door, info, timestamp).await?,
+        _ => return Err(InvalidRequest),
+    };
+    Ok(found.map_or((UNKNOWN, UNKNOWN), |(offset, time)| (offset as i64, time)))
+}
+
+async fn search(
+    door: &Broker,
+    info: &TagInfo,
+    time_ms: i64,
+) -> Result<Option<(u64, i64)>, ResponseError> {
+    let client = &door.host.client;
+    match door
+        .survivors
+        .first_at_or_after(client, info, time_ms)
+        .await
+        .or(Err(NotLeaderOrFollower))?
+    {
+        None => door.time_search.first_at_or_after(client, info, time_ms).await,
+        found => Ok(found),
     }
+}
+
+/// The log knows the greatest timestamp so far. Only if that record is gone must the others be read.
+async fn newest(door: &Broker, info: &TagInfo) -> Result<Option<(u64, i64)>, ResponseError> {
+    let client = &door.host.client;
+    if let Some(found) = search(door, info, info.last.unwrap_or_default().peak_ms as i64).await? {
+        return Ok(Some(found));
+    }
+    let compacted =
+        door.survivors.max_timestamp_ms(client, info).await.or(Err(NotLeaderOrFollower))?;
+    let mut slices = Log::read(client, info.tag, info.trimmed, info.last.unwrap_or_default().stamp);
+    let mut max_ms = compacted.unwrap_or(0);
+    while let Some(slice) = slices.try_next().await.or(Err(NotLeaderOrFollower))? {
+        max_ms = max_ms.max(Batch::parse(&slice.data).map_or(0, Batch::max_timestamp_ms));
+    }
+    search(door, info, max_ms).await
 }

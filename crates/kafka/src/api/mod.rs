@@ -2,20 +2,27 @@
 //!
 //! Old versions are kept because librdkafka looks for them to decide what a broker can do.
 
+mod acls;
 mod alter_configs;
 mod api_versions;
 mod authorization;
+mod create_acls;
 mod create_partitions;
 mod create_topics;
 mod decode_limit;
+mod delete_acls;
 mod delete_groups;
+mod delete_records;
 mod delete_topics;
 mod deleted_topic_check;
+mod describe_acls;
 mod describe_configs;
 mod describe_groups;
+mod describe_log_dirs;
 mod fetch;
 mod find_coordinator;
 mod heartbeat;
+mod incremental_alter_configs;
 mod init_producer_id;
 mod join_group;
 mod leader_hints;
@@ -24,12 +31,14 @@ mod list_groups;
 mod list_offsets;
 mod metadata;
 mod offset_commit;
+mod offset_delete;
 mod offset_fetch;
 mod offset_for_leader_epoch;
 mod produce;
 mod sasl;
 mod silent_shards;
 mod sync_group;
+mod topic_settings;
 mod topics;
 
 use std::fmt::Display;
@@ -173,11 +182,11 @@ macro_rules! plain_apis {
 
 plain_apis! {
     fetch: FetchRequest, 4..=16;
-    list_offsets: ListOffsetsRequest, 1..=6;
+    list_offsets: ListOffsetsRequest, 1..=11;
     offset_commit: OffsetCommitRequest, 2..=8;
     offset_fetch: OffsetFetchRequest, 1..=7;
     offset_for_leader_epoch: OffsetForLeaderEpochRequest, 2..=4;
-    find_coordinator: FindCoordinatorRequest, 0..=3;
+    find_coordinator: FindCoordinatorRequest, 0..=6;
     join_group: JoinGroupRequest, 0..=6;
     heartbeat: HeartbeatRequest, 0..=4;
     leave_group: LeaveGroupRequest, 0..=4;
@@ -191,7 +200,14 @@ plain_apis! {
     describe_configs: DescribeConfigsRequest, 1..=4;
     create_partitions: CreatePartitionsRequest, 0..=3;
     delete_groups: DeleteGroupsRequest, 0..=2;
-    alter_configs: IncrementalAlterConfigsRequest, 0..=1;
+    incremental_alter_configs: IncrementalAlterConfigsRequest, 0..=1;
+    alter_configs: AlterConfigsRequest, 0..=2;
+    delete_records: DeleteRecordsRequest, 0..=2;
+    offset_delete: OffsetDeleteRequest, 0..=0;
+    describe_log_dirs: DescribeLogDirsRequest, 1..=4;
+    describe_acls: DescribeAclsRequest, 1..=3;
+    create_acls: CreateAclsRequest, 1..=3;
+    delete_acls: DeleteAclsRequest, 1..=3;
 }
 
 /// Starts on a request. By the time this returns, a produce request has its place in the log's

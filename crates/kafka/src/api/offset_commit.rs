@@ -44,9 +44,12 @@ pub async fn serve(
         }
     }
     let committed = commit(call, &request, offsets).await;
+    let fails_whole = call.caller.library.lock().retries_only_whole_commits();
     let outcome = |tag: Tag| match &committed {
-        // Every client tries again after this, and stays with its coordinator.
-        Ok(unchecked) if unchecked.contains(&tag) => Err(CoordinatorLoadInProgress),
+        // A client tries again after this, and stays with its coordinator.
+        Ok(unchecked) if unchecked.contains(&tag) || fails_whole && !unchecked.is_empty() => {
+            Err(CoordinatorLoadInProgress)
+        }
         Ok(_) => Ok(()),
         Err(error) => Err(*error),
     };

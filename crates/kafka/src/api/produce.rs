@@ -7,14 +7,14 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
-use tagline_batch::{Batch, BatchError, Compression, Unpacker};
+use tagline_batch::{Batch, BatchError, Compression, Unpacker, set_append_time};
 use tagline_log::{Failure, ProducerSequence, Refusal, ShardId, ShardLimit, Tag};
 use tagline_metadata::{Priority, Right};
 use tokio::sync::oneshot;
@@ -153,6 +153,9 @@ async fn pack(
                     }
                     batch.compression = codec;
                     batch.serial = batch.serial.map(|serial| ProducerSequence { owner, ..serial });
+                    if stream.as_ref().is_ok_and(|it| it.has_append_time) {
+                        answer.log_append_time_ms = batch.max_timestamp_ms as i64;
+                    }
                     let own = batch.serial.map(|it| BatchSequence::new(batch.tag, it));
                     numbers.push(own.map(|it| (it, batch.count)));
                     (batch.settled, batch.exact_before) =
@@ -252,7 +255,14 @@ fn admit(
     } else if !door.leads(home) {
         Err(NotLeaderOrFollower.into())
     } else {
-        let batch = validate(tag, data, library, objection.is_some(), work_bytes)?;
+        let stream = stream.as_ref().map_err(|error| *error)?;
+        let (batch, lacks_key) =
+            validate(tag, data.clone(), library, objection.is_some(), work_bytes)?;
+        let keyless =
+            || ApiError::new(InvalidRecord, "each record of a compacted topic needs a key");
+        let objection =
+            objection.or_else(|| (lacks_key && stream.cleanup.compacts()).then(keyless));
+        let batch = if stream.has_append_time { with_append_time(batch) } else { batch };
         let question = |batch| ProducedBatch {
             is_repeat: true,
             data: Bytes::new(),
@@ -281,18 +291,38 @@ fn objection(stream: &Found, batch: &[u8]) -> Option<ApiError> {
     }
 }
 
-/// Validates a batch, adding what that cost to `work_bytes`.
+/// Gives a batch this node's time. A retry is still told by the times that its producer gave.
+fn with_append_time(batch: ProducedBatch) -> ProducedBatch {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let (mut data, plausible_ms) =
+        (batch.data.to_vec(), batch.plausible_ms.or(Some(batch.max_timestamp_ms)));
+    set_append_time(&mut data, now_ms as i64);
+    ProducedBatch {
+        data: data.into(),
+        max_timestamp_ms: now_ms,
+        plausible_ms,
+        mergeable_bytes: None,
+        ..batch
+    }
+}
+
+/// Validates a batch, adding what that cost to `work_bytes`. Also says whether any record lacks a key.
 fn validate(
     tag: Tag,
     data: Bytes,
     library: Library,
     has_objection: bool,
     work_bytes: &mut usize,
-) -> Result<ProducedBatch, ApiError> {
+) -> Result<(ProducedBatch, bool), ApiError> {
     let batch = Batch::parse(&data).map_err(invalid)?;
     let mut fingerprint = Fingerprint::new(batch, library, has_objection);
-    let validated = UNPACKER
-        .with_borrow_mut(|unpacker| unpacker.validate_with(batch, |it| fingerprint.add(it)));
+    let mut lacks_key = false;
+    let validated = UNPACKER.with_borrow_mut(|unpacker| {
+        unpacker.validate_with(batch, |it| {
+            lacks_key |= it.key.is_none();
+            fingerprint.add(it)
+        })
+    });
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
     let validated = validated.map_err(invalid)?;
     let max_timestamp_ms = validated.max_timestamp_ms.max(0) as u64;
@@ -302,7 +332,7 @@ fn validate(
         && validated.max_timestamp_ms >= 0
         && plausible_ms.is_none()
         && !fingerprint.begins_epoch;
-    Ok(ProducedBatch {
+    let produced = ProducedBatch {
         tag,
         count: batch.count(),
         max_timestamp_ms,
@@ -321,7 +351,8 @@ fn validate(
         compression: batch.compression().map_err(invalid)?,
         mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),
         data,
-    })
+    };
+    Ok((produced, lacks_key))
 }
 
 fn invalid(error: BatchError) -> ApiError {
@@ -369,6 +400,7 @@ fn explain(failure: Failure) -> ApiError {
             | Refusal::Forbidden
             | Refusal::Unmovable
             | Refusal::BackupLapsed
+            | Refusal::CopyOutdated
             | Refusal::GivenUp,
         ) => PolicyViolation,
     };
@@ -395,7 +427,7 @@ mod tests {
         builder.finish(Some(Producer { id: 1, epoch: 1, sequence: 0 }), &mut data);
         let tag = Tag::local(ShardId(1), 100, 0);
         let library = Library::Librdkafka;
-        let item = validate(tag, data.into(), library, false, &mut 0).ok().unwrap().to_item();
+        let item = validate(tag, data.into(), library, false, &mut 0).ok().unwrap().0.to_item();
         assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
         [item.opening.unwrap().first_ms, item.plausible_ms.unwrap_or(item.time_ms)]
             .map(|it| it as i64)

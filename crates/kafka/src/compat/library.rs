@@ -57,6 +57,11 @@ impl Library {
         !matches!(self, Self::Librdkafka | Self::Unknown)
     }
 
+    /// Whether it takes a commit of offsets for done unless every partition has failed.
+    pub fn retries_only_whole_commits(self) -> bool {
+        matches!(self, Self::Librdkafka | Self::Unknown)
+    }
+
     /// Whether it may send its unanswered batches again under a new epoch, and otherwise unchanged.
     pub fn renumbers_whole_batches(self) -> bool {
         matches!(self, Self::Java | Self::FranzGo | Self::Unknown)

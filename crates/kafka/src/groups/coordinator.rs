@@ -3,7 +3,7 @@
 //! Answers reflect changes that are not logged yet. Whoever drives this must save what
 //! [`Coordinator::take_changes`] gives before passing on any answer but a heartbeat's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -168,6 +168,30 @@ impl Coordinator {
         self.groups.get(name).ok_or(GroupIdNotFound)?.unused_for(now).ok_or(NonEmptyGroup)?;
         self.remove(name.into());
         Ok(())
+    }
+
+    /// Forgets these offsets, but for those in topics that a member reads. Gives those topics.
+    pub fn delete_offsets(
+        &mut self,
+        name: &str,
+        partitions: BTreeSet<Partition>,
+    ) -> Result<BTreeSet<String>, ResponseError> {
+        let subscribed = self
+            .groups
+            .get(name)
+            .ok_or(GroupIdNotFound)?
+            .subscribed_topics()
+            .ok_or(NonEmptyGroup)?;
+        let mut kept = BTreeSet::new();
+        for partition in partitions {
+            if subscribed.contains(partition.0.as_bytes()) {
+                kept.insert(partition.0);
+            } else if self.ledger.offsets(name).is_some_and(|it| it.contains_key(&partition)) {
+                self.record(Change::OffsetDeleted((name.into(), partition)));
+            }
+        }
+        self.count(name);
+        Ok(kept)
     }
 
     pub fn describe(&self, name: &str) -> Option<GroupView> {

@@ -10,7 +10,7 @@
 //! static member's new id is saved at any time, since that decides which process is fenced.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -256,12 +256,21 @@ impl Group {
     /// Says whether the group may have shrunk.
     pub fn handle_tick(&mut self, now: Duration) -> bool {
         let size = (self.invited.len(), self.members.len());
+        let generation = self.generation;
         self.invited.retain(|_, lapses| now < *lapses);
         let is_overdue = matches!(
             self.phase,
             Phase::Joining { deadline, .. } | Phase::Syncing { deadline } if now >= deadline
         );
-        self.dismiss(now, |_, it| !it.is_waiting() && (is_overdue || it.is_silent(now)));
+        // Only its session ends a static member. If it misses a rebalance, it is assigned partitions anyway.
+        let has_missed = |it: &Member| is_overdue && it.profile.instance.is_none();
+        self.dismiss(now, |_, it| !it.is_waiting() && (has_missed(it) || it.is_silent(now)));
+        if matches!(self.phase, Phase::Syncing { .. })
+            && is_overdue
+            && self.generation == generation
+        {
+            self.rebalance(now);
+        }
         self.start_generation_if_ready(now);
         self.is_unsaved || size != (self.invited.len(), self.members.len())
     }
@@ -279,6 +288,16 @@ impl Group {
         if self.protocol_type == "consumer" && self.members.values().any(|it| it.names(topic)) {
             self.rebalance(now);
         }
+    }
+
+    /// The topics that its members read, unless some are no consumers.
+    pub fn subscribed_topics(&self) -> Option<BTreeSet<Bytes>> {
+        let mut topics = BTreeSet::new();
+        for (_, metadata) in self.members.values().flat_map(|it| &it.profile.protocols) {
+            topics
+                .extend(subscribed_topics(metadata).filter(|_| self.protocol_type == "consumer")?);
+        }
+        Some(topics)
     }
 
     /// For how long it has had no members and no commits.
@@ -367,16 +386,22 @@ impl Group {
     }
 
     fn start_generation_if_ready(&mut self, now: Duration) {
-        let Phase::Joining { not_before, .. } = self.phase else { return };
-        if now < not_before || self.members.values().any(|member| member.joining.is_none()) {
+        let Phase::Joining { not_before, deadline } = self.phase else { return };
+        let is_awaited =
+            |it: &Member| it.joining.is_none() && (now < deadline || it.profile.instance.is_none());
+        if now < not_before || self.members.values().any(is_awaited) {
             return;
         }
+        let joined = self.members.iter().filter(|(_, it)| it.joining.is_some()).map(|it| it.0);
+        let leader = joined.min_by_key(|&id| *id != self.leader).cloned();
+        if leader.is_none() && !self.members.is_empty() {
+            self.phase = Phase::Joining { not_before, deadline: self.deadline(now) };
+            return;
+        }
+        self.leader = leader.unwrap_or_default();
         self.generation = self.generation.checked_add(1).unwrap_or(1);
         self.used = now;
         self.protocol = self.elect_protocol().unwrap_or_default();
-        if !self.members.contains_key(&self.leader) {
-            self.leader = self.members.keys().next().cloned().unwrap_or_default();
-        }
         if self.members.is_empty() {
             self.phase = Phase::Empty;
             return self.save();
@@ -384,8 +409,8 @@ impl Group {
         self.phase = Phase::Syncing { deadline: self.deadline(now) };
         let admissions: Vec<_> = self.members.keys().map(|id| self.admission(id)).collect();
         for (member, admission) in self.members.values_mut().zip(admissions) {
-            member.heard = now;
             if let Some(reply) = member.joining.take() {
+                member.heard = now;
                 answer(reply, Ok(admission));
             }
         }

@@ -129,6 +129,8 @@ pub enum Change {
     Unused(String, Moment),
     /// This user founded the group, and it counts as theirs.
     Founder(String, u64),
+    #[serde(with = "tagline_log::VariantSince::<19>")]
+    OffsetDeleted((String, Partition)),
 }
 
 impl Change {
@@ -137,7 +139,7 @@ impl Change {
         match self {
             Self::Roster(_, roster) => roster.member_bytes(),
             Self::Offsets(_, offsets) => offset_bytes(offsets),
-            Self::Deleted(_) | Self::Unused(..) | Self::Founder(..) => 0,
+            Self::Deleted(_) | Self::Unused(..) | Self::Founder(..) | Self::OffsetDeleted(_) => 0,
         }
     }
 
@@ -202,6 +204,13 @@ impl GroupStore {
             }
             Change::Deleted(group) => {
                 self.offset_bytes -= self.accounts.remove(&group).map_or(0, |it| it.offset_bytes);
+            }
+            Change::OffsetDeleted((group, partition)) => {
+                let account = self.touch(group);
+                let freed =
+                    account.offsets.remove(&partition).map_or(0, |it| it.weight(&partition));
+                account.offset_bytes -= freed;
+                self.offset_bytes -= freed;
             }
             Change::Unused(group, since) => self.touch(group).unused_since = Some(since),
             Change::Founder(group, user) => self.touch(group).founder = Some(user),

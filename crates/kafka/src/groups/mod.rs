@@ -17,7 +17,7 @@ mod size_tests;
 #[cfg(test)]
 mod tests;
 
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, OFFSET_RETENTION};
 pub use driver::{CoordinatorHandle, Coordinators};
 pub use group::{GroupView, MAX_MEMBERS};
 pub use group_store::{

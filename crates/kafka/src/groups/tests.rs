@@ -371,3 +371,33 @@ fn a_static_member_whose_restart_the_log_has_lost_is_told_to_join_afresh() {
     let who = Identity { instance: Some("b"), ..who(&reborn) };
     assert_eq!(scene.commit(who, 1), Err(UnknownMemberId));
 }
+
+#[test]
+fn a_static_member_that_misses_a_rebalance_stays_until_its_session_ends() {
+    let (mut scene, away, other) = Scene::with_pair([Some("away"), None]);
+    let (newcomer, _rejoined) = (scene.join(""), scene.join(&other.member));
+    scene.now += REBALANCE;
+    assert_eq!(scene.heartbeat(&away), Err(RebalanceInProgress));
+    scene.wait(SESSION / 2);
+    let newcomer = joined(newcomer);
+    let size = |scene: &Scene| scene.coordinator.describe(GROUP).unwrap().members.len();
+    assert_eq!((size(&scene), &newcomer.leader), (3, &other.member));
+    scene.wait(SESSION * 3 / 4);
+    assert_eq!(size(&scene), 2);
+}
+
+#[test]
+fn an_offset_is_deleted_unless_a_member_reads_its_topic() {
+    let (mut scene, mut join) = (Scene::new(), request("", None, &["range"]));
+    scene.commit(OUTSIDER, 7).unwrap();
+    join.profile.protocols[0].1 = Bytes::from_static(b"\0\0\0\0\0\x01\0\x06clicks");
+    let pending = scene.send(join);
+    scene.wait(GATHERING);
+    let delete = |scene: &mut Scene| {
+        let kept = scene.coordinator.delete_offsets(GROUP, [("clicks".into(), 0)].into());
+        (kept.unwrap().len(), scene.offset())
+    };
+    assert_eq!(delete(&mut scene), (1, Some(7)));
+    scene.coordinator.leave(scene.now, GROUP, &joined(pending).member, None).unwrap();
+    assert_eq!(delete(&mut scene), (0, None));
+}

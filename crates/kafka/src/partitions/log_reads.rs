@@ -30,7 +30,9 @@ pub async fn read_from(
         // loss follows the trim, it is told so only if its offset is known to have expired.
         let follows_loss =
             infos[0].first_lost.is_some_and(|lost| first.is_none_or(|mark| lost < mark.stamp));
-        if infos[0].gaps.skip(offset) < if follows_loss { infos[0].expired_below } else { oldest } {
+        let compacted_below = infos[0].survivors.as_ref().map_or(0, |it| it.offsets.end);
+        let gone_below = infos[0].expired_below.max(compacted_below);
+        if infos[0].gaps.skip(offset) < if follows_loss { gone_below } else { oldest } {
             return Err(OffsetOutOfRange);
         }
     }
@@ -59,7 +61,7 @@ pub async fn read_from(
 }
 
 /// What takes a consumer to the end of a partition whose last offsets were given up or skipped.
-fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
+pub(super) fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
     if offset >= end {
         return Vec::new();
     }
@@ -69,8 +71,16 @@ fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
     batch
 }
 
-/// The oldest offset that is retained, or the end if none is.
-pub async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, ResponseError> {
+/// The oldest offset that a consumer can ask for.
+pub async fn log_start(client: &Client, info: &TagInfo) -> Result<u64, ResponseError> {
+    match super::survivors::first_survivor_offset(info) {
+        Some(offset) => Ok(offset),
+        None => Ok(first_offset(client, info).await?.max(info.expired_below)),
+    }
+}
+
+/// The oldest offset that the partition's own tag retains, or the end if there is none.
+async fn first_offset(client: &Client, info: &TagInfo) -> Result<u64, ResponseError> {
     if info.trimmed == Stamp::ZERO {
         return Ok(info.gaps.skip(0));
     }

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod log_reads;
+mod survivors;
 mod tail_cache;
 mod time_search;
 
@@ -13,7 +14,8 @@ use tagline_log::{ShardId, SliceMeta};
 
 use crate::leader_epoch::batch_epoch;
 
-pub use log_reads::{end_of_epoch, first_offset, read_from};
+pub use log_reads::{end_of_epoch, log_start, read_from};
+pub use survivors::SurvivorReads;
 pub use tail_cache::{OffsetStatus, TailCache};
 pub use time_search::TimeSearch;
 

@@ -39,6 +39,11 @@ impl TimeSearch {
         if first.is_some_and(|mark| mark.stamp <= info.trimmed) {
             first = client.first(info).await.map_err(|_| NotLeaderOrFollower)?;
         }
+        // A pass of the cleaner may have taken slices from under those searches.
+        let now = client.survey(&[info.tag]).await.map_err(|_| NotLeaderOrFollower)?;
+        if now[0].survivors != info.survivors {
+            return Err(NotLeaderOrFollower);
+        }
         let Some(first) = first else { return Ok(None) };
         let through = first.stamp.max(info.last.unwrap_or_default().stamp);
         let mut reader = reader(client, info.tag, first, Some(through));

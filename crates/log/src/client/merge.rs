@@ -23,6 +23,9 @@ pub struct ReadSpec {
     pub order: Order,
     /// Where to start.
     pub from: Start,
+    /// Tags that start after a stamp of their own instead, on every shard. If slices after it were
+    /// trimmed, the read fails.
+    pub tag_starts: BTreeMap<Tag, Stamp>,
     /// The last stamp wanted. With none, the read follows the log for ever.
     pub through: Option<Stamp>,
     /// Which replica serves it.
@@ -44,6 +47,7 @@ impl ReadSpec {
             tags: tags.into_iter().collect(),
             order: Order::Ordered,
             from: Start::Earliest,
+            tag_starts: BTreeMap::new(),
             through: None,
             source: Source::Leader,
             window_bytes: 1 << 20,
@@ -173,8 +177,9 @@ impl Merge {
                 Start::Earliest => None,
                 Start::After(cursor) => Some(cursor.on(shard)),
             };
+            let start = |&tag| (tag, spec.tag_starts.get(&tag).copied().or(after));
             Inlet {
-                tags: spec.tags.iter().map(|&tag| (tag, after)).collect(),
+                tags: spec.tags.iter().map(start).collect(),
                 queue: VecDeque::new(),
                 // Not `after`: an anchor's frontier counts only once it has named its guests.
                 frontier: Stamp::ZERO,

@@ -49,19 +49,10 @@ impl Client {
 
     /// The state of each local tag, as if it had had one home all along.
     pub async fn survey(&self, tags: &[Tag]) -> Result<Vec<TagInfo>, Failure> {
-        let join = |earlier: TagInfo, mut later: TagInfo| {
-            later.gaps.merge(&earlier.gaps);
-            TagInfo {
-                // The later home may still be waiting for it.
-                last: later.last.or(earlier.last),
-                total_bytes: later.total_bytes.max(earlier.total_bytes),
-                trimmed: later.trimmed.max(earlier.trimmed),
-                expired_below: later.expired_below.max(earlier.expired_below),
-                first_lost: later.first_lost_since(earlier.first_lost),
-                ..later
-            }
+        let whole = |trail: Vec<(ShardId, TagInfo)>| {
+            let whole = trail.into_iter().map(|it| it.1).reduce(TagInfo::followed_by)?;
+            Some(TagInfo { trimmed: whole.gone_through(), ..whole })
         };
-        let whole = |trail: Vec<(ShardId, TagInfo)>| trail.into_iter().map(|it| it.1).reduce(join);
         self.trace(tags).await?.into_iter().map(|it| whole(it).ok_or(Failure::Unknown)).collect()
     }
 }

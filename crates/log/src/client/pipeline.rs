@@ -219,6 +219,7 @@ impl Pipeline {
             | Refusal::StalePolicy(_)
             | Refusal::Closed
             | Refusal::BackupLapsed
+            | Refusal::CopyOutdated
             | Refusal::SendSingly
             | Refusal::Forbidden => true,
         }

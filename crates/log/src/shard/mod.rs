@@ -17,6 +17,7 @@ mod publish;
 mod record_age;
 mod recovery;
 mod snapshot;
+mod survivors;
 mod tags;
 mod term_history;
 mod ticks;
@@ -303,6 +304,7 @@ impl ShardState {
                 trims.into_iter().for_each(|(tag, to)| self.trim(tag, to, &mut effects.others));
             }
             Command::Expire { version, trims } => self.expire(version, &trims, effects)?,
+            Command::Compact(what) => self.compact(*what, &mut effects.others)?,
             Command::Enforce(policy) => self.enforce(*policy, effects)?,
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
             Command::Expect(what) => self.expect(what)?,

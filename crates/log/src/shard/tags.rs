@@ -8,8 +8,8 @@ use super::moves::MoveTable;
 use crate::format::FieldSince;
 use crate::validation::MAX_COUNT;
 use crate::{
-    HolderId, Moved, OffsetGaps, Refusal, Seek, ShardId, ShardLimit, SliceMeta, Spaces, Stamp, Tag,
-    TagInfo,
+    HolderId, Moved, OffsetGaps, Refusal, Seek, ShardId, ShardLimit, SliceMeta, Spaces, Stamp,
+    Survivors, Tag, TagInfo,
 };
 
 /// Keeps a shard's state small enough to be sent in one message.
@@ -54,6 +54,8 @@ struct TagState {
     /// Without one that reaches the shard's floor, until the tag is written or leaves.
     #[serde(with = "FieldSince::<19>")]
     gaps: OffsetGaps,
+    #[serde(with = "FieldSince::<19>")]
+    survivors: Option<Box<Survivors>>,
 }
 
 impl TagState {
@@ -75,6 +77,8 @@ pub(super) struct MovedTag {
     pub holds: Vec<(HolderId, Stamp)>,
     #[serde(with = "FieldSince::<19>")]
     gaps: OffsetGaps,
+    #[serde(with = "FieldSince::<19>")]
+    survivors: Option<Box<Survivors>>,
 }
 
 impl MovedTag {
@@ -191,6 +195,14 @@ impl Tags {
         self.states.get(&tag).map_or(&[], |state| &state.holds)
     }
 
+    pub(super) fn survivors(&self, tag: Tag) -> Option<&Survivors> {
+        self.states.get(&tag)?.survivors.as_deref()
+    }
+
+    pub(super) fn set_survivors(&mut self, tag: Tag, survivors: Option<Survivors>) {
+        self.states.entry(tag).or_default().survivors = survivors.map(Box::new);
+    }
+
     pub fn moved(&self, tag: Tag) -> Option<Moved> {
         self.stays.get(tag)?.left.map(|(to, stamp)| Moved { tag, to, stamp })
     }
@@ -212,6 +224,7 @@ impl Tags {
         let state = self.states.get(&tag).unwrap_or(&unwritten);
         TagInfo {
             first_lost: None,
+            survivors: state.survivors.clone(),
             gaps: self.gaps(tag, shard),
             tag,
             last: (state.last.count > 0).then_some(state.last),
@@ -366,19 +379,21 @@ impl Tags {
 
     pub(super) fn pack(&self, tag: Tag) -> MovedTag {
         let unwritten = TagState::default();
-        let TagState { last, total_bytes, holds, gaps, .. } =
+        let TagState { last, total_bytes, holds, gaps, survivors, .. } =
             self.states.get(&tag).unwrap_or(&unwritten);
         MovedTag {
             last: *last,
             total_bytes: *total_bytes,
             holds: holds.clone(),
             gaps: gaps.clone(),
+            survivors: survivors.clone(),
         }
     }
 
     pub(super) fn unpack(&mut self, tag: Tag, moved: MovedTag, stamp: Stamp) {
         let state = self.states.entry(tag).or_default();
         (state.last, state.total_bytes, state.gaps) = (moved.last, moved.total_bytes, moved.gaps);
+        state.survivors = moved.survivors;
         state.arrival = (stamp, moved.last.end_offset());
         moved.holds.into_iter().for_each(|(holder, above)| self.hold(tag, holder, above));
     }
@@ -424,8 +439,13 @@ mod tests {
         let tag = Tag::local(shard, 100, 0);
         let last =
             SliceMeta { stamp: Stamp(1), offset: MAX_COUNT - 1, count: 1, ..SliceMeta::default() };
-        let moved =
-            MovedTag { last, total_bytes: 0, holds: Vec::new(), gaps: OffsetGaps::default() };
+        let moved = MovedTag {
+            last,
+            total_bytes: 0,
+            holds: Vec::new(),
+            gaps: OffsetGaps::default(),
+            survivors: None,
+        };
         if moved.is_sound(Stamp(2)) {
             tags.unpack(tag, moved, Stamp(2));
         }

@@ -5,6 +5,7 @@
 
 mod account;
 mod change;
+mod cleanup;
 mod connector;
 mod job;
 mod locations;
@@ -19,10 +20,13 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
-use tagline_log::{CommitPoint, NodeId, Placement, ShardId, Spaces, Tag, Timeline, Topology};
+use tagline_log::{
+    CommitPoint, NodeId, Placement, ShardId, Spaces, Stamp, Tag, TagInfo, Timeline, Topology,
+};
 
 pub use account::*;
 pub use change::Change;
+pub use cleanup::{Cleanup, CleanupPolicy};
 pub use connector::ConnectorSecret;
 pub use job::*;
 pub use member::*;
@@ -162,6 +166,14 @@ impl Catalog {
             let uses = job.plan.streams.iter().zip(&job.stream_spaces);
             uses.filter(|&(_, &space)| space == stream.space).map(move |(it, _)| (job, it.access))
         })
+    }
+
+    /// The stamp through which no job needs a partition any more. One that has yet to hold it needs all.
+    pub fn read_by_all(&self, stream: &Stream, partition: &TagInfo) -> Stamp {
+        let holds = |job| partition.holds.iter().any(|it| JobId::of_holder(it.0) == job);
+        let mut readers = self.users(stream).filter(|&(_, access)| access == Access::Read);
+        let end = if readers.all(|(job, _)| holds(job.id)) { Stamp::MAX } else { Stamp::ZERO };
+        partition.holds.iter().map(|&(_, above)| above).fold(end, Stamp::min)
     }
 
     /// The priority of a stream for the job that needs it soonest. If none reads it, then a consumer

@@ -1,7 +1,7 @@
 //! What the shards must be told of the catalog, and which of them have yet to be.
 //!
 //! Some changes make it harmful to act on an earlier catalog: a stream is deleted, kept for longer,
-//! or given to a job; a job is removed. Each of those is listed here, with the shards that it
+//! cleaned by other rules, or given to a job; a job is removed. Each of those is listed here, with the shards that it
 //! concerns, until they have all taken a [`CatalogPolicy`] that includes it. The list is in the catalog so
 //! that a new controller goes on from it.
 
@@ -71,7 +71,11 @@ impl Catalog {
 
     /// Called before `new` replaces the stream of its name.
     pub(super) fn note_stream_change(&mut self, new: &Stream) {
-        let matters = |old: &Stream| old.owner != new.owner || new.retention.exceeds(old.retention);
+        let matters = |old: &Stream| {
+            old.owner != new.owner
+                || old.cleanup != new.cleanup
+                || new.retention.exceeds(old.retention)
+        };
         if self.stream(&new.name).is_some_and(|old| matters(old)) {
             self.note_unenforced_stream(new);
         }

@@ -1,12 +1,16 @@
 //! Streams: named sets of partitions, which Kafka clients see as topics.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tagline_log::{FieldSince, ShardId, Tag};
 
-use crate::JobId;
+use crate::{Cleanup, CleanupPolicy, JobId};
 
 /// The most partitions that one stream can have.
 pub const MAX_PARTITIONS: u32 = 100_000;
+/// A partition's two tags for survivors have its index plus once and twice this.
+const SURVIVORS_INDEX: u32 = 1 << 17;
 
 /// A stream. Partition `i` is the local tag with index `i` in the stream's space.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +32,15 @@ pub struct Stream {
     /// Whether a user has set [`Retention::stream_bytes`], which is otherwise a default.
     #[serde(with = "FieldSince::<19>")]
     pub is_size_asked_for: bool,
+    /// Whether and when it is compacted.
+    #[serde(with = "FieldSince::<19>")]
+    pub cleanup: Cleanup,
+    /// Whether the timestamps of Kafka's producers are replaced by the node's time: `LogAppendTime`.
+    #[serde(with = "FieldSince::<19>")]
+    pub has_append_time: bool,
+    /// Kafka settings that have no effect here. They are kept for the tools that read them back.
+    #[serde(with = "FieldSince::<19>")]
+    pub inert_settings: BTreeMap<String, String>,
 }
 
 impl Stream {
@@ -42,13 +55,16 @@ impl Stream {
             owner,
             former_owner,
             is_size_asked_for: false,
+            cleanup: Cleanup::default(),
+            has_append_time: false,
+            inert_settings: BTreeMap::new(),
         }
     }
 
     /// The same stream with these limits, and its others as they are. The default limit on the size
     /// of a job's input goes once a user says how much to keep, since it could cut that short.
-    pub(crate) fn limited(mut self, limits: &[Limit]) -> Self {
-        for &limit in limits {
+    pub fn limited(mut self, limits: &[Limit]) -> Self {
+        for limit in limits {
             if matches!(limit, Limit::Ms(_) | Limit::PartitionBytes(_))
                 && !self.is_size_asked_for
                 && self.retention.stream_bytes == Retention::JOB_INPUT.stream_bytes
@@ -56,13 +72,24 @@ impl Stream {
                 self.retention.stream_bytes = None;
             }
             self.is_size_asked_for |= matches!(limit, Limit::StreamBytes(_));
-            match limit {
+            match *limit {
                 Limit::Ms(it) => self.retention.ms = it,
                 Limit::PartitionBytes(it) => self.retention.partition_bytes = it,
                 Limit::StreamBytes(it) => self.retention.stream_bytes = it,
                 Limit::BatchBytes(it) => self.max_batch_bytes = it,
+                Limit::CleanupPolicy(it) => self.cleanup.policy = it,
+                Limit::TombstoneMs(it) => self.cleanup.tombstone_ms = it,
+                Limit::MinLagMs(it) => self.cleanup.min_lag_ms = it,
+                Limit::MaxLagMs(it) => self.cleanup.max_lag_ms = it,
+                Limit::DirtyPpm(it) => self.cleanup.dirty_ppm = it,
+                Limit::AppendTime(it) => self.has_append_time = it,
+                Limit::Inert(ref name, None) => _ = self.inert_settings.remove(name),
+                Limit::Inert(ref name, Some(ref value)) => {
+                    self.inert_settings.insert(name.clone(), value.clone());
+                }
             }
         }
+        self.cleanup.was_ever_compacted |= self.cleanup.compacts();
         self
     }
 
@@ -76,14 +103,24 @@ impl Stream {
         self.homes.get(partition as usize).map(|&home| Tag::local(home, self.space, partition))
     }
 
+    /// The two tags that a partition's survivors are written to in turn while it is on `shard`.
+    pub fn survivor_tags(&self, partition: u32, shard: ShardId) -> [Tag; 2] {
+        [1, 2].map(|turn| Tag::local(shard, self.space, partition + turn * SURVIVORS_INDEX))
+    }
+
+    /// Whether the tag is for the survivors of one of its partitions.
+    pub fn keeps_survivors_in(&self, tag: Tag) -> bool {
+        self.survivor_tags(tag.index() % SURVIVORS_INDEX, tag.anchor()).contains(&tag)
+    }
+
     /// Every partition's tag, in order.
     pub fn tags(&self) -> impl Iterator<Item = Tag> {
         (0..self.partitions()).filter_map(|partition| self.tag(partition))
     }
 }
 
-/// A new value for one of a stream's limits. `None` lifts it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A new value for one of a stream's settings. `None` lifts a limit, and gives any other its default.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Limit {
     /// For [`Retention::ms`].
     Ms(Option<u64>),
@@ -93,6 +130,20 @@ pub enum Limit {
     StreamBytes(Option<u64>),
     /// For [`Stream::max_batch_bytes`].
     BatchBytes(Option<u32>),
+    /// For [`Cleanup::policy`].
+    CleanupPolicy(CleanupPolicy),
+    /// For [`Cleanup::tombstone_ms`].
+    TombstoneMs(Option<u64>),
+    /// For [`Cleanup::min_lag_ms`].
+    MinLagMs(Option<u64>),
+    /// For [`Cleanup::max_lag_ms`].
+    MaxLagMs(Option<u64>),
+    /// For [`Cleanup::dirty_ppm`].
+    DirtyPpm(Option<u32>),
+    /// For [`Stream::has_append_time`].
+    AppendTime(bool),
+    /// For one of [`Stream::inert_settings`].
+    Inert(String, Option<String>),
 }
 
 /// When a stream's old records may go: once any limit is passed, and no job still needs them.

@@ -67,6 +67,8 @@ pub enum Promise {
     Age,
     /// A record is kept for as long as the limits that were confirmed for its stream say.
     Retention,
+    /// A compacted stream keeps each key's last record at its offset, and all that is held.
+    Compaction,
     /// Nothing is written to what has been confirmed as deleted, removed, or a job's output.
     Deletion,
     /// A complete backup stays so, and a cluster that is restored from it goes on from its cut.

@@ -12,8 +12,8 @@ use std::time::Duration;
 use tagline_controller::retention::{Cluster, Sizes, Trimmer};
 use tagline_log::protocol::{self as log, Response};
 use tagline_log::{
-    Answer, CallId, Event, Failure, NodeId, Operation, ReadKey, ReadSpec, ReplicaStatus, Session,
-    ShardId, Tag, TagInfo, Topology,
+    Answer, CallId, Event, Failure, NodeId, Operation, Query, ReadKey, ReadSpec, ReplicaStatus,
+    Session, ShardId, Tag, TagInfo, Topology,
 };
 use tagline_metadata::protocol::{Reply, Request, decode, encode};
 use tagline_metadata::{CATALOG_TAG, Catalog};
@@ -30,7 +30,7 @@ pub(super) struct Agent {
     /// Until then it keeps the catalog that it has.
     pub deaf_until: Duration,
     session: Session,
-    catalog: Catalog,
+    pub catalog: Catalog,
     read: ReadKey,
     next_round: Duration,
     resting: BTreeMap<ShardId, Trimmer>,
@@ -65,8 +65,19 @@ impl Cluster for Mailbox {
     }
 
     async fn survey(&self, moved: &[Tag]) -> Result<Vec<TagInfo>, Failure> {
-        assert_eq!(moved, [], "no partition is moved in these runs");
-        Ok(Vec::new())
+        let mut wholes = Vec::new();
+        for &tag in moved {
+            let (mut home, mut trail) = (Some(tag.anchor()), Vec::new());
+            while let Some(shard) = home {
+                let answer = self.call(shard, Query::Describe(vec![tag]).into()).await?;
+                let Answer::Tags(infos) = answer else { return Err(Failure::Unknown) };
+                home = infos[0].moved_to;
+                trail.extend(infos);
+            }
+            let whole = trail.into_iter().reduce(TagInfo::followed_by);
+            wholes.extend(whole.map(|it| TagInfo { trimmed: it.gone_through(), ..it }));
+        }
+        Ok(wholes)
     }
 
     async fn ask(&self, node: NodeId, request: &Request) -> Option<Reply> {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tagline_controller::{Asker, Controller};
 use tagline_log::{
-    CallId, Command, Event, Record, Session, ShardId, Topology, WriterId, WriterKey, WriterSpec,
+    CallId, Command, Event, Failure, Record, Session, ShardId, Topology, WriterId, WriterKey,
+    WriterSpec,
 };
 use tagline_metadata::protocol::Reply;
 use tagline_metadata::{CATALOG_TAG, Catalog, Edit};
@@ -27,6 +28,8 @@ pub(super) struct Administered {
     writer: WriterKey,
     unsaved: usize,
     policies: BTreeMap<CallId, ShardId>,
+    /// The number of each move that it has taken up.
+    moves: BTreeMap<CallId, u64>,
 }
 
 impl Administered {
@@ -42,6 +45,7 @@ impl Administered {
             writer,
             unsaved: 0,
             policies: BTreeMap::new(),
+            moves: BTreeMap::new(),
         }
     }
 
@@ -92,6 +96,11 @@ impl Program for Administered {
                 Event::Answered { call, result } => {
                     if let Some(shard) = self.policies.remove(&call) {
                         self.controller.handle_enforced(shard, result.map(drop));
+                    } else if let Some(&number) = self.moves.get(&call) {
+                        match result {
+                            Err(Failure::Unknown) => _ = self.moves.remove(&call),
+                            ended => self.controller.handle_moved(now, number, ended.is_ok()),
+                        }
                     }
                 }
                 _ => {}
@@ -111,6 +120,11 @@ impl Program for Administered {
         }
         while let Some((shard, policy)) = self.controller.poll_policy() {
             self.policies.insert(self.session.call(shard, Command::Enforce(policy.into())), shard);
+        }
+        for (number, what) in self.controller.catalog().moves() {
+            if !self.moves.values().any(|&it| it == number) {
+                self.moves.insert(self.session.relocate(what.clone()), number);
+            }
         }
         while let Some(draft) = self.controller.poll_draft() {
             let record = Record::new().with(CATALOG_TAG, draft.data);

@@ -6,6 +6,7 @@
 
 mod agent;
 mod check;
+pub(crate) mod compaction;
 mod controller;
 mod writer;
 
@@ -51,7 +52,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     while world.now() < end {
         nemesis.torment(world);
         run.meddle(world);
-        run.tell_agents(world);
+        tell_agents(&run.agents, world);
     }
     nemesis.calm_down(world)?;
     expect(world, "every edit and write to be answered", |world| {
@@ -64,7 +65,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     expect(world, "every stream to come within its limits", |world| {
         if world.now() >= next_look && world.client(run.writer).is_settled() {
             next_look = world.now() + ms(100);
-            run.tell_agents(world);
+            tell_agents(&run.agents, world);
             kept = world.client(run.writer).survey(&catalog);
             is_within = kept.as_ref().is_some_and(|kept| check::is_within_limits(&catalog, kept));
         }
@@ -101,13 +102,13 @@ impl Run {
             world.client(self.writer).write(now, &catalog);
         }
     }
+}
 
-    /// An agent that is paused meanwhile acts on this when it wakes.
-    fn tell_agents(&self, world: &mut World) {
-        for &(node, agent) in &self.agents {
-            let replicas = world.node(node).into_iter().flat_map(|it| it.status().replicas);
-            world.client(agent).led = replicas.filter(|it| it.role == Role::Leader).collect();
-        }
+/// An agent that is paused meanwhile acts on this when it wakes.
+fn tell_agents(agents: &[(NodeId, ClientId<Agent>)], world: &mut World) {
+    for &(node, agent) in agents {
+        let replicas = world.node(node).into_iter().flat_map(|it| it.status().replicas);
+        world.client(agent).led = replicas.filter(|it| it.role == Role::Leader).collect();
     }
 }
 

@@ -8,6 +8,7 @@ mod clean_stops;
 mod clock_jumps;
 mod clocks;
 mod cold_copies;
+mod compaction;
 mod deferred_copies;
 mod degraded_nodes;
 mod design_counterexamples;

@@ -8,7 +8,8 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, Item, Variant};
 
 /// The crates that store things, or send them to other processes.
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 12] = [
+    "compaction",
     "controller",
     "dataflow",
     "kafka",

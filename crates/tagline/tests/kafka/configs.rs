@@ -11,7 +11,7 @@ use tagline_log::{Client, ReadSpec};
 use crate::harness::Cluster;
 use crate::wire::*;
 
-fn set(wire: &mut Wire, name: &'static str, value: u64) {
+pub fn set(wire: &mut Wire, name: &'static str, value: impl ToString) {
     let config = AlterableConfig::default()
         .with_name(name.into())
         .with_value(Some(value.to_string().into()));

@@ -40,6 +40,7 @@ impl Corpus {
         corpus.add_data_requests();
         corpus.add_group_requests();
         corpus.add_admin_requests();
+        corpus.add_tools_requests();
         for api in &corpus.announced.api_keys {
             let start = [api.api_key.to_be_bytes(), api.max_version.to_be_bytes()].concat();
             assert!(corpus.frames.iter().any(|it| it.starts_with(&start)), "{api:?} is untried");
@@ -70,6 +71,8 @@ impl Corpus {
             .with_protocols(vec![range]);
         self.add(FindCoordinatorRequest::default().with_key(GROUP.into()));
         self.add(FindCoordinatorRequest::default().with_key_type(1));
+        self.add(FindCoordinatorRequest::default().with_coordinator_keys(vec![GROUP.into()]));
+        self.add(offset_delete());
         self.add(offset_commit(1, "note".into()));
         self.add(offset_fetch());
         self.add(OffsetFetchRequest::default().with_group_id(group()));
@@ -81,6 +84,15 @@ impl Corpus {
         self.add(ListGroupsRequest::default());
         self.add(LeaveGroupRequest::default().with_group_id(group()));
         self.add(DeleteGroupsRequest::default().with_groups_names(vec![group()]));
+    }
+
+    fn add_tools_requests(&mut self) {
+        self.add(delete_records(0));
+        self.add(AlterConfigsRequest::default().with_resources(vec![Default::default()]));
+        self.add(DescribeLogDirsRequest::default().with_topics(None));
+        self.add(DescribeAclsRequest::default());
+        self.add(CreateAclsRequest::default().with_creations(vec![Default::default()]));
+        self.add(DeleteAclsRequest::default().with_filters(vec![Default::default()]));
     }
 
     fn add_admin_requests(&mut self) {

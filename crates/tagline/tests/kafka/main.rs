@@ -2,6 +2,7 @@
 //! Real client libraries are tested by `.ci/suites/kafka-clients`.
 
 mod commands;
+mod compaction;
 mod configs;
 mod deletions;
 mod failover;

@@ -54,6 +54,7 @@ fn usual_version<R: Request>() -> i16 {
     match ApiKey::try_from(R::KEY) {
         Ok(ApiKey::Produce | ApiKey::Metadata) => 8,
         Ok(ApiKey::Fetch) => 11,
+        Ok(ApiKey::DeleteRecords) => 2,
         _ => 3,
     }
 }
@@ -233,4 +234,16 @@ pub fn offset_fetch() -> OffsetFetchRequest {
 pub fn committed(response: OffsetFetchResponse) -> Outcome<Option<i64>> {
     let offset = response.topics.first().map(|topic| topic.partitions[0].committed_offset);
     outcome(response.error_code, offset)
+}
+
+pub fn delete_records(offset: i64) -> DeleteRecordsRequest {
+    let partition = delete_records_request::DeleteRecordsPartition::default().with_offset(offset);
+    let topic = delete_records_request::DeleteRecordsTopic::default().with_name(topic());
+    DeleteRecordsRequest::default().with_topics(vec![topic.with_partitions(vec![partition])])
+}
+
+pub fn offset_delete() -> OffsetDeleteRequest {
+    let topic = offset_delete_request::OffsetDeleteRequestTopic::default().with_name(topic());
+    let topics = vec![topic.with_partitions(vec![Default::default()])];
+    OffsetDeleteRequest::default().with_group_id(group()).with_topics(topics)
 }

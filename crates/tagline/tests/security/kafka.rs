@@ -111,6 +111,62 @@ fn a_kafka_client_has_its_users_rights_and_no_more() {
 }
 
 #[test]
+fn an_administrator_grants_and_revokes_through_acls_and_none_is_widened() {
+    let rig = Harness::start(1, 0);
+    run(&mut rig.as_member(), "user grant ann --admin *").unwrap();
+    let (ann, rob) = (&mut session(&rig, "ann"), &mut session(&rig, "rob"));
+    let (topic, literal, prefixed, write, allow, any) = (2, 3, 4, 4, 3, 1);
+    let acl = create_acls_request::AclCreation::default()
+        .with_resource_type(topic)
+        .with_resource_name("pay".into())
+        .with_principal("User:rob".into())
+        .with_host("*".into())
+        .with_operation(write)
+        .with_permission_type(allow);
+    let create = |tls: &mut Tls, pattern| {
+        let acls = vec![acl.clone().with_resource_pattern_type(pattern)];
+        call(tls, 3, &CreateAclsRequest::default().with_creations(acls)).unwrap().results[0]
+            .error_code
+    };
+    let describe = DescribeAclsRequest::default()
+        .with_resource_type_filter(any)
+        .with_resource_name_filter(Some("pay".into()))
+        .with_pattern_type_filter(any)
+        .with_principal_filter(None)
+        .with_host_filter(None)
+        .with_operation(any)
+        .with_permission_type(any);
+    let filter = delete_acls_request::DeleteAclsFilter::default()
+        .with_resource_type_filter(topic)
+        .with_resource_name_filter(None)
+        .with_pattern_type_filter(any)
+        .with_principal_filter(Some("User:rob".into()))
+        .with_host_filter(None)
+        .with_operation(write)
+        .with_permission_type(any);
+    let delete = DeleteAclsRequest::default().with_filters(vec![filter]);
+
+    let denied = ClusterAuthorizationFailed.code();
+    assert_eq!(create(rob, prefixed), denied);
+    assert_eq!(call(rob, 3, &describe).unwrap().error_code, denied);
+    assert_eq!(call(rob, 3, &delete).unwrap().filter_results[0].error_code, denied);
+    assert_eq!(call(rob, 4, &DescribeLogDirsRequest::default()).unwrap().error_code, denied);
+    let purge = delete_records_request::DeleteRecordsTopic::default().with_name(name("ads.clicks"));
+    let purge = DeleteRecordsRequest::default()
+        .with_topics(vec![purge.with_partitions(vec![Default::default()])]);
+    assert_eq!(
+        call(rob, 2, &purge).unwrap().topics[0].partitions[0].error_code,
+        TopicAuthorizationFailed.code()
+    );
+
+    assert_eq!([literal, prefixed].map(|it| create(ann, it)), [InvalidRequest.code(), 0]);
+    assert_eq!(&*call(ann, 3, &describe).unwrap().resources[0].acls[0].principal, "User:rob");
+    assert_eq!(produce(&mut session(&rig, "rob"), "payroll"), 0);
+    assert_eq!(call(ann, 3, &delete).unwrap().filter_results[0].matching_acls.len(), 1);
+    assert_eq!(produce(&mut session(&rig, "rob"), "payroll"), TopicAuthorizationFailed.code());
+}
+
+#[test]
 fn an_old_client_can_log_in_with_a_message_that_has_no_header() {
     let rig = Harness::start(1, 0);
     let attempt = |password| {

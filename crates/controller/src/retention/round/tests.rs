@@ -76,6 +76,9 @@ impl Cluster for DamagedShard {
 /// A stream of two partitions that were never trimmed.
 fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
     let stream = Stream {
+        cleanup: Default::default(),
+        has_append_time: false,
+        inert_settings: Default::default(),
         name: "orders".into(),
         space: 100,
         homes: vec![SHARD; 2],
@@ -88,6 +91,7 @@ fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
     let info = |tag| TagInfo {
         first_lost: None,
         expired_below: 0,
+        survivors: None,
         tag,
         last: Some(mark(Stamp(100))),
         total_bytes: 100,

@@ -5,7 +5,7 @@ use std::future::ready;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use kafka_protocol::ResponseError::NotLeaderOrFollower;
+use kafka_protocol::ResponseError::{NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_batch::batches;
 use tagline_log::{Seek, ShardId, Tag};
 
@@ -92,10 +92,19 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
         *max_bytes = (*max_bytes).min((2 * it.likely_bytes_from(*offset) + SLACK_BYTES) as usize);
     }
     let read = move |(index, tag, offset, standing, max_bytes)| async move {
+        let (client, survivors) = (&door.host.client, &door.survivors);
+        let read = async {
+            match read_from(client, tag, offset, standing, max_bytes).await {
+                Err(OffsetOutOfRange) => {
+                    Box::pin(survivors.fetch(client, tag, offset, max_bytes)).await
+                }
+                read => read,
+            }
+        };
         // A node that has lost its lead may be cut off, and would wait in vain.
         tokio::select! {
             biased;
-            read = read_from(&door.host.client, tag, offset, standing, max_bytes) => (index, read),
+            read = read => (index, read),
             () = door.lead_lost(door.home(tag)) => (index, Err(NotLeaderOrFollower)),
         }
     };

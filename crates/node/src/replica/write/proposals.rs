@@ -329,6 +329,7 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
             | Command::Withdraw(_) => 0,
             Command::Tick(tick) => tick.data.len(),
             Command::AcceptClocks(_) => 0,
+            Command::Compact(_) => 2 * size_of::<tagline_log::Compact>(),
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
         // Its answer can be megabytes, and a proposal's answers are all in memory at once.

@@ -132,6 +132,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         is_local,
         gatekeeper: gatekeeper.clone(),
     };
+    // Unpacking and compressing must delay neither the controller nor any client.
+    let cleaner = tagline_compaction::run(client.clone(), id, agent.catalog(), leading.clone());
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let cleaning = builder.worker_threads(1).thread_name("cleaner").enable_time().build()?;
+    let cleaner = cleaning.spawn(cleaner);
     let catalog = agent.routing_catalog();
     let host = Host {
         node: id,
@@ -148,6 +153,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let outcome = tokio::select! {
         reason = failed => Err(anyhow!(reason)),
+        Err(crash) = cleaner => Err(crash.into()),
         crash = agent.failed() => Err(crash.into()),
         Err(error) = keep_address(&startup, topologies.clone()) => Err(error),
         Err(error) = stay_enrolled(&admin, id, node, topologies) => Err(error),
@@ -156,6 +162,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         }
     };
+    cleaning.shutdown_background();
     kafka.shutdown_background();
     outcome
 }

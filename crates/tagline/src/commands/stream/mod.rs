@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use serde::Serialize;
 use tagline_log::{Client, ShardId, Tag, TagInfo};
-use tagline_metadata::{Admin, Catalog, Edit, Limit, Retention, Stream};
+use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit, Retention, Stream};
 
 use crate::output::{self, line};
 
@@ -60,6 +60,10 @@ pub struct Limits {
     /// How much of the whole stream is kept [at first: unlimited]
     #[arg(long, value_parser = parse_size, value_name = "SIZE")]
     stream_bytes: Option<Amount>,
+    /// What removes records: "delete" is retention, "compact" keeps each key's last, and
+    /// "compact,delete" does both [at first: delete]
+    #[arg(long, value_name = "POLICY")]
+    cleanup: Option<CleanupPolicy>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +87,7 @@ impl Limits {
             self.retention.map(|it| Limit::Ms(it.0)),
             self.partition_bytes.map(|it| Limit::PartitionBytes(it.0)),
             self.stream_bytes.map(|it| Limit::StreamBytes(it.0)),
+            self.cleanup.map(Limit::CleanupPolicy),
         ];
         limits.into_iter().flatten().collect()
     }
@@ -132,6 +137,7 @@ struct Summary<'a> {
     name: &'a str,
     partitions: u32,
     retention: Retention,
+    cleanup: &'static str,
     /// The job whose output it is.
     written_by: Option<&'a str>,
 }
@@ -145,6 +151,7 @@ impl<'a> Summary<'a> {
             name: &stream.name,
             partitions: stream.partitions(),
             retention: stream.retention,
+            cleanup: stream.cleanup.policy.name(),
             written_by: owner.map(|job| job.plan.name.as_str()),
         }
     }
@@ -158,6 +165,11 @@ impl<'a> Summary<'a> {
         ];
         let limits: Vec<_> = limits.into_iter().flatten().collect();
         let retention = if limits.is_empty() { UNLIMITED.into() } else { limits.join(", ") };
+        let retention = match self.cleanup.parse() {
+            Ok(CleanupPolicy::Compact) => "compacted".into(),
+            Ok(CleanupPolicy::CompactAndDelete) => format!("compacted, {retention}"),
+            _ => retention,
+        };
         let writer = self.written_by.map_or("clients".into(), |job| format!("job {job}"));
         [self.name.into(), self.partitions.to_string(), retention, writer]
     }
@@ -183,12 +195,15 @@ struct Extent {
 async fn extent(client: &Client, catalog: &Catalog, info: &TagInfo) -> anyhow::Result<Extent> {
     let (shard, end) = (catalog.home(info.tag), info.end_offset());
     let first = client.first(info).await?;
+    let survivors = info.live_survivors();
+    let start = survivors.map(|it| it.offsets.start).or(first.map(|mark| mark.offset));
     Ok(Extent {
         partition: info.tag.index(),
         shard,
-        start: first.map_or(end, |mark| mark.offset.min(end)),
+        start: start.map_or(end, |start| start.max(info.expired_below).min(end)),
         end,
-        bytes: first.map_or(0, |mark| info.total_bytes.saturating_sub(mark.bytes_before)),
+        bytes: first.map_or(0, |mark| info.total_bytes.saturating_sub(mark.bytes_before))
+            + survivors.map_or(0, |it| it.bytes),
     })
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::stream::{BoxStream, SelectAll, StreamExt, try_unfold};
 use tagline_batch::{Batch, Record, Unpacker};
+use tagline_compaction::CompactedReader;
 use tagline_log::{
     Client, Cursor, Position, ReadSpec, Seek, ShardId, Slice, Stamp, Start, Tag, TagInfo,
 };
@@ -52,7 +53,7 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
     let mut spec = ReadSpec::new(tags);
     if args.new {
         spec.from = Start::After(after_all(client, &spec.tags).await?);
-    } else if let Some(offset) = args.offset {
+    } else if let Some(offset) = args.offset.filter(|&it| !is_compacted(&infos[0], it)) {
         spec.from = Start::After(before_offset(client, &infos[0], offset).await?);
     }
     if !args.follow && !args.new {
@@ -60,7 +61,11 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
     }
 
     let is_following = spec.through.is_none();
-    let (mut readers, mut unpacker) = (SelectAll::from_iter([read(client, spec)]), Unpacker::new());
+    let first = match stream.cleanup.was_ever_compacted && !args.new {
+        true => read_compacted(client, spec, args.offset),
+        false => read(client, spec),
+    };
+    let (mut readers, mut unpacker) = (SelectAll::from_iter([first]), Unpacker::new());
     let known = (catalog.version, stream.clone());
     let mut additions = pin!(try_unfold(known, |known| next_addition(admin, known)));
     let mut out = BufWriter::new(io::stdout());
@@ -70,14 +75,17 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
             slices = readers.next() => slices.transpose()?,
             Some(tags) = additions.next(), if is_following => {
                 let added = ReadSpec::new(tags?);
-                readers.extend(args.partition.is_none().then(|| read(client, added)));
+                readers.extend(args.partition.is_none().then(|| read_compacted(client, added, None)));
                 continue;
             }
         };
         let Some(slices) = slices else { break };
         for slice in &slices {
-            let skipped = args.offset.unwrap_or(0).saturating_sub(slice.mark.offset) as usize;
-            for record in unpacker.records(Batch::parse(&slice.data)?)?.skip(skipped).take(left) {
+            let first = args.offset.unwrap_or(0).saturating_sub(slice.mark.offset);
+            let records = unpacker.records(Batch::parse(&slice.data)?)?;
+            for record in
+                records.skip_while(|it| it.is_ok_and(|it| u64::from(it.index) < first)).take(left)
+            {
                 let record = record?;
                 let offset = slice.mark.offset + u64::from(record.index);
                 match json {
@@ -99,6 +107,15 @@ fn read(client: &Client, spec: ReadSpec) -> BoxStream<'static, anyhow::Result<Ve
     batches.boxed()
 }
 
+fn read_compacted(
+    client: &Client,
+    spec: ReadSpec,
+    offset: Option<u64>,
+) -> BoxStream<'static, anyhow::Result<Vec<Slice>>> {
+    let reader = CompactedReader::new(client, spec, offset);
+    try_unfold(reader, async |mut it| Ok(it.next().await?.map(|slices| (slices, it)))).boxed()
+}
+
 /// Waits until a stream has more partitions than in that version of the catalog, and gives their tags.
 async fn next_addition(
     admin: &Admin,
@@ -116,6 +133,12 @@ async fn next_addition(
             return Ok(Some((added, (catalog.version, Stream::clone(now)))));
         }
     }
+}
+
+fn is_compacted(info: &TagInfo, offset: u64) -> bool {
+    let offset = info.gaps.skip(offset);
+    offset >= info.expired_below
+        && info.live_survivors().is_some_and(|it| it.offsets.contains(&offset))
 }
 
 fn last_stamp(info: &TagInfo) -> Stamp {

@@ -29,6 +29,9 @@ pub struct Args {
     /// Take each record's key from what comes before this character
     #[arg(long, short = 'K', conflicts_with = "key", value_name = "CHAR")]
     key_separator: Option<char>,
+    /// Write an empty value as null, which deletes its key from a compacted stream
+    #[arg(long, short = 'Z')]
+    tombstones: bool,
     /// Where the records go [default: by key, as the Java client chooses; else any one]
     #[arg(long, short, value_name = "N")]
     partition: Option<u32>,
@@ -110,7 +113,9 @@ impl Producer {
         let limit = stream.max_batch_bytes.map_or(MAX_BATCH_BYTES, |it| it as usize);
         let waiting = self.partitions.get(&tag).map_or(0, |it| it.0.size());
         let is_too_long = line.len() > MAX_LINE_BYTES;
-        if is_too_long || waiting + alone > limit || self.gathered_bytes >= ROUND_BYTES {
+        let lacks_key = key.is_none() && stream.cleanup.compacts();
+        if is_too_long || lacks_key || waiting + alone > limit || self.gathered_bytes >= ROUND_BYTES
+        {
             self.send(client).await?;
         }
         self.count += 1;
@@ -118,12 +123,20 @@ impl Producer {
             |why| format!("record {} and all after it were not written: {why}", self.count);
         if is_too_long {
             bail!(stopped(format!("a record may take at most {MAX_LINE_BYTES} bytes")));
+        } else if lacks_key {
+            bail!(stopped(
+                "each record of a compacted stream needs a key; see --key and -K".into()
+            ));
         } else if alone > limit {
             bail!(stopped(format!("it takes {alone} bytes, and max.message.bytes is {limit}")));
         }
         let (builder, _) = self.partitions.entry(tag).or_default();
         let before = builder.size();
-        builder.push(now_ms() as i64, key, Some(value));
+        builder.push(
+            now_ms() as i64,
+            key,
+            Some(value).filter(|it| !(args.tombstones && it.is_empty())),
+        );
         self.gathered_bytes += builder.size() - before;
         Ok(())
     }

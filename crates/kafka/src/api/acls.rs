@@ -1,0 +1,98 @@
+//! Users' rights as Kafka's ACLs. Each grant is one ACL that allows, from any host.
+//!
+//! | grant | resource | operation |
+//! | --- | --- | --- |
+//! | read, write or admin on a prefix | topics with that prefix | `READ`, `WRITE` or `ALL` |
+//! | read or write on every stream | the topic `*` | `READ` or `WRITE` |
+//! | admin on every stream | the cluster | `ALL` |
+
+use kafka_protocol::ResponseError::{ClusterAuthorizationFailed, SecurityDisabled};
+use tagline_metadata::{Catalog, Grant, Right};
+
+use super::topics::TOPIC;
+use super::{ApiError, ClientContext};
+
+/// In a filter, this matches any type of resource or pattern, any operation and any permission.
+const ANY: i8 = 1;
+pub const GROUP: i8 = 3;
+const CLUSTER: i8 = 4;
+/// In a filter, the patterns that cover a name.
+const MATCH: i8 = 2;
+pub const LITERAL: i8 = 3;
+pub const PREFIXED: i8 = 4;
+const ALL: i8 = 2;
+pub const READ: i8 = 3;
+const WRITE: i8 = 4;
+pub const DESCRIBE: i8 = 8;
+pub const ALLOW: i8 = 3;
+
+pub const WILDCARD: &str = "*";
+pub const USER: &str = "User:";
+
+/// What an ACL is about: a type of resource, a type of pattern, a name and an operation.
+pub type Binding<'a> = (i8, i8, &'a str, i8);
+
+pub fn binding(grant: &Grant) -> Binding<'_> {
+    let operation = match grant.right {
+        Right::Read => READ,
+        Right::Write => WRITE,
+        Right::Admin => ALL,
+    };
+    match (&*grant.prefix, grant.right) {
+        ("", Right::Admin) => (CLUSTER, LITERAL, "kafka-cluster", operation),
+        ("", _) => (TOPIC, LITERAL, WILDCARD, operation),
+        (prefix, _) => (TOPIC, PREFIXED, prefix, operation),
+    }
+}
+
+pub fn check_caller(caller: &ClientContext) -> Result<(), ApiError> {
+    match caller.login {
+        None => {
+            Err(ApiError::new(SecurityDisabled, "this cluster is not secured, and has no users"))
+        }
+        Some(_) if caller.may(Right::Admin, "") => Ok(()),
+        Some(_) => Err(ClusterAuthorizationFailed.into()),
+    }
+}
+
+/// The ACLs that a request asks for.
+pub struct Filter<'a> {
+    pub resource_type: i8,
+    pub pattern_type: i8,
+    pub name: Option<&'a str>,
+    pub principal: Option<&'a str>,
+    pub host: Option<&'a str>,
+    pub operation: i8,
+    pub permission: i8,
+}
+
+impl Filter<'_> {
+    /// The grants that it matches, each with its user.
+    pub fn grants(&self, catalog: &Catalog) -> Vec<(String, Grant)> {
+        let is_wanted =
+            |user: &str| self.principal.is_none_or(|it| it.strip_prefix(USER) == Some(user));
+        let accounts = catalog.accounts.values().filter(|account| is_wanted(&account.name));
+        let grants =
+            accounts.flat_map(|account| account.grants.iter().map(|it| (&account.name, it)));
+        grants
+            .filter(|it| self.matches(it.1))
+            .map(|(user, grant)| (user.clone(), grant.clone()))
+            .collect()
+    }
+
+    fn matches(&self, grant: &Grant) -> bool {
+        let (resource_type, pattern_type, name, operation) = binding(grant);
+        let is_named = match (self.pattern_type, self.name) {
+            (MATCH, Some(wanted)) if resource_type == TOPIC => wanted.starts_with(&grant.prefix),
+            (wanted_type, wanted) => {
+                [ANY, MATCH, pattern_type].contains(&wanted_type)
+                    && wanted.is_none_or(|it| it == name)
+            }
+        };
+        is_named
+            && [ANY, resource_type].contains(&self.resource_type)
+            && [ANY, operation].contains(&self.operation)
+            && [ANY, ALLOW].contains(&self.permission)
+            && self.host.is_none_or(|it| it == WILDCARD)
+    }
+}

@@ -1,0 +1,60 @@
+//! DeleteAcls: revokes the rights whose [ACLs](super::acls) match.
+
+use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
+use kafka_protocol::messages::delete_acls_response::{
+    DeleteAclsFilterResult, DeleteAclsMatchingAcl,
+};
+use kafka_protocol::messages::{DeleteAclsRequest, DeleteAclsResponse};
+use tagline_metadata::{Edit, UserEdit};
+
+use super::acls::{self, ALLOW, Filter, USER, WILDCARD};
+use super::{ApiError, RequestContext, topics};
+
+pub async fn serve(call: &RequestContext<'_>, request: DeleteAclsRequest) -> DeleteAclsResponse {
+    let mut results = Vec::new();
+    for filter in &request.filters {
+        let deleted = delete(call, filter).await;
+        let (code, message) = ApiError::of(&deleted);
+        let result =
+            DeleteAclsFilterResult::default().with_error_code(code).with_error_message(message);
+        results.push(result.with_matching_acls(deleted.unwrap_or_default()));
+    }
+    DeleteAclsResponse::default().with_filter_results(results)
+}
+
+async fn delete(
+    call: &RequestContext<'_>,
+    filter: &DeleteAclsFilter,
+) -> Result<Vec<DeleteAclsMatchingAcl>, ApiError> {
+    acls::check_caller(call.caller)?;
+    let filter = Filter {
+        resource_type: filter.resource_type_filter,
+        pattern_type: filter.pattern_type_filter,
+        name: filter.resource_name_filter.as_deref(),
+        principal: filter.principal_filter.as_deref(),
+        host: filter.host_filter.as_deref(),
+        operation: filter.operation,
+        permission: filter.permission_type,
+    };
+    // Each filter looks at every grant, and a request can have many.
+    tokio::task::yield_now().await;
+    let mut deleted = Vec::new();
+    for (user, grant) in filter.grants(&call.door.catalog()) {
+        let (resource_type, pattern_type, name, operation) = acls::binding(&grant);
+        let revoke = Edit::User(user.clone(), UserEdit::Revoke(vec![grant.clone()]));
+        let (code, message) = ApiError::of(&topics::edit(call.caller, revoke, false).await);
+        deleted.push(
+            DeleteAclsMatchingAcl::default()
+                .with_error_code(code)
+                .with_error_message(message)
+                .with_resource_type(resource_type)
+                .with_pattern_type(pattern_type)
+                .with_resource_name(name.to_owned().into())
+                .with_principal(format!("{USER}{user}").into())
+                .with_host(WILDCARD.into())
+                .with_operation(operation)
+                .with_permission_type(ALLOW),
+        );
+    }
+    Ok(deleted)
+}

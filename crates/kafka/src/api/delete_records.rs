@@ -1,0 +1,94 @@
+//! DeleteRecords: raises a partition's first offset, but never past what a job has yet to read.
+
+use futures::StreamExt;
+use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange, PolicyViolation};
+use kafka_protocol::messages::delete_records_response::{
+    DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
+};
+use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
+use tagline_log::{Command, Seek, Stamp, TagInfo};
+use tagline_metadata::Right;
+
+use super::{RequestContext, code_of};
+use crate::broker::{Broker, Found, tag_of};
+use crate::partitions::log_start;
+
+/// The offset that stands for the partition's end.
+const END: i64 = -1;
+const CONCURRENT_DELETIONS: usize = 32;
+
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: DeleteRecordsRequest,
+) -> DeleteRecordsResponse {
+    let mut topics = Vec::new();
+    for topic in request.topics {
+        let stream = &call.caller.stream(Right::Admin, &topic.name);
+        let deletions = topic.partitions.into_iter().map(|partition| async move {
+            let start =
+                delete(call.door, stream, partition.partition_index, partition.offset).await;
+            DeleteRecordsPartitionResult::default()
+                .with_partition_index(partition.partition_index)
+                .with_error_code(code_of(&start))
+                .with_low_watermark(start.map_or(-1, |it| it as i64))
+        });
+        let partitions =
+            futures::stream::iter(deletions).buffered(CONCURRENT_DELETIONS).collect().await;
+        topics.push(
+            DeleteRecordsTopicResult::default().with_name(topic.name).with_partitions(partitions),
+        );
+    }
+    DeleteRecordsResponse::default().with_topics(topics)
+}
+
+/// Gives the partition's first offset afterwards.
+async fn delete(
+    broker: &Broker,
+    stream: &Found,
+    partition: i32,
+    offset: i64,
+) -> Result<u64, ResponseError> {
+    let (tag, client, catalog) =
+        (tag_of(stream, partition)?, &broker.host.client, broker.catalog());
+    let stream = catalog.stream_in(tag.space()).ok_or(NotLeaderOrFollower)?;
+    if !stream.cleanup.deletes() {
+        return Err(PolicyViolation);
+    }
+    let trail = client.trace(&[tag]).await.or(Err(NotLeaderOrFollower))?.remove(0);
+    let (homes, infos): (Vec<_>, Vec<_>) = trail.into_iter().unzip();
+    let info = infos.into_iter().reduce(TagInfo::followed_by).ok_or(NotLeaderOrFollower)?;
+    let offset = match offset {
+        END => info.end_offset(),
+        _ => u64::try_from(offset)
+            .ok()
+            .filter(|&it| it <= info.end_offset())
+            .ok_or(OffsetOutOfRange)?,
+    };
+    let last = info.last.unwrap_or_default();
+    let kept =
+        client.seek(tag.anchor(), tag, Seek::Offset(offset)).await.or(Err(NotLeaderOrFollower))?;
+    // Whole slices are trimmed. What is left of a slice, or of survivors, is hidden by the offset.
+    let through = match kept {
+        _ if offset >= last.end_offset() => last.stamp,
+        Some(kept) if kept.offset <= info.gaps.skip(offset) => kept.stamp.previous(),
+        _ => Stamp::ZERO,
+    };
+    let touched = through.max(info.live_survivors().map_or(Stamp::ZERO, |it| it.through));
+    let whole = TagInfo { trimmed: info.gone_through(), ..info };
+    let start = log_start(client, &whole).await?;
+    if offset <= start {
+        return Ok(start);
+    } else if homes.last() != Some(&catalog.home(tag)) {
+        return Err(NotLeaderOrFollower);
+    } else if touched > catalog.read_by_all(stream, &whole) {
+        return Err(PolicyViolation);
+    }
+    let steps =
+        homes.into_iter().map(|home| (home, through)).chain([(catalog.home(tag), Stamp::ZERO)]);
+    for (home, through) in steps {
+        let expire =
+            Command::Expire { version: catalog.version, trims: vec![(tag, through, offset)] };
+        client.call(home, expire).await.or(Err(NotLeaderOrFollower))?;
+    }
+    Ok(offset)
+}

@@ -1,0 +1,154 @@
+//! A simulated process that runs async code against a [`Log`].
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::stream::{iter, try_unfold};
+use futures::{Stream, StreamExt, TryStreamExt};
+use tagline_compaction::{Error, Log};
+use tagline_log::{
+    Answer, Batch, CallId, Event, Failure, Operation, ReadError, ReadKey, ReadSpec, Session,
+    ShardId, Slice, Stamp, Tag, Topology,
+};
+
+use crate::Program;
+
+pub(super) struct AsyncClient {
+    session: Session,
+    link: Link,
+    task: Option<Pin<Box<dyn Future<Output = ()>>>>,
+}
+
+/// The task's way to its session.
+#[derive(Clone, Default)]
+pub(super) struct Link(Rc<RefCell<Shared>>);
+
+/// It is repeated until it says that it is done.
+type Errand = Box<dyn FnMut(&mut Session) -> bool>;
+
+#[derive(Default)]
+struct Shared {
+    now: Duration,
+    errands: Vec<Errand>,
+    answers: BTreeMap<CallId, Result<Answer, Failure>>,
+}
+
+/// An open read, which is closed when it is dropped.
+pub(super) struct Read(Link, ReadKey);
+
+async fn until<T>(mut look: impl FnMut() -> Option<T>) -> T {
+    poll_fn(|_| look().map_or(Poll::Pending, Poll::Ready)).await
+}
+
+impl Link {
+    pub fn now(&self) -> Duration {
+        self.0.borrow().now
+    }
+
+    pub async fn sleep(&self, time: Duration) {
+        let end = self.now() + time;
+        until(|| (self.now() >= end).then_some(())).await;
+    }
+
+    pub async fn open(&self, spec: ReadSpec) -> Read {
+        Read(self.clone(), self.with(move |session| Some(session.read(spec.clone()))).await)
+    }
+
+    async fn with<T: 'static>(
+        &self,
+        mut errand: impl FnMut(&mut Session) -> Option<T> + 'static,
+    ) -> T {
+        let slot = Rc::new(RefCell::new(None));
+        let outcome = slot.clone();
+        let errand =
+            move |session: &mut Session| errand(session).map(|it| slot.replace(Some(it))).is_some();
+        self.0.borrow_mut().errands.push(Box::new(errand));
+        until(|| outcome.take()).await
+    }
+}
+
+impl Read {
+    pub async fn next(&self) -> Result<Batch, ReadError> {
+        let key = self.1;
+        self.0.with(move |session| session.take(key).transpose()).await
+    }
+}
+
+impl Drop for Read {
+    fn drop(&mut self) {
+        let key = self.1;
+        self.0.0.borrow_mut().errands.push(Box::new(move |session| {
+            session.close_read(key);
+            true
+        }));
+    }
+}
+
+impl Log for Link {
+    async fn call(&self, shard: ShardId, operation: Operation) -> Result<Answer, Failure> {
+        let call = self.with(move |session| Some(session.call(shard, operation.clone()))).await;
+        until(|| self.0.borrow_mut().answers.remove(&call)).await
+    }
+
+    fn read(
+        &self,
+        tag: Tag,
+        after: Stamp,
+        through: Stamp,
+    ) -> impl Stream<Item = Result<Slice, Error>> + Unpin {
+        let batches = try_unfold((None, false), move |(read, has_ended)| async move {
+            let (tag_starts, through) = ([(tag, after)].into(), Some(through));
+            let read = match read {
+                _ if has_ended => return Ok::<_, Error>(None),
+                Some(read) => read,
+                None => self.open(ReadSpec { tag_starts, through, ..ReadSpec::new([tag]) }).await,
+            };
+            let batch = read.next().await?;
+            Ok(Some((iter(batch.slices).map(Ok), (Some(read), batch.ended))))
+        });
+        batches.try_flatten().boxed_local()
+    }
+}
+
+impl AsyncClient {
+    pub fn new<F: Future<Output = ()> + 'static>(
+        topology: Topology,
+        seed: u64,
+        task: impl FnOnce(Link) -> F,
+    ) -> Self {
+        let link = Link::default();
+        Self {
+            session: Session::new(topology, seed),
+            task: Some(Box::pin(task(link.clone()))),
+            link,
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.task.is_none()
+    }
+}
+
+impl Program for AsyncClient {
+    fn session(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
+    fn advance(&mut self, now: Duration, _: bool) -> bool {
+        self.link.0.borrow_mut().now = now;
+        while let Some(event) = self.session.poll_event() {
+            if let Event::Answered { call, result } = event {
+                self.link.0.borrow_mut().answers.insert(call, result);
+            }
+        }
+        self.task
+            .take_if(|it| it.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready());
+        let errands = &mut self.link.0.borrow_mut().errands;
+        errands.extract_if(.., |errand| errand(&mut self.session)).count() > 0
+    }
+}

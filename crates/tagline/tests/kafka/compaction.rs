@@ -1,0 +1,130 @@
+//! Compacted topics, and other ways in which a topic's records go or are restamped.
+
+use std::time::{Duration, SystemTime};
+
+use kafka_protocol::ResponseError::{InvalidRecord, OffsetOutOfRange, PolicyViolation};
+use tagline_batch::{BatchBuilder, Unpacker, batches};
+
+use crate::configs::set;
+use crate::harness::{Cluster, until};
+use crate::wire::*;
+
+const MAX_TIMESTAMP: i64 = -3;
+
+/// Each record is `KEY=VALUE`, or only a key for a tombstone. Its timestamp is ten times its offset.
+fn write(wire: &mut Wire, records: &[&str]) {
+    let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
+    for (offset, record) in (wire.list_offset(LATEST).unwrap()..).zip(records) {
+        let mut parts = record.split('=').map(str::as_bytes);
+        builder.push(10 * offset, parts.next(), parts.next());
+    }
+    builder.finish(None, &mut data);
+    wire.produce(data).unwrap();
+}
+
+/// What a consumer gets from `offset` to the end, as `OFFSET:KEY=VALUE`.
+fn consume(wire: &mut Wire, mut offset: i64) -> Outcome<Vec<String>> {
+    let (end, mut rows, mut unpacker) = (wire.list_offset(LATEST)?, Vec::new(), Unpacker::new());
+    while offset < end {
+        let response = wire.call(&fetch([(0, offset)], Duration::ZERO)).map_err(lost)?;
+        let answer = &response.responses[0].partitions[0];
+        for batch in batches(outcome(answer.error_code, answer.records.as_deref())?.unwrap()) {
+            for record in unpacker.records(batch).unwrap().map(Result::unwrap) {
+                let at = batch.base_offset() + i64::from(record.index);
+                let parts =
+                    [record.key, record.value].into_iter().flatten().map(String::from_utf8_lossy);
+                rows.extend(
+                    (at >= offset).then(|| format!("{at}:{}", Vec::from_iter(parts).join("="))),
+                );
+            }
+            offset = batch.base_offset() + i64::from(batch.offsets());
+        }
+    }
+    Ok(rows)
+}
+
+fn delete(wire: &mut Wire, offset: i64) -> Outcome<i64> {
+    let answer = &wire.call(&delete_records(offset)).unwrap().topics[0].partitions[0];
+    outcome(answer.error_code, answer.low_watermark)
+}
+
+fn compacted(cluster: &Cluster) -> Wire {
+    let mut wire = cluster.leader();
+    write(&mut wire, &["a=1", "b=1", "c=1"]);
+    write(&mut wire, &["a=2"]);
+    write(&mut wire, &["a=3", "c"]);
+    set(&mut wire, "max.compaction.lag.ms", 1);
+    until(|| Ok(consume(&mut wire, 0)? == ["1:b=1", "4:a=3", "5:c"]));
+    wire
+}
+
+#[test]
+fn survivors_keep_their_offsets_and_times_and_tombstones_go_when_theirs_is_up() {
+    let cluster = Cluster::start(&["--cleanup", "compact"]);
+    let mut wire = compacted(&cluster);
+    assert_eq!(consume(&mut wire, 2).unwrap(), ["4:a=3", "5:c"]);
+    let found = [EARLIEST, 0, 11, 51, MAX_TIMESTAMP].map(|it| wire.list_offset(it).unwrap());
+    assert_eq!(found, [0, 1, 4, -1, 5]);
+    assert_eq!(wire.produce(batch(&["keyless"], None)), Err(InvalidRecord));
+    assert_eq!(delete(&mut wire, 2), Err(PolicyViolation));
+
+    set(&mut wire, "retention.ms", 1);
+    set(&mut wire, "delete.retention.ms", 1);
+    until(|| Ok(consume(&mut wire, 0)? == ["1:b=1", "4:a=3"]));
+    assert_eq!(wire.list_offset(MAX_TIMESTAMP), Ok(4));
+    write(&mut wire, &["d=1"]);
+    assert_eq!(consume(&mut wire, 0).unwrap(), ["1:b=1", "4:a=3", "6:d=1"]);
+    let read = |options: &[&str]| {
+        cluster.cli().run(&[&["stream", "read", TOPIC, "-K", ":"], options].concat()).unwrap()
+    };
+    assert_eq!(Vec::from_iter(read(&[]).lines()), ["b:1", "a:3", "d:1"]);
+    assert_eq!(Vec::from_iter(read(&["-p", "0", "-o", "2"]).lines()), ["a:3", "d:1"]);
+}
+
+#[test]
+fn with_both_policies_survivors_are_deleted_on_request_by_size_and_by_age() {
+    let cluster = Cluster::start(&["--cleanup", "compact,delete"]);
+    let mut wire = compacted(&cluster);
+    assert_eq!((delete(&mut wire, 2), wire.list_offset(EARLIEST)), (Ok(2), Ok(2)));
+    assert_eq!(consume(&mut wire, 1), Err(OffsetOutOfRange));
+    assert_eq!(consume(&mut wire, 2).unwrap(), ["4:a=3", "5:c"]);
+
+    set(&mut wire, "cleanup.policy", "delete");
+    (0..3).for_each(|_| write(&mut wire, &["d=1"]));
+    set(&mut wire, "retention.bytes", 150);
+    until(|| Ok(wire.list_offset(EARLIEST)? == 7));
+    set(&mut wire, "retention.bytes", -1);
+    set(&mut wire, "cleanup.policy", "compact,delete");
+    until(|| Ok(consume(&mut wire, 7)? == ["8:d=1"]));
+    set(&mut wire, "retention.ms", 1);
+    until(|| Ok(wire.list_offset(EARLIEST)? == 9));
+}
+
+#[test]
+fn records_are_deleted_up_to_any_offset_unless_a_job_has_yet_to_read_them() {
+    let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
+    let mut wire = cluster.leader();
+    (0..3).for_each(|_| write(&mut wire, &["a=1", "b=1"]));
+    assert_eq!([3, 1, 7].map(|it| delete(&mut wire, it)), [Ok(3), Ok(3), Err(OffsetOutOfRange)]);
+    assert_eq!(wire.list_offset(EARLIEST), Ok(3));
+    assert_eq!(consume(&mut wire, 3).unwrap(), ["3:b=1", "4:a=1", "5:b=1"]);
+    cluster.cli().run(&["job", "start", "billing"]).unwrap();
+    cluster.cli().run(&["job", "stop", "billing"]).unwrap();
+    write(&mut wire, &["a=2"]);
+    assert_eq!(delete(&mut wire, -1), Err(PolicyViolation));
+}
+
+#[test]
+fn log_append_time_replaces_a_producers_timestamps_and_a_retry_is_still_stored_once() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    set(&mut wire, "message.timestamp.type", "LogAppendTime");
+    let before_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let sent = batch(&["1", "2"], Some(cluster.with_leader(Wire::new_producer)));
+    let response = wire.call(&produce([(0, sent.clone())])).unwrap();
+    let time_ms = response.responses[0].partition_responses[0].log_append_time_ms;
+    assert!(time_ms >= before_ms);
+    assert_eq!((wire.produce(sent), wire.list_offset(LATEST)), (Ok(0), Ok(2)));
+    assert_eq!([time_ms, time_ms + 1].map(|it| wire.list_offset(it)), [Ok(0), Ok(-1)]);
+    assert_eq!(cluster.read_all(), rows(0, &["1", "2"]));
+}
