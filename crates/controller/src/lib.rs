@@ -379,6 +379,9 @@ impl Controller {
         if !hung.is_empty() {
             self.stir(now);
         }
+        if self.weights.is_due(now) {
+            self.forget_the_long_gone(now);
+        }
         // Placing looks too, so that a new controller does not move tasks before it has weights.
         let is_due = self.weights.is_due(now) || self.place_at.is_some_and(|at| at <= now);
         if is_due && self.weights.review(now, self.scribe.ahead(), &self.words) {

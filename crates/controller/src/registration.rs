@@ -50,7 +50,6 @@ impl Controller {
         self.names.insert(worker.name.clone(), id);
         self.liveness.forget(id);
         self.scribe.stage(arrival);
-        self.forget_the_long_gone(now);
         Some(id)
     }
 
@@ -63,7 +62,7 @@ impl Controller {
         silent.into_iter().map(|(_, id)| id).collect()
     }
 
-    fn forget_the_long_gone(&mut self, now: Duration) {
+    pub(super) fn forget_the_long_gone(&mut self, now: Duration) {
         let is_gone = |&id: &WorkerId| {
             let long = |since| now >= since + FORGET_AFTER && self.roll.is_idle(id);
             matches!(self.liveness.standing(id), WorkerState::Down(since) if long(since))

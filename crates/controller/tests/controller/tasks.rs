@@ -401,3 +401,13 @@ fn a_worker_beside_a_sick_node_loses_its_tasks_and_gets_them_back_when_that_is_w
     let most = [1, 2].map(|id| (id, Symptom::LossyLinks));
     assert_eq!(loads_after(&most, 8000), [4, 4, 4], "the rest might not cope");
 }
+
+#[test]
+fn a_worker_that_stays_away_for_an_hour_is_forgotten_although_no_other_joins() {
+    let mut world = World::with_job(3, 4, 0);
+    world.kill(2);
+    world.run(millis(3_590_000));
+    assert_eq!(world.catalog.workers.len(), 3);
+    world.run(millis(70_000));
+    assert_eq!(world.catalog.workers.len(), 2);
+}
