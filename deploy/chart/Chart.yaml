@@ -1,0 +1,6 @@
+apiVersion: v2
+name: tagline
+description: Tagline's log nodes and workers
+version: 0.1.0
+# StatefulSets can number their pods from one since this version.
+kubeVersion: ">=1.31.0-0"
