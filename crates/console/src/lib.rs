@@ -1,4 +1,4 @@
-//! What a node serves over HTTP, on its one port: the web console, `/metrics` and health.
+//! What a node serves over HTTP, on its one port: the web console, lookups of state, `/metrics` and health.
 //!
 //! It only reads, and only when asked. The page asks for an overview every second, and works out
 //! rates, charts and takeovers from the differences, so a node keeps no history.
@@ -9,6 +9,7 @@
 mod assets;
 mod browse;
 mod health;
+mod lookup;
 mod metrics;
 mod overview;
 mod principal;
@@ -25,6 +26,8 @@ use tagline_log::{Failure, NodeId};
 use tagline_metadata::{Admin, Catalog};
 use tagline_security::Authenticator;
 use tokio::sync::{Mutex, watch};
+
+pub use lookup::Lookups;
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
@@ -48,6 +51,8 @@ pub struct Host {
     pub is_local: bool,
     /// If there is one, visitors must log in, and see only the streams that they may read.
     pub gatekeeper: Option<Authenticator>,
+    /// Its copies of the tables that it is asked about.
+    pub lookups: Lookups,
 }
 
 struct Console {
@@ -74,6 +79,7 @@ pub fn routes(host: Host) -> Router {
         .route("/api/streams", get(browse::streams))
         .route("/api/records", get(browse::records))
         .route("/api/explain", get(browse::explain))
+        .route("/api/jobs/{job}/state/{table}/{*key}", get(lookup::state))
         .merge(assets::routes())
         .layer(map_response(harden))
         .with_state(Arc::new(Console {
@@ -90,6 +96,7 @@ async fn harden(mut response: Response) -> Response {
 }
 
 /// An answer that says what is wrong, as plain text.
+#[derive(Clone)]
 struct Problem(StatusCode, String);
 
 impl IntoResponse for Problem {
@@ -110,6 +117,7 @@ impl From<InspectError> for Problem {
             InspectError::Unknown(_) => StatusCode::NOT_FOUND,
             InspectError::NotRetained { .. } => StatusCode::GONE,
             InspectError::Unreadable(_) => StatusCode::INTERNAL_SERVER_ERROR,
+            InspectError::NeedsCode(_) => StatusCode::NOT_IMPLEMENTED,
             InspectError::Log(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self(status, error.to_string())

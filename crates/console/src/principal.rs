@@ -9,14 +9,14 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use tagline_metadata::{Catalog, Right, Stream};
+use tagline_metadata::{Catalog, Job, Right, Stream};
 use tagline_monitor::Challenge;
 use tagline_security::Login;
 
 use crate::{Problem, Shared};
 
 pub struct Principal {
-    catalog: Catalog,
+    pub catalog: Catalog,
     /// None only if the node is not secured.
     login: Option<Login>,
 }
@@ -37,6 +37,19 @@ impl Principal {
         }
         let unknown = || Problem(StatusCode::NOT_FOUND, format!("there is no stream {name}"));
         self.catalog.stream(name).ok_or_else(unknown)
+    }
+
+    /// A job whose state they may read. As on the log's own protocol, that takes the right to read every stream.
+    pub fn state_of(&self, job: &str) -> Result<&Arc<Job>, Problem> {
+        if !self.may_read("") {
+            let reason = "a job's state is only for users who may read every stream";
+            return Err(Problem(StatusCode::FORBIDDEN, reason.into()));
+        } else if self.catalog.version == 0 {
+            let reason = "this node does not have the catalog yet";
+            return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, reason.into()));
+        }
+        let unknown = || Problem(StatusCode::NOT_FOUND, format!("there is no job named {job}"));
+        self.catalog.job(job).ok_or_else(unknown)
     }
 
     fn may_read(&self, name: &str) -> bool {

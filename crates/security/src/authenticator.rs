@@ -3,10 +3,12 @@
 //! It goes by the node's copy of the catalog, so logins work while the control shard is down. A
 //! name that has no account costs the same work and gets the same answers as a wrong password.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use parking_lot::Mutex;
 use tagline_log::{AccessRights, LoginRequest};
 use tagline_metadata::{Account, Catalog, Right, Secret};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -18,6 +20,7 @@ use crate::sasl::parse_plain;
 
 /// How many cores guessers can keep busy.
 const CHECKS_AT_ONCE: usize = 2;
+const MAX_REMEMBERED: usize = 4096;
 /// The pause before a login is refused.
 const PENALTY: Duration = Duration::from_millis(100);
 /// A login outlives a change to its account by this long, so that the change can be answered.
@@ -33,6 +36,8 @@ pub struct Denied;
 pub struct Authenticator {
     catalog: watch::Receiver<Catalog>,
     checks: Arc<Semaphore>,
+    /// Digests of the HTTP headers that were right, each with its account as that was then.
+    proved: Arc<Mutex<BTreeMap<Vec<u8>, Arc<Account>>>>,
 }
 
 /// A user who has proved to know the password.
@@ -51,7 +56,7 @@ pub(crate) struct PendingLogin {
 impl Authenticator {
     /// Goes by this node's copy of the catalog.
     pub fn new(catalog: watch::Receiver<Catalog>) -> Self {
-        Self { catalog, checks: Arc::new(Semaphore::new(CHECKS_AT_ONCE)) }
+        Self { catalog, checks: Arc::new(Semaphore::new(CHECKS_AT_ONCE)), proved: Arc::default() }
     }
 
     /// Checks a password. A node that has no catalog yet waits for one.
@@ -64,10 +69,24 @@ impl Authenticator {
         self.decide(claim, is_right).await
     }
 
-    /// Checks the value of an HTTP `Authorization` header.
+    /// Checks the value of an HTTP `Authorization` header. Every request has one, so a right one is remembered
+    /// until its account changes.
     pub async fn check_basic(&self, header: &str) -> Result<Login, Denied> {
+        let digest = ring::digest::digest(&ring::digest::SHA256, header.as_bytes());
+        let known = self.proved.lock().get(digest.as_ref()).cloned();
+        if let Some(account) =
+            known.filter(|it| self.catalog.borrow().accounts.get(&it.name) == Some(it))
+        {
+            return Ok(Login { account, catalog: self.catalog.clone() });
+        }
         let (name, password) = parse_basic(header).ok_or(Denied)?;
-        self.check(&name, &password).await
+        let login = self.check(&name, &password).await?;
+        let mut proved = self.proved.lock();
+        if proved.len() >= MAX_REMEMBERED {
+            proved.clear();
+        }
+        proved.insert(digest.as_ref().into(), Arc::clone(&login.account));
+        Ok(login)
     }
 
     /// Gives passes to the log's visitors, until the log stops.

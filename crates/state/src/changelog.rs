@@ -85,6 +85,11 @@ impl Changelog {
         Self { is_partial: true, ..Self::new(vec![store], Vec::new()) }
     }
 
+    /// For replaying a task that has further stores than those given.
+    pub fn ignoring_other_stores(self) -> Self {
+        Self { is_partial: true, ..self }
+    }
+
     /// Has stores that are still empty use a worker's budget and cache.
     pub fn attach(&mut self, memory: &Memory) {
         self.sizes = memory.sizes();

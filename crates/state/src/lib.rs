@@ -38,6 +38,7 @@ mod slots;
 mod spill;
 mod table;
 mod time_queue;
+mod untyped_table;
 
 pub use encoding::{Data, Key, Time};
 pub use id::Id;
@@ -69,6 +70,7 @@ pub use queues::Queues;
 pub use spill::Evictor;
 pub use table::Table;
 pub use time_queue::TimeQueue;
+pub use untyped_table::UntypedTable;
 
 /// A store, as both its operator and the task's changelog hold it.
 pub type SharedStore = Rc<RefCell<dyn Store>>;

@@ -15,6 +15,9 @@ use crate::api::Definition;
 use crate::graph::{Graph, NamedStore};
 use crate::task::TaskError;
 
+/// An added shuffle takes this many numbers, so that those of later states can be known without the job's code.
+pub(super) const SHUFFLE_STORES: usize = 3;
+
 /// What the tasks of one release need of the history. It is worked out once for all on a thread.
 #[derive(Default)]
 pub struct Binding {
@@ -100,7 +103,14 @@ impl Binding {
         }
         // Place by place, so that a further one changes no earlier one's numbers.
         for place in added_places {
-            added.extend(place.shuffle.into_iter().flat_map(&of_shuffle));
+            if let Some(shuffle) =
+                place.shuffle.filter(|_| lanes.iter().any(|it| it.0 == place.stage))
+            {
+                let mut stores = of_shuffle(shuffle);
+                assert!(stores.len() <= SHUFFLE_STORES, "a shuffle's stores fit in its place");
+                stores.resize_with(SHUFFLE_STORES, dropped_store);
+                added.extend(stores);
+            }
             unplaced
                 .iter_mut()
                 .for_each(|(stage, states)| added.extend(fill(place, *stage, states)));

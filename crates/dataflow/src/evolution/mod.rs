@@ -10,10 +10,12 @@ mod binding;
 mod history;
 mod rollout;
 mod succession;
+mod table_places;
 mod topology;
 mod wording;
 
 pub(crate) use binding::Binding;
+pub(crate) use table_places::TablePlaces;
 pub(crate) use topology::{inputs, outputs};
 
 use history::SchemaHistory;

@@ -76,12 +76,12 @@ fn place_for(state: &DeclaredState<'_>, all: &[DeclaredState<'_>], graph: &Graph
         .filter(|it| (it.name, it.stage) == (state.name, state.stage));
     let built =
         in_stage.filter(|it| escaped(&it.name) == state.name).nth(earlier_namesakes.count());
-    let stores = built.map_or_else(|| stores_of_dropped(state, all), |it| it.parts().count());
+    let stores = built.map_or_else(|| stores_of(state, all), |it| it.parts().count());
     Place { name: Some(state.name.into()), stage: state.stage, stores, shuffle: None }
 }
 
 /// Tables and queues have a second store for their overflow, but for the two tables that a window keeps.
-fn stores_of_dropped(state: &DeclaredState<'_>, all: &[DeclaredState<'_>]) -> usize {
+pub(super) fn stores_of(state: &DeclaredState<'_>, all: &[DeclaredState<'_>]) -> usize {
     let window = state.name.strip_suffix(" stamps of late events");
     let window = window.or(state.name.strip_prefix("pieces of "));
     let is_of_window = all.iter().any(|it| Some(it.name) == window && it.kind.starts_with("panes"));

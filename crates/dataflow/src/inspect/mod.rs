@@ -6,6 +6,7 @@
 mod explain;
 mod outline;
 mod state;
+mod table_replica;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use crate::task::TaskError;
 pub use explain::{Explanation, InputRange, explain};
 pub use outline::{Outline, StageOutline};
 pub use state::{StateEntry, StateQuery, StateView, state};
+pub use table_replica::{Found, TableReplica, tables};
 
 /// How often a changelog is read, if trims keep overtaking the read.
 const READS: usize = 3;
@@ -41,6 +43,9 @@ pub enum InspectError {
     /// The markers are not what this program's version of the job would have written.
     #[error("{0}")]
     Unreadable(String),
+    /// Only a program that has the job's code can answer it.
+    #[error("{0}; ask with `PROGRAM state JOB --key KEY`, in a program that has the job")]
+    NeedsCode(String),
     /// A shard did not answer.
     #[error(transparent)]
     Log(#[from] Failure),

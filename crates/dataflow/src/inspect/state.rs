@@ -27,10 +27,18 @@ const ATTEMPTS: usize = 3;
 pub struct StateQuery {
     /// Only the entries with this key, written as in JSON. A string needs no quotes.
     pub key: Option<String>,
-    /// The stage whose tasks are read. By default the last that has state.
+    /// Only the entries of the state with this name.
+    pub store: Option<String>,
+    /// The stage whose tasks are read. By default the last that has state or, if a key is given, that key.
     pub stage: Option<String>,
     /// By default, a position above every commit that has been acknowledged.
     pub at: Option<Position>,
+}
+
+impl StateQuery {
+    fn wants(&self, store: &str) -> bool {
+        self.store.as_ref().is_none_or(|wanted| wanted == store)
+    }
 }
 
 /// What a stage's tasks had committed at a position.
@@ -48,8 +56,8 @@ pub struct StateView {
 pub struct StateEntry {
     /// The name that the job gave its state.
     pub store: String,
-    /// The task that has it.
-    pub task: String,
+    /// The task that has it, unless a node has answered from its copy.
+    pub task: Option<String>,
     /// Its key.
     pub key: Box<RawValue>,
     /// The event time at which it falls due or expires, if it does.
@@ -66,7 +74,23 @@ pub async fn state(
     query: &StateQuery,
 ) -> Result<StateView, InspectError> {
     let wiring = Rc::new(PlannedJob::new(job.clone())?);
-    let number = choose_stage(&wiring, query.stage.as_deref())?;
+    let mut view = StateView { position: Position::default(), entries: Vec::new() };
+    for stage in choose_stages(&wiring, query)? {
+        view = read_stage(client, definition, &wiring, stage, query).await?;
+        if !view.entries.is_empty() || query.key.is_none() {
+            break;
+        }
+    }
+    Ok(view)
+}
+
+async fn read_stage(
+    client: &Client,
+    definition: &Definition,
+    wiring: &Rc<PlannedJob>,
+    number: usize,
+    query: &StateQuery,
+) -> Result<StateView, InspectError> {
     let stage = &wiring.layout.stages[number];
     let tasks = stage.first_task..stage.first_task + stage.tasks;
     let mut attempts = 1..ATTEMPTS;
@@ -74,7 +98,7 @@ pub async fn state(
         let changelogs =
             client.trace(&Vec::from_iter(tasks.clone().map(|it| wiring.changelog(it)))).await?;
         let position = choose_position(&changelogs.concat(), query.at)?;
-        let read = |index| read_task(client, definition, &wiring, number, index, position, query);
+        let read = |index| read_task(client, definition, wiring, number, index, position, query);
         match try_join_all(tasks.clone().map(read)).await {
             Ok(entries) => {
                 let mut entries: Vec<_> = entries.into_iter().flatten().collect();
@@ -94,15 +118,26 @@ impl StateEntry {
     }
 }
 
-fn choose_stage(wiring: &PlannedJob, name: Option<&str>) -> Result<usize, InspectError> {
+/// The stages that may have what is wanted, the last first.
+fn choose_stages(wiring: &PlannedJob, query: &StateQuery) -> Result<Vec<usize>, InspectError> {
     let stages = super::Outline::of(&wiring.job).stages;
-    let Some(name) = name else {
-        return Ok(stages.iter().rposition(|it| !it.stores.is_empty()).unwrap_or(0));
+    let unknown = |what: String, known: Vec<&str>| {
+        InspectError::Unknown(format!("the job has no {what}; it has {}", known.join(", ")))
     };
-    stages.iter().position(|stage| stage.name == name).ok_or_else(|| {
-        let names = Vec::from_iter(stages.iter().map(|stage| stage.name.as_str())).join(", ");
-        InspectError::Unknown(format!("the job has no stage {name}; it has {names}"))
-    })
+    let stores = Vec::from_iter(stages.iter().flat_map(|it| &it.stores).map(String::as_str));
+    if let Some(store) = query.store.as_deref().filter(|it| !stores.contains(it)) {
+        return Err(unknown(format!("state {store}"), stores));
+    }
+    let Some(name) = &query.stage else {
+        let has_some = |&at: &usize| stages[at].stores.iter().any(|it| query.wants(it));
+        return Ok((0..stages.len())
+            .rev()
+            .filter(|at| stores.is_empty() || has_some(at))
+            .collect());
+    };
+    let names = Vec::from_iter(stages.iter().map(|stage| stage.name.as_str()));
+    let found = names.iter().position(|it| it == name);
+    Ok(vec![found.ok_or_else(|| unknown(format!("stage {name}"), names))?])
 }
 
 fn choose_position(
@@ -152,12 +187,13 @@ async fn read_task(
     task.resume(0, None).map_err(explain)?;
     let entry = |(store, (key, until_ms, value))| StateEntry {
         store,
-        task: name.clone(),
+        task: Some(name.clone()),
         key,
         until_ms,
         value,
     };
-    Ok(task.view(stage, query.key.as_deref()).into_iter().map(entry).collect())
+    let entries = task.view(stage, query.key.as_deref()).into_iter();
+    Ok(entries.filter(|(store, _)| query.wants(store)).map(entry).collect())
 }
 
 async fn has_trimmed(client: &Client, changelog: Tag) -> Result<bool, Failure> {

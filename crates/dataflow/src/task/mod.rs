@@ -23,6 +23,7 @@ mod operator_chain;
 mod outbox;
 mod sorter;
 mod span;
+mod store_reader;
 mod truncation_check;
 mod turn;
 mod watermark_catch_up;
@@ -61,6 +62,7 @@ pub(crate) use inline_watermarks::InlineWatermarkSender;
 pub(crate) use marker::Part;
 pub(crate) use offset_reader::OffsetReader;
 pub(crate) use outbox::Outbox;
+pub(crate) use store_reader::StoreReader;
 pub use truncation_check::TruncationCheck;
 
 const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or remove the \

@@ -3,6 +3,7 @@
 mod age;
 #[cfg(test)]
 mod format_18;
+mod lookup;
 mod scheduler;
 mod services;
 mod turn;

@@ -179,6 +179,7 @@ impl NodeReplies {
         let nodes = self.catalog.nodes.iter().map(|(id, node)| NodeStatus {
             id: id.0,
             role: Role::Log,
+            name: None,
             // A node that has yet to describe itself has no pid, which is how `up` knows to wait.
             pid: self.pids.get(id).copied().filter(|_| node.pid != 0).unwrap_or(node.pid),
             address: node.address.clone(),
@@ -194,6 +195,7 @@ impl NodeReplies {
         let workers = self.catalog.workers.iter().map(|(id, worker)| NodeStatus {
             id: id.0,
             role: Role::Worker,
+            name: Some(worker.name.clone()),
             pid: worker.pid,
             address: worker.address.clone(),
             rack: worker.rack.clone(),

@@ -60,6 +60,8 @@ pub struct NodeStatus {
     pub id: u32,
     /// What it is for.
     pub role: Role,
+    /// A worker's name.
+    pub name: Option<String>,
     /// Its process id on its own machine, or 0 if it never said.
     pub pid: u32,
     /// Where it is.

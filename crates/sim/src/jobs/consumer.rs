@@ -40,8 +40,19 @@ pub(super) struct Consumer {
 
 impl Consumer {
     pub fn new(topology: Topology, seed: u64, job: &Job, source: Source) -> Self {
+        Self::with_windows(topology, seed, job, source, WINDOWS)
+    }
+
+    /// The same with the windows of this stream.
+    pub fn with_windows(
+        topology: Topology,
+        seed: u64,
+        job: &Job,
+        source: Source,
+        windows: &str,
+    ) -> Self {
         let mut session = Session::new(topology, seed);
-        let [entries, windows] = [ENTRIES, WINDOWS].map(|stream| {
+        let [entries, windows] = [ENTRIES, windows].map(|stream| {
             session.read(ReadSpec {
                 order: Order::Ahead,
                 source,

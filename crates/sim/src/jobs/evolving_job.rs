@@ -7,14 +7,21 @@
 //! | 4 | adds another field, so that the function's result has grown too, and drops the table, which is final |
 //!
 //! Amounts are in an expiring map, in a table, in windows and in both shuffles.
+//!
+//! With the parameter `recount`, any version also counts a copy of the payments from its oldest record. That
+//! adds an input, a shuffle, windows and an output.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Data, Definition, Expiring, Job, Out, Process, Sink, Source, Table, Window};
 
-use super::job::{AUTHOR, ENTRIES, Entry, MEMORY_MS, Noted, PAYMENTS, Payment, WINDOW_MS, WINDOWS};
+use super::job::{
+    AUTHOR, COPIES, ENTRIES, Entry, MEMORY_MS, Noted, PAYMENTS, Payment, WINDOW_MS, WINDOWS,
+};
 
+/// The name of that parameter, and of the state and the output that it adds.
+pub(super) const RECOUNT: &str = "recount";
 pub(super) const RELEASES: [Definition; 4] = [
     Definition::new("evolving", |job| tally::<Cents>(job, 1)),
     Definition::new("evolving", |job| tally::<Counted>(job, 2)).version(2),
@@ -189,4 +196,12 @@ fn tally<A: Amount>(job: &mut Job, version: u32) {
     windows
         .map(|Window { key, start, end, value }| Window { key, start, end, value: value.cents() })
         .write(Sink::json(WINDOWS));
+
+    job.adjustable(RECOUNT);
+    if job.param(RECOUNT, false) {
+        let copies = job.read(Source::json(COPIES).timed_by(|payment: &Payment| payment.time));
+        let accounts = copies.flat_map(|payment| payment.account).key_by(|&it| it);
+        let windows = accounts.tumbling(Duration::from_millis(WINDOW_MS as u64));
+        windows.count(RECOUNT).write(Sink::json(RECOUNT));
+    }
 }

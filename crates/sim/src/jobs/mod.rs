@@ -142,7 +142,9 @@ impl Deployment {
         });
         changes.expect("the job is new").iter().for_each(|change| catalog.apply(change));
         let job = catalog.jobs.values().next().expect("it was just started").clone();
-        let [payments, copies] = [job::PAYMENTS, job::COPIES].map(|stream| tags(&job, stream));
+        releases::create_later_input(&mut catalog, &job);
+        let [payments, copies] = [job::PAYMENTS, job::COPIES]
+            .map(|name| catalog.stream(name).iter().flat_map(|it| it.tags()).collect());
         let producer = world.launch(|it, seed| Producer::new(it, seed, payments, copies));
         let consumer = world.launch(|it, seed| Consumer::new(it, seed, &job, Source::Leader));
         Self {
@@ -308,6 +310,7 @@ impl Deployment {
             };
             self.duties.iter().all(is_settled) && world.client(self.consumer).covers(payments)
         })?;
+        self.check_recount(world)?;
         // Anything that is doubled is on its way by now.
         world.run_for(crate::ms(700));
         let again = world.launch(|it, seed| Consumer::new(it, seed, &self.job, Source::Follower));

@@ -5,17 +5,55 @@
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tagline_metadata::{AssignedTask, Change, Evolution, Rejection, TaskId, Worker};
+use tagline_log::Source;
+use tagline_metadata::{
+    AssignedTask, Catalog, Change, Edit, Evolution, Job, Rejection, TaskId, Worker,
+};
 use tagline_stream::Rollout;
 
-use super::evolving_job::RELEASES;
-use super::{Deployment, Setup};
-use crate::World;
+use super::consumer::Consumer;
+use super::evolving_job::{RECOUNT, RELEASES};
+use super::job::{COPIES, PAYMENTS};
+use super::{Deployment, Setup, tags};
+use crate::final_check::expect;
+use crate::{Breach, World};
 
 /// The worker under which the catalog knows all simulated ones.
 const ANY_WORKER: tagline_metadata::WorkerId = tagline_metadata::WorkerId::FIRST;
 
+/// If the job is one that an upgrade may give the copies to read, has them written from the start.
+pub(super) fn create_later_input(catalog: &mut Catalog, job: &Job) {
+    if job.plan.release.code.kind == RELEASES[0].kind() {
+        let partitions = Some(tags(job, PAYMENTS).len() as u32);
+        let edit = Edit::CreateStream { name: COPIES.into(), partitions, limits: Vec::new() };
+        catalog.judge(&edit).expect("the stream is new").iter().for_each(|it| catalog.apply(it));
+    }
+}
+
 impl Deployment {
+    fn recounts(&self) -> bool {
+        self.job.plan.release.params.contains_key(RECOUNT)
+    }
+
+    /// However late the recount was added, it must come to the very rows of the windows that were always there.
+    pub(super) fn check_recount(&self, world: &mut World) -> Result<(), Breach> {
+        if !self.recounts() {
+            return Ok(());
+        }
+        let reader = world.launch(|it, seed| {
+            Consumer::with_windows(it, seed, &self.job, Source::Leader, RECOUNT)
+        });
+        expect(world, "the added windows to have the same rows as the first", |world| {
+            let [first, added] = [self.consumer, reader].map(|consumer| {
+                let rows = world.client(consumer).output.windows.values();
+                let mut rows = Vec::from_iter(rows.map(|it| (it.key, it.start, it.value)));
+                rows.sort_unstable();
+                rows
+            });
+            first == added
+        })
+    }
+
     /// Plans version 1 of a job that has three later ones, each of which changes what is stored.
     pub(super) fn with_releases(world: &mut World, setup: Setup) -> Self {
         let mut deployment = Self::planned_from(world, RELEASES[0], setup, None, |_| {});
@@ -96,12 +134,18 @@ impl Releaser {
         let rollout = match (self.is_on_trial, RELEASES.get(deployment.version() as usize)) {
             (true, _) if world.rng.random_ratio(1, 3) => Rollout::rollback(job),
             (true, _) => Rollout::finalize(job).map(|it| it.expect("an upgrade is on trial")),
+            (false, _) if !deployment.recounts() && world.rng.random_ratio(1, 3) => {
+                let mut params = job.plan.release.params.clone();
+                params.insert(RECOUNT.into(), true.to_string());
+                Rollout::upgrade(job, &RELEASES[deployment.version() as usize - 1], &params)
+            }
             (false, Some(next)) => Rollout::upgrade(job, next, &job.plan.release.params),
             (false, None) => return,
         };
         let rollout = rollout.expect("each version fits the one before");
         match deployment.roll_out(world, &rollout) {
             Ok(()) => self.is_on_trial = rollout.evolution() == Some(Evolution::OnTrial),
+            Err(Rejection::Misfit(why)) if why.contains("is being moved") => {}
             Err(refusal) => assert!(matches!(refusal, Rejection::RollingOut(_)), "{refusal}"),
         }
     }

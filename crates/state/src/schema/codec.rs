@@ -19,6 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use super::change::Change;
 use super::conversion::{Conversion, Direction, MissingFunction, Transcoder};
+use super::shape::Shape;
+use super::untyped::UntypedForms;
 use crate::encoding::{Data, DecodeError, put, put_bytes, take};
 use crate::round_trip::put_readable;
 
@@ -31,7 +33,7 @@ impl Form {
     /// That with which the state or shuffle began.
     pub const FIRST: Self = Self(0);
 
-    fn is_pair(self) -> bool {
+    pub(super) fn is_pair(self) -> bool {
         self.0 % 2 == 1
     }
 }
@@ -42,10 +44,20 @@ pub struct Translator {
     forward: Vec<(Form, Transcoder)>,
     /// From the latest form to the one before, if values are written as pairs.
     back: Option<Transcoder>,
+    /// Set if every value is read as an [`UntypedValue`](super::untyped::UntypedValue).
+    untyped: Option<UntypedForms>,
 }
 
 impl Translator {
-    const UNCHANGED: Self = Self { latest: Form::FIRST, forward: Vec::new(), back: None };
+    const UNCHANGED: Self =
+        Self { latest: Form::FIRST, forward: Vec::new(), back: None, untyped: None };
+
+    /// For a reader that knows the type only by its latest shape and its changes.
+    pub fn untyped(shape: Shape, changes: &[(u32, Change)]) -> Self {
+        // No value is stored in the form in which it is read.
+        let (latest, untyped) = (Form(u32::MAX), Some(UntypedForms::new(shape, changes)));
+        Self { latest, untyped, ..Self::UNCHANGED }
+    }
 
     /// For a type that has had these changes, each at a version of the job's state.
     pub fn new(
@@ -68,7 +80,11 @@ impl Translator {
     #[cold]
     fn take<V: Data>(&self, form: Form, input: &mut &[u8]) -> Result<V, DecodeError> {
         let position = |form| self.forward.iter().position(|(known, _)| *known == form);
-        if form == self.latest {
+        if let Some(forms) = &self.untyped {
+            let mut bytes = Vec::new();
+            put(&mut bytes, &forms.take(form, input)?);
+            return take(&mut &bytes[..]);
+        } else if form == self.latest {
             return take(input);
         } else if form.is_pair() {
             let (mut new, old_form, mut old): (&[u8], Form, &[u8]) = take(input)?;

@@ -5,8 +5,11 @@
 
 mod config;
 mod disk_check;
+mod lookup;
+mod replay;
 mod start;
 mod state;
+mod time;
 mod upgrade;
 
 use std::process::ExitCode;
@@ -78,7 +81,7 @@ fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyho
                 args.serve(cluster.contact()?, membership, definitions).await
             }
             Command::State(args) => {
-                println!("{}", args.show(&cluster.connect().await?, definitions).await?);
+                println!("{}", args.show(&cluster, &cluster.connect().await?, definitions).await?);
                 Ok(())
             }
             Command::Upgrade(args) => {

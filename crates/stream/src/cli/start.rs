@@ -7,6 +7,7 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan};
 
+use super::replay::{ReplayArgs, check_outputs_are_free};
 use crate::{Definition, JobSpec};
 
 /// Half of what the controller allows, which leaves room for other people's moves.
@@ -41,6 +42,8 @@ pub struct StartArgs {
     /// so it writes those results a second time
     #[arg(long)]
     reprocess: bool,
+    #[command(flatten)]
+    replay: ReplayArgs,
     /// How long to wait for its tasks to run
     #[arg(long, value_name = "TIME", default_value = "2m")]
     wait: humantime::Duration,
@@ -79,7 +82,8 @@ impl StartArgs {
         bar.finish_and_clear();
         let tasks = if tasks == 1 { "1 task is".into() } else { format!("{tasks} tasks are") };
         let plural = if partitions == "1" { "" } else { "s" };
-        Ok(format!("started {name}: {tasks} running, on {partitions} partition{plural}"))
+        let span = self.replay.describe();
+        Ok(format!("started {name}: {tasks} running, on {partitions} partition{plural}{span}"))
     }
 
     /// Plans the job from `catalog`, and gives the plan once the controller has taken it.
@@ -110,11 +114,15 @@ impl StartArgs {
         let version = Some(earlier.release.code.version);
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let (keeps_standbys, standbys) = (standbys.is_none(), standbys.unwrap_or(earlier.standbys));
-        let params = definition.inherit(&earlier.release.params, params);
+        let build = |params: &_| definition.build(params).context("the job cannot start");
+        let mut params = definition.inherit(&earlier.release.params, params);
+        self.replay.check(name, &build(&params)?, admin, &catalog).await?;
+        params.extend(self.replay.replay().params());
+        let graph = build(&params)?;
+        check_outputs_are_free(name, &graph, &catalog)?;
         let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         if !reprocess {
             // The controller checks this too, but only after the outputs have been grown or moved.
-            let graph = definition.build(&spec.params).context("the job cannot start")?;
             catalog.check_no_old_results(graph.outputs.iter().map(|it| it.stream.as_str()))?;
         }
         let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));

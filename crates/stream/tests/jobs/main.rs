@@ -12,6 +12,7 @@ mod growing;
 mod hidden_types;
 mod history;
 mod large_commits;
+mod lookups;
 mod moving_state;
 mod operators;
 mod order;

@@ -1,5 +1,7 @@
 //! `tagline job`: starting, upgrading, watching and stopping jobs.
 
+use std::io::{IsTerminal, Write, stderr, stdin};
+
 use tagline_metadata::status::JobStatus;
 use tagline_metadata::{Admin, AdminError, Edit};
 use tagline_stream::cli::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
@@ -37,8 +39,13 @@ pub enum Action {
     /// Stop a job. It keeps its state and its unread input, and `job start` resumes it
     Stop { name: String },
     /// Stop a job and discard its state for good. Its streams stay, but no job can go on from where
-    /// it stopped
-    Remove { name: String },
+    /// it stopped. At a terminal, it asks first
+    Remove {
+        name: String,
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -54,16 +61,34 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             status => print_jobs(&status.jobs)?,
         },
         Action::Show { name, json } => show(&admin, &name, json).await?,
-        Action::State(args) => line(args.show(&admin, JOBS).await?)?,
+        Action::State(state) => line(state.show(&args.cluster, &admin, JOBS).await?)?,
         Action::Stop { name } => {
             admin.edit(Edit::StopJob(name.clone())).await?;
             line(format_args!("stopped {name}"))?;
         }
-        Action::Remove { name } => {
+        Action::Remove { name, yes } => {
+            if !yes && stdin().is_terminal() {
+                confirm_removal(&admin, &name).await?;
+            }
             admin.edit(Edit::RemoveJob(name.clone())).await?;
             line(format_args!("removed {name}"))?;
         }
     }
+    Ok(())
+}
+
+async fn confirm_removal(admin: &Admin, name: &str) -> anyhow::Result<()> {
+    if admin.catalog().await?.job(name).is_none() {
+        return Err(admin.job_not_found(name).await.into());
+    }
+    write!(
+        stderr(),
+        "This discards all state of {name} for good, and no job can go on from where it is.\n\
+         `tagline job stop {name}` and `tagline job upgrade {name}` keep the state.\n\
+         Type the job's name to remove it: "
+    )?;
+    let answer = tokio::task::spawn_blocking(|| stdin().lines().next()).await?.transpose()?;
+    anyhow::ensure!(answer.is_some_and(|it| it.trim() == name), "{name} was not removed");
     Ok(())
 }
 

@@ -40,9 +40,18 @@ fn print(status: &Status) -> std::io::Result<()> {
             (false, _) => "DOWN",
         };
         let (rack, address) = (node.rack.clone(), node.address.clone());
-        [node.id.to_string(), role.into(), state.into(), rack, address, node.pid.to_string(), load]
+        [
+            node.id.to_string(),
+            role.into(),
+            state.into(),
+            rack,
+            address,
+            node.pid.to_string(),
+            load,
+            list(&node.name),
+        ]
     });
-    table(["NODE", "ROLE", "STATE", "RACK", "ADDRESS", "PID", "HOLDS"], nodes)?;
+    table(["NODE", "ROLE", "STATE", "RACK", "ADDRESS", "PID", "HOLDS", "NAME"], nodes)?;
     line("")?;
     let shards = status.shards.iter().map(|shard| {
         let (replicas, in_sync) = (list(&shard.replicas), list(&shard.in_sync));
@@ -67,6 +76,22 @@ fn print(status: &Status) -> std::io::Result<()> {
     let failures = status.tasks.iter().filter_map(|task| {
         Some(format!("task {} of {} failed: {}", task.name, task.job, task.report.error.as_ref()?))
     });
-    let mut warnings = status.warnings.iter().cloned().chain(failures);
+    let mut warnings =
+        status.warnings.iter().cloned().chain(failures).chain(single_replicas(status));
     warnings.try_for_each(|warning| line(format_args!("\nwarning: {warning}")))
+}
+
+/// This is a choice and not a fault, so it is not among the warnings by which scripts judge a cluster's health.
+fn single_replicas(status: &Status) -> Option<String> {
+    let alone = status.shards.iter().filter(|shard| shard.replicas.len() == 1);
+    let alone = Vec::from_iter(alone.map(|shard| shard.id));
+    let subject = match alone.len() {
+        0 => return None,
+        count if count == status.shards.len() => "every shard".into(),
+        _ => format!("shard {}", list(alone)),
+    };
+    Some(format!(
+        "{subject} has a single replica, so it stops with its node, and loses its records and job \
+         state with its disk. For data that matters, run three log nodes with three replicas"
+    ))
 }

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tagline_testbed::cluster::free_ports;
 
-use crate::harness::{Harness, PASSWORD, TAGLINE, eventually, last_words, plain};
+use crate::harness::{Harness, PASSWORD, TAGLINE, eventually, last_words, plain, run};
 
 fn request(path: &str, login: Option<(&str, &str)>) -> Vec<u8> {
     let login = login.map(|(name, password)| BASE64_STANDARD.encode(format!("{name}:{password}")));
@@ -47,12 +47,21 @@ fn the_console_shows_only_the_streams_that_its_user_may_read() {
     };
     let records = "/api/records?stream=payroll&partition=0";
     let explain = "/api/explain?stream=payroll&partition=0&offset=0";
-    for path in ["/api/overview", "/api/streams", records, explain] {
+    let state = "/api/jobs/billing/state/accounts/acme";
+    for path in ["/api/overview", "/api/streams", records, explain, state] {
         assert!(get(path, None).starts_with("HTTP/1.1 401"), "{path}");
     }
     assert!(get(records, Some("root")).contains("secret"));
     assert!(get(records, Some("rob")).starts_with("HTTP/1.1 403"));
     assert!(get(explain, Some("rob")).starts_with("HTTP/1.1 403"));
+    assert!(get(state, Some("rob")).starts_with("HTTP/1.1 403"));
+    assert!(get(state, Some("root")).contains("there is no job named billing"));
     let listing = get("/api/streams", Some("rob"));
     assert!(listing.contains("ads.clicks") && !listing.contains("payroll"));
+
+    // A login that was right is remembered only until its account changes.
+    run(&mut rig.as_member(), "user grant rob --read *").unwrap();
+    eventually("rob may ask", || get(state, Some("rob")).starts_with("HTTP/1.1 404"));
+    run(&mut rig.as_member(), "user remove rob").unwrap();
+    eventually("rob is gone", || get(state, Some("rob")).starts_with("HTTP/1.1 401"));
 }

@@ -6,6 +6,7 @@ use tagline_stream::{Definition, Job, Out, Sink, Source};
 pub fn definition(build: &str) -> Definition {
     match build {
         "billing-3" => tagline_billing::BILLING.version(3),
+        "billing-4" => Definition::new("billing", billing_with_counts).version(4),
         "sums-1" => Definition::new("sums", |job| sums::<Sum>(job, "first")),
         "sums-2" => Definition::new("sums", |job| sums::<Sum>(job, "second")).version(2),
         "sums-misfit" => Definition::new("sums", |job| sums::<Signed>(job, "third")).version(3),
@@ -14,6 +15,18 @@ pub fn definition(build: &str) -> Definition {
         "sums-wider" => Definition::new("sums", |job| sums::<Wider>(job, "wider")).version(5),
         _ => panic!("there is no build {build}"),
     }
+}
+
+/// Also numbers each advertiser's charges and `notes` together, behind a shuffle of their own.
+fn billing_with_counts(job: &mut Job) {
+    tagline_billing::billing_with(job, |click| click.advertiser.to_string())
+        .merge(job.read(Source::json("notes")))
+        .key_by(String::clone)
+        .scan("counts", |count: &mut u64, advertiser, out| {
+            *count += 1;
+            out.emit((advertiser, *count));
+        })
+        .write(Sink::json("counts").keyed_by(|row: &(String, u64)| row.0.clone()));
 }
 
 trait Total: Default + tagline_stream::Data {

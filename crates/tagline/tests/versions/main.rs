@@ -3,6 +3,7 @@
 //! This has a `main` of its own, because it is also those builds: `BUILD` says which.
 
 mod builds;
+mod growing;
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -22,6 +23,7 @@ fn main() -> ExitCode {
     }
     thread::scope(|scope| {
         scope.spawn(billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback);
+        scope.spawn(growing::billing_grows_through_crashes_and_no_lookup_is_behind_a_consumer);
         scope.spawn(new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs);
     });
     ExitCode::SUCCESS

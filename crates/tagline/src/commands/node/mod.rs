@@ -119,6 +119,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let connections = server.take_foreign_connections().expect("a new server has them");
     let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
+    let lookups = tagline_console::Lookups::start(|| server.client())?;
     let topologies = server.topology();
     let mut agent = Agent::start(server, &cluster, args.dir, node.clone());
     let gatekeeper = args.tls.is_some().then(|| Authenticator::new(agent.catalog()));
@@ -130,6 +131,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         admin: admin.clone(),
         catalog: agent.catalog(),
         is_local,
+        lookups,
         gatekeeper: gatekeeper.clone(),
     };
     // Unpacking and compressing must delay neither the controller nor any client.

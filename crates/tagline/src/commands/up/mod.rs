@@ -242,6 +242,7 @@ mod tests {
 
     fn nodes(full: u32) -> [NodeStatus; 3] {
         [1, 2, 3].map(|id| NodeStatus {
+            name: None,
             id,
             role: Role::Log,
             pid: id,

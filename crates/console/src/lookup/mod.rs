@@ -1,0 +1,128 @@
+//! `GET /api/jobs/JOB/state/TABLE/KEY`: one key's committed state, from a copy that this node keeps.
+//!
+//! A copy is made when its table is first asked about, and dropped when nobody has asked for a while. No
+//! worker is involved. All copies share one thread and one log session, which nothing else uses.
+
+mod follower;
+mod rounds;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use tagline_dataflow::inspect::{Found, TableReplica};
+use tagline_log::Client;
+use tagline_metadata::Job;
+use tokio::runtime::Builder;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::timeout;
+
+use crate::principal::Principal;
+use crate::{Problem, Shared};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const MAX_TABLES: usize = 16;
+
+/// Where a lookup's answer goes. It is dropped if the copy has to be made again.
+type Reply = oneshot::Sender<Result<Option<Found>, Problem>>;
+type Keys = mpsc::UnboundedSender<(String, Reply)>;
+
+struct Request {
+    job: Arc<Job>,
+    table: String,
+    key: String,
+    reply: Reply,
+}
+
+/// The thread that has a node's copies of tables. Each HTTP connection has at most one request there.
+pub struct Lookups(mpsc::UnboundedSender<Request>);
+
+impl Lookups {
+    /// Starts the thread. `connect` is called within its runtime.
+    pub fn start(connect: impl FnOnce() -> Client) -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let client = {
+            let _inside = runtime.enter();
+            connect()
+        };
+        let (sender, requests) = mpsc::unbounded_channel();
+        let thread = std::thread::Builder::new().name("lookups".into());
+        thread.spawn(move || LocalSet::new().block_on(&runtime, dispatch(client, requests)))?;
+        Ok(Self(sender))
+    }
+
+    async fn get(
+        &self,
+        job: &Arc<Job>,
+        table: &str,
+        key: &str,
+    ) -> Option<Result<Option<Found>, Problem>> {
+        let (reply, answer) = oneshot::channel();
+        self.0
+            .send(Request { job: job.clone(), table: table.into(), key: key.into(), reply })
+            .ok()?;
+        answer.await.ok()
+    }
+}
+
+/// Hands each request to the follower of its table, which is replaced when the job is.
+async fn dispatch(client: Client, mut requests: mpsc::UnboundedReceiver<Request>) {
+    let mut followers = BTreeMap::<_, (u32, Keys)>::new();
+    while let Some(Request { job, table, key, reply }) = requests.recv().await {
+        let name = (job.id, table);
+        if !followers.get(&name).is_some_and(|it| it.0 >= job.revision && !it.1.is_closed()) {
+            followers.retain(|other, (_, keys)| *other != name && !keys.is_closed());
+            let replica = match followers.len() {
+                MAX_TABLES.. => Err(Problem(
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    format!("this node follows {MAX_TABLES} tables already; ask another"),
+                )),
+                _ => TableReplica::new(&job, &name.1).map_err(Problem::from),
+            };
+            let replica = match replica {
+                Ok(replica) => replica,
+                Err(problem) => {
+                    drop(reply.send(Err(problem)));
+                    continue;
+                }
+            };
+            let (sender, keys) = mpsc::unbounded_channel();
+            spawn_local(follower::run(client.clone(), replica, keys));
+            followers.insert(name.clone(), (job.revision, sender));
+        }
+        drop(followers[&name].1.send((key, reply)));
+    }
+}
+
+pub async fn state(
+    State(console): State<Shared>,
+    mut principal: Principal,
+    Path((job, table, key)): Path<(String, String, String)>,
+) -> Result<impl IntoResponse, Problem> {
+    let ask = async {
+        loop {
+            if let Some(answer) =
+                console.host.lookups.get(principal.state_of(&job)?, &table, &key).await
+            {
+                return answer;
+            }
+            // The markers may be of a release that this node has yet to hear of.
+            tokio::time::sleep(RETRY_PAUSE).await;
+            principal.catalog = console.catalog();
+        }
+    };
+    let late =
+        "the table could not be brought up to date in time; see `tagline status`, and ask again";
+    let found = timeout(TIMEOUT, ask).await;
+    let found = found.map_err(|_| Problem(StatusCode::SERVICE_UNAVAILABLE, late.into()))??;
+    let none = || Problem(StatusCode::NOT_FOUND, format!("{table} has no entry for {key:?}"));
+    let Found { json, position } = found.ok_or_else(none)?;
+    let body = format!(r#"{{"value":{json},"position":"{position}"}}"#);
+    Ok(([(header::CONTENT_TYPE, "application/json")], body))
+}

@@ -1,0 +1,24 @@
+//! Asking a rehearsed job for one key's state, as a node would answer.
+
+use serde::de::DeserializeOwned;
+
+use super::Rehearsal;
+use crate::inspect::{InspectError, TableReplica};
+
+impl Rehearsal {
+    /// What the job has committed for a key of a table, as `GET /api/jobs/JOB/state/TABLE/KEY` gives it.
+    pub fn look_up<T: DeserializeOwned>(
+        &self,
+        table: &str,
+        key: &str,
+    ) -> Result<Option<T>, InspectError> {
+        let mut replica = TableReplica::new(&self.wiring.job, table)?;
+        for changelog in replica.changelogs().iter().filter_map(|tag| self.log.get(tag)) {
+            changelog.slices.iter().try_for_each(|slice| replica.apply(slice))?;
+        }
+        let key = replica.encode_key(key)?;
+        let Some(task) = replica.owner(&key) else { return Ok(None) };
+        let found = replica.get(task, &key)?;
+        Ok(found.map(|it| serde_json::from_str(&it.json).expect("the value is a T")))
+    }
+}

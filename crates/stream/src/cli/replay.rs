@@ -1,0 +1,108 @@
+//! The options of `job start` that make a job a replay, and the checks that only they need.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{bail, ensure};
+use humantime::format_rfc3339_seconds as utc;
+use tagline_dataflow::graph::Graph;
+use tagline_metadata::{Admin, Catalog};
+
+use super::time::parse_time;
+use crate::Replay;
+
+#[derive(Clone, Debug, clap::Args)]
+pub(super) struct ReplayArgs {
+    /// Read only input that was logged from then on, such as "2027-01-08 09:30", yesterday or "2h ago"
+    /// [default: all that is kept]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
+    from: Option<SystemTime>,
+    /// Read only input that was logged before then, and close all windows there [default: go on for ever]
+    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
+    until: Option<SystemTime>,
+    /// Write an output under another name, such as charges=charges-mended. May be repeated
+    #[arg(long = "output", value_name = "NAME=OTHER", value_parser = renaming)]
+    outputs: Vec<(String, String)>,
+    /// Add this to the names of all other outputs, such as -mended
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    output_suffix: Option<String>,
+}
+
+fn renaming(text: &str) -> Result<(String, String), &'static str> {
+    let (name, other) = text.split_once('=').ok_or("write it like charges=charges-mended")?;
+    Ok((name.into(), other.into()))
+}
+
+impl ReplayArgs {
+    pub fn replay(&self) -> Replay {
+        let Self { from, until, outputs, output_suffix } = self.clone();
+        Replay { from, until, outputs, output_suffix }
+    }
+
+    /// How its times were understood, to end a sentence about the job.
+    pub fn describe(&self) -> String {
+        let times = [(" from", self.from), (" until", self.until)].into_iter();
+        let times =
+            String::from_iter(times.filter_map(|(word, it)| Some(format!("{word} {}", utc(it?)))));
+        if times.is_empty() { times } else { format!(", reading what was logged{times}") }
+    }
+
+    /// Refuses what cannot be meant, for the job of this name. `graph` is that job without these options.
+    pub async fn check(
+        &self,
+        name: &str,
+        graph: &Graph,
+        admin: &Admin,
+        catalog: &Catalog,
+    ) -> anyhow::Result<()> {
+        if let Some(job) = catalog.job(name) {
+            let has = |(name, value)| job.plan.release.params.get(name) == Some(value);
+            ensure!(
+                self.replay().params().iter().all(has),
+                "a job named {name} exists, and goes on from where it is; to run a copy beside it, give \
+                 that a --name of its own"
+            );
+            return Ok(());
+        }
+        if let Some((from, until)) = self.from.zip(self.until) {
+            ensure!(from < until, "--from {} is not before --until {}", utc(from), utc(until));
+        }
+        let outputs = Vec::from_iter(graph.outputs.iter().map(|it| it.stream.as_str()));
+        if let Some((unknown, _)) = self.outputs.iter().find(|it| !outputs.contains(&it.0.as_str()))
+        {
+            bail!("the job has no output {unknown}; it has {}", outputs.join(", "));
+        }
+        let Some(from) = self.from else { return Ok(()) };
+        for stream in graph.inlets.iter().filter_map(|inlet| catalog.stream(&inlet.stream)) {
+            let homes = admin.client().trace(&Vec::from_iter(stream.tags())).await?.concat();
+            let trims = homes.iter().filter(|it| it.1.expired_below > 0).map(|it| it.1.trimmed);
+            let trimmed = UNIX_EPOCH + Duration::from_nanos(trims.max().unwrap_or_default().0);
+            ensure!(
+                trimmed <= from,
+                "stream {} no longer has all that was logged from {} on; start at {} or later",
+                stream.name,
+                utc(from),
+                utc(trimmed + Duration::from_secs(1))
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a new job whose outputs another job writes, and says how a copy gets its own.
+pub(super) fn check_outputs_are_free(
+    name: &str,
+    graph: &Graph,
+    catalog: &Catalog,
+) -> anyhow::Result<()> {
+    for stream in graph.outputs.iter().filter_map(|output| catalog.stream(&output.stream)) {
+        let owner = stream.owner.and_then(|id| catalog.jobs.get(&id)).map(|job| &job.plan.name);
+        if let Some(owner) = owner.filter(|&owner| owner != name) {
+            bail!(
+                "the job cannot start: stream {} is written by job {owner}; give this job outputs of its \
+                 own with --output-suffix or --output",
+                stream.name
+            );
+        }
+    }
+    Ok(())
+}
