@@ -67,4 +67,4 @@ Three fifths of them came in the middle of another rollout. `stream/tests/jobs/e
 ## Not done
 
 A function can never be deleted, since nothing proves that its last old value is gone. Keys cannot change, and a state cannot be renamed. A stage behind a shuffle cannot gain its first timers,
-since that changes how its events are encoded and ordered. A new variant of an enum needs a function.
+since that changes how its events are encoded and ordered.
