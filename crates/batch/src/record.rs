@@ -61,7 +61,7 @@ impl<'a> Record<'a> {
 }
 
 /// The headers of one record.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Headers<'a>(&'a [u8]);
 
 impl<'a> Iterator for Headers<'a> {

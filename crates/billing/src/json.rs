@@ -228,7 +228,14 @@ mod tests {
         for _ in 0..300_000 {
             let text = near_miss(&mut rng);
             let value = Some(text.as_bytes());
-            let message = Message { key: None, value, partition: 0, offset: 0, logged: 0 };
+            let message = Message {
+                key: None,
+                headers: Default::default(),
+                value,
+                partition: 0,
+                offset: 0,
+                logged: 0,
+            };
             let mut full = NAMES.map(|name| Field { name, value: None });
             let expected = parse(&text, &mut full).map(|()| full.map(judge));
             assert_eq!(fields(&message, NAMES).map(|all| all.map(judge)), expected, "{text}");

@@ -28,7 +28,8 @@ struct Source {
 }
 
 impl CatchUp {
-    /// Plans the read `spec`, which must be from the earliest slices. Each of its partitions comes with
+    /// Plans the read `spec`, which must be from the earliest slices, or from its `tag_starts`.
+    /// Each of its partitions comes with
     /// its state over all its homes, and the offset that the reader has reached, if it has read any.
     ///
     /// If anything is trimmed or compacted after that state, a read fails as trimmed. Start again then.
@@ -43,7 +44,8 @@ impl CatchUp {
         };
         let (mut sources, mut end) = (Vec::new(), Stamp::ZERO);
         for (info, reached) in partitions {
-            spec.tag_starts.insert(info.tag, info.gone_through());
+            let start = spec.tag_starts.entry(info.tag).or_default();
+            *start = info.gone_through().max(*start);
             let Some(copy) = info.live_survivors() else { continue };
             let from =
                 info.gaps.skip(reached.unwrap_or(info.expired_below).max(copy.offsets.start));

@@ -1,6 +1,5 @@
 //! The stream browser: which streams there are, a page of one partition, and an output's marker.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use axum::Json;
@@ -9,8 +8,9 @@ use axum::http::StatusCode;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tagline_batch::{Batch, BatchError, Unpacker};
+use tagline_compaction::CompactedReader;
 use tagline_dataflow::inspect::{self, Explanation};
-use tagline_log::{Client, Cursor, Failure, Position, ReadSpec, Seek, ShardId, Slice, Start, Tag};
+use tagline_log::{Client, Failure, ReadSpec, Seek, Slice, Tag};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -105,50 +105,50 @@ async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Pag
     let shard = tag.anchor();
     let info = client.survey(&[tag]).await?.pop().ok_or(Failure::Unknown)?;
     let (oldest, end) = (client.first(&info).await?, info.end_offset());
-    let start = oldest.map_or(end, |it| it.offset);
+    let start = info.live_survivors().map(|it| it.offsets.start).or(oldest.map(|it| it.offset));
+    let start = start.unwrap_or(end).max(info.expired_below);
     let page_before =
         |offset| info.gaps.nth(info.gaps.count(0..offset).saturating_sub(PAGE_RECORDS));
     let from = offset.unwrap_or(page_before(end)).max(start);
     let mut page = Page { start, end, older: page_before(from).max(start), records: Vec::new() };
-    let first = client.seek(shard, tag, Seek::Offset(from)).await?;
-    let (Some(first), Some(last)) = (first, info.last) else { return Ok(page) };
-
-    let mut reader = client.reader(ReadSpec {
-        from: Start::After(Cursor::after(Position {
-            stamp: first.stamp.previous(),
-            shard: ShardId::MAX,
-        })),
-        through: Some(last.stamp),
-        window_bytes: 64 << 10,
-        ..ReadSpec::new([tag])
-    });
-    let to =
-        info.gaps.nth(info.gaps.count(0..from).saturating_add(PAGE_RECORDS - 1)).saturating_add(1);
-    let (wanted, mut unpacker) = (from..to, Unpacker::new());
+    let (tag_starts, through) = match info.live_survivors().filter(|it| from < it.offsets.end) {
+        Some(_) => Default::default(),
+        None => {
+            let first = client.seek(shard, tag, Seek::Offset(from)).await?;
+            let Some(first) = first else { return Ok(page) };
+            ([(tag, first.stamp.previous())].into(), first.stamp)
+        }
+    };
+    let through = Some(through.max(info.last.unwrap_or_default().stamp));
+    let spec = ReadSpec { tag_starts, through, window_bytes: 64 << 10, ..ReadSpec::new([tag]) };
+    let (mut reader, mut unpacker) =
+        (CompactedReader::new(client, spec, Some(from)), Unpacker::new());
     let trimmed = |_| Problem(StatusCode::GONE, "these records have just been trimmed".into());
     let garbled = |it: BatchError| Problem(StatusCode::INTERNAL_SERVER_ERROR, it.to_string());
-    while let Some(batch) = reader.next().await.map_err(trimmed)? {
-        for slice in &batch.slices {
-            page.add(slice, &wanted, &mut unpacker).map_err(garbled)?;
-            if slice.mark.end_offset() >= wanted.end {
-                return Ok(page);
-            }
-        }
+    while !page.is_full()
+        && let Some(slices) = reader.next().await.map_err(trimmed)?
+    {
+        slices
+            .iter()
+            .try_for_each(|slice| page.add(slice, from, &mut unpacker))
+            .map_err(garbled)?;
     }
     Ok(page)
 }
 
 impl Page {
-    fn add(
-        &mut self,
-        slice: &Slice,
-        wanted: &Range<u64>,
-        unpacker: &mut Unpacker,
-    ) -> Result<(), BatchError> {
-        let records = unpacker.records(Batch::parse(&slice.data)?)?;
-        for (offset, record) in (slice.mark.offset..wanted.end).zip(records) {
+    fn is_full(&self) -> bool {
+        self.records.len() as u64 >= PAGE_RECORDS
+    }
+
+    fn add(&mut self, slice: &Slice, from: u64, unpacker: &mut Unpacker) -> Result<(), BatchError> {
+        if self.is_full() {
+            return Ok(());
+        }
+        for record in unpacker.records(Batch::parse(&slice.data)?)? {
             let (record, logged_ms) = (record?, slice.mark.logged_ms);
-            if wanted.contains(&offset) {
+            let offset = slice.mark.offset + u64::from(record.index);
+            if offset >= from && !self.is_full() {
                 let (key, value) = (record.key.map(text), record.value.map(text));
                 self.records.push(Row { offset, logged_ms, key, value });
             }

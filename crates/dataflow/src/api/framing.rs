@@ -79,7 +79,14 @@ mod tests {
     use super::*;
 
     fn message(value: &[u8]) -> Message<'_> {
-        Message { key: None, value: Some(value), partition: 0, offset: 0, logged: 0 }
+        Message {
+            key: None,
+            headers: Default::default(),
+            value: Some(value),
+            partition: 0,
+            offset: 0,
+            logged: 0,
+        }
     }
 
     #[test]

@@ -4,24 +4,39 @@ use std::cell::RefCell;
 use std::fmt::Display;
 
 use serde::Serialize;
+use tagline_log::format;
 use tagline_state::encoding::spell;
 
 use super::stream::Stream;
 use crate::graph::{Graph, InputGroup, Output};
 
 type Encoder<T> = Box<dyn FnMut(&T, &mut Vec<u8>)>;
+type Getter<T, R> = Box<dyn Fn(&T) -> R>;
+type Headers = Vec<(String, Option<Vec<u8>>)>;
+
+/// Set in the partition of a [forwarded](ForwardedRecords) record that has headers or no value. Both are
+/// then encoded in place of its value, so a sink can gain them without a change to the job's shape.
+const IS_WRAPPED: u32 = 1 << 31;
 
 /// A stream to [write](Stream::write), and how.
 pub struct Sink<T> {
     stream: String,
     value: Encoder<T>,
     key: Option<Encoder<T>>,
+    headers: Option<Getter<T, Headers>>,
+    is_deletion: Option<Getter<T, bool>>,
 }
 
 impl<T: 'static> Sink<T> {
     /// A stream whose values `encode` writes into an empty buffer.
     pub fn new(stream: &str, encode: impl FnMut(&T, &mut Vec<u8>) + 'static) -> Self {
-        Self { stream: stream.into(), value: Box::new(encode), key: None }
+        Self {
+            stream: stream.into(),
+            value: Box::new(encode),
+            key: None,
+            headers: None,
+            is_deletion: None,
+        }
     }
 
     /// A stream of JSON values.
@@ -37,6 +52,25 @@ impl<T: 'static> Sink<T> {
     /// Gives each record the text of this as its key, instead of none.
     pub fn keyed_by<K: Display>(self, key_of: impl Fn(&T) -> K + 'static) -> Self {
         Self { key: Some(Box::new(move |event, out| spell(out, &key_of(event)))), ..self }
+    }
+
+    /// Gives each record the key that `encode` writes into an empty buffer.
+    pub fn keyed_by_bytes(self, mut encode: impl FnMut(&T, &mut Vec<u8>) + 'static) -> Self {
+        let encode = move |event: &T, out: &mut Vec<u8>| {
+            out.clear();
+            encode(event, out);
+        };
+        Self { key: Some(Box::new(encode)), ..self }
+    }
+
+    /// Gives each record these headers, each a name and a value.
+    pub fn with_headers(self, headers_of: impl Fn(&T) -> Headers + 'static) -> Self {
+        Self { headers: Some(Box::new(headers_of)), ..self }
+    }
+
+    /// Writes these events with a null value, which deletes their key from a compacted stream.
+    pub fn deleting_if(self, is_deletion: impl Fn(&T) -> bool + 'static) -> Self {
+        Self { is_deletion: Some(Box::new(is_deletion)), ..self }
     }
 }
 
@@ -61,14 +95,22 @@ impl<T: 'static> Stream<T> {
         let (mut key, mut value) = (Vec::new(), Vec::new());
         self.outlet.attach_in_order(move |step, event| {
             value.clear();
-            (sink.value)(&event, &mut value);
+            let has_value =
+                sink.is_deletion.as_ref().is_none_or(|is_deletion| !is_deletion(&event));
+            let value = has_value.then(|| (sink.value)(&event, &mut value)).map(|()| &value[..]);
+            let headers =
+                sink.headers.as_ref().map_or_else(Vec::new, |headers_of| headers_of(&event));
             let has_key = sink.key.as_mut().map(|encode| encode(&event, &mut key)).is_some();
             let key = has_key.then_some(&key[..]);
             let partition = step.outbox.partition_for(key);
-            match records.is_attached() {
-                true => records.push(step, (partition, key.map(Vec::from), value.clone())),
-                false => step.outbox.write((number, partition), step.time, key, &value),
+            if !records.is_attached() {
+                return step.outbox.write((number, partition), step.time, (key, value), &headers);
             }
+            let (partition, value) = match value.filter(|_| headers.is_empty()) {
+                Some(value) => (partition, value.into()),
+                None => (partition | IS_WRAPPED, format::encode(&(value, headers))),
+            };
+            records.push(step, (partition, key.map(Vec::from), value));
         });
     }
 }
@@ -95,12 +137,18 @@ pub(super) fn align_sinks(graph: &RefCell<Graph>) {
     }
     for (number, (detour, stage)) in detours.into_iter().zip(stages).enumerate() {
         if detour.stage < stage {
-            let records = detour.relayed_to(stage, InputGroup::Ordered, |_, record| record.0);
+            let records =
+                detour.relayed_to(stage, InputGroup::Ordered, |_, record| record.0 & !IS_WRAPPED);
             records.clock.mark_prompt();
             let output = &mut graph.borrow_mut().outputs[number];
             (output.stage, output.shuffle) = (stage, records.shuffle);
             records.outlet.attach_in_order(move |step, (partition, key, value)| {
-                step.outbox.write((number, partition), step.time, key.as_deref(), &value);
+                let (value, headers): (Option<&[u8]>, Headers) = match partition & IS_WRAPPED {
+                    0 => (Some(&value), Vec::new()),
+                    _ => format::decode(&value).expect("the sink has encoded it"),
+                };
+                let place = (number, partition & !IS_WRAPPED);
+                step.outbox.write(place, step.time, (key.as_deref(), value), &headers);
             });
         }
     }

@@ -278,11 +278,20 @@ impl Task {
         self.step.origin = None;
         let (mark, partition) = (slice.mark, slice.tag.index());
         let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
-        let records = (mark.offset..).zip(unpacker.records(Batch::parse(&slice.data)?)?);
-        for (offset, record) in records.filter(|&(offset, _)| offset >= start) {
+        for record in unpacker.records(Batch::parse(&slice.data)?)? {
             let (record, logged) = (record?, mark.logged_ms as Time);
-            let message =
-                Message { key: record.key, value: record.value, partition, offset, logged };
+            let (offset, headers) = (mark.offset + u64::from(record.index), record.headers());
+            if offset < start {
+                continue;
+            }
+            let message = Message {
+                key: record.key,
+                value: record.value,
+                headers,
+                partition,
+                offset,
+                logged,
+            };
             let believed = (inlet.peek)(&message, WatermarkCap::new(&mark, record.timestamp_ms));
             let capped = (inlet.peek)(&message, WatermarkCap::new(&mark, 0).disproved(true));
             if believed > capped.max(Some(inlet.clock.get())) {

@@ -95,16 +95,23 @@ impl Outbox {
         &mut self,
         (sink, partition): (usize, u32),
         time: Time,
-        key: Option<&[u8]>,
-        value: &[u8],
+        (key, value): (Option<&[u8]>, Option<&[u8]>),
+        headers: &[(String, Option<Vec<u8>>)],
     ) {
         let (job, stream) = (&self.wiring.job, self.sinks[sink]);
         let anchor = job.plan.streams[stream].homes[partition as usize];
         let tag = Tag::local(anchor, job.stream_spaces[stream], partition);
         let batch = self.batches.entry(tag).or_default();
         let before = batch.size();
-        batch.push(time.max(0), key, Some(value));
-        check_size(key.map_or(0, <[u8]>::len) + value.len());
+        if headers.is_empty() {
+            batch.push(time.max(0), key, value);
+            check_size(key.map_or(0, <[u8]>::len) + value.map_or(0, <[u8]>::len));
+        } else {
+            let headers =
+                Vec::from_iter(headers.iter().map(|(name, value)| (&**name, value.as_deref())));
+            batch.push_with_headers(time.max(0), key, value, &headers);
+            check_size(batch.size() - before);
+        }
         self.bytes += batch.size() - before;
         if batch.size() >= SLICE_BYTES {
             self.closed.extend(self.batches.remove_entry(&tag).map(batch_part));

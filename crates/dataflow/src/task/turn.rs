@@ -189,7 +189,14 @@ impl Task {
                         .believed(is_believed);
                     (graph.inlets[inlet].push)(
                         step,
-                        &Message { key, value, partition, offset, logged },
+                        &Message {
+                            key,
+                            value,
+                            headers: record.headers(),
+                            partition,
+                            offset,
+                            logged,
+                        },
                         cap,
                     );
                     step.raise(&graph.source_clocks[inlet], graph.inlets[inlet].clock.get());

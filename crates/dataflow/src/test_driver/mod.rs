@@ -37,14 +37,18 @@ const SHARD: ShardId = ShardId::CONTROL;
 const FIRST_LOGGED: Time = 4_000_000_000_000;
 
 /// A record that a job wrote.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Written {
     /// Its partition.
     pub partition: u32,
     /// Its key, unless that is null.
     pub key: Option<Vec<u8>>,
-    /// Its value.
+    /// Its value, which is empty if it is null.
     pub value: Vec<u8>,
+    /// Whether its value is null.
+    pub is_deletion: bool,
+    /// Its headers, each a name and a value.
+    pub headers: Vec<(String, Option<Vec<u8>>)>,
 }
 
 /// A job's real tasks, run on one thread against lists in memory instead of a cluster.
@@ -188,9 +192,26 @@ impl Rehearsal {
         partition: u32,
         records: impl IntoIterator<Item = (Option<&'a [u8]>, Option<&'a [u8]>)>,
     ) {
-        let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
+        let mut batch = BatchBuilder::default();
         records.into_iter().for_each(|(key, value)| batch.push(self.logged, key, value));
-        let (tag, count) = (self.tag(stream, partition), batch.count());
+        self.append_batch(self.tag(stream, partition), batch);
+    }
+
+    /// Adds one record, which is a key and a value, with its headers.
+    pub fn send_with_headers(
+        &mut self,
+        stream: &str,
+        partition: u32,
+        (key, value): (Option<&[u8]>, Option<&[u8]>),
+        headers: &[(&str, Option<&[u8]>)],
+    ) {
+        let mut batch = BatchBuilder::default();
+        batch.push_with_headers(self.logged, key, value, headers);
+        self.append_batch(self.tag(stream, partition), batch);
+    }
+
+    fn append_batch(&mut self, tag: Tag, mut batch: BatchBuilder) {
+        let (count, mut data) = (batch.count(), Vec::new());
         batch.finish(None, &mut data);
         if count > 0 {
             self.append(vec![Part { tag, count, data: data.into() }]);
@@ -217,7 +238,11 @@ impl Rehearsal {
                     |it| {
                         let (key, value) =
                             (it.key.map(Vec::from), it.value.unwrap_or_default().into());
-                        Written { partition, key, value }
+                        let headers = it
+                            .headers()
+                            .map(|(name, it)| (name.into(), it.map(Vec::from)))
+                            .collect();
+                        Written { partition, key, value, is_deletion: it.value.is_none(), headers }
                     },
                 ));
             }

@@ -19,6 +19,7 @@ mod order;
 mod outages;
 mod oversized_panes;
 mod planning;
+mod records;
 mod replay;
 mod state;
 mod stored_types;

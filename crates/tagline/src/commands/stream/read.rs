@@ -10,9 +10,7 @@ use anyhow::{Context, bail};
 use futures::stream::{BoxStream, SelectAll, StreamExt, try_unfold};
 use tagline_batch::{Batch, Record, Unpacker};
 use tagline_compaction::CompactedReader;
-use tagline_log::{
-    Client, Cursor, Position, ReadSpec, Seek, ShardId, Slice, Stamp, Start, Tag, TagInfo,
-};
+use tagline_log::{Client, Cursor, Position, ReadSpec, Seek, Slice, Stamp, Start, Tag, TagInfo};
 use tagline_metadata::{Admin, Catalog, Stream};
 
 use crate::output;
@@ -54,7 +52,7 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
     if args.new {
         spec.from = Start::After(after_all(client, &spec.tags).await?);
     } else if let Some(offset) = args.offset.filter(|&it| !is_compacted(&infos[0], it)) {
-        spec.from = Start::After(before_offset(client, &infos[0], offset).await?);
+        spec.tag_starts.insert(infos[0].tag, before_offset(client, &infos[0], offset).await?);
     }
     if !args.follow && !args.new {
         spec.through = infos.iter().map(last_stamp).max();
@@ -153,14 +151,13 @@ async fn after_all(client: &Client, tags: &[Tag]) -> anyhow::Result<Cursor> {
     Ok(cursor)
 }
 
-async fn before_offset(client: &Client, info: &TagInfo, offset: u64) -> anyhow::Result<Cursor> {
+async fn before_offset(client: &Client, info: &TagInfo, offset: u64) -> anyhow::Result<Stamp> {
     let (shard, end, offset) = (info.tag.anchor(), info.end_offset(), info.gaps.skip(offset));
-    let stamp = match client.seek(shard, info.tag, Seek::Offset(offset)).await? {
+    Ok(match client.seek(shard, info.tag, Seek::Offset(offset)).await? {
         Some(mark) if mark.offset <= offset => mark.stamp.previous(),
         None if offset == end => last_stamp(info),
         _ => bail!("offset {offset} is out of range; `tagline stream describe` shows what is kept"),
-    };
-    Ok(Cursor::after(Position { stamp, shard: ShardId::MAX }))
+    })
 }
 
 fn print(out: &mut impl Write, record: &Record, separator: Option<char>) -> io::Result<()> {
