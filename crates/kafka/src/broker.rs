@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use tagline_metadata::{Catalog, Stream};
 
 use crate::accumulator::Accumulator;
 use crate::groups::Coordinators;
+use crate::headroom::{BACKGROUND_BYTES, Headroom};
 use crate::host::{Host, PATIENCE};
 use crate::leader_cache::LeaderCache;
 use crate::partitions::{SurvivorReads, TailCache, TimeSearch};
@@ -20,7 +22,8 @@ use crate::response_budget::ResponseBudget;
 /// Serves Kafka clients on one node.
 pub struct Broker {
     pub(crate) host: Host,
-    pub(crate) accumulator: Accumulator,
+    pub(crate) accumulator: Arc<Accumulator>,
+    pub(crate) headroom: Arc<Mutex<Headroom>>,
     pub(crate) answers: ResponseBudget,
     pub(crate) requests: RequestBudget,
     pub(crate) scout: LeaderCache,
@@ -36,8 +39,10 @@ pub struct Broker {
 impl Broker {
     pub(crate) fn new(mut host: Host) -> Self {
         host.client = host.client.with_patience(PATIENCE);
+        let headroom = Arc::new(Mutex::new(Headroom::new(Instant::now())));
         Self {
-            accumulator: Accumulator::new(host.node, &host.client),
+            accumulator: Accumulator::new(&host, Arc::clone(&headroom)),
+            headroom,
             answers: ResponseBudget::new(),
             requests: RequestBudget::default(),
             scout: LeaderCache::new(host.clone()),
@@ -60,6 +65,16 @@ impl Broker {
         let mut catalog = self.host.catalog.clone();
         let reached = async { catalog.wait_for(|it| it.version >= version).await.is_ok() };
         tokio::time::timeout(PATIENCE, reached).await.unwrap_or(false)
+    }
+
+    /// Waits until so much background traffic is not in the way of jobs' urgent input.
+    pub(crate) async fn yield_to_urgent_input(&self, bytes: usize) {
+        if bytes >= BACKGROUND_BYTES {
+            let wait = self.headroom.lock().reserve(Instant::now(), bytes);
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
+        }
     }
 
     /// The shard that a partition is on, as far as this node knows.

@@ -8,14 +8,16 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use tagline_log::{ConnectionPermit, RequestReader};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tagline_log::{ConnectionPermit, RequestReader, Socket};
+use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::time::{Instant, interval_at, timeout};
 
 use crate::api::{self, ClientContext};
+use crate::broker::Broker;
 use crate::error::CloseReason;
 use crate::request_budget::Share;
-use crate::response_budget::{ResponseBudget, evicted};
+use crate::response_budget::evicted;
+use crate::threads::{Seat, Threads};
 
 const LENGTH_BYTES: usize = 4;
 /// Large enough that an oversized batch gets its error rather than a closed connection.
@@ -52,15 +54,15 @@ impl Inbox {
         Ok(Some(Frame { len, is_produce }))
     }
 
-    /// The request, once all of it is here.
-    fn take(&mut self, frame: &Frame) -> Option<Bytes> {
-        if self.bytes.len() < LENGTH_BYTES + frame.len {
-            return None;
-        }
+    fn has_all_of(&self, frame: &Frame) -> bool {
+        self.bytes.len() >= LENGTH_BYTES + frame.len
+    }
+
+    fn take(&mut self, frame: &Frame) -> Bytes {
         self.bytes.advance(LENGTH_BYTES);
         let request = self.bytes.split_to(frame.len).freeze();
         self.reader.finish(&mut self.bytes);
-        Some(request)
+        request
     }
 
     /// False at the end of the stream. Cancel-safe.
@@ -89,13 +91,27 @@ async fn start<'a>(
     }
 }
 
+/// Goes on at the place that suits a request or an answer of this size, with the socket.
+async fn take_turn(
+    stream: &mut Socket,
+    seat: &mut Seat,
+    threads: &Threads,
+    bytes: usize,
+) -> Result<(), CloseReason> {
+    if let Some(place) = seat.next_turn(bytes) {
+        stream.leave_runtime()?;
+        threads.move_to(place).await;
+    }
+    Ok(())
+}
+
 pub async fn serve(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: Socket,
     slot: ConnectionPermit,
     caller: &ClientContext<'_>,
-    answers: &ResponseBudget,
-    mut share: Share<'_>,
+    Broker { answers, requests, host, .. }: &Broker,
 ) -> Result<std::convert::Infallible, CloseReason> {
+    let (mut share, mut seat) = (requests.share(), Seat::new());
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
     let (mut bytes_in_flight, mut only_produces) = (0, true);
@@ -113,7 +129,13 @@ pub async fn serve(
             if !(in_flight.is_empty() || frame.is_produce && only_produces && has_room) {
                 break true;
             }
-            let Some(request) = inbox.take(&frame) else { break false };
+            if !inbox.has_all_of(&frame) {
+                break false;
+            } else if frame.is_produce {
+                seat.note_producer(&host.threads);
+            }
+            take_turn(&mut stream, &mut seat, &host.threads, frame.len).await?;
+            let request = inbox.take(&frame);
             let answer = start(caller, request, &mut share, held_bytes).await?;
             let request_bytes = caller.request_bytes();
             held_bytes += request_bytes;
@@ -143,6 +165,7 @@ pub async fn serve(
                 }
                 share.set(held_bytes);
                 let mut unread = answers.hold(output.len());
+                take_turn(&mut stream, &mut seat, &host.threads, output.len()).await?;
                 let written = async { stream.write_all(&output).await.and(stream.flush().await) };
                 tokio::select! {
                     biased;

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tagline_log::net::local::LocalNode;
 use tagline_log::{Client, NodeId, ShardId, Stamp};
 use tagline_metadata::{Admin, Catalog};
 use tagline_security::Authenticator;
 use tokio::sync::watch;
+
+use crate::threads::Threads;
 
 /// How long the log gets to answer a question, before the client is told to look elsewhere.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
@@ -18,6 +21,10 @@ pub struct Host {
     pub node: NodeId,
     /// The node's own link to the log.
     pub client: Client,
+    /// The way to the node itself, for what goes to no other.
+    pub local: LocalNode,
+    /// Where the broker's work runs.
+    pub threads: Threads,
     /// The shards that the node leads, and in which term.
     pub leading: watch::Receiver<BTreeMap<ShardId, u64>>,
     /// The node's copy of the catalog.

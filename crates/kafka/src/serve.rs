@@ -22,8 +22,12 @@ impl Broker {
         broker
     }
 
-    /// Serves one client until either side hangs up.
-    pub async fn serve(self: Arc<Self>, client: OtherProtocol) {
+    /// Serves one client in the background, until either side hangs up.
+    pub fn accept(self: &Arc<Self>, client: OtherProtocol) {
+        self.host.threads.spawn(Arc::clone(self).serve(client));
+    }
+
+    async fn serve(self: Arc<Self>, client: OtherProtocol) {
         let (peer, slot) = (client.from.ip(), client.slot.clone());
         let ending = tokio::select! {
             biased;
@@ -57,7 +61,7 @@ impl Broker {
         tokio::select! {
             biased;
             Some(()) = revoked => Err(CloseReason::Revoked),
-            ending = connection::serve(socket, slot, &caller, &self.answers, self.requests.share()) => ending,
+            ending = connection::serve(socket, slot, &caller, self) => ending,
         }
     }
 }

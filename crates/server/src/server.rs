@@ -40,6 +40,7 @@ pub struct ServerConfig {
 pub struct Server {
     cluster: ClusterIdentity,
     shortcut: LocalNode,
+    runtime: tokio::runtime::Handle,
     offered: watch::Sender<Topology>,
     topology: watch::Receiver<Topology>,
     leading: watch::Receiver<BTreeMap<ShardId, u64>>,
@@ -87,6 +88,7 @@ impl Server {
 
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
         let driver = {
             let _inside = runtime.enter();
             Driver::new(node, wiring, tokio::net::TcpListener::from_std(listener)?, local)?
@@ -104,6 +106,7 @@ impl Server {
         Ok(Self {
             cluster: identity.cluster,
             shortcut,
+            runtime: handle,
             offered,
             topology,
             leading,
@@ -119,6 +122,12 @@ impl Server {
     /// This node.
     pub fn id(&self) -> NodeId {
         self.shortcut.node
+    }
+
+    /// The node's own thread. A task there reaches the node without waking another thread. It must
+    /// never block, and must keep its turns short.
+    pub fn runtime(&self) -> tokio::runtime::Handle {
+        self.runtime.clone()
     }
 
     /// The way to this node for those in its process that need no session.

@@ -145,7 +145,8 @@ impl Merger {
         let is_shared = batches.clone().all(|batch| batch.compression == compression);
         let codec = if is_shared { compression } else { Compression::None };
         let builder = self.builders[codec as usize].get_or_insert_with(|| BatchBuilder::new(codec));
-        let parts = batches.clone().filter_map(ProducedBatch::part).collect();
+        let mut parts = Vec::with_capacity(batches.size_hint().0);
+        parts.extend(batches.clone().filter_map(ProducedBatch::part));
         let (mut time_ms, mut is_input) = (0, false);
         for batch in batches {
             let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));

@@ -10,6 +10,7 @@
 //! streams are not: an urgent stream overtakes the others.
 
 mod merge;
+mod publisher;
 mod queue;
 mod throttle;
 
@@ -17,119 +18,184 @@ mod throttle;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tagline_log::{Client, Failure, NodeId, Refusal, ShardId};
+use tagline_log::net::local::LocalNode;
+use tagline_log::{Failure, Refusal, ShardId};
 use tagline_metadata::Priority;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use self::publisher::Publisher;
 use self::queue::Queue;
+use crate::headroom::Headroom;
+use crate::host::Host;
+use crate::threads::{Place, Threads, Weight};
 
 pub use self::merge::ProducedBatch;
 pub use self::queue::{AppendResult, Submission};
 
 /// The most that may wait in all queues of bulk streams, and again in all others.
 const MAX_WAITING_BYTES: usize = 256 << 20;
-/// A queue that has had nothing for this long is dropped.
-const IDLE: Duration = Duration::from_secs(60);
-/// The node answers every command, at the latest when it loses the lead. This is only a last resort.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// So much more may wait of jobs' urgent input, so that it is the last to be refused.
+const URGENT_RESERVE_BYTES: usize = 16 << 20;
+/// A queue that has had nothing for this long is dropped. One that has had no answer stops waiting.
+const IDLE: Duration = Duration::from_secs(30);
 
 /// A shard, and the space of a stream.
 type QueueKey = (ShardId, u32);
-type Inboxes = Mutex<FxHashMap<QueueKey, mpsc::UnboundedSender<(Submission, Reply)>>>;
+type Arrival = (Instant, Submission, Reply);
+
+struct Inbox {
+    arrivals: mpsc::UnboundedSender<Arrival>,
+    /// Makes a queue that lingers look at its arrivals.
+    hurry: Arc<Notify>,
+}
 
 /// Where a submission's fates go. Its room is given back with them.
 struct Reply {
     fates: oneshot::Sender<Vec<AppendResult>>,
-    _room: OwnedSemaphorePermit,
+    _room: Room,
+}
+
+/// A part of a count of bytes, until it is dropped.
+struct Room(Arc<AtomicUsize>, usize);
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
 }
 
 pub struct Accumulator {
-    node: NodeId,
-    client: Client,
-    inboxes: Arc<Inboxes>,
-    bulk_room: Arc<Semaphore>,
-    other_room: Arc<Semaphore>,
+    node: LocalNode,
+    threads: Threads,
+    headroom: Arc<Mutex<Headroom>>,
+    inboxes: Mutex<FxHashMap<QueueKey, Inbox>>,
+    bulk_bytes: Arc<AtomicUsize>,
+    other_bytes: Arc<AtomicUsize>,
 }
 
 impl Accumulator {
-    pub fn new(node: NodeId, client: &Client) -> Self {
-        let [bulk_room, other_room] = [(); 2].map(|()| Semaphore::new(MAX_WAITING_BYTES).into());
-        let client = client.with_patience(COMMIT_TIMEOUT);
-        Self { node, client, inboxes: Arc::default(), bulk_room, other_room }
+    pub fn new(host: &Host, headroom: Arc<Mutex<Headroom>>) -> Arc<Self> {
+        let (node, threads) = (host.local.clone(), host.threads.clone());
+        let (inboxes, bulk_bytes, other_bytes) = Default::default();
+        Arc::new(Self { node, threads, headroom, inboxes, bulk_bytes, other_bytes })
     }
 
-    /// Queues one or more batches of one stream for a shard, now. The result gives their fates.
+    /// Queues one or more batches of one stream for a shard. The result gives their fates.
     pub fn submit(
-        &self,
+        self: &Arc<Self>,
+        now: Instant,
         shard: ShardId,
         submission: Submission,
     ) -> impl Future<Output = Result<Vec<AppendResult>, Failure>> + use<> {
-        let is_bulk = submission.priority == Priority::Bulk;
-        let room = Arc::clone(if is_bulk { &self.bulk_room } else { &self.other_room });
-        let bytes: usize = submission.batches.iter().map(ProducedBatch::weight).sum();
-        let fates = room.try_acquire_many_owned(bytes as u32).map(|room| {
-            let (sender, fates) = oneshot::channel();
+        let fates = self.make_room(&submission).map(|room| {
+            let ((sender, fates), is_blocking) = (oneshot::channel(), submission.is_blocking);
             let key = (shard, submission.batches[0].tag.space());
             let mut inboxes = self.inboxes.lock();
             let inbox = inboxes.entry(key).or_insert_with(|| self.start_queue(key));
-            drop(inbox.send((submission, Reply { fates: sender, _room: room })));
+            drop(inbox.arrivals.send((now, submission, Reply { fates: sender, _room: room })));
+            if is_blocking {
+                inbox.hurry.notify_one();
+            }
             fates
         });
-        async { fates.map_err(|_| Refusal::Busy)?.await.map_err(|_| Failure::Unknown) }
+        async { fates.ok_or(Refusal::Busy)?.await.map_err(|_| Failure::Unknown) }
     }
 
-    fn start_queue(&self, key: QueueKey) -> mpsc::UnboundedSender<(Submission, Reply)> {
-        let (sender, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(drive(key, inbox, Arc::clone(&self.inboxes), self.node, self.client.clone()));
-        sender
+    fn make_room(&self, submission: &Submission) -> Option<Room> {
+        let (waiting, limit) = match (submission.priority, submission.batches[0].is_input) {
+            (Priority::Bulk, _) => (&self.bulk_bytes, MAX_WAITING_BYTES),
+            (Priority::Urgent, true) => {
+                (&self.other_bytes, MAX_WAITING_BYTES + URGENT_RESERVE_BYTES)
+            }
+            _ => (&self.other_bytes, MAX_WAITING_BYTES),
+        };
+        let bytes = submission.batches.iter().map(ProducedBatch::weight).sum();
+        let fits = waiting.fetch_add(bytes, Relaxed) + bytes <= limit;
+        Some(Room(Arc::clone(waiting), bytes)).filter(|_| fits)
+    }
+
+    fn start_queue(self: &Arc<Self>, key: QueueKey) -> Inbox {
+        let ((arrivals, inbox), hurry) = (mpsc::unbounded_channel(), Arc::<Notify>::default());
+        self.threads.spawn(Arc::clone(self).drive(key, inbox, Arc::clone(&hurry)));
+        Inbox { arrivals, hurry }
+    }
+
+    /// Runs one queue until it has been idle for long.
+    async fn drive(
+        self: Arc<Self>,
+        key: QueueKey,
+        mut inbox: mpsc::UnboundedReceiver<Arrival>,
+        hurry: Arc<Notify>,
+    ) {
+        let (started, mut queue) = (Instant::now(), Queue::<Reply>::default());
+        let mut publisher = Publisher::new(self.node.clone(), key.0);
+        let mut idle_check = tokio::time::interval_at(started + IDLE, IDLE);
+        idle_check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut place, mut weight) = (Place::MAIN, Weight::default());
+        let (mut now, mut used_at) = (Duration::ZERO, Duration::ZERO);
+        loop {
+            // Arrivals that could only wait do not wake the thread.
+            let pause = queue.paused_until(now);
+            let (due, mut first) = (pause.or(queue.due()), None);
+            tokio::select! {
+                biased;
+                () = publisher.receive(), if !publisher.is_idle() => {}
+                _ = idle_check.tick() => if queue.has_waited(started.elapsed(), IDLE) {
+                    publisher.give_up();
+                } else if queue.is_empty() && started.elapsed() >= used_at + IDLE {
+                    // Submissions are sent under the lock, so none can slip in after this look.
+                    let mut inboxes = self.inboxes.lock();
+                    if inbox.is_empty() {
+                        inboxes.remove(&key);
+                        return;
+                    }
+                },
+                arrival = inbox.recv(), if pause.is_none() => first = arrival,
+                () = hurry.notified(), if pause.is_some() && !queue.is_blocked() => {}
+                () = async { sleep_until(started + due.unwrap_or_default()).await }, if due.is_some() => {}
+            }
+            let more = (0..inbox.len()).map_while(|_| inbox.try_recv().ok());
+            for (at, submission, reply) in first.into_iter().chain(more) {
+                used_at = at - started;
+                queue.push(used_at, submission, reply);
+            }
+            now = started.elapsed();
+            while let Some(outcome) = publisher.poll_outcome() {
+                // The log's thread must not wait for a lock, and one sample more or less is no loss.
+                if let Some(latency) = queue.handle_answer(now, outcome)
+                    && queue.is_urgent_input()
+                    && let Some(mut headroom) = self.headroom.try_lock()
+                {
+                    headroom.note_commit((started + now).into_std(), latency);
+                }
+            }
+            reply(&mut queue);
+            weight.note_turn(queue.is_heavy(now));
+            let wanted = match (weight.is_heavy(), queue.is_urgent_input()) {
+                (true, _) => Place::Bulk,
+                (false, true) => Place::Log,
+                (false, false) => Place::MAIN,
+            };
+            if std::mem::replace(&mut place, wanted) != wanted {
+                self.threads.move_to(place).await;
+            }
+            while let Some(items) = queue.poll_command(now) {
+                publisher.send(items);
+            }
+            reply(&mut queue);
+        }
     }
 }
 
-/// Runs one queue until it has been idle for long.
-async fn drive(
-    key: QueueKey,
-    mut inbox: mpsc::UnboundedReceiver<(Submission, Reply)>,
-    inboxes: Arc<Inboxes>,
-    node: NodeId,
-    client: Client,
-) {
-    let (started, mut queue) = (Instant::now(), Queue::<Reply>::default());
-    let (mut answers, mut arrivals) = (FuturesOrdered::new(), Vec::new());
-    let mut idle_check = tokio::time::interval_at(started + IDLE, IDLE);
-    let mut was_used = false;
-    loop {
-        let due = queue.due();
-        tokio::select! {
-            biased;
-            Some(answer) = answers.next() => queue.handle_answer(started.elapsed(), answer),
-            _ = inbox.recv_many(&mut arrivals, usize::MAX) => {}
-            () = async { sleep_until(started + due.unwrap_or_default()).await }, if due.is_some() => {}
-            _ = idle_check.tick() => {
-                // Submissions are sent under the lock, so none can slip in after this look.
-                let mut inboxes = inboxes.lock();
-                if !std::mem::take(&mut was_used) && queue.is_empty() && inbox.is_empty() {
-                    inboxes.remove(&key);
-                    return;
-                }
-            }
-        }
-        let now = started.elapsed();
-        for (submission, reply) in arrivals.drain(..) {
-            queue.push(now, submission, reply);
-            was_used = true;
-        }
-        while let Some(items) = queue.poll_command(now) {
-            answers.push_back(client.publish(node, key.0, items));
-        }
-        while let Some((reply, fates)) = queue.poll_finished() {
-            drop(reply.fates.send(fates));
-        }
+fn reply(queue: &mut Queue<Reply>) {
+    while let Some((reply, fates)) = queue.poll_finished() {
+        drop(reply.fates.send(fates));
     }
 }

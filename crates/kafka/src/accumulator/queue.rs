@@ -36,6 +36,12 @@ const BUSY_BATCHES: usize = 24;
 const BUSY_BULK_BYTES: usize = 4 << 10;
 /// Merging makes the next command wait, so an urgent stream does it only for at least this many.
 const URGENT_MERGE_BATCHES: usize = 4;
+/// A stream is heavy if so many batches came in one period. Only then is a job's urgent input merged.
+const HEAVY_BATCHES: usize = 400;
+/// A queue that waits for an answer still looks this often for batches that have waited too long.
+const BLOCKED_PAUSE: Duration = Duration::from_millis(100);
+/// A stream that is not bulk may always have this much on its way. So bulk is held back first.
+const NORMAL_WINDOW_BYTES: usize = 1 << 20;
 
 /// A batch's first offset, or why it has none.
 pub type AppendResult = Result<u64, Failure>;
@@ -49,7 +55,7 @@ pub struct Submission {
     pub patience: Option<Duration>,
     /// Whether the producer has as many requests unanswered as it is likely to send.
     pub is_blocking: bool,
-    /// Whether the producer also sends what is not bulk. That would be held up with the bulk.
+    /// Whether the producer also sends something more urgent, which would be held up with this.
     pub is_mixed: bool,
 }
 
@@ -83,11 +89,13 @@ struct Load {
     batches: usize,
     bytes: usize,
     busy_until: Duration,
+    heavy_until: Duration,
 }
 
 /// `R` is handed back with each submission's fates.
 pub struct Queue<R> {
     priority: Priority,
+    is_input: bool,
     max_batch_bytes: usize,
     open: FxHashMap<u64, Open<R>>,
     last_submission: u64,
@@ -108,6 +116,7 @@ impl<R> Default for Queue<R> {
         let (open, waiting, in_flight, finished, load, throttle, merger) = Default::default();
         Self {
             priority: Priority::Urgent,
+            is_input: false,
             max_batch_bytes: 0,
             open,
             last_submission: 0,
@@ -133,6 +142,7 @@ impl<R> Queue<R> {
         let Submission { batches, priority, max_batch_bytes, patience, is_blocking, is_mixed } =
             submission;
         (self.priority, self.max_batch_bytes) = (priority, max_batch_bytes);
+        self.is_input = batches.first().is_some_and(|batch| batch.is_input);
         self.load.note(now, priority, &batches);
         if is_blocking {
             self.lingers_until = Duration::ZERO;
@@ -149,33 +159,55 @@ impl<R> Queue<R> {
         }
     }
 
+    pub fn is_urgent_input(&self) -> bool {
+        self.is_input && self.priority == Priority::Urgent
+    }
+
+    /// Whether making its commands takes long enough to hold up a thread.
+    pub fn is_heavy(&self, now: Duration) -> bool {
+        now < self.load.heavy_until || self.waiting.len() >= HEAVY_BATCHES
+    }
+
+    /// Whether a command has been unanswered for so long.
+    pub fn has_waited(&self, now: Duration, time: Duration) -> bool {
+        self.in_flight.front().is_some_and(|oldest| now >= oldest.sent + time)
+    }
+
+    /// Whether it can send nothing more until it has an answer.
+    pub fn is_blocked(&self) -> bool {
+        let is_merged = |last: &InFlight| last.item_lens.len() < last.batches.len();
+        self.in_flight.back().is_some_and(is_merged)
+            || self.in_flight.len() >= MAX_COMMANDS_IN_FLIGHT
+    }
+
+    /// Until when a submission would only wait, unless it is blocking or an answer comes.
+    pub fn paused_until(&self, now: Duration) -> Option<Duration> {
+        let until = if self.is_blocked() { now + BLOCKED_PAUSE } else { self.lingers_until };
+        (until > now).then_some(until)
+    }
+
     /// When it will have a command, unless that takes a submission or an answer.
     pub fn due(&self) -> Option<Duration> {
         let next = self.waiting.front()?;
-        let may_follow = |last: &InFlight| {
-            last.item_lens.len() == last.batches.len()
-                && self.in_flight.len() < MAX_COMMANDS_IN_FLIGHT
-                && next.batch.weight() <= self.room_bytes()
-        };
-        let throttled_until =
-            if self.is_throttled() { self.throttled_until } else { Duration::ZERO };
-        self.in_flight
-            .back()
-            .is_none_or(may_follow)
-            .then(|| self.lingers_until.max(throttled_until))
+        let may_follow = || !self.is_blocked() && next.batch.weight() <= self.room_bytes();
+        let throttled_until = self.window_bytes().map_or(Duration::ZERO, |_| self.throttled_until);
+        (self.in_flight.is_empty() || may_follow()).then(|| self.lingers_until.max(throttled_until))
     }
 
-    fn is_throttled(&self) -> bool {
-        self.priority == Priority::Bulk && self.mixed == 0
+    /// How much may be on its way, if the stream is throttled.
+    fn window_bytes(&self) -> Option<usize> {
+        match self.priority {
+            _ if self.mixed > 0 => None,
+            Priority::Urgent => None,
+            Priority::Normal => Some(self.throttle.window_bytes().max(NORMAL_WINDOW_BYTES)),
+            Priority::Bulk => Some(self.throttle.window_bytes()),
+        }
     }
 
     /// How much more may be on its way.
     fn room_bytes(&self) -> usize {
-        let in_flight = self.in_flight.iter().map(|command| command.bytes).sum();
-        match self.is_throttled() {
-            true => self.throttle.window_bytes().saturating_sub(in_flight),
-            false => usize::MAX,
-        }
+        let in_flight = || self.in_flight.iter().map(|command| command.bytes).sum();
+        self.window_bytes().map_or(usize::MAX, |window| window.saturating_sub(in_flight()))
     }
 
     /// The items to publish now, if any. Commands must be answered in the order that they are given.
@@ -183,7 +215,7 @@ impl<R> Queue<R> {
         self.refuse_expired(now);
         self.due().filter(|&due| due <= now)?;
         let (room, mut bytes, mut unpacked_bytes) = (self.room_bytes(), 0, 0);
-        let mut batches = Vec::new();
+        let mut batches = Vec::with_capacity(self.waiting.len().min(4 * HEAVY_BATCHES));
         while unpacked_bytes + SMALL_BYTES <= COMMAND_UNPACKED_BYTES
             && let Some(next) = (self.waiting).pop_front_if(|next| {
                 bytes == 0 || bytes + next.batch.weight() <= room.min(COMMAND_BYTES)
@@ -196,13 +228,16 @@ impl<R> Queue<R> {
         }
         self.lingers_until =
             now + if now < self.load.busy_until { self.linger() } else { Duration::ZERO };
-        if self.waiting.front().is_some_and(|next| bytes + next.batch.weight() > room) {
+        if let Some(window) = self.window_bytes()
+            && self.waiting.front().is_some_and(|next| bytes + next.batch.weight() > room)
+        {
             // A window's worth goes in each period, so one large batch uses up several.
-            let periods = bytes as f64 / self.throttle.window_bytes() as f64;
+            let periods = bytes as f64 / window as f64;
             self.throttled_until = now + BULK_LINGER.mul_f64(periods);
         }
-        batches.sort_by_key(|waiting| waiting.batch.tag);
-        let (items, item_lens) = self.make_items(&batches);
+        // A batch is large, and this sort moves each only once.
+        batches.sort_by_cached_key(|waiting| waiting.batch.tag);
+        let (items, item_lens) = self.make_items(now, &batches);
         self.in_flight.push_back(InFlight { sent: now, bytes, batches, item_lens });
         Some(items)
     }
@@ -223,13 +258,23 @@ impl<R> Queue<R> {
     }
 
     /// The items for batches that are in order of tag, and how many of them each stands for.
-    fn make_items(&mut self, mut batches: &[Waiting]) -> (Vec<PublishItem>, Vec<usize>) {
-        let least = if self.priority == Priority::Urgent { URGENT_MERGE_BATCHES } else { 2 };
+    fn make_items(
+        &mut self,
+        now: Duration,
+        mut batches: &[Waiting],
+    ) -> (Vec<PublishItem>, Vec<usize>) {
+        let least = match self.priority {
+            Priority::Urgent if self.is_input && now >= self.load.heavy_until => usize::MAX,
+            Priority::Urgent => URGENT_MERGE_BATCHES,
+            Priority::Normal | Priority::Bulk => 2,
+        };
         let (mut items, mut lens) = (Vec::new(), Vec::new());
         while let [first, ..] = batches {
             let rest = batches.iter().map(|waiting| &waiting.batch);
-            let (item, len) = match mergeable(rest.clone(), self.max_batch_bytes) {
-                len if len >= least => (self.merger.merge(rest.take(len)), len),
+            let run =
+                (batches.len() >= least).then(|| mergeable(rest.clone(), self.max_batch_bytes));
+            let (item, len) = match run {
+                Some(len) if len >= least => (self.merger.merge(rest.take(len)), len),
                 _ => (first.batch.to_item(), 1),
             };
             items.push(item);
@@ -239,12 +284,12 @@ impl<R> Queue<R> {
         (items, lens)
     }
 
-    /// Takes the answer to the oldest command in flight.
+    /// Takes the answer to the oldest command in flight. If that was committed, says how long it took.
     pub fn handle_answer(
         &mut self,
         now: Duration,
         answer: Result<Vec<Result<Published, Refusal>>, Failure>,
-    ) {
+    ) -> Option<Duration> {
         let InFlight { sent, bytes, batches, item_lens } =
             self.in_flight.pop_front().expect("only commands are answered");
         if answer.is_ok() {
@@ -266,6 +311,7 @@ impl<R> Queue<R> {
             }
         }
         again.into_iter().rev().for_each(|waiting| self.waiting.push_front(waiting));
+        answer.is_ok().then(|| now - sent)
     }
 
     fn decide(&mut self, (number, place): (u64, usize), fate: AppendResult) {
@@ -297,6 +343,9 @@ impl Load {
             || priority == Priority::Bulk && self.bytes >= BUSY_BULK_BYTES
         {
             self.busy_until = self.period_end + BUSY_PERIOD;
+        }
+        if self.batches >= HEAVY_BATCHES {
+            self.heavy_until = self.period_end + BUSY_PERIOD;
         }
     }
 }

@@ -271,3 +271,27 @@ fn a_numbered_batch_does_not_take_on_another_producers_time_in_the_future() {
     }
     assert_eq!(sources(&queue.poll_command(ms(0)).unwrap()), [vec![0, 1], vec![2], vec![3, 4]]);
 }
+
+#[test]
+fn a_jobs_urgent_input_waits_behind_no_merge_unless_it_is_heavy() {
+    let is_merged = |count| {
+        let (mut queue, click) =
+            (Queue::default(), ProducedBatch { is_input: true, ..batch(0, 0, 9) });
+        queue.push(ms(0), submission(Urgent, vec![click; count]), 0);
+        (queue.poll_command(ms(0)).unwrap().len() < count, queue.paused_until(ms(0)).is_some())
+    };
+    assert_eq!([100, 1000].map(is_merged), [(false, false), (true, true)]);
+}
+
+#[test]
+fn a_normal_stream_is_held_back_too_but_far_less_than_bulk() {
+    let [bulk, normal, urgent] = [Bulk, Normal, Urgent].map(|priority| {
+        let (mut queue, mut now) = (Queue::default(), ms(0));
+        [2, 60]
+            .into_iter()
+            .for_each(|latency_ms| _ = throughput(&mut queue, &mut now, latency_ms, false));
+        queue.push(now, submission(priority, vec![batch(0, 0, 8000); 3000]), 0);
+        std::iter::from_fn(|| queue.poll_command(now + ms(100))).flatten().count()
+    });
+    assert!(bulk == 1 && (100..150).contains(&normal) && urgent > 2000, "{bulk} {normal} {urgent}");
+}

@@ -45,7 +45,7 @@ use std::fmt::Display;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -84,8 +84,10 @@ pub struct ClientContext<'a> {
     library: Mutex<Library>,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
-    /// Whether it has produced to a stream that is not bulk.
-    is_mixed: AtomicBool,
+    /// The priority of the most urgent stream that it has produced to, as a number.
+    most_urgent: AtomicU8,
+    /// Whether it has produced to a job's input.
+    feeds_job: AtomicBool,
     /// The last codec that it has used on each stream, by the stream's space.
     codecs: Mutex<FxHashMap<u32, tagline_batch::Compression>>,
     /// Each of its produce requests holds a clone until it is answered.
@@ -107,7 +109,7 @@ pub struct ClientContext<'a> {
 
 impl<'a> ClientContext<'a> {
     pub fn new(door: &'a Broker, address: IpAddr, login: Option<Login>, library: Library) -> Self {
-        let (moves_records, is_mixed, producing, strays, news, fetch_session, widths, setbacks) =
+        let (moves_records, feeds_job, producing, strays, news, fetch_session, widths, setbacks) =
             Default::default();
         Self {
             door,
@@ -117,7 +119,8 @@ impl<'a> ClientContext<'a> {
             epoch_checks: Mutex::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,
-            is_mixed,
+            most_urgent: u8::MAX.into(),
+            feeds_job,
             codecs: Mutex::default(),
             producing,
             strays,

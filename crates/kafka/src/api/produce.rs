@@ -4,13 +4,12 @@
 //! recognised by the log, not here.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use kafka_protocol::ResponseError::*;
+use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
@@ -51,6 +50,9 @@ thread_local! {
 /// The indices of a topic in the request, and of a partition in that.
 type Place = (usize, usize);
 
+/// A partition's tag, and its shard if this node leads that.
+type Route = Result<(Tag, Option<ShardId>), ResponseError>;
+
 /// A request's batches for one stream on one shard.
 struct ShardBatches {
     submission: Submission,
@@ -67,13 +69,15 @@ pub async fn start(
     caller.moves_records.store(true, Ordering::Relaxed);
     let producing = Arc::clone(&caller.producing);
     let (mut parcels, numbers) = pack(caller, &request, &mut response).await;
+    if !caller.feeds_job.load(Ordering::Relaxed) {
+        door.yield_to_urgent_input(caller.request_bytes()).await;
+    }
     hand_over(caller, &mut parcels);
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
-    let deadline = tokio::time::Instant::now() + patience;
-    let (is_mixed, wants_answer) = (caller.is_mixed.load(Ordering::Relaxed), request.acks != 0);
-    let patience = wants_answer.then_some(patience);
+    let (now, wants_answer) = (tokio::time::Instant::now(), request.acks != 0);
+    let (deadline, patience) = (now + patience, wants_answer.then_some(patience));
     let send = |(shard, ShardBatches { submission, places })| {
-        (places, door.accumulator.submit(shard, Submission { patience, is_mixed, ..submission }))
+        (places, door.accumulator.submit(now, shard, Submission { patience, ..submission }))
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
     let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
@@ -83,7 +87,8 @@ pub async fn start(
     let from_last = caller.setbacks.lock().replace(from_this);
 
     async move {
-        for (places, fates) in sent {
+        // The least urgent batches are stored last, so waiting for those first takes one wake-up.
+        for (places, fates) in sent.into_iter().rev() {
             let fates = timeout_at(deadline, fates).await.unwrap_or(Err(Failure::Unknown));
             for (index, ((topic, partition), objection)) in places.into_iter().enumerate() {
                 let fate =
@@ -125,27 +130,28 @@ async fn pack(
     request: &ProduceRequest,
     response: &mut ProduceResponse,
 ) -> (Vec<(ShardId, ShardBatches)>, Vec<Option<(BatchSequence, u32)>>) {
-    let (mut parcels, mut numbers, mut work_bytes) = (Vec::new(), Vec::new(), 0);
+    let width = request.topic_data.iter().map(|topic| topic.partition_data.len()).sum();
+    let mut parcels = Vec::<(ShardId, ShardBatches)>::new();
+    let (mut numbers, mut routes, mut work_bytes) =
+        (Vec::with_capacity(width), Vec::with_capacity(width), 0);
     let library = library_of(caller, request);
     let owner = caller.login.as_ref().map_or(ANONYMOUS_OWNER, |login| login.kafka_owner());
     let via = library.overtakes_unanswered_batches().then(|| caller.settled.lock().pipeline());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
         let stream = caller.stream(Right::Write, &topic.name);
-        let priority = stream
-            .as_ref()
-            .map_or(Priority::Urgent, |it| caller.door.host.catalog.borrow().priority(it));
-        let is_input =
-            stream.as_ref().is_ok_and(|it| caller.door.host.catalog.borrow().is_input(it));
-        caller.is_mixed.fetch_or(priority != Priority::Bulk, Ordering::Relaxed);
-        let (max_batch_bytes, is_mixed) = (max_batch_bytes(&stream), false);
+        let input_priority = route(caller.door, &stream, &topic.partition_data, &mut routes);
+        let (priority, is_input) =
+            (input_priority.unwrap_or(Priority::Urgent), input_priority.is_some());
+        caller.most_urgent.fetch_min(priority as u8, Ordering::Relaxed);
+        caller.feeds_job.fetch_or(is_input, Ordering::Relaxed);
+        let (max_batch_bytes, first_parcel) = (max_batch_bytes(&stream), parcels.len());
         let space = stream.as_ref().map_or(0, |it| it.space);
         let mut codec = caller.codecs.lock().get(&space).copied().unwrap_or_default();
-        let mut by_shard = BTreeMap::new();
         let mut answers = Vec::with_capacity(topic.partition_data.len());
-        for partition in &topic.partition_data {
+        for (partition, &route) in topic.partition_data.iter().zip(&routes) {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
-            match admit(caller.door, library, request, &stream, partition, &mut work_bytes) {
+            match admit(route, library, request, &stream, partition, &mut work_bytes) {
                 Ok((mut batch, shard, objection)) => {
                     if ![Compression::None, codec].contains(&batch.compression) {
                         codec = batch.compression;
@@ -160,7 +166,8 @@ async fn pack(
                     numbers.push(own.map(|it| (it, batch.count)));
                     (batch.settled, batch.exact_before) =
                         own.map_or((None, None), |it| caller.settled.lock().hints(it, library));
-                    let parcel = by_shard.entry(shard).or_insert_with(|| {
+                    let found = (first_parcel..parcels.len()).find(|&it| parcels[it].0 == shard);
+                    let index = found.unwrap_or_else(|| {
                         let batches = Vec::with_capacity(topic.partition_data.len().min(256));
                         let places = Vec::with_capacity(batches.capacity());
                         let submission = Submission {
@@ -169,10 +176,12 @@ async fn pack(
                             max_batch_bytes,
                             patience: None,
                             is_blocking,
-                            is_mixed,
+                            is_mixed: false,
                         };
-                        ShardBatches { submission, places }
+                        parcels.push((shard, ShardBatches { submission, places }));
+                        parcels.len() - 1
                     });
+                    let parcel = &mut parcels[index].1;
                     parcel.submission.batches.push(ProducedBatch { is_input, via, ..batch });
                     parcel.places.push(((topic_index, answers.len()), objection));
                 }
@@ -190,12 +199,32 @@ async fn pack(
                 tokio::task::yield_now().await;
             }
         }
-        parcels.extend(by_shard);
         let topic = TopicProduceResponse::default().with_name(topic.name.clone());
         response.responses.push(topic.with_partition_responses(answers));
     }
     parcels.sort_by_key(|(_, parcel)| parcel.submission.priority);
+    for (_, ShardBatches { submission, .. }) in &mut parcels {
+        submission.is_mixed =
+            caller.most_urgent.load(Ordering::Relaxed) < submission.priority as u8;
+    }
     (parcels, numbers)
+}
+
+/// Finds each partition's route, and the stream's priority if a job reads it. It takes the catalog's
+/// lock once, since all of the broker's threads share that.
+fn route(
+    broker: &Broker,
+    stream: &Found,
+    partitions: &[PartitionProduceData],
+    routes: &mut Vec<Route>,
+) -> Option<Priority> {
+    let (leading, catalog) = (broker.host.leading.borrow(), broker.host.catalog.borrow());
+    routes.clear();
+    routes.extend(partitions.iter().map(|partition| {
+        let tag = tag_of(stream, partition.index)?;
+        Ok((tag, Some(catalog.home(tag)).filter(|home| leading.contains_key(home))))
+    }));
+    catalog.input_priority(stream.as_ref().ok()?)
 }
 
 /// Takes the batches that go to the accumulator off what the request is counted for. They may outlast
@@ -233,16 +262,15 @@ fn serial_of(batch: Batch) -> Option<ProducerSequence> {
 /// A batch for the log, and its shard. A numbered batch that the topic no longer takes may be the
 /// retry of one that it did take. Only the log can tell, so the objection waits for its answer.
 fn admit(
-    door: &Broker,
+    route: Route,
     library: Library,
     request: &ProduceRequest,
     stream: &Found,
     partition: &PartitionProduceData,
     work_bytes: &mut usize,
 ) -> Result<(ProducedBatch, ShardId, Option<ApiError>), ApiError> {
-    let (tag, data) =
-        (tag_of(stream, partition.index)?, partition.records.clone().unwrap_or_default());
-    let (home, objection) = (door.home(tag), objection(stream, &data));
+    let ((tag, home), data) = (route?, partition.records.clone().unwrap_or_default());
+    let objection = objection(stream, &data);
     let is_numbered = || Batch::parse(&data).is_ok_and(|batch| batch.producer().is_some());
     if !(-1..=1).contains(&request.acks) {
         Err(InvalidRequiredAcks.into())
@@ -252,12 +280,11 @@ fn admit(
         objection.clone().filter(|_| data.len() > MAX_BATCH_BYTES || !is_numbered())
     {
         Err(objection)
-    } else if !door.leads(home) {
-        Err(NotLeaderOrFollower.into())
     } else {
+        let home = home.ok_or(NotLeaderOrFollower)?;
         let stream = stream.as_ref().map_err(|error| *error)?;
         let (batch, lacks_key) =
-            validate(tag, data.clone(), library, objection.is_some(), work_bytes)?;
+            validate(tag, data, library, objection.is_some(), work_bytes)?;
         let keyless =
             || ApiError::new(InvalidRecord, "each record of a compacted topic needs a key");
         let objection =

@@ -61,6 +61,11 @@ impl Socket {
 
     /// Takes it out of the current runtime.
     pub fn let_loose(mut self) -> io::Result<Self> {
+        self.leave_runtime().map(|()| self)
+    }
+
+    /// The same in place.
+    pub fn leave_runtime(&mut self) -> io::Result<()> {
         let wire = match &mut self.0 {
             Layers::Plain(wire) => wire,
             Layers::Tls(stream) => stream.get_mut().0,
@@ -68,7 +73,7 @@ impl Socket {
         if let Some(bound) = wire.bound.take() {
             wire.loose = Some(bound.into_std()?);
         }
-        Ok(self)
+        Ok(())
     }
 }
 

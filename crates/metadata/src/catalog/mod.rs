@@ -187,7 +187,8 @@ impl Catalog {
         self.input_priority(stream).is_some()
     }
 
-    fn input_priority(&self, stream: &Stream) -> Option<Priority> {
+    /// The stream's priority, if a job reads it.
+    pub fn input_priority(&self, stream: &Stream) -> Option<Priority> {
         let uses =
             self.jobs.values().flat_map(|job| job.plan.streams.iter().zip(&job.stream_spaces));
         let reads =

@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 use tagline_controller::startup::Startup;
 use tagline_controller::{Agent, InitialNode, default_shards, genesis};
-use tagline_kafka::{Broker, Host};
+use tagline_kafka::{Broker, Host, Threads};
 use tagline_log::{ClusterId, Identity, Membership, NodeId, OtherProtocol, Topology};
 use tagline_metadata::{Admin, AdminError, Edit, Node, WorkerId};
 use tagline_monitor::HttpServer;
@@ -79,7 +79,8 @@ pub struct Args {
     /// The most disk that it may use, such as 500GiB
     #[arg(long, value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
-    /// Threads that serve Kafka clients [default: by the number of cores]
+    /// The most threads that serve Kafka clients. As many again take large requests and answers
+    /// [default: by the number of cores]
     #[arg(long, value_name = "N")]
     kafka_threads: Option<NonZero<usize>>,
 }
@@ -109,9 +110,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     tracing::info!(%id, %cluster, address = node.address, "the node has started");
 
     // This thread is left to the agent, so that no Kafka client can delay the controller.
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let threads = args.kafka_threads.map_or((crate::cores() / 32).clamp(1, 4), NonZero::get);
-    let kafka = builder.worker_threads(threads).thread_name("kafka").enable_all().build()?;
+    let count = args.kafka_threads.map_or((crate::cores() / 4).clamp(1, 4), NonZero::get);
+    let (threads, _running) = Threads::start(count, server.runtime())?;
+    let (kafka, local) = (threads.main().clone(), server.local());
     let client = {
         let _inside = kafka.enter();
         server.client()
@@ -143,6 +144,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let host = Host {
         node: id,
         client,
+        local,
+        threads,
         leading,
         catalog,
         logged_catalog: agent.logged_catalog(),
@@ -165,7 +168,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     };
     cleaning.shutdown_background();
-    kafka.shutdown_background();
     outcome
 }
 
@@ -174,11 +176,11 @@ async fn serve_foreigners(
     site: HttpServer,
     mut connections: mpsc::Receiver<OtherProtocol>,
 ) {
-    let door = Broker::open(host);
+    let broker = Broker::open(host);
     while let Some(client) = connections.recv().await {
         match HttpServer::recognises(client.first_byte) {
             true => site.serve(client.from.ip(), Some(client.slot), async { Ok(client.socket) }),
-            false => drop(tokio::spawn(door.clone().serve(client))),
+            false => broker.accept(client),
         }
     }
 }
