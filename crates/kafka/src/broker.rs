@@ -14,7 +14,7 @@ use crate::groups::Coordinators;
 use crate::headroom::{BACKGROUND_BYTES, Headroom};
 use crate::host::{Host, PATIENCE};
 use crate::leader_cache::LeaderCache;
-use crate::partitions::{SurvivorReads, TailCache, TimeSearch};
+use crate::partitions::{Cursors, SurvivorReads, TailCache, TimeSearch};
 use crate::producer_ids::ProducerIds;
 use crate::request_budget::RequestBudget;
 use crate::response_budget::ResponseBudget;
@@ -31,6 +31,7 @@ pub struct Broker {
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
     pub(crate) tails: TailCache,
     pub(crate) survivors: SurvivorReads,
+    pub(crate) cursors: Arc<Cursors>,
     pub(crate) time_search: TimeSearch,
     pub(crate) seats: Coordinators,
     pub(crate) producer_ids: ProducerIds,
@@ -49,6 +50,7 @@ impl Broker {
             ended_terms: Mutex::default(),
             tails: TailCache::new(host.client.clone()),
             survivors: SurvivorReads::default(),
+            cursors: Cursors::start(),
             time_search: TimeSearch::default(),
             seats: Coordinators::start(host.clone()),
             producer_ids: ProducerIds::default(),

@@ -17,6 +17,7 @@ use crate::broker::Broker;
 use crate::error::CloseReason;
 use crate::request_budget::Share;
 use crate::response_budget::evicted;
+use crate::rope::Rope;
 use crate::threads::{Seat, Threads};
 
 const LENGTH_BYTES: usize = 4;
@@ -151,11 +152,11 @@ pub async fn serve(
             biased;
             () = share.evicted() => return Err(CloseReason::Largest),
             Some(first) = answers.within(in_flight.next()) => {
-                let (mut output, mut next) = (BytesMut::new(), Some(first));
+                let (mut output, mut next) = (Rope::default(), Some(first));
                 while let Some((len, request_bytes, answer)) = next {
                     bytes_in_flight -= len;
                     held_bytes -= request_bytes;
-                    output.unsplit(answer?);
+                    output.append(answer?);
                     next = in_flight.next().now_or_never().flatten();
                 }
                 if only_produces {
@@ -166,7 +167,7 @@ pub async fn serve(
                 share.set(held_bytes);
                 let mut unread = answers.hold(output.len());
                 take_turn(&mut stream, &mut seat, &host.threads, output.len()).await?;
-                let written = async { stream.write_all(&output).await.and(stream.flush().await) };
+                let written = async { stream.write_all_buf(&mut output).await.and(stream.flush().await) };
                 tokio::select! {
                     biased;
                     written = timeout(WRITE_PATIENCE, written) => written.map_err(|_| CloseReason::Idle)??,

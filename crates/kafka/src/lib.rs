@@ -23,6 +23,7 @@ mod partitions;
 mod producer_ids;
 mod request_budget;
 mod response_budget;
+mod rope;
 mod serve;
 mod single_flight;
 mod threads;

@@ -62,6 +62,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::Broker;
 use crate::compat::Library;
 use crate::error::CloseReason;
+use crate::rope::Rope;
 
 pub use self::leader_hints::watch_leads;
 pub use self::produce::MAX_BATCH_BYTES;
@@ -159,7 +160,7 @@ struct RequestContext<'a> {
 }
 
 /// A framed answer, which is empty if the client wants none.
-pub type Answer<'a> = BoxFuture<'a, Result<BytesMut, CloseReason>>;
+pub type Answer<'a> = BoxFuture<'a, Result<Rope, CloseReason>>;
 
 /// Declares the APIs that are served by a plain `async fn serve(&Call, Request) -> Response`.
 macro_rules! plain_apis {
@@ -167,6 +168,7 @@ macro_rules! plain_apis {
         /// Every API's key, and the versions that are announced for it.
         const APIS: &[(i16, RangeInclusive<i16>)] = &[
             (PRODUCE, 0..=10),
+            (FetchRequest::KEY, 4..=16),
             (MetadataRequest::KEY, 0..=12),
             $((<$request>::KEY, $versions)),*
         ];
@@ -184,7 +186,6 @@ macro_rules! plain_apis {
 }
 
 plain_apis! {
-    fetch: FetchRequest, 4..=16;
     list_offsets: ListOffsetsRequest, 1..=11;
     offset_commit: OffsetCommitRequest, 2..=8;
     offset_fetch: OffsetFetchRequest, 1..=7;
@@ -225,7 +226,9 @@ pub async fn start<'a>(
         Ok(api) if is_served(key, version) => api,
         // The client cannot have known better. It is told in a form that all versions can read.
         Ok(ApiKey::ApiVersions) => {
-            return Ok(ready(encode(correlation_id, 0, &api_versions::refusal())).boxed());
+            return Ok(
+                ready(encode(correlation_id, 0, &api_versions::refusal()).map(Rope::from)).boxed()
+            );
         }
         _ => return Err(CloseReason::Unsupported { key, version }),
     };
@@ -240,7 +243,7 @@ pub async fn start<'a>(
             check_width(request.topic_data.iter().map(|it| 1 + it.partition_data.len()).sum())?;
             let outcome = produce::start(call.caller, request).await;
             let answer = async move {
-                let Some(mut response) = outcome.await? else { return Ok(BytesMut::new()) };
+                let Some(mut response) = outcome.await? else { return Ok(Rope::default()) };
                 if leader_hints::are_wanted_in(&call, &response) {
                     // In a box, so that it adds nothing to the size of every request's future.
                     Box::pin(leader_hints::add_to_produce(&call, &mut response)).await;
@@ -254,10 +257,10 @@ pub async fn start<'a>(
             Ok(async move { call.encode(&metadata::serve(&call, request).await?) }.boxed())
         }
         ApiKey::Fetch => {
-            let answer = start_plain(call, frame);
+            let request = call.decode(frame)?;
             // It drops what was decoded before it waits, and keeps far less for each partition.
             caller.request_bytes.fetch_min(10 * len, Ordering::Relaxed);
-            answer
+            Ok(async move { fetch::serve(&call, request).await }.boxed())
         }
         _ => start_plain(call, frame),
     }
@@ -276,8 +279,8 @@ impl RequestContext<'_> {
         self.caller.decode(&mut body, self.version())
     }
 
-    fn encode<R: Encodable + HeaderVersion>(&self, response: &R) -> Result<BytesMut, CloseReason> {
-        encode(self.header.correlation_id, self.version(), response)
+    fn encode<R: Encodable + HeaderVersion>(&self, response: &R) -> Result<Rope, CloseReason> {
+        encode(self.header.correlation_id, self.version(), response).map(Rope::from)
     }
 }
 

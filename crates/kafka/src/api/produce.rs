@@ -283,8 +283,7 @@ fn admit(
     } else {
         let home = home.ok_or(NotLeaderOrFollower)?;
         let stream = stream.as_ref().map_err(|error| *error)?;
-        let (batch, lacks_key) =
-            validate(tag, data, library, objection.is_some(), work_bytes)?;
+        let (batch, lacks_key) = validate(tag, data, library, objection.is_some(), work_bytes)?;
         let keyless =
             || ApiError::new(InvalidRecord, "each record of a compacted topic needs a key");
         let objection =

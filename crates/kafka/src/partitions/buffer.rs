@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use tagline_log::Slice;
 
 use super::{Allowance, label};
@@ -87,7 +87,7 @@ impl Buffer {
     }
 
     /// Whole batches, from the one that holds `offset` on. It must not be before the start.
-    pub fn copy_from(&self, offset: u64, allowance: Allowance) -> Bytes {
+    pub fn copy_from(&self, offset: u64, allowance: Allowance) -> BytesMut {
         let (index, from) = self.batch_holding(offset);
         let mut to = from;
         for end in self.ends.range(index..) {
@@ -96,7 +96,7 @@ impl Buffer {
             }
             to = end.byte;
         }
-        Bytes::copy_from_slice(&self.bytes[from - self.base..to - self.base])
+        BytesMut::from(&self.bytes[from - self.base..to - self.base])
     }
 
     /// The batch's index and first byte.

@@ -1,26 +1,30 @@
 //! Reading a partition's past from the log. Every answer is vouched for by the shard's leader.
 
-use std::ops::ControlFlow;
-
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_batch::{empty_batch, set_base_offset};
 use tagline_log::{
-    Client, Cursor, Order, Position, ReadError, ReadSpec, Reader, Seek, ShardId, Slice, SliceMeta,
-    Stamp, Start, Tag, TagInfo,
+    Client, Cursor, Order, Position, ReadSpec, Reader, Seek, ShardId, SliceMeta, Stamp, Start, Tag,
+    TagInfo,
 };
 
-use super::{OffsetStatus, label};
-use crate::host::PATIENCE;
+use super::{Cursors, History, OffsetStatus};
 use crate::leader_epoch::{batch_epoch, first_stamp_after};
 
 /// The batches from `offset` to the `end`, or as many as start within `max_bytes`.
-pub async fn read_from(
-    client: &Client,
+pub async fn read_from<'a>(
+    (client, cursors): (&Client, &'a Cursors),
     tag: Tag,
     offset: u64,
-    OffsetStatus { end, total_bytes, .. }: OffsetStatus,
+    OffsetStatus { end, end_stamp, total_bytes, .. }: OffsetStatus,
     max_bytes: usize,
-) -> Result<Vec<u8>, ResponseError> {
+) -> Result<History<'a>, ResponseError> {
+    if let Some(mut cursor) = cursors.resume((tag, offset)) {
+        match cursor.fill(end, max_bytes).await {
+            Err(NotLeaderOrFollower) => return Err(NotLeaderOrFollower),
+            _ if cursor.is_spent() => {}
+            _ => return Ok(History::Log(cursor)),
+        }
+    }
     let first = seek(client, tag, Seek::Offset(offset)).await?;
     // Unless the offset was trimmed or skipped, an operator has given its record up.
     if first.is_none_or(|mark| mark.offset > offset) {
@@ -36,28 +40,20 @@ pub async fn read_from(
             return Err(OffsetOutOfRange);
         }
     }
-    let Some(first) = first else { return Ok(lost_tail(offset, end)) };
-    // Knowing where to stop keeps the log from reading a further window that nobody wants.
+    let Some(first) = first else { return Ok(History::Batches(lost_tail(offset, end))) };
     let limit = first.bytes_before + max_bytes.max(1) as u64;
-    let beyond = match limit < total_bytes {
-        true => seek(client, tag, Seek::BytesBefore(limit)).await?,
+    let permit = cursors.permit().filter(|_| limit < total_bytes);
+    let through = match permit.is_none() && limit < total_bytes {
+        // Knowing where to stop keeps the log from reading a further window that nobody wants.
+        true => {
+            seek(client, tag, Seek::BytesBefore(limit)).await?.map(|mark| mark.stamp.previous())
+        }
         false => None,
     };
-    let through = beyond.map(|mark| mark.stamp.previous().max(first.stamp));
-    let mut batches = Vec::new();
-    let scanned = scan(client, tag, first, through, |slice| {
-        let at = batches.len();
-        batches.extend_from_slice(&slice.data);
-        label(&mut batches[at..], &slice.mark);
-        let is_last = slice.mark.end_offset() >= end;
-        if is_last { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    })
-    .await;
-    // The read may have stopped at a lost record. What came before it is good.
-    if batches.is_empty() {
-        scanned?;
-    }
-    Ok(batches)
+    let reader = reader(client, tag, first, Some(through.unwrap_or(end_stamp).max(first.stamp)));
+    let mut cursor = cursors.open((tag, offset), reader, permit);
+    cursor.fill(end, max_bytes).await?;
+    Ok(History::Log(cursor))
 }
 
 /// What takes a consumer to the end of a partition whose last offsets were given up or skipped.
@@ -120,29 +116,4 @@ pub(super) fn reader(
     let before = Position { stamp: first.stamp.previous(), shard: ShardId::MAX };
     let (from, order) = (Start::After(Cursor::after(before)), Order::Ahead);
     client.reader(ReadSpec { from, through, order, ..ReadSpec::new([tag]) })
-}
-
-/// Shows `visit` the slices from `first` on, until it breaks off or `through` is passed.
-async fn scan<T>(
-    client: &Client,
-    tag: Tag,
-    first: SliceMeta,
-    through: Option<Stamp>,
-    mut visit: impl FnMut(&Slice) -> ControlFlow<T>,
-) -> Result<Option<T>, ResponseError> {
-    let mut reader = reader(client, tag, first, through);
-    let reading = async {
-        while let Some(batch) = reader.next().await? {
-            if let ControlFlow::Break(found) = batch.slices.iter().try_for_each(&mut visit) {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
-    };
-    let read = tokio::time::timeout(PATIENCE, reading).await.map_err(|_| NotLeaderOrFollower)?;
-    read.map_err(|error| match error {
-        ReadError::Trimmed(_) => OffsetOutOfRange,
-        // A consumer that was told the same would skip what is still there.
-        ReadError::Forbidden | ReadError::TooManyTags => NotLeaderOrFollower,
-    })
 }

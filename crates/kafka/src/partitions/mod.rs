@@ -1,6 +1,7 @@
 //! Reading partitions by offset: the newest batches from memory, older ones from the log.
 
 mod buffer;
+mod cursors;
 mod log_reads;
 mod survivors;
 mod tail_cache;
@@ -14,6 +15,7 @@ use tagline_log::{ShardId, SliceMeta};
 
 use crate::leader_epoch::batch_epoch;
 
+pub use cursors::{Cursors, History};
 pub use log_reads::{end_of_epoch, log_start, read_from};
 pub use survivors::SurvivorReads;
 pub use tail_cache::{OffsetStatus, TailCache};

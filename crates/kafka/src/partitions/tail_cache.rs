@@ -8,13 +8,14 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tagline_log::{
     Client, Cursor, Failure, Order, Position, ReadSpec, Reader, ShardId, Slice, Stamp, Start, Tag,
 };
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
@@ -40,6 +41,8 @@ struct Tail {
     confirmed_end: u64,
     /// The size of all that lies before the further of those two ends, trimmed batches too.
     total_bytes: u64,
+    /// That of the last batch before there.
+    end_stamp: Stamp,
     /// How many offsets before the confirmed end were skipped.
     skipped: u64,
     /// See [`OffsetStatus::start`].
@@ -62,6 +65,8 @@ pub struct OffsetStatus {
     pub start: u64,
     /// Everything before this is committed. So may more be, by now.
     pub end: u64,
+    /// That of the last batch before `end`.
+    pub end_stamp: Stamp,
     /// The size of all that lies before `end`, trimmed batches too.
     pub total_bytes: u64,
     /// How many offsets before `end` were skipped.
@@ -84,6 +89,8 @@ impl OffsetStatus {
 #[derive(Clone)]
 pub struct TailCache {
     client: Client,
+    /// Where the feeds run, whichever thread starts them.
+    runtime: Handle,
     state: Arc<Mutex<State>>,
 }
 
@@ -119,6 +126,7 @@ impl View<'_> {
         Some(OffsetStatus {
             start: tail.start,
             end: tail.confirmed_end.max(buffer.end_offset()),
+            end_stamp: tail.end_stamp,
             total_bytes: tail.total_bytes,
             skipped: tail.skipped,
             ready_bytes: (offset >= buffer.start_offset()).then(|| buffer.bytes_from(offset)),
@@ -126,7 +134,7 @@ impl View<'_> {
     }
 
     /// The batches from `offset` on, if they are in memory, and an end that none of them passes.
-    pub fn copy(&self, tag: Tag, offset: u64, allowance: Allowance) -> Option<(Bytes, u64)> {
+    pub fn copy(&self, tag: Tag, offset: u64, allowance: Allowance) -> Option<(BytesMut, u64)> {
         let buffer = &self.0.tails.get(&tag)?.buffer;
         let is_here = offset >= buffer.start_offset();
         is_here.then(|| (buffer.copy_from(offset, allowance), buffer.end_offset()))
@@ -135,7 +143,7 @@ impl View<'_> {
 
 impl TailCache {
     pub fn new(client: Client) -> Self {
-        Self { client, state: Arc::default() }
+        Self { client, runtime: Handle::current(), state: Arc::default() }
     }
 
     pub fn view(&self) -> View<'_> {
@@ -165,11 +173,12 @@ impl TailCache {
             tail.skipped = tail.skipped.max(end - info.total_count());
             tail.confirmed_end = tail.confirmed_end.max(end);
             tail.total_bytes = tail.total_bytes.max(info.total_bytes);
+            tail.end_stamp = tail.end_stamp.max(info.last.unwrap_or_default().stamp);
         }
         if !new_tags.is_empty() {
             let from = Start::After(Cursor::after(Position { stamp, shard: ShardId::MAX }));
             let spec = ReadSpec { from, order: Order::Ahead, ..ReadSpec::new(new_tags.clone()) };
-            tokio::spawn(self.clone().feed(shard, self.client.reader(spec), new_tags));
+            self.runtime.spawn(self.clone().feed(shard, self.client.reader(spec), new_tags));
         }
         Ok(described.iter().map(|it| it.moved_to.is_none().then(|| it.end_offset())).collect())
     }
@@ -219,6 +228,7 @@ impl TailCache {
                 tail.buffer.push(slice, if tail.is_wanted() { capacity } else { 0 });
                 let total_bytes = slice.mark.bytes_before + slice.data.len() as u64;
                 tail.total_bytes = tail.total_bytes.max(total_bytes);
+                tail.end_stamp = tail.end_stamp.max(slice.mark.stamp);
                 tail.wake();
             });
         }
@@ -237,6 +247,7 @@ impl Tail {
             buffer: Buffer::starting_at(end),
             confirmed_end: end,
             total_bytes: 0,
+            end_stamp: Stamp::ZERO,
             skipped: 0,
             start: 0,
             swept_end: end,

@@ -7,7 +7,7 @@ use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use serde_json::json;
 
-use crate::harness::{Cluster, PATIENCE, until};
+use crate::harness::{Cluster, PATIENCE, persist, until};
 use crate::wire::*;
 
 #[test]
@@ -27,6 +27,31 @@ fn a_read_from_the_middle_of_a_batch_gets_that_batch_from_history_or_from_the_ta
     assert_eq!(fetched(wire.call(&request).unwrap()), [one.clone(), one.clone()]);
     let answers = fetched(wire.call(&request.with_max_bytes(1)).unwrap());
     assert!(answers.contains(&one) && answers.contains(&Ok((vec![], 6))), "{answers:?}");
+}
+
+#[test]
+fn readers_of_a_backlog_get_each_record_once_however_they_take_turns_and_while_it_grows() {
+    let cluster = Cluster::start(&[]);
+    let (mut wire, mut written) = (cluster.leader(), Vec::new());
+    let mut write = |wire: &mut Wire| {
+        let value = written.len().to_string().repeat([1, 3000, 20_000][written.len() % 3]);
+        written.push((persist(|| wire.produce(batch(&[&value], None))), value));
+    };
+    (0..600).for_each(|_| write(&mut wire));
+    let mut readers = [10_000, 100_000, 100_000, 1 << 20].map(|bytes| (bytes, Rows::new()));
+    for round in 0.. {
+        if round < 20 {
+            write(&mut wire);
+        } else if readers.iter().all(|(_, rows)| rows.len() >= 620) {
+            break;
+        }
+        for (max_bytes, rows) in readers.iter_mut().filter(|(_, rows)| rows.len() < 620) {
+            let mut request = fetch([(0, rows.len() as i64)], Duration::ZERO);
+            request.topics[0].partitions[0].partition_max_bytes = *max_bytes;
+            rows.extend(persist(|| fetched(wire.call(&request).unwrap()).remove(0)).0);
+        }
+    }
+    assert!(readers.iter().all(|(_, rows)| *rows == written));
 }
 
 #[test]

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use kafka_protocol::ResponseError::{NotLeaderOrFollower, OffsetOutOfRange};
-use tagline_batch::batches;
 use tagline_log::{Seek, ShardId, Tag};
 
 use super::{Session, Want};
 use crate::Broker;
 use crate::api::MAX_BATCH_BYTES;
-use crate::partitions::{Allowance, OffsetStatus, read_from};
+use crate::headroom::BACKGROUND_BYTES;
+use crate::partitions::{Allowance, History, OffsetStatus, read_from};
 
 /// How many partitions' history one fetch reads at a time.
 const CONCURRENT_READS: usize = 8;
@@ -70,6 +70,12 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
     }
     let lacking = reads.iter().map(|&(_, _, offset, it, _)| it.likely_bytes_from(offset));
     let lacking_bytes = lacking.fold(0, u64::saturating_add);
+    let is_little = lacking_bytes <= LITTLE_BYTES;
+    let mut backlog_bytes = usize::MAX;
+    if !is_little {
+        door.yield_to_urgent_input(BACKGROUND_BYTES).await;
+        backlog_bytes = door.headroom.lock().turn_bytes(Instant::now());
+    }
     // A batch is read whole, however little the client asks for.
     let most_bytes = budget.bytes.max(reads.len().min(CONCURRENT_READS) * MAX_BATCH_BYTES);
     let turn_bytes = lacking_bytes.min(most_bytes as u64);
@@ -85,19 +91,23 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
         return;
     }
     budget.bytes = door.answers.fetch_bytes(budget.bytes).await;
-    reads.iter_mut().for_each(|(.., max_bytes)| *max_bytes = budget.bytes.min(*max_bytes));
-    let is_little = lacking_bytes <= LITTLE_BYTES;
-    let width = if is_little { CONCURRENT_SMALL_READS } else { CONCURRENT_READS };
+    reads
+        .iter_mut()
+        .for_each(|(.., max_bytes)| *max_bytes = budget.bytes.min(backlog_bytes).min(*max_bytes));
+    let width = match is_little {
+        true => CONCURRENT_SMALL_READS,
+        false => backlog_bytes.div_ceil(reads[0].4.max(1)).min(CONCURRENT_READS),
+    };
     for (_, _, offset, it, max_bytes) in reads.iter_mut().filter(|_| is_little) {
         *max_bytes = (*max_bytes).min((2 * it.likely_bytes_from(*offset) + SLACK_BYTES) as usize);
     }
     let read = move |(index, tag, offset, standing, max_bytes)| async move {
         let (client, survivors) = (&door.host.client, &door.survivors);
         let read = async {
-            match read_from(client, tag, offset, standing, max_bytes).await {
-                Err(OffsetOutOfRange) => {
-                    Box::pin(survivors.fetch(client, tag, offset, max_bytes)).await
-                }
+            match read_from((client, &door.cursors), tag, offset, standing, max_bytes).await {
+                Err(OffsetOutOfRange) => Box::pin(survivors.fetch(client, tag, offset, max_bytes))
+                    .await
+                    .map(History::Batches),
                 read => read,
             }
         };
@@ -117,22 +127,20 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
         if let (Ok(tag), Err(NotLeaderOrFollower)) = (want.tag, &read) {
             door.answers.doubt(door.home(tag));
         }
-        let Ok(mut records) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
-        if records.is_empty() {
+        let Ok(history) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
+        if history.is_empty() {
             continue;
         }
-        let (allowance, mut taken) = (budget.allowance(want), 0);
-        for len in batches(&records).map(|batch| batch.as_bytes().len()) {
-            if !allowance.admits(taken, len) {
-                break;
-            }
-            taken += len;
+        want.records = history.take(budget.allowance(want));
+        let taken = want.records.len();
+        if !is_little {
+            // The next fetch waits for this.
+            door.headroom.lock().reserve(Instant::now(), taken.saturating_sub(BACKGROUND_BYTES));
+            backlog_bytes = backlog_bytes.saturating_sub(taken.max(want.max_bytes));
         }
-        records.truncate(taken);
-        want.records = records.into();
         budget.spend(taken);
         session.turn = index + usize::from(taken > 0);
-        if taken == 0 || budget.bytes == 0 {
+        if taken == 0 || budget.bytes == 0 || backlog_bytes == 0 {
             break;
         }
     }
@@ -156,7 +164,7 @@ fn take_tails(door: &Broker, wants: &mut [Want], budget: &mut Budget) {
             && let Some((records, newer_end)) = tails.copy(tag, want.offset, allowance)
         {
             budget.spend(records.len());
-            (want.records, *end) = (records, newer_end.max(*end));
+            (want.records, *end) = (records.into(), newer_end.max(*end));
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Only committed records exist here, so both isolation levels read alike.
 
+mod encode;
 mod gather;
 mod session;
 mod wait;
@@ -9,7 +10,6 @@ mod wait;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
@@ -19,7 +19,9 @@ use uuid::Uuid;
 
 use super::{ClientContext, RequestContext, code_of, leader_hints, millis};
 use crate::broker::Found;
+use crate::error::CloseReason;
 use crate::partitions::OffsetStatus;
+use crate::rope::Rope;
 
 pub use self::session::Session;
 
@@ -48,17 +50,17 @@ struct Want {
     standing: Option<OffsetStatus>,
     /// The end, as the shard's leader gave it during this request.
     confirmed_end: Option<u64>,
-    records: Bytes,
+    records: Rope,
     /// The start and the end that the session's last answer gave.
     told: Option<(u64, u64)>,
 }
 
-pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> FetchResponse {
+pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<Rope, CloseReason> {
     call.caller.moves_records.store(true, Ordering::Relaxed);
     let earlier = call.caller.fetch_session.lock().take();
     let mut session = match Session::of(call.caller, earlier, &request, call.version()) {
         Ok(session) => session,
-        Err(error) => return FetchResponse::default().with_error_code(error.code()),
+        Err(error) => return call.encode(&FetchResponse::default().with_error_code(error.code())),
     };
     let max_wait = millis(request.max_wait_ms).min(MAX_WAIT);
     let min_bytes = request.min_bytes.max(0) as usize;
@@ -71,7 +73,7 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> FetchRes
     call.caller.epoch_checks.lock().note_served(served.filter_map(|want| want.tag.ok()));
 
     let mut topics = Vec::<FetchableTopicResponse>::new();
-    let mut last_topic = None;
+    let (mut last_topic, mut records) = (None, Vec::new());
     for want in &mut session.wants {
         if want.tag == Err(ResponseError::NotLeaderOrFollower)
             && let Ok(stream) = want.topic.find(call.caller)
@@ -79,6 +81,7 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> FetchRes
             call.caller.strays.lock().refuse(&stream.name, want.partition, Instant::now());
         }
         let Some(news) = want.take_news() else { continue };
+        records.push(std::mem::take(&mut want.records));
         match topics.last_mut() {
             Some(last) if last_topic == Some(&want.topic) => last.partitions.push(news),
             _ => topics.push(want.topic.answer().with_partitions(vec![news])),
@@ -89,7 +92,7 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> FetchRes
         FetchResponse::default().with_session_id(session.id()).with_responses(topics);
     *call.caller.fetch_session.lock() = session.is_lasting().then_some(session);
     leader_hints::add_to_fetch(call, &mut response).await;
-    response
+    encode::frame(call.header.correlation_id, call.version(), &response, records)
 }
 
 impl Topic {
@@ -113,7 +116,7 @@ impl Topic {
 }
 
 impl Want {
-    /// What the client has not been told yet, if anything.
+    /// What the client has not been told yet, if anything, without the records.
     fn take_news(&mut self) -> Option<PartitionData> {
         let end = self.standing.map(|standing| standing.end).max(self.confirmed_end.take());
         let start = self.standing.map_or(0, |standing| standing.start);
@@ -129,6 +132,6 @@ impl Want {
             .with_log_start_offset(start)
             .with_high_watermark(end)
             .with_last_stable_offset(end);
-        Some(news.with_records(Some(std::mem::take(&mut self.records))))
+        Some(news.with_records(Some(Default::default())))
     }
 }

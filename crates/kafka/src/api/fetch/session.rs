@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 
-use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::fetch_request::FetchPartition;
 use kafka_protocol::messages::{FetchRequest, TopicName};
@@ -15,6 +14,7 @@ use uuid::Uuid;
 use super::{TOPIC_ID_VERSION, Topic, Want};
 use crate::api::ClientContext;
 use crate::broker::{Found, tag_of};
+use crate::rope::Rope;
 
 const MAX_PARTITIONS: usize = 100_000;
 const MAX_PARTITION_BYTES: usize = 4 << 20;
@@ -126,7 +126,7 @@ impl Session {
             tag: tag_of(stream, asked.partition),
             standing: None,
             confirmed_end: None,
-            records: Bytes::new(),
+            records: Rope::default(),
             told: None,
         });
     }
