@@ -22,7 +22,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
     EpochStart, ProducerBatch, ProducerSequence, Published, Refusal, ShardLimit, Spaces, Stamp, Tag,
@@ -60,11 +60,14 @@ impl Default for ProducerLimits {
     }
 }
 
-/// Producers choose their own ids, so those are kept in trees, where they cannot be made to collide.
+/// Producers choose their own ids, so those are kept in trees or under a random hash, where they cannot
+/// be made to collide.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Producers {
     limits: ProducerLimits,
-    active: BTreeMap<Key, Producer<FxHashMap<Tag, Window>>>,
+    /// Nothing may depend on its order, which differs between replicas.
+    #[serde(serialize_with = "in_order")]
+    active: Active,
     /// None of these is active. One whose tags were all retired stays, with no windows. Otherwise it
     /// would have to be taken for one that may have been forgotten.
     summarised: BTreeMap<Key, Producer<Summary>>,
@@ -82,6 +85,12 @@ struct Producer<W> {
     /// Set if it may have been forgotten before: the latest time that its batches had declared then.
     doubt_ms: Option<u64>,
     windows: W,
+}
+
+type Active = foldhash::HashMap<Key, Producer<FxHashMap<Tag, Window>>>;
+
+fn in_order<S: Serializer>(active: &Active, serializer: S) -> Result<S::Ok, S::Error> {
+    BTreeMap::from_iter(active).serialize(serializer)
 }
 
 fn key_of(part: ProducerBatch) -> Key {
@@ -135,7 +144,15 @@ impl Producers {
         mut at: Published,
         now_ms: u64,
     ) -> bool {
-        // Fetching all the windows first also lets their cache misses overlap.
+        if self.claim_sequences(tag, parts) {
+            for &part in parts {
+                let producer = self.active.get_mut(&key_of(part)).expect("it has a window");
+                producer.heard_ms = now_ms;
+                producer.windows.get_mut(&tag).expect("it was claimed").record(part, time_ms, at);
+                at.offset += u64::from(part.count);
+            }
+            return true;
+        }
         let before = Vec::from_iter(parts.iter().map(|&it| self.hear(key_of(it), tag, now_ms)));
         // The item's time is that of its latest part, so it cannot show that another is no retry.
         let is_in_doubt = |(&part, window): (&ProducerBatch, &Option<Window>)| {
@@ -158,6 +175,22 @@ impl Producers {
             at.offset += u64::from(part.count);
         }
         true
+    }
+
+    /// The usual case of a merged item, which copies no window: each part just follows on in the window
+    /// of an active producer. If so, all must then be recorded. If not, nothing has changed.
+    fn claim_sequences(&mut self, tag: Tag, parts: &[ProducerBatch]) -> bool {
+        let fails = |&part| !self.active_window(part, tag).is_some_and(|it| it.claim(part));
+        let Some(claimed) = parts.iter().position(fails) else { return true };
+        for &part in parts[..claimed].iter().rev() {
+            self.active_window(part, tag).expect("it was claimed").release(part);
+        }
+        false
+    }
+
+    #[inline]
+    fn active_window(&mut self, part: ProducerBatch, tag: Tag) -> Option<&mut Window> {
+        self.active.get_mut(&key_of(part))?.windows.get_mut(&tag)
     }
 
     /// Whether a part that begins an epoch may repeat some records that were stored in other parts.

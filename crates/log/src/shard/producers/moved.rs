@@ -37,7 +37,7 @@ impl Producers {
     /// a handover. Also gives the first that did not fit.
     pub fn pack(&self, tags: &[Tag], first: Key) -> (MovedProducers, Option<Key>) {
         // A producer can change tiers between two handovers, so only its key says which it is in.
-        let active = self.active.range(first..).map(|it| *it.0);
+        let active = self.active.keys().copied().filter(|&key| key >= first);
         let mut keys = Vec::from_iter(active.chain(self.summarised.range(first..).map(|it| *it.0)));
         keys.sort();
         let forgotten = self.owners.all_forgotten();
@@ -92,8 +92,12 @@ impl Producers {
         for (owner, forgotten) in forgotten {
             self.owners.note_forgotten(owner, forgotten);
             let keys = (owner, 0)..=(owner, forgotten.highest_id);
-            let active = self.active.range_mut(keys.clone()).map(|it| &mut it.1.doubt_ms);
-            let summarised = self.summarised.range_mut(keys).map(|it| &mut it.1.doubt_ms);
+            let active = self
+                .active
+                .iter_mut()
+                .filter(|it| keys.contains(it.0))
+                .map(|it| &mut it.1.doubt_ms);
+            let summarised = self.summarised.range_mut(keys.clone()).map(|it| &mut it.1.doubt_ms);
             active.chain(summarised).for_each(|it| *it = Some(forgotten.peak_ms).max(*it));
         }
         let summarised = summaries.iter().flat_map(|(key, summary)| {

@@ -178,6 +178,21 @@ impl Window {
         self.batches[BATCHES - 1].count == 0 && known < u64::from(self.stored)
     }
 
+    /// Takes the part's sequence numbers, if they are the next ones of the present epoch.
+    #[inline]
+    pub fn claim(&mut self, ProducerBatch { serial, count, .. }: ProducerBatch) -> bool {
+        let is_next = (serial.epoch, serial.first) == (self.epoch, self.next);
+        if is_next {
+            self.next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
+        }
+        is_next
+    }
+
+    /// Undoes the last claim.
+    pub fn release(&mut self, part: ProducerBatch) {
+        self.next = part.serial.first;
+    }
+
     pub fn record(&mut self, part: ProducerBatch, time_ms: u64, at: Published) {
         let ProducerBatch { serial, count, checksum, second_checksum, .. } = part;
         if self.epoch != serial.epoch {
