@@ -8,7 +8,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tagline_log::net::connection::{FrameSender, FramedConnection};
 use tagline_log::net::connection_limit::Connections;
-use tagline_log::net::local::{Link, LocalClient};
+use tagline_log::net::frame::HUGE_BYTES;
+use tagline_log::net::local::{Link, LocalClient, Message};
 use tagline_log::protocol::{Reply, Request, RequestId, Response};
 use tagline_log::{
     AccessRights, Credentials, Identity, NodeId, OtherProtocol, ProcessId, Route, ShardId, TICK,
@@ -269,6 +270,11 @@ impl Driver {
             (ConnectionId(self.last_connection), self.door.arrivals.clone());
         tokio::spawn(async move {
             while let Some(requests) = input.recv().await {
+                if requests.iter().map(Request::backlog_bytes).sum::<usize>() >= HUGE_BYTES {
+                    // The peers must have been warned before the work begins.
+                    drop(arrivals.send(DriverEvent::Strain).await);
+                    tokio::task::yield_now().await;
+                }
                 drop(arrivals.send(DriverEvent::Requests(connection, requests)).await);
             }
             drop(arrivals.send(DriverEvent::Disconnected(connection)).await);

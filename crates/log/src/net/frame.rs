@@ -33,7 +33,7 @@ const MAX_MESSAGES: usize = 4096;
 const SMALL_BYTES: usize = 2 * FULL_BYTES;
 /// Handling a frame of this size can keep a node that is short of CPU silent for an election's
 /// time. It is above what gathers under load, so it takes a record of nearly that size.
-const HUGE_BYTES: usize = 3584 << 10;
+pub const HUGE_BYTES: usize = 3584 << 10;
 /// How often word is given of a frame that is slow to arrive. Every wait for a sign of life is
 /// longer.
 const PROGRESS_TIME: Duration = Duration::from_millis(50);

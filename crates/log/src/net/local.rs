@@ -8,8 +8,8 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 
 use super::connection::FrameSender;
-use crate::NodeId;
 use crate::protocol::{Request, Response};
+use crate::{Command, NodeId, Operation, format};
 
 /// The way to a node in this process.
 #[derive(Clone)]
@@ -45,7 +45,15 @@ pub trait Message: Serialize + Sized {
     }
 }
 
-impl Message for Request {}
+impl Message for Request {
+    fn backlog_bytes(&self) -> usize {
+        let Self::Call(_, _, Operation::Command(command)) = self else { return size_of::<Self>() };
+        match command {
+            Command::Publish(items) => items.iter().map(|it| size_of_val(it) + it.data.len()).sum(),
+            other => size_of::<Self>() + format::encoded_len(other),
+        }
+    }
+}
 
 impl Message for Response {
     fn backlog_bytes(&self) -> usize {
