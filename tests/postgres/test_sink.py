@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import os
 import re
 import subprocess
 import unittest
@@ -95,6 +96,22 @@ class SinkTest(unittest.TestCase):
         changes = [(n * n % 101, None if n % 3 == 0 else n) for n in range(5_000)]
         self.send(*[(str(key), n and {"n": n}) for key, n in changes])
         self.expect(sorted((key, n) for key, n in dict(changes).items() if n))
+
+    def test_a_compacted_stream_gives_its_survivors_and_then_every_record(self) -> None:
+        self.prepare("prices", "id int PRIMARY KEY, n int", "--cleanup", "compact")
+        latest: dict[int, int | None] = {}
+        # The second sink goes on in the middle of the survivors.
+        for keys in (range(10), range(5, 15)):
+            for n in (1, 2, 3, 4):
+                changes = {key: None if n == 4 and key == keys[3] else n + keys[0] for key in keys}
+                self.send(*[(str(key), n and {"n": n, "padding": os.urandom(4_000).hex()}) for key, n in changes.items()])
+                latest |= changes
+            wait_for("compaction", lambda: len(self.cluster.records("prices")) < 40)
+            self.cluster.run(*self.command("--key", "id"))
+            self.send((str(keys[0]), {"n": 99}))
+            latest[keys[0]] = 99
+            self.expect(sorted((key, n) for key, n in latest.items() if n))
+            self.cluster.run("sink", "remove", "prices")
 
     def test_a_record_that_does_not_fit_stops_it_until_the_table_is_altered(self) -> None:
         self.prepare("narrow", "n smallint")

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{FutureExt, Stream, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use tagline_compaction::CompactedReader;
 use tagline_log::{
     Batch, Client, Command, Cursor, Failure, Order, Position, ReadSpec, Record, Refusal, Seek,
     ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
@@ -84,6 +86,29 @@ impl Driver {
         self.task.job.changelog(self.task.id.index)
     }
 
+    fn survivors(
+        &self,
+        tag: Tag,
+        offsets: Range<u64>,
+    ) -> impl Stream<Item = Result<Batch, Stop>> + use<> {
+        let spec = ReadSpec { window_bytes: self.window_bytes(), ..ReadSpec::new([tag]) };
+        let reader = CompactedReader::new(&self.client, spec, Some(offsets.start));
+        futures::stream::try_unfold((reader, offsets), async |(mut reader, mut left)| {
+            if left.is_empty() {
+                return Ok(None);
+            }
+            let slices = reader.next().await.map_err(|error| Stop::Failed(error.to_string()))?;
+            let mut slices = slices.expect("the read has no end");
+            slices.retain(|it| it.mark.offset < left.end);
+            left.start = slices.last().map_or(left.start, |it| it.mark.end_offset());
+            Ok(Some((Batch { slices, ..Batch::default() }, (reader, left))))
+        })
+    }
+
+    fn window_bytes(&self) -> usize {
+        READ_AHEAD_BYTES / self.tags.len().max(4)
+    }
+
     fn batches(&self, spec: ReadSpec) -> impl Stream<Item = Result<Batch, Stop>> + use<> {
         futures::stream::try_unfold(self.client.reader(spec), async |mut reader| {
             let batch = reader.next().await.map_err(|error| Stop::Failed(error.to_string()))?;
@@ -108,9 +133,9 @@ impl Cluster for Driver {
         let infos = self.client.survey(&Vec::from_iter(self.tags.values().copied())).await?;
         let extent = |info: TagInfo| Extent {
             end: info.end_offset(),
-            last: info.last.unwrap_or_default().stamp.max(info.trimmed),
-            trimmed: info.trimmed,
-            compacted: 0..0,
+            last: info.last.unwrap_or_default().stamp.max(info.gone_through()),
+            trimmed: info.gone_through(),
+            compacted: info.live_survivors().map_or(0..0, |it| it.offsets.clone()),
             expired_below: info.expired_below,
             gaps: info.gaps,
         };
@@ -125,15 +150,16 @@ impl Cluster for Driver {
     fn read(
         &self,
         partition: u32,
-        _: u64,
+        compacted: Range<u64>,
         after: Stamp,
     ) -> impl Stream<Item = Result<Batch, Stop>> {
-        self.batches(ReadSpec {
+        let rest = self.batches(ReadSpec {
             order: Order::Ahead,
             from: Start::After(Cursor::after(Position { stamp: after, shard: ShardId::MAX })),
-            window_bytes: READ_AHEAD_BYTES / self.tags.len().max(4),
+            window_bytes: self.window_bytes(),
             ..ReadSpec::new([self.tags[&partition]])
-        })
+        });
+        self.survivors(self.tags[&partition], compacted).chain(rest)
     }
 
     /// Each home that a partition has had is trimmed by itself, and so needs its own hold.

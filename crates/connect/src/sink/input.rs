@@ -42,7 +42,7 @@ impl<'a> Input<'a> {
     pub fn open(cluster: &'a impl Cluster, partitions: BTreeMap<u32, Start>) -> Self {
         let read = |(&partition, start): (&u32, &Start)| {
             cluster
-                .read(partition, start.cursor.offset, start.after)
+                .read(partition, start.compacted.clone(), start.after)
                 .map(move |it| (partition, it))
                 .boxed_local()
         };

@@ -127,12 +127,11 @@ pub trait Cluster {
     /// The partition's first retained slice that meets a condition.
     async fn seek(&self, partition: u32, seek: Seek) -> Result<Option<SliceMeta>, Stop>;
 
-    /// The partition's slices from the one that has `offset`, without end. Of those that are not
-    /// compacted, that is the first above the stamp `after`.
+    /// What is left of these compacted offsets, and then the partition's slices above a stamp, without end.
     fn read(
         &self,
         partition: u32,
-        offset: u64,
+        compacted: Range<u64>,
         after: Stamp,
     ) -> impl Stream<Item = Result<Batch, Stop>>;
 

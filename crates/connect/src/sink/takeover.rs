@@ -4,6 +4,7 @@
 //! each partition would go on, so that an operator can mend the table and agree in one transaction.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::future::try_join_all;
 use tagline_log::{OffsetGaps, Seek, Stamp};
@@ -16,7 +17,9 @@ const MAX_NAMED: usize = 16;
 /// Where a partition is read from.
 pub struct Start {
     pub cursor: SinkCursor,
-    /// The read begins above this stamp.
+    /// The read begins with what is left of these offsets.
+    pub compacted: Range<u64>,
+    /// It goes on above this stamp.
     pub after: Stamp,
     pub gaps: OffsetGaps,
     /// The cursor's offset if the log goes on from there. It is lower if the log has lost records that
@@ -95,10 +98,7 @@ async fn compare(
 }
 
 /// Names the partitions whose range is not empty, if there are any.
-fn list(
-    starts: &BTreeMap<u32, Start>,
-    range: impl Fn(&Start) -> std::ops::Range<u64>,
-) -> Option<String> {
+fn list(starts: &BTreeMap<u32, Start>, range: impl Fn(&Start) -> Range<u64>) -> Option<String> {
     let ranges = starts.iter().map(|(at, start)| (at, range(start))).filter(|it| !it.1.is_empty());
     let mut names = Vec::from_iter(
         ranges.map(|(at, it)| format!("offsets {} to {} of partition {at}", it.start, it.end - 1)),
@@ -152,5 +152,6 @@ async fn locate(
         _ => before_gap(&info.gaps, retained.max(info.expired_below).max(cursor.offset)),
     };
     let after = next.map_or(info.last, |it| it.stamp.previous());
-    Ok(Start { cursor, after, gaps: info.gaps, resume_offset })
+    let compacted = cursor.offset..info.compacted.end;
+    Ok(Start { cursor, compacted, after, gaps: info.gaps, resume_offset })
 }

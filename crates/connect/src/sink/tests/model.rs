@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -163,7 +164,7 @@ impl Cluster for Member<'_> {
     fn read(
         &self,
         partition: u32,
-        _: u64,
+        _: Range<u64>,
         after: Stamp,
     ) -> impl Stream<Item = Result<Batch, Stop>> {
         futures::stream::try_unfold(after, move |after| async move {
