@@ -132,6 +132,5 @@ class Console(unittest.TestCase):
             page = urllib.request.urlopen(f"http://{process['address']}/metrics").read().decode()
             for family in text_string_to_metric_families(page):
                 served |= {family.name} | {sample.name for sample in family.samples}
-        guide = (Path(__file__).parents[2] / "docs/monitoring.md").read_text()
-        alerts = guide[guide.index("## Alerts"):guide.index("## Logs")]
+        alerts = (Path(__file__).parents[2] / "deploy/monitoring/alerts.yml").read_text().replace("_bucket", "")
         self.assertEqual(set(re.findall(r"tagline_\w+", alerts)) - served, set())

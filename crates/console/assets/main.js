@@ -1,6 +1,7 @@
 // Asks for an overview every second while the page is visible, and draws the page in the address.
 
 import { html, route, show } from "./dom.js";
+import { groupsPage } from "./groups.js";
 import { History } from "./history.js";
 import { jobPage } from "./job.js";
 import { logPage } from "./log.js";
@@ -8,8 +9,9 @@ import { ask, streamsPage } from "./streams.js";
 import { tasksPage } from "./tasks.js";
 
 const PERIOD_MS = 1000;
-const TITLES = { job: "Job", tasks: "Tasks", log: "Log", streams: "Streams" };
+const TITLES = { job: "Job", tasks: "Tasks", log: "Log", streams: "Streams", groups: "Groups" };
 const LIVE_PAGES = { job: jobPage, tasks: tasksPage, log: logPage };
+const FETCHED_PAGES = { streams: streamsPage, groups: groupsPage };
 
 const history = new History();
 const part = (id) => document.getElementById(id);
@@ -36,8 +38,8 @@ function draw() {
 async function navigate() {
   const [{ page, options }, address] = [whereabouts(), location.hash];
   draw();
-  if (page !== "streams") return;
-  const content = await streamsPage(options);
+  if (!(page in FETCHED_PAGES)) return;
+  const content = await FETCHED_PAGES[page](options);
   if (location.hash !== address) return;
   show(part("page"), content);
   if (options.explain) scrollTo(0, 0);
@@ -57,7 +59,8 @@ async function poll() {
     document.body.classList.toggle("stale", "problem" in overview);
     show(part("contact"), overview.problem ?? `${overview.cluster} · node ${overview.node}`);
     if (!overview.problem) history.add(overview);
-    draw();
+    if (whereabouts().page === "groups") await navigate();
+    else draw();
   } finally {
     setTimeout(poll, PERIOD_MS - (performance.now() - began));
   }

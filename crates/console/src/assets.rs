@@ -21,6 +21,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/job.js", SCRIPT, include_str!("../assets/job.js")),
     ("/tasks.js", SCRIPT, include_str!("../assets/tasks.js")),
     ("/log.js", SCRIPT, include_str!("../assets/log.js")),
+    ("/groups.js", SCRIPT, include_str!("../assets/groups.js")),
     ("/streams.js", SCRIPT, include_str!("../assets/streams.js")),
 ];
 

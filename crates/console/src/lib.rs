@@ -8,6 +8,7 @@
 
 mod assets;
 mod browse;
+mod consumption;
 mod health;
 mod lookup;
 mod metrics;
@@ -58,6 +59,7 @@ pub struct Host {
 struct Console {
     host: Host,
     overviews: overview::Cache,
+    consumption: consumption::Cache,
     replays: Arc<Mutex<()>>,
 }
 
@@ -76,6 +78,7 @@ pub fn routes(host: Host) -> Router {
         .route("/readyz", get(health::readiness))
         .route("/metrics", get(metrics::page))
         .route("/api/overview", get(overview::overview))
+        .route("/api/groups", get(consumption::groups))
         .route("/api/streams", get(browse::streams))
         .route("/api/records", get(browse::records))
         .route("/api/explain", get(browse::explain))
@@ -85,6 +88,7 @@ pub fn routes(host: Host) -> Router {
         .with_state(Arc::new(Console {
             host,
             overviews: overview::Cache::default(),
+            consumption: consumption::Cache::default(),
             replays: Arc::default(),
         }))
 }

@@ -1,19 +1,32 @@
-//! A node's `/metrics`: its own disk and replicas and, from the controller alone, the cluster.
+//! A node's `/metrics`: its own disk, replicas and Kafka requests and, from the controller alone, the cluster.
 
 use axum::extract::State;
+use tagline_kafka::request_times;
 use tagline_log::{NodeStatus, ReplicaStatus, Role, ShardId};
-use tagline_metadata::KeyPlacement;
 use tagline_metadata::status::{JobStatus, Role as Kind, ShardStatus, Status};
-use tagline_monitor::{Labels, Metrics};
+use tagline_metadata::{KeyPlacement, Latencies};
+use tagline_monitor::{Distribution, Labels, Metrics};
 
 use crate::principal::Principal;
-use crate::{Problem, Shared};
+use crate::{Problem, Shared, consumption};
 
-pub async fn page(_: Principal, State(console): State<Shared>) -> Result<Metrics, Problem> {
+pub async fn page(visitor: Principal, State(console): State<Shared>) -> Result<Metrics, Problem> {
     let (status, mut page) = (console.own_status().await?, Metrics::of_this_process());
     node(&mut page, &status);
+    page.histogram(
+        "kafka_request_seconds",
+        "From the start of a request until its answer is ready, with any wait that it asked for",
+        request_times().map(|(api, it)| {
+            (
+                vec![("api", api)],
+                Distribution::of_times(&Latencies::BOUNDS_MS, &it.counts, it.sum_us),
+            )
+        }),
+    );
     if status.replicas.iter().any(|it| it.shard == ShardId::CONTROL && it.role == Role::Leader) {
-        cluster(&mut page, &console.host.admin.status().await);
+        let consumption = consumption::add_metrics(&mut page, &console, &visitor);
+        let (status, ()) = tokio::join!(console.host.admin.status(), consumption);
+        cluster(&mut page, &status);
     }
     Ok(page)
 }

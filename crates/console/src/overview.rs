@@ -7,14 +7,15 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use futures::future::{join, join_all};
+use futures::future::join;
 use serde::Serialize;
 use tagline_dataflow::inspect::Outline;
-use tagline_log::{Client, NodeId, ShardId, Tag};
+use tagline_log::{Client, NodeId, TagInfo};
 use tagline_metadata::status::Status;
 use tagline_metadata::{Catalog, Latencies};
 use tokio::sync::Mutex;
 
+use crate::consumption::describe;
 use crate::principal::Principal;
 use crate::{Console, Shared};
 
@@ -71,12 +72,7 @@ async fn survey(console: &Console) -> Overview {
 
 async fn count_records(client: &Client, catalog: &Catalog) -> BTreeMap<String, Option<u64>> {
     let used = || catalog.streams.values().filter(|it| catalog.users(it).next().is_some());
-    let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
-    for tag in used().flat_map(|stream| stream.tags()) {
-        shards.entry(catalog.home(tag)).or_default().push(tag);
-    }
-    let answers = join_all(shards.into_iter().map(|(shard, tags)| client.describe(shard, tags)));
-    let infos = answers.await.into_iter().flatten().flatten();
-    let ends: BTreeMap<_, _> = infos.map(|info| (info.tag, info.total_count())).collect();
-    used().map(|it| (it.name.clone(), it.tags().map(|tag| ends.get(&tag)).sum())).collect()
+    let infos = describe(client, catalog, used().flat_map(|stream| stream.tags()).collect()).await;
+    let count = |tag| infos.get(&tag).map(TagInfo::total_count);
+    used().map(|it| (it.name.clone(), it.tags().map(count).sum())).collect()
 }

@@ -52,7 +52,8 @@ impl Principal {
         self.catalog.job(job).ok_or_else(unknown)
     }
 
-    fn may_read(&self, name: &str) -> bool {
+    /// Whether they may read the stream, or see the consumer group, of this name.
+    pub fn may_read(&self, name: &str) -> bool {
         self.login.as_ref().is_none_or(|login| login.may(Right::Read, name))
     }
 }

@@ -16,6 +16,7 @@ use crate::api::{self, ClientContext};
 use crate::broker::Broker;
 use crate::error::CloseReason;
 use crate::request_budget::Share;
+use crate::request_times::RequestTimer;
 use crate::response_budget::evicted;
 use crate::rope::Rope;
 use crate::threads::{Seat, Threads};
@@ -137,7 +138,9 @@ pub async fn serve(
             }
             take_turn(&mut stream, &mut seat, &host.threads, frame.len).await?;
             let request = inbox.take(&frame);
+            let timer = RequestTimer::start(&request);
             let answer = start(caller, request, &mut share, held_bytes).await?;
+            let answer = answer.inspect(move |_| timer.stop());
             let request_bytes = caller.request_bytes();
             held_bytes += request_bytes;
             share.set(held_bytes);

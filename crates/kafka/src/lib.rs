@@ -22,6 +22,7 @@ mod leader_epoch;
 mod partitions;
 mod producer_ids;
 mod request_budget;
+mod request_times;
 mod response_budget;
 mod rope;
 mod serve;
@@ -31,6 +32,8 @@ mod topic_id;
 
 pub use api::MAX_BATCH_BYTES;
 pub use broker::Broker;
+pub use groups::{GroupLogError, GroupSummary, survey_groups};
 pub use host::Host;
 pub use producer_ids::FIRST_SOURCE;
+pub use request_times::request_times;
 pub use threads::{Threads, ThreadsGuard};

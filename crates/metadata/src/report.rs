@@ -128,7 +128,12 @@ impl Latencies {
     /// Counts one more.
     pub fn record(&mut self, latency: Duration) {
         let us = u64::try_from(latency.as_micros()).unwrap_or(u64::MAX);
-        self.counts[Self::BOUNDS_MS.partition_point(|&ms| u64::from(ms) * 1_000 < us)] += 1;
+        self.counts[Self::bucket(us)] += 1;
         self.sum_us = self.sum_us.saturating_add(us);
+    }
+
+    /// Which of the counts a latency of so many microseconds belongs to.
+    pub fn bucket(us: u64) -> usize {
+        Self::BOUNDS_MS.partition_point(|&ms| u64::from(ms) * 1_000 < us)
     }
 }

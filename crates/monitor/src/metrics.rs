@@ -24,6 +24,14 @@ pub struct Distribution {
     pub buckets: Vec<(f64, u64)>,
 }
 
+impl Distribution {
+    /// Times, in seconds. There is a count for each bound, and one for the rest.
+    pub fn of_times(bounds_ms: &[u32], counts: &[u64], sum_us: u64) -> Self {
+        let bounds = bounds_ms.iter().map(|&ms| f64::from(ms) / 1e3).chain([f64::INFINITY]);
+        Self { sum: sum_us as f64 / 1e6, buckets: bounds.zip(counts.iter().copied()).collect() }
+    }
+}
+
 #[derive(Debug)]
 enum Value {
     Gauge(f64),

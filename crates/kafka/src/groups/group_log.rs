@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tagline_log::{
-    Answer, Client, Failure, Order, Position, Query, ReadError, ReadSpec, Record, RecordError,
-    ShardId, Tag, Writer, WriterId, WriterSpec, format,
+    Answer, Client, Cursor, Failure, Order, Position, Query, ReadError, ReadSpec, Record,
+    RecordError, ShardId, Stamp, Start, Tag, Writer, WriterId, WriterSpec, format,
 };
 
 use super::group_store::Piece;
@@ -23,12 +23,16 @@ const SLACK_BYTES: usize = 256 << 10;
 /// Why a journal cannot be used any more.
 #[derive(Debug, thiserror::Error)]
 pub enum GroupLogError {
+    /// The shard refused, or did not answer.
     #[error(transparent)]
     Log(#[from] Failure),
+    /// Its tag could not be read.
     #[error(transparent)]
     Read(#[from] ReadError),
+    /// A change is too large for a record.
     #[error(transparent)]
     Record(#[from] RecordError),
+    /// It holds something that is no change.
     #[error("a change to a group cannot be decoded: {0}")]
     Format(#[from] format::DecodeError),
 }
@@ -53,22 +57,10 @@ impl GroupLog {
         let tag = Tag::local(shard, SPACE, 0);
         let spec = WriterSpec { id: WRITER, home: shard, claim: term, reserved: true };
         let writer = client.writer(spec).await?;
-        let (mut ledger, mut retained_bytes) = (GroupStore::default(), 0);
-        if let Some(last) = writer.fence().last {
-            let (through, order) = (Some(last.stamp), Order::Ahead);
-            let mut reader = client.reader(ReadSpec { through, order, ..ReadSpec::new([tag]) });
-            while let Some(batch) = reader.next().await? {
-                for slice in batch.slices {
-                    retained_bytes += slice.data.len() + RECORD_OVERHEAD_BYTES;
-                    let mut rest = &slice.data[..];
-                    while !rest.is_empty() {
-                        let change;
-                        (change, rest) = format::take(rest)?;
-                        ledger.apply(change);
-                    }
-                }
-            }
-        }
+        let (ledger, retained_bytes) = match writer.fence().last {
+            Some(last) => replay(&client, tag, Start::Earliest, last.stamp).await?,
+            None => Default::default(),
+        };
         Ok((
             Self { client, tag, writer, retained_bytes, snapshot_bytes: 0, unfinished: None },
             ledger,
@@ -132,4 +124,43 @@ impl GroupLog {
         }
         Ok(self.client.trim(self.tag, start.stamp.previous()).await?)
     }
+}
+
+/// Reads all that the coordinators of `shard` have saved so far, without disturbing the present one.
+pub async fn read_committed(client: &Client, shard: ShardId) -> Result<GroupStore, GroupLogError> {
+    let tag = Tag::local(shard, SPACE, 0);
+    loop {
+        let info = client.describe(shard, vec![tag]).await?.pop().ok_or(Failure::Unknown)?;
+        let Some(last) = info.last else { return Ok(GroupStore::default()) };
+        let from = Start::After(Cursor::after(Position { stamp: info.trimmed, shard }));
+        match replay(client, tag, from, last.stamp).await {
+            // A snapshot was finished meanwhile, and it ends after `last`.
+            Err(GroupLogError::Read(ReadError::Trimmed(_))) => {}
+            outcome => return outcome.map(|(store, _)| store),
+        }
+    }
+}
+
+/// Applies the changes in a range of the log, and counts what they take there.
+async fn replay(
+    client: &Client,
+    tag: Tag,
+    from: Start,
+    through: Stamp,
+) -> Result<(GroupStore, usize), GroupLogError> {
+    let (mut store, mut retained_bytes) = (GroupStore::default(), 0);
+    let (through, order) = (Some(through), Order::Ahead);
+    let mut reader = client.reader(ReadSpec { from, through, order, ..ReadSpec::new([tag]) });
+    while let Some(batch) = reader.next().await? {
+        for slice in batch.slices {
+            retained_bytes += slice.data.len() + RECORD_OVERHEAD_BYTES;
+            let mut rest = &slice.data[..];
+            while !rest.is_empty() {
+                let change;
+                (change, rest) = format::take(rest)?;
+                store.apply(change);
+            }
+        }
+    }
+    Ok((store, retained_bytes))
 }

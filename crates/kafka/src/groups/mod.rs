@@ -14,16 +14,19 @@ mod member;
 mod quotas;
 #[cfg(test)]
 mod size_tests;
+mod survey;
 #[cfg(test)]
 mod tests;
 
 pub use coordinator::{Coordinator, OFFSET_RETENTION};
 pub use driver::{CoordinatorHandle, Coordinators};
 pub use group::{GroupView, MAX_MEMBERS};
+pub use group_log::GroupLogError;
 pub use group_store::{
     Change, Committed, GroupMetadata, GroupStore, MemberMetadata, Moment, Partition,
 };
 pub use member::{Admission, Identity, Join, Joined, MemberView};
+pub use survey::{GroupSummary, survey_groups};
 
 use tagline_log::ShardId;
 use tagline_metadata::Catalog;

@@ -48,7 +48,7 @@ fn the_console_shows_only_the_streams_that_its_user_may_read() {
     let records = "/api/records?stream=payroll&partition=0";
     let explain = "/api/explain?stream=payroll&partition=0&offset=0";
     let state = "/api/jobs/billing/state/accounts/acme";
-    for path in ["/api/overview", "/api/streams", records, explain, state] {
+    for path in ["/api/overview", "/api/streams", "/api/groups", records, explain, state] {
         assert!(get(path, None).starts_with("HTTP/1.1 401"), "{path}");
     }
     assert!(get(records, Some("root")).contains("secret"));
@@ -58,6 +58,11 @@ fn the_console_shows_only_the_streams_that_its_user_may_read() {
     assert!(get(state, Some("root")).contains("there is no job named billing"));
     let listing = get("/api/streams", Some("rob"));
     assert!(listing.contains("ads.clicks") && !listing.contains("payroll"));
+    eventually("the streams have metrics", || {
+        let metrics = get("/metrics", Some("rob"));
+        assert!(!metrics.contains("payroll"));
+        metrics.contains(r#"tagline_stream_records_total{stream="ads.clicks"}"#)
+    });
 
     // A login that was right is remembered only until its account changes.
     run(&mut rig.as_member(), "user grant rob --read *").unwrap();

@@ -167,7 +167,5 @@ async fn metrics(State(board): State<TaskMetrics>) -> Metrics {
 }
 
 fn distribution(latencies: &Latencies) -> Distribution {
-    let bounds = Latencies::BOUNDS_MS.iter().map(|&ms| f64::from(ms) / 1e3).chain([f64::INFINITY]);
-    let buckets = bounds.zip(latencies.counts).collect();
-    Distribution { sum: latencies.sum_us as f64 / 1e6, buckets }
+    Distribution::of_times(&Latencies::BOUNDS_MS, &latencies.counts, latencies.sum_us)
 }
