@@ -23,7 +23,14 @@ pub const PREFIXED: i8 = 4;
 const ALL: i8 = 2;
 pub const READ: i8 = 3;
 const WRITE: i8 = 4;
+const CREATE: i8 = 5;
+const DELETE: i8 = 6;
+const ALTER: i8 = 7;
 pub const DESCRIBE: i8 = 8;
+const CLUSTER_ACTION: i8 = 9;
+const DESCRIBE_CONFIGS: i8 = 10;
+const ALTER_CONFIGS: i8 = 11;
+const IDEMPOTENT_WRITE: i8 = 12;
 pub const ALLOW: i8 = 3;
 
 pub const WILDCARD: &str = "*";
@@ -53,6 +60,35 @@ pub fn check_caller(caller: &ClientContext) -> Result<(), ApiError> {
         Some(_) if caller.may(Right::Admin, "") => Ok(()),
         Some(_) => Err(ClusterAuthorizationFailed.into()),
     }
+}
+
+/// What an answer has in place of the operations that the caller may do, unless it asked for them.
+pub const NOT_ASKED: i32 = i32::MIN;
+
+fn bits(is_allowed: bool, operations: &[i8]) -> i32 {
+    operations.iter().map(|operation| i32::from(is_allowed) << operation).sum()
+}
+
+pub fn operations_on_topic(caller: &ClientContext, name: &str) -> i32 {
+    bits(caller.may_see(name), &[DESCRIBE, DESCRIBE_CONFIGS])
+        | bits(caller.may(Right::Read, name), &[READ])
+        | bits(caller.may(Right::Write, name), &[WRITE])
+        | bits(caller.may(Right::Admin, name), &[CREATE, DELETE, ALTER, ALTER_CONFIGS])
+}
+
+pub fn operations_on_group(caller: &ClientContext, name: &str) -> i32 {
+    bits(
+        caller.check_group(name).is_ok(),
+        &[READ, DESCRIBE, DELETE, DESCRIBE_CONFIGS, ALTER_CONFIGS],
+    )
+}
+
+pub fn operations_on_cluster(caller: &ClientContext) -> i32 {
+    bits(true, &[DESCRIBE_CONFIGS, IDEMPOTENT_WRITE])
+        | bits(
+            caller.may(Right::Admin, ""),
+            &[CREATE, ALTER, DESCRIBE, CLUSTER_ACTION, ALTER_CONFIGS],
+        )
 }
 
 /// The ACLs that a request asks for.

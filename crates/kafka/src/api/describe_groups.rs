@@ -9,7 +9,7 @@ use kafka_protocol::messages::describe_groups_response::{DescribedGroup, Describ
 use kafka_protocol::messages::{DescribeGroupsRequest, DescribeGroupsResponse, GroupId};
 use tokio::time::timeout;
 
-use super::RequestContext;
+use super::{RequestContext, acls};
 use crate::groups::{CoordinatorHandle, GroupView, MemberView};
 use crate::response_budget::COPY_PATIENCE;
 
@@ -48,7 +48,13 @@ pub async fn serve(
     let groups = names.into_iter().zip(seats).zip(views).map(|((name, seat), view)| {
         let failed = |error: ResponseError| DescribedGroup::default().with_error_code(error.code());
         let view = seat.and_then(|seat| confirmed[&key(&seat)]).and(view);
-        view.map_or_else(failed, describe).with_group_id(name)
+        let operations = match request.include_authorized_operations {
+            true => acls::operations_on_group(call.caller, &name),
+            false => acls::NOT_ASKED,
+        };
+        view.map_or_else(failed, describe)
+            .with_authorized_operations(operations)
+            .with_group_id(name)
     });
     DescribeGroupsResponse::default().with_groups(groups.collect())
 }

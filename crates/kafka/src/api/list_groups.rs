@@ -12,6 +12,9 @@ use crate::Broker;
 use crate::groups::GroupView;
 use crate::response_budget::COPY_PATIENCE;
 
+/// The type of every group here.
+const CLASSIC: &str = "classic";
+
 pub async fn serve(call: &RequestContext<'_>, request: ListGroupsRequest) -> ListGroupsResponse {
     let _turn = call.door.answers.turn_to_copy(usize::MAX).await;
     let groups = timeout(COPY_PATIENCE, list(call.door)).await.ok().and_then(Result::ok);
@@ -19,15 +22,19 @@ pub async fn serve(call: &RequestContext<'_>, request: ListGroupsRequest) -> Lis
     let code = code_of(&groups);
     // The filter can be as long as the client likes, so it is not searched for each group.
     let states = HashSet::<_>::from_iter(request.states_filter.iter().map(|it| it.to_lowercase()));
-    let listed = groups.into_iter().flatten().filter_map(|(name, group)| {
-        let is_wanted = states.is_empty() || states.contains(&group.state.to_lowercase());
-        (is_wanted && call.caller.check_group(&name).is_ok()).then(|| {
-            ListedGroup::default()
-                .with_group_id(GroupId(name.into()))
-                .with_protocol_type(group.protocol_type.into())
-                .with_group_state(group.state.into())
-        })
-    });
+    let types = &request.types_filter;
+    let wants_classic = types.is_empty() || types.iter().any(|it| it.eq_ignore_ascii_case(CLASSIC));
+    let listed =
+        groups.into_iter().filter(|_| wants_classic).flatten().filter_map(|(name, group)| {
+            let is_wanted = states.is_empty() || states.contains(&group.state.to_lowercase());
+            (is_wanted && call.caller.check_group(&name).is_ok()).then(|| {
+                ListedGroup::default()
+                    .with_group_id(GroupId(name.into()))
+                    .with_protocol_type(group.protocol_type.into())
+                    .with_group_state(group.state.into())
+                    .with_group_type(CLASSIC.into())
+            })
+        });
     ListGroupsResponse::default().with_error_code(code).with_groups(listed.collect())
 }
 

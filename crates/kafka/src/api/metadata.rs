@@ -19,9 +19,9 @@ use kafka_protocol::messages::metadata_response::{
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
 use tagline_log::{NodeId, ShardId};
-use tagline_metadata::{Catalog, Edit, Node, Right};
+use tagline_metadata::{Catalog, Edit, Node, Right, check_name};
 
-use super::{ApiError, ClientContext, RequestContext, code_of, topics};
+use super::{ApiError, ClientContext, RequestContext, acls, code_of, topics};
 use crate::broker::Found;
 use crate::error::CloseReason;
 use crate::leader_cache;
@@ -59,6 +59,7 @@ pub async fn serve(
             Err(UnknownTopicOrPartition) if may_create && caller.may(Right::Admin, name) => {
                 create(caller, name).await
             }
+            Err(UnknownTopicOrPartition) if check_name(name).is_err() => Err(InvalidTopicException),
             found => found,
         });
         may_create &= !matches!(streams.last(), Some(Err(LeaderNotAvailable)));
@@ -131,6 +132,10 @@ pub async fn serve(
             .with_partitions(partitions.collect())
             .with_error_code(code_of(&stream))
             .with_topic_id(stream.as_ref().map(|it| door.topic_id(it)).unwrap_or_default())
+            .with_topic_authorized_operations(match request.include_topic_authorized_operations {
+                true => acls::operations_on_topic(caller, &name),
+                false => acls::NOT_ASKED,
+            })
             .with_name(Some(name))
     });
     let unknown = unknown_ids.into_iter().map(|id| {
@@ -140,6 +145,10 @@ pub async fn serve(
         topic.with_name(name).with_error_code(if_sure(UnknownTopicId).code())
     });
     Ok(MetadataResponse::default()
+        .with_cluster_authorized_operations(match request.include_cluster_authorized_operations {
+            true => acls::operations_on_cluster(caller),
+            false => acls::NOT_ASKED,
+        })
         .with_cluster_id(Some(door.host.client.cluster().id.to_string().into()))
         // Every node passes changes on to the controller.
         .with_controller_id(broker_id(door.host.node))

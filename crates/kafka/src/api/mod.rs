@@ -25,6 +25,7 @@ mod heartbeat;
 mod incremental_alter_configs;
 mod init_producer_id;
 mod join_group;
+mod keyless_records;
 mod leader_hints;
 mod leave_group;
 mod list_groups;
@@ -196,7 +197,7 @@ plain_apis! {
     leave_group: LeaveGroupRequest, 0..=4;
     sync_group: SyncGroupRequest, 0..=4;
     describe_groups: DescribeGroupsRequest, 0..=5;
-    list_groups: ListGroupsRequest, 0..=4;
+    list_groups: ListGroupsRequest, 0..=5;
     api_versions: ApiVersionsRequest, 0..=4;
     create_topics: CreateTopicsRequest, 2..=4;
     delete_topics: DeleteTopicsRequest, 1..=5;

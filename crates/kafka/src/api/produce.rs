@@ -159,6 +159,12 @@ async fn pack(
                     }
                     batch.compression = codec;
                     batch.serial = batch.serial.map(|serial| ProducerSequence { owner, ..serial });
+                    if let (Some(ApiError(InvalidRecord, _)), Some(data)) =
+                        (&objection, &partition.records)
+                    {
+                        answer.record_errors =
+                            UNPACKER.with_borrow_mut(|it| super::keyless_records::errors(it, data));
+                    }
                     if stream.as_ref().is_ok_and(|it| it.has_append_time) {
                         answer.log_append_time_ms = batch.max_timestamp_ms as i64;
                     }

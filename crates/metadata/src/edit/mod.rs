@@ -287,7 +287,7 @@ impl Catalog {
 }
 
 /// Kafka's rule for topics, used for every name.
-pub(crate) fn check_name(name: &str) -> Result<(), Rejection> {
+pub fn check_name(name: &str) -> Result<(), Rejection> {
     let legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && name != "." && name != "..";
     if fits && name.bytes().all(legal) { Ok(()) } else { Err(Rejection::InvalidName(name.into())) }

@@ -65,7 +65,9 @@ fn survivors_keep_their_offsets_and_times_and_tombstones_go_when_theirs_is_up() 
     assert_eq!(consume(&mut wire, 2).unwrap(), ["4:a=3", "5:c"]);
     let found = [EARLIEST, 0, 11, 51, MAX_TIMESTAMP].map(|it| wire.list_offset(it).unwrap());
     assert_eq!(found, [0, 1, 4, -1, 5]);
-    assert_eq!(wire.produce(batch(&["keyless"], None)), Err(InvalidRecord));
+    let refusal = wire.call(&produce([(0, batch(&["keyless"], None))])).unwrap();
+    assert_eq!(refusal.responses[0].partition_responses[0].record_errors.len(), 1);
+    assert_eq!(offsets(refusal), [Err(InvalidRecord)]);
     assert_eq!(delete(&mut wire, 2), Err(PolicyViolation));
 
     set(&mut wire, "retention.ms", 1);

@@ -159,6 +159,14 @@ fn an_administrator_grants_and_revokes_through_acls_and_none_is_widened() {
         TopicAuthorizationFailed.code()
     );
 
+    let metadata =
+        MetadataRequest::default().with_topics(None).with_include_topic_authorized_operations(true);
+    let read_and_describe = 1 << 3 | 1 << 8 | 1 << 10;
+    assert_eq!(
+        call(rob, 8, &metadata).unwrap().topics[0].topic_authorized_operations,
+        read_and_describe
+    );
+
     assert_eq!([literal, prefixed].map(|it| create(ann, it)), [InvalidRequest.code(), 0]);
     assert_eq!(&*call(ann, 3, &describe).unwrap().resources[0].acls[0].principal, "User:rob");
     assert_eq!(produce(&mut session(&rig, "rob"), "payroll"), 0);
