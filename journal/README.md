@@ -27,6 +27,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [cut-links.md](cut-links.md): connections go round a cut link, and nothing is placed around it
 - [sick-nodes.md](sick-nodes.md): a node that is much worse than its peers gives up its leads
 - [proving-loss.md](proving-loss.md): a node is blamed for lost packets only once its peers' links are known to be sound
+- [compaction.md](compaction.md): survivors are copied to a second tag, and the shard points at the copy; [kafkas-tools.md](kafkas-tools.md) has what else Connect, MirrorMaker and Streams need
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names
 - [wrong-clocks.md](wrong-clocks.md): age by uptime, and refusing producers while all clocks are implausible
 - [limits.md](limits.md): what had no limit, or no way out
