@@ -223,7 +223,8 @@ impl Worker {
                 .get_mut(&task)
                 .is_some_and(|it| it.alarm.take_if(|it| *it == at).is_some())
             {
-                self.wake(task);
+                // What the alarm was set for has often been done in an earlier turn.
+                self.schedule(now, task);
             }
         }
         if now >= self.next_sweep {

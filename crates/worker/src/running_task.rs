@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tagline_batch::Unpacker;
 use tagline_dataflow::graph::InputGroup;
-use tagline_dataflow::task::{Task, TaskError, TruncationCheck};
+use tagline_dataflow::task::{Task, TaskError, TruncationCheck, Urgency};
 use tagline_log::{
     Answer, AppendError, CallId, Failure, Order, ReadError, ReadKey, ReadSpec, Record, Slice,
     Start, WriterKey,
@@ -34,6 +34,8 @@ struct Reading {
     gap_check: GapCheck,
     /// Whether the session may have something for it.
     is_readable: bool,
+    /// If so, when that is worth a turn.
+    due: Duration,
     /// Slices that have been taken, and wait for the log to say what came before them.
     late_start: Option<StartOffsetCheck>,
 }
@@ -94,6 +96,7 @@ impl Reading {
 
 pub(super) struct RunningTask {
     readings: Vec<Reading>,
+    urgency: Urgency,
     has_joined: bool,
     has_forwarded: bool,
     clock_check: Option<ClockCheck>,
@@ -102,7 +105,13 @@ pub(super) struct RunningTask {
 impl RunningTask {
     pub fn open(link: &mut TaskSession<'_>, task: &Task) -> Self {
         let readings = task.feeds().map(|feed| subscribe(link, task, feed)).collect();
-        Self { readings, has_joined: false, has_forwarded: false, clock_check: None }
+        Self {
+            readings,
+            urgency: task.urgency(),
+            has_joined: false,
+            has_forwarded: false,
+            clock_check: None,
+        }
     }
 
     /// Sees to it that the task's home may write all that the task shuffles to.
@@ -111,11 +120,17 @@ impl RunningTask {
         self.has_joined = true;
     }
 
-    pub fn handle_readable(&mut self, read: ReadKey) {
-        for it in &mut self.readings {
-            it.is_readable |=
-                it.read == Some(read) || it.earliest.as_ref().is_some_and(|it| it.has_read(read));
+    pub fn handle_readable(&mut self, now: Duration, link: &mut TaskSession<'_>, read: ReadKey) {
+        let has_read = |it: &&mut Reading| {
+            it.read == Some(read) || it.earliest.as_ref().is_some_and(|it| it.has_read(read))
+        };
+        let Some(reading) = self.readings.iter_mut().find(has_read) else { return };
+        if reading.earliest.is_some() || !self.urgency.may_wait(now, link.session.peek(read)) {
+            reading.due = Duration::ZERO;
+        } else if !reading.is_readable {
+            reading.due = Urgency::deadline(now);
         }
+        reading.is_readable = true;
     }
 
     pub fn handle_answer(
@@ -136,11 +151,14 @@ impl RunningTask {
 
     /// When the task next needs a turn, unless the session has news for it first.
     pub fn due(&self, task: &Task) -> Option<Duration> {
-        let can_take = self.readings.iter().any(|it| it.is_ready() && task.wants(it.feed));
+        let takeable = self.readings.iter().filter(|it| it.is_ready() && task.wants(it.feed));
         let has_question = || task.clock_question().is_some();
         let can_check =
             self.clock_check.as_ref().map_or_else(has_question, ClockCheck::is_answered);
-        if can_take || can_check { Some(Duration::ZERO) } else { task.due() }
+        match takeable.map(|it| it.due).chain(can_check.then_some(Duration::ZERO)).min() {
+            Some(Duration::ZERO) => Some(Duration::ZERO),
+            later => later.into_iter().chain(task.due()).min(),
+        }
     }
 
     pub fn turn(
@@ -153,6 +171,7 @@ impl RunningTask {
     ) -> Result<(), TaskError> {
         self.refill(link, task)?;
         task.turn(now, unpacker)?;
+        self.urgency.note_turn(now, task.outputs());
         if let Some(check) = self.clock_check.take_if(|it| it.is_answered()) {
             check.finish(task);
         }
@@ -193,7 +212,9 @@ impl RunningTask {
                 task.offer(reading.feed, start.finish(task)?);
                 continue;
             }
+            reading.due = Duration::ZERO;
             let Some(slices) = reading.take(link, task)? else { continue };
+            self.urgency.note_taken(&slices);
             let firsts = task.late_starts(&slices);
             if firsts.is_empty() {
                 task.offer(reading.feed, slices);
@@ -238,6 +259,7 @@ fn subscribe(link: &mut TaskSession<'_>, task: &Task, feed: InputGroup) -> Readi
         gap_check: GapCheck::default(),
         overlap: task.overlap(feed),
         is_readable: false,
+        due: Duration::ZERO,
         late_start: None,
     }
 }

@@ -26,6 +26,7 @@ mod span;
 mod store_reader;
 mod truncation_check;
 mod turn;
+mod urgency;
 mod watermark_catch_up;
 mod watermarks;
 
@@ -64,6 +65,7 @@ pub(crate) use offset_reader::OffsetReader;
 pub(crate) use outbox::Outbox;
 pub(crate) use store_reader::StoreReader;
 pub use truncation_check::TruncationCheck;
+pub use urgency::Urgency;
 
 const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or remove the \
                                    job and start it afresh (see \"Backups\" in docs/operations.md)";

@@ -36,6 +36,8 @@ pub struct Outbox {
     /// Slices that were full, oldest first.
     closed: Vec<Part>,
     bytes: usize,
+    /// How many records and events it has ever taken.
+    items: u64,
     /// What the next marker's state delta is expected to add.
     pub(super) state_bytes: usize,
 }
@@ -53,6 +55,7 @@ impl Outbox {
             shuffled: BTreeMap::new(),
             closed: Vec::new(),
             bytes: 0,
+            items: 0,
             state_bytes: 0,
         }
     }
@@ -64,6 +67,10 @@ impl Outbox {
 
     pub(super) fn is_empty(&self) -> bool {
         self.bytes == 0
+    }
+
+    pub(crate) fn items(&self) -> u64 {
+        self.items
     }
 
     #[inline]
@@ -113,6 +120,7 @@ impl Outbox {
             check_size(batch.size() - before);
         }
         self.bytes += batch.size() - before;
+        self.items += 1;
         if batch.size() >= SLICE_BYTES {
             self.closed.extend(self.batches.remove_entry(&tag).map(batch_part));
         }
@@ -157,6 +165,7 @@ impl Outbox {
         let before = events.len();
         check_size(encode(events));
         *count += 1;
+        self.items += 1;
         self.bytes += events.len() - before;
         if events.len() >= SLICE_BYTES {
             self.closed.extend(self.shuffled.remove_entry(&tag).map(shuffle_part));

@@ -287,6 +287,12 @@ impl Merge {
         heads.any(|head| head.mark.stamp <= limit) || self.failure.is_some() || self.has_ended()
     }
 
+    pub fn peek(&mut self) -> impl Iterator<Item = &Slice> {
+        self.announced = false;
+        let is_open = self.failure.is_none() && !self.has_ended();
+        self.inlets.values().filter(move |_| is_open).flat_map(|inlet| &inlet.queue)
+    }
+
     pub fn take(&mut self) -> Result<Option<Batch>, ReadError> {
         self.announced = false;
         let (limit, mut slices) = (self.limit(), Vec::new());

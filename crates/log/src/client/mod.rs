@@ -89,7 +89,7 @@ pub enum Event {
         /// If its fence was refused for its claim, the higher one that the shard has seen.
         higher_claim: Option<u64>,
     },
-    /// [`Session::take`] has something for this read. Told again only after a take.
+    /// [`Session::take`] has something for this read. Told again only after a take or a peek.
     Readable(ReadKey),
 }
 

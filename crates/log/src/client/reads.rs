@@ -8,7 +8,7 @@ use super::merge::Merge;
 use super::session::Work;
 use super::{Batch, Event, ReadError, ReadKey, ReadSpec, Session, Source};
 use crate::protocol::{Delivery, EndReason, Request};
-use crate::{Command, NodeId, ShardId};
+use crate::{Command, NodeId, ShardId, Slice};
 
 impl Session {
     /// Starts a read. [`Event::Readable`] says when to [`take`](Session::take) from it.
@@ -41,6 +41,12 @@ impl Session {
             self.review(read);
         }
         taken
+    }
+
+    /// The slices that have come for a read and are not taken, in no particular order, or none if it has
+    /// failed or ended. After this, [`Event::Readable`] is told again when more have come.
+    pub fn peek(&mut self, read: ReadKey) -> impl Iterator<Item = &Slice> {
+        self.reads.get_mut(&read).into_iter().flat_map(Merge::peek)
     }
 
     /// Ends a read.

@@ -102,7 +102,7 @@ pub struct StreamUse {
 pub enum Priority {
     /// Somebody is waiting for what each record causes.
     Urgent,
-    /// A record may wait a few milliseconds for others to share its costs.
+    /// A record may wait for others to share its costs, unless an urgent record needs it.
     #[default]
     Normal,
     /// Records are needed only when a window closes. They are the first to wait under overload.

@@ -244,7 +244,7 @@ impl Runner {
             }
             (&Event::Readable(read), State::Running(live, _)) => {
                 self.fetcher.handle_readable(read);
-                live.handle_readable(read);
+                live.handle_readable(now, link, read);
             }
             (Event::Answered { call, result }, State::Running(live, _)) => {
                 live.handle_answer(link, *call, result);
