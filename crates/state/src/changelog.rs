@@ -1,8 +1,8 @@
 //! All the stores of one task, and how much of its changelog they depend on.
 //!
 //! A replay is bounded by a small multiple of live state, whatever the history: once too much has
-//! been logged after an entry, the entry rides again in a marker. A marker renews at most about
-//! twice what it carries anyway, so there is no moment at which a snapshot is taken.
+//! been logged after an entry, the entry rides again in a marker. Markers renew at most about
+//! twice what they carry anyway, so there is no moment at which a snapshot is taken.
 //!
 //! ```text
 //! commit = (store + 1, delta)*, 0, reach, recent
@@ -15,6 +15,7 @@
 //! replay gives all but what can be [fetched on demand](super::block_store), or else zero.
 
 use std::cell::RefMut;
+use std::collections::VecDeque;
 
 use tagline_log::{Position, Stamp};
 
@@ -25,6 +26,10 @@ use crate::encoding::{DecodeError, put, put_bytes, take};
 const FIRST_ADDED_STORE: usize = 1 << 24;
 /// What any marker may spend on renewals, however little else it carries.
 const BASE_RENEWAL_BYTES: usize = 4 << 10;
+/// Most commits touch only the stores that have changed. All are reviewed after so many commits, or after
+/// so many blocks' worth of changes.
+const REVIEW_COMMITS: usize = 32;
+const REVIEW_BLOCKS: usize = 4;
 /// Small stores are renewed early, so that they do not hold the changelog for a large one that
 /// expires by itself. Together they add at most one part in this many.
 const SMALL_STORE_SHARE: u64 = 8;
@@ -39,6 +44,21 @@ pub struct Fetch {
     pub span: Span,
 }
 
+/// The places from which a store needs the changelog, and from which it needs it replayed.
+#[derive(Clone, Copy, Default)]
+struct Needs {
+    oldest: Option<u64>,
+    recent: Option<u64>,
+}
+
+impl Needs {
+    fn of(store: &mut dyn super::Store) -> Self {
+        let oldest = store.oldest();
+        let on_demand = store.as_arena().filter(|arena| arena.is_on_demand);
+        Self { oldest, recent: on_demand.map_or(oldest, |arena| arena.recent_from()) }
+    }
+}
+
 pub struct Changelog {
     stores: Vec<SharedStore>,
     /// How many of those come before any that upgrades have added.
@@ -48,6 +68,16 @@ pub struct Changelog {
     sizes: Sizes,
     /// The state of the last commit can be rebuilt from any marker at or before this place.
     needed_from: u64,
+    /// Each store's, as of its last delta or the last review. Empty before the first commit.
+    needs: Vec<Needs>,
+    /// How many commits there have been since the last review, and the bytes of their changes.
+    unreviewed: (usize, usize),
+    /// Set at first, and while renewals are behind.
+    is_review_due: bool,
+    /// The place from which the last commit must be replayed, and the stamp that was found for it.
+    replay_start: (u64, Option<Stamp>),
+    /// The place and the store of each arena's delta that is not known to be saved.
+    unsaved: VecDeque<(u64, usize)>,
     scratch: Vec<u8>,
     /// Whether the task has further stores, whose deltas a replay passes over.
     is_partial: bool,
@@ -75,6 +105,11 @@ impl Changelog {
             arenas,
             sizes,
             needed_from: 0,
+            needs: Vec::new(),
+            unreviewed: (0, 0),
+            is_review_due: true,
+            replay_start: (0, None),
+            unsaved: VecDeque::new(),
             scratch: Vec::new(),
             is_partial: false,
         }
@@ -142,37 +177,50 @@ impl Changelog {
         out: &mut Vec<u8>,
         start_before: impl FnOnce(u64) -> Option<Stamp>,
     ) -> Stamp {
-        self.renew(place);
-        self.arenas().for_each(|mut arena| arena.prepare_commit(place));
+        let (commits, bytes) = (self.unreviewed.0 + 1, self.unreviewed.1 + self.pending_bytes());
+        let is_review = self.is_review_due
+            || commits >= REVIEW_COMMITS
+            || bytes >= REVIEW_BLOCKS * self.sizes.block_bytes;
+        self.unreviewed = if is_review { (0, 0) } else { (commits, bytes) };
+        if is_review {
+            self.needs.resize(self.stores.len(), Needs::default());
+            self.is_review_due = !self.renew(place, 2 * bytes + commits * BASE_RENEWAL_BYTES);
+        }
         let (mut oldest, mut recent) = (place, place);
         for (index, store) in self.stores.iter().enumerate() {
             let mut store = store.borrow_mut();
-            if store.pending_bytes() > 0 {
-                self.scratch.clear();
-                store.write_delta(place, &mut self.scratch);
-                put(out, &(self.logged_number(index) + 1));
-                put_bytes(out, &self.scratch);
+            if is_review || store.pending_bytes() > 0 {
+                store.as_arena().into_iter().for_each(|arena| arena.prepare_commit(place));
+                if store.pending_bytes() > 0 {
+                    self.scratch.clear();
+                    store.write_delta(place, &mut self.scratch);
+                    put(out, &(self.logged_number(index) + 1));
+                    put_bytes(out, &self.scratch);
+                    self.unsaved.extend(store.as_arena().map(|_| (place, index)));
+                }
+                self.needs[index] = Needs::of(&mut *store);
             }
-            let its_oldest = store.oldest();
-            let on_demand = store.as_arena().filter(|arena| arena.is_on_demand);
-            let its_recent = on_demand.map_or(its_oldest, |arena| arena.recent_from());
-            oldest = oldest.min(its_oldest.unwrap_or(place));
-            recent = recent.min(its_recent.unwrap_or(place));
+            oldest = oldest.min(self.needs[index].oldest.unwrap_or(place));
+            recent = recent.min(self.needs[index].recent.unwrap_or(place));
         }
         self.scratch.clear();
         self.scratch.shrink_to(64 << 10);
         // A restored store may think that it needs more than the instance before it said.
         self.needed_from = self.needed_from.max(oldest);
-        let start = start_before(recent.max(self.needed_from)).unwrap_or_default();
+        let from = recent.max(self.needed_from);
+        if self.replay_start.0 != from || self.replay_start.1.is_none() || is_review {
+            self.replay_start = (from, start_before(from));
+        }
+        let start = self.replay_start.1.unwrap_or_default();
         put(out, &(0_usize, place - self.needed_from, start));
         start
     }
 
-    fn renew(&mut self, place: u64) {
+    /// Says whether all that was due has been renewed.
+    fn renew(&mut self, place: u64, mut budget: usize) -> bool {
         let (live_bytes, stores) = (self.live_bytes(), self.stores.len() as u64);
         let on_demand = self.arenas().filter(|arena| arena.is_on_demand);
         let on_demand_bytes: u64 = on_demand.map(|arena| super::Store::live_bytes(&*arena)).sum();
-        let mut budget = 2 * self.pending_bytes() + BASE_RENEWAL_BYTES;
         for store in &self.stores {
             let mut store = store.borrow_mut();
             let as_small = SMALL_STORE_SHARE * stores * store.live_bytes();
@@ -187,6 +235,7 @@ impl Changelog {
                 budget = budget.saturating_sub(store.renew_oldest());
             }
         }
+        budget > 0
     }
 
     /// Applies what [`Changelog::write_commit`] wrote for `place`.
@@ -195,14 +244,18 @@ impl Changelog {
             Some(store) => store.borrow_mut().apply(place, delta),
             None => self.is_partial.then_some(()).ok_or(DecodeError),
         })?;
+        self.unsaved.clear();
+        self.unsaved.extend(self.arenas.iter().map(|&number| (place, number)));
         self.needed_from = place.checked_sub(reach).ok_or(DecodeError)?;
         Ok(())
     }
 
     /// Notes that the commit at `place` is saved, in the markers from one position through a stamp.
-    pub fn note_saved(&self, place: u64, from: Position, through: Stamp) {
+    pub fn note_saved(&mut self, place: u64, from: Position, through: Stamp) {
         let span = Span { from: from.stamp, through };
-        self.arenas().for_each(|mut arena| arena.note_saved(place, from, span));
+        while let Some((_, number)) = self.unsaved.pop_front_if(|it| it.0 <= place) {
+            self.arena(number).note_saved(place, from, span);
+        }
     }
 
     /// The marker from which a successor to this commit may replay, if that is not the oldest.

@@ -125,7 +125,7 @@ impl RunningTask {
             it.read == Some(read) || it.earliest.as_ref().is_some_and(|it| it.has_read(read))
         };
         let Some(reading) = self.readings.iter_mut().find(has_read) else { return };
-        if reading.earliest.is_some() || !self.urgency.may_wait(now, link.session.peek(read)) {
+        if reading.read.is_none() || !self.urgency.may_wait(now, link.session.peek(read)) {
             reading.due = Duration::ZERO;
         } else if !reading.is_readable {
             reading.due = Urgency::deadline(now);

@@ -68,7 +68,7 @@ impl Task {
 
     /// Notes that the oldest marker in flight was saved at this position.
     pub fn saved(&mut self, position: Position) {
-        self.markers.saved(position, &self.changelog);
+        self.markers.saved(position, &mut self.changelog);
         self.meter.note_saved(position.stamp, |place| self.markers.is_saved_to(place));
     }
 

@@ -322,12 +322,12 @@ impl Markers {
     }
 
     /// Notes that the oldest marker in flight was saved at this position.
-    pub fn saved(&mut self, position: Position, changelog: &Changelog) {
+    pub fn saved(&mut self, position: Position, changelog: &mut Changelog) {
         let (kind, bytes) = self.in_flight.pop_front().expect("only appended markers are saved");
         self.note_saved(kind, bytes, position, changelog);
     }
 
-    fn note_saved(&mut self, kind: u8, bytes: u64, position: Position, changelog: &Changelog) {
+    fn note_saved(&mut self, kind: u8, bytes: u64, position: Position, changelog: &mut Changelog) {
         if matches!(kind, WHOLE | FIRST) {
             self.commit_start = (self.saved_to, position);
             let last = self.checkpoints.back();
