@@ -36,6 +36,9 @@ pub enum Request {
     Unsubscribe(RequestId),
     /// Gets a [`Response::Pong`].
     Ping,
+    /// Comes just before this call. If that succeeds, its answer may wait for the connection's next
+    /// response, or for the next tick.
+    DeferAnswer(RequestId),
 }
 
 /// From a node to a client.

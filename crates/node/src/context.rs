@@ -11,6 +11,7 @@ use tagline_log::{Answer, Failure, NodeId, Placement, Route, ShardId, Topology};
 use tagline_store::{DiskSpace, Store, StoreReadId};
 
 use super::catch_up_throttle::CatchUpThrottle;
+use super::deferred_answers::DeferredAnswers;
 use super::push_limit::PushLimiter;
 use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport};
 use crate::interface::{ClientRequest, ConnectionId, Now, Output, ReadPurpose};
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     pub(super) queries: FxHashMap<ConnectionId, usize>,
     pub(super) connections: FxHashMap<ConnectionId, Connection>,
     pub(super) push_limiter: PushLimiter,
+    pub(super) deferred_answers: DeferredAnswers,
     pub(super) peers: BTreeMap<NodeId, Peer>,
 }
 
@@ -230,9 +232,8 @@ impl Context {
     }
 
     pub fn respond(&mut self, connection: ConnectionId, response: Response) {
-        if let Some(response) = self.push_limiter.hold(connection, response) {
-            self.outputs.push_back(Output::Respond(connection, response));
-        }
+        let send = |it| self.push_limiter.send(connection, it, &mut self.outputs);
+        self.deferred_answers.pass(connection, response, send);
     }
 
     /// Tells every client that has subscribed or pinged that this node now leads `shard`.

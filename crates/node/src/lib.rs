@@ -9,6 +9,7 @@
 mod backup;
 mod catch_up_throttle;
 mod context;
+mod deferred_answers;
 pub mod health;
 mod interface;
 mod link_probes;
@@ -137,6 +138,7 @@ impl Node {
             queries: Default::default(),
             connections: Default::default(),
             push_limiter: Default::default(),
+            deferred_answers: Default::default(),
             peers: BTreeMap::new(),
         };
         // No peer could confirm the cluster before such a shard has to serve.
@@ -240,6 +242,7 @@ impl Node {
     pub fn handle_tick(&mut self) {
         let cx = &mut self.context;
         cx.ticks += 1;
+        cx.deferred_answers.release(|to, it| cx.push_limiter.send(to, it, &mut cx.outputs));
         let share = (cx.tuning.replay_bytes_per_second as f64 * TICK.as_secs_f64()) as i64;
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
         cx.copy_pacer.handle_tick(cx.ticks, cx.tuning.replay_bytes_per_second);

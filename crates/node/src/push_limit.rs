@@ -68,9 +68,17 @@ impl PushLimiter {
         self.links.remove(&connection);
     }
 
+    /// Sends a response, at once if its link has no limit.
+    #[inline]
+    pub fn send(&mut self, to: ConnectionId, response: Response, outputs: &mut VecDeque<Output>) {
+        if let Some(response) = self.hold(to, response) {
+            outputs.push_back(Output::Respond(to, response));
+        }
+    }
+
     /// Takes a response for [`PushLimiter::release`], or gives it back if its link has no limit.
     #[inline]
-    pub fn hold(&mut self, connection: ConnectionId, response: Response) -> Option<Response> {
+    fn hold(&mut self, connection: ConnectionId, response: Response) -> Option<Response> {
         let Some(link) = self.links.get_mut(&connection) else { return Some(response) };
         let mut interval = Duration::ZERO;
         if let Response::Deliver(id, delivery) = &response {

@@ -43,6 +43,7 @@ impl Node {
                     None => self.context.answer(asker(id), Err(Refusal::NotLeader(None).into())),
                 }
             }
+            Request::DeferAnswer(id) => self.context.deferred_answers.defer(connection, id),
             Request::Inquire(id, inquiry) => self.inquire(connection, id, inquiry),
             Request::Subscribe(id, wish) => self.subscribe(asker(id), wish)?,
             Request::Credit(id, bytes) => {
@@ -75,6 +76,7 @@ impl Node {
     /// Notes that a client's connection has ended.
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.context.push_limiter.forget_connection(connection);
+        self.context.deferred_answers.forget_connection(connection);
         let Some(gone) = self.context.connections.remove(&connection) else { return };
         for (id, (shard, _)) in gone.subscriptions {
             if let Some(replica) = self.replicas.get_mut(&shard) {

@@ -37,7 +37,10 @@ impl Authorizer {
             items.iter_mut().flat_map(|it| &mut it.parts).for_each(|it| it.serial.owner = owner);
         }
         let refusal = match &request {
-            Request::Ping | Request::Credit(..) | Request::Unsubscribe(_) => None,
+            Request::Ping
+            | Request::DeferAnswer(_)
+            | Request::Credit(..)
+            | Request::Unsubscribe(_) => None,
             Request::Inquire(_, NodeQuery::Topology | NodeQuery::Status) => None,
             Request::Inquire(
                 id,

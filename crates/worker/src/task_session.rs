@@ -51,6 +51,7 @@ impl TaskSession<'_> {
 
     pub fn open_writer(&mut self, spec: WriterSpec) -> WriterKey {
         let writer = self.session.open_bound_writer(spec);
+        self.session.defer_answers(writer);
         self.owners.0.insert(Handle::Writer(writer), self.task);
         writer
     }

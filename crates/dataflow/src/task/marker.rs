@@ -36,8 +36,10 @@ const WITH_START: u8 = 5;
 
 /// A commit over this size is staged, in pieces of this size.
 const PIECE_BYTES: usize = 2 << 20;
-/// While this many markers are unsaved, the next one only grows.
-const MAX_IN_FLIGHT: usize = 2;
+/// While this many markers are unsaved, the next one only grows. Word of the first two may come late.
+const MAX_IN_FLIGHT: usize = 4;
+/// Only small markers are in flight more than two at a time.
+const SMALL_IN_FLIGHT_BYTES: u64 = 64 << 10;
 /// The changelog can be trimmed in steps of about this many blocks of state.
 const CHECKPOINT_BLOCKS: u64 = 4;
 
@@ -200,7 +202,9 @@ impl Markers {
     }
 
     pub fn has_room(&self) -> bool {
-        self.in_flight.len() < MAX_IN_FLIGHT
+        let bytes = || self.in_flight.iter().map(|it| it.1).sum::<u64>();
+        self.in_flight.len() < 2
+            || self.in_flight.len() < MAX_IN_FLIGHT && bytes() < SMALL_IN_FLIGHT_BYTES
     }
 
     /// Whether a slice of the changelog follows those that have been replayed, if any have.

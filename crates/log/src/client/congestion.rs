@@ -46,6 +46,10 @@ impl Congestion {
         true
     }
 
+    pub fn limits(&self, shard: ShardId) -> bool {
+        self.0.contains_key(&shard)
+    }
+
     /// The next writer that may send one run.
     pub fn next_turn(&mut self) -> Option<WriterKey> {
         let mut open = self.0.values_mut().filter(|it| it.in_flight_bytes < it.limit_bytes);

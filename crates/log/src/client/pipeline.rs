@@ -16,6 +16,9 @@ use crate::{Append, Failure, Record, Refusal, ShardId, Stamp, Tag, WriterId};
 
 /// A run takes no more records once it is this large.
 const RUN_BYTES: usize = 512 << 10;
+/// A writer that is in no hurry for its answers wants them at once if it has more than this unsaved.
+const UNHURRIED_RECORDS: u64 = 2;
+const UNHURRIED_BYTES: usize = 32 << 10;
 
 /// Who is to write, and where.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,8 @@ pub(super) struct Pipeline {
     token: u64,
     /// See [`Append::is_bound`].
     pub is_bound: bool,
+    /// See [`Session::defer_answers`](super::Session::defer_answers).
+    pub defers_answers: bool,
     /// Known once the fence is committed.
     pub instance: Option<u64>,
     /// Sealed runs, oldest first. Those with an attempt are always a prefix.
@@ -83,6 +88,7 @@ impl Pipeline {
             spec,
             token,
             is_bound: false,
+            defers_answers: false,
             instance: None,
             runs: VecDeque::new(),
             open,
@@ -152,6 +158,15 @@ impl Pipeline {
             run.attempt = Some(send(append, run.bytes));
         }
         false
+    }
+
+    /// Whether the answer to the next run may wait. The first tells the writer that all is well.
+    pub fn is_unhurried(&self) -> bool {
+        let first = self.runs.front().map_or(self.open.numbers.start, |run| run.numbers.start);
+        self.defers_answers
+            && first > 1
+            && self.open.numbers.end - first <= UNHURRIED_RECORDS
+            && self.unsaved_bytes <= UNHURRIED_BYTES
     }
 
     /// Changes the home, and returns the shared tags that the new one must join.

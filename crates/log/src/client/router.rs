@@ -196,6 +196,11 @@ impl Router {
         id
     }
 
+    /// The id that the next request will get.
+    pub fn next_id(&self) -> RequestId {
+        RequestId(self.last_id + 1)
+    }
+
     pub fn close(&mut self, node: NodeId, id: RequestId) {
         let link = self.links.get_mut(&node).expect("a link outlives its requests");
         self.are_candidates_stale |= link.close(id);

@@ -37,6 +37,12 @@ impl Session {
         key
     }
 
+    /// Lets word that a writer's records were saved come up to a [`TICK`](crate::TICK) late, with other
+    /// news from the node, while it has no more than two small ones unsaved. Readers get them as soon as ever.
+    pub fn defer_answers(&mut self, writer: WriterKey) {
+        self.writers.get_mut(&writer).into_iter().for_each(|it| it.defers_answers = true);
+    }
+
     /// Queues a record and returns its number, counted from 1. It is sent, and sent again, until
     /// [`Event::Saved`] or [`Event::Ended`] tells its fate.
     ///
@@ -225,7 +231,11 @@ impl Session {
         let Some(node) = in_use.or_else(|| router.leader(home)) else {
             return self.retry(work, false);
         };
+        let is_unhurried = pipeline.is_unhurried() && !congestion.limits(home);
         let send = |append, bytes| {
+            if is_unhurried {
+                router.send(node, Request::DeferAnswer(router.next_id()));
+            }
             let id =
                 router.open(node, |id| Request::Call(id, home, Command::Append(append).into()));
             attempts.insert(id, (node, work));
