@@ -258,7 +258,9 @@ impl Placer {
         pool: &mut WorkersByLoad,
     ) {
         // Tasks that have a reason to be somewhere choose first.
+        let mut free = Vec::new();
         for anywhere in [false, true] {
+            free = Vec::from_iter((0..seats.len()).filter(|&at| seats[at].worker.is_none()));
             for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
                 self.moves.cancel(seat.task);
                 let standbys = seat.standbys.iter().copied().filter(|&it| pool.contains(it));
@@ -275,6 +277,28 @@ impl Placer {
                     seat.give_to(worker);
                 }
             }
+        }
+        Self::group_by_leader(scene.catalog, seats, free);
+    }
+
+    /// Has like tasks among the `free` ones swap their workers, so that each worker deals with few nodes.
+    /// Each of a node's rounds then wakes few threads, with much for each.
+    fn group_by_leader(catalog: &Catalog, seats: &mut [TaskPlacement], free: Vec<usize>) {
+        let mut kinds = BTreeMap::<_, (Vec<usize>, Vec<WorkerId>)>::new();
+        for at in free {
+            let TaskPlacement { task, parts, worker: Some(worker), .. } = seats[at] else {
+                continue;
+            };
+            let streams = &catalog.jobs[&task.job].plan.tasks[task.index as usize].streams;
+            let (tasks, workers) = kinds.entry((parts.0, streams)).or_default();
+            tasks.push(at);
+            workers.push(worker);
+        }
+        let leader = |home| catalog.shards.get(&home).and_then(|it| it.replicas.first().copied());
+        for (mut tasks, mut workers) in kinds.into_values() {
+            tasks.sort_by_key(|&at| (leader(seats[at].home), seats[at].home));
+            workers.sort_unstable();
+            tasks.into_iter().zip(workers).for_each(|(at, worker)| seats[at].give_to(worker));
         }
     }
 

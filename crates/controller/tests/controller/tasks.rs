@@ -20,6 +20,18 @@ fn tasks_are_spread_evenly_with_standbys_on_other_racks() {
 }
 
 #[test]
+fn on_one_machine_each_worker_gets_the_tasks_of_as_few_shards_as_it_can() {
+    let (mut world, mut plan) = (World::founded(3, 3, 4), plan(120, 0));
+    let home = |index: u32| ShardId(1 + index as u16 % 3);
+    (0..).zip(&mut plan.tasks).for_each(|(index, task)| task.home = home(index));
+    world.edit(Edit::Configure(vec![Setting::Colocate(false)])).unwrap();
+    world.start(plan).unwrap();
+    world.run(millis(500));
+    let shards = |at| BTreeSet::from_iter(world.running(at).iter().map(|it| home(it.index))).len();
+    assert_eq!((world.loads(), (0..4).map(shards).sum()), (vec![30; 4], 6));
+}
+
+#[test]
 fn heavy_tasks_count_for_more() {
     let mut world = World::new(2);
     let mut plan = plan(5, 0);
