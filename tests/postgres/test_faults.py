@@ -73,6 +73,21 @@ class FaultTest(unittest.TestCase):
         wait_for("no lag", lambda: self.cluster.json("sink", "show", "copy")["lag"] == 0)
         assert_table_equals_stream(self.postgres, self.cluster, RATE * SECONDS)
 
+    def test_charges_under_load_with_log_nodes_killed(self) -> None:
+        self.cluster.run("job", "start", "billing", "--partitions", "4", "--tasks", "8")
+        self.postgres.sql(TABLE)
+        self.create_sink("charges")
+        with ThreadPoolExecutor() as threads:
+            load = threads.submit(send_clicks, self.cluster.address, 0, RATE, 10, time.time())
+            wait_for("the first rows", lambda: self.count("charges") > RATE)
+            for node in self.cluster.json("status")["nodes"][:3]:
+                self.assertGreater(node["pid"], 0)
+                os.kill(node["pid"], signal.SIGKILL)
+                self.cluster.run("wait")
+            load.result()
+        wait_for("all the rows", lambda: self.count("charges") >= RATE * 10)
+        assert_table_equals_stream(self.postgres, self.cluster, RATE * 10)
+
     def test_a_worker_that_is_paused_inside_a_transaction_blocks_nobody_and_commits_nothing(self) -> None:
         self.start_numbers()
         self.postgres.sql("""CREATE FUNCTION gate() RETURNS trigger AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NEW; END' LANGUAGE plpgsql;

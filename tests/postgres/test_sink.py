@@ -44,6 +44,11 @@ class SinkTest(unittest.TestCase):
     def show(self) -> Any:
         return self.cluster.json("sink", "show", self.name)
 
+    def is_empty(self, stream: str) -> bool:
+        """A read fails if retention overtakes it."""
+        read = self.cluster.attempt("stream", "read", stream)
+        return read.returncode == 0 and not read.stdout
+
     def expect(self, rows: list[tuple[Any, ...]], table: str = "") -> None:
         query = f"SELECT * FROM {table or self.name} ORDER BY 1"
         try:
@@ -155,6 +160,28 @@ class SinkTest(unittest.TestCase):
         self.postgres.sql(advice[0])
         self.expect([(n,) for n in range(12)])
 
+    def test_records_are_held_for_a_stopped_sink_and_missed_ones_are_named(self) -> None:
+        self.prepare("brief", "n int", "--retention", "1s")
+        self.cluster.run(*self.command("--rewind", "0s"))
+        self.cluster.run("job", "stop", "brief")
+        self.send((None, {"n": 1}))
+        # By the time that a later record has expired elsewhere, the first would have too.
+        self.cluster.run("stream", "create", "unread", "--retention", "1s")
+        self.cluster.run("stream", "write", "unread", "record")
+        wait_for("expiry", lambda: self.is_empty("unread"))
+        self.cluster.run(*self.command("--rewind", "0s"))
+        self.expect([(1,)])
+        self.cluster.run("sink", "remove", "brief")
+        own = "SELECT 1 FROM pg_stat_activity, tagline_sink_progress WHERE target = 'brief'::regclass AND application_name = 'tagline sink ' || fence"
+        wait_for("its connection to end", lambda: not self.postgres.sql(own))
+        self.send((None, {"n": 2}), (None, {"n": 3}))
+        wait_for("expiry", lambda: self.is_empty("brief"))
+        self.cluster.run(*self.command())
+        advice = wait_for("the error", lambda: re.search("table lacks .* offsets 1 to 2 .*(UPDATE .*;)", self.cluster.run("sink", "show", "brief")))
+        self.postgres.sql(advice[1])
+        self.send((None, {"n": 4}))
+        self.expect([(1,), (4,)])
+
     def test_it_follows_a_partition_to_another_shard_and_leaves_a_drained_worker(self) -> None:
         self.prepare("moved", "n int")
         self.cluster.run(*self.command("--rejects", "moved-rejects"))
@@ -186,10 +213,11 @@ class SinkTest(unittest.TestCase):
         self.assert_refused(self.command(url=self.postgres.url("?sslmode=verify-full")), "certificate")
         self.assert_refused(self.command(url=self.postgres.url("?sslmode=verify-ca" + other)), "UnknownIssuer")
         self.assert_refused(self.command(url=self.postgres.url("?sslmode=verify-full" + ours, "127.0.0.1")), "not valid for name")
-        for n, (mode, host) in enumerate([("verify-full", "localhost"), ("verify-ca", "127.0.0.1")]):
+        itself = f"&sslrootcert={self.postgres.folder}/data/server.crt"
+        for n, (mode, host) in enumerate([("verify-full" + ours, "localhost"), ("verify-ca" + ours, "127.0.0.1"), ("verify-full" + itself, "localhost")]):
             self.send((None, {"n": n}))
-            self.cluster.run(*self.command(url=self.postgres.url(f"?sslmode={mode}{ours}", host)))
-            self.expect([(0,), (1,)][: n + 1])
+            self.cluster.run(*self.command(url=self.postgres.url(f"?sslmode={mode}", host)))
+            self.expect([(0,), (1,), (2,)][: n + 1])
             self.cluster.run("sink", "remove", "secured")
 
     def test_the_password_can_be_changed_and_is_shown_nowhere(self) -> None:

@@ -22,12 +22,12 @@ pub enum Check {
 
 /// Trusts the certificates in `pem`, or else the system's.
 pub fn connector(check: Check, pem: Option<&[u8]>) -> anyhow::Result<MakeRustlsConnect> {
+    let given = CertificateDer::pem_slice_iter(pem.unwrap_or_default());
+    let given: Vec<_> = Result::from_iter(given).context("sslrootcert")?;
     let mut roots = RootCertStore::empty();
     if check != Check::Nothing {
         roots.add_parsable_certificates(match pem {
-            Some(pem) => {
-                Result::from_iter(CertificateDer::pem_slice_iter(pem)).context("sslrootcert")?
-            }
+            Some(_) => given.clone(),
             None => rustls_native_certs::load_native_certs().certs,
         });
         ensure!(
@@ -38,7 +38,7 @@ pub fn connector(check: Check, pem: Option<&[u8]>) -> anyhow::Result<MakeRustlsC
     #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
     let provider = rustls::crypto::ring::default_provider();
     let verifier =
-        Verifier { check, roots, algorithms: provider.signature_verification_algorithms };
+        Verifier { check, roots, given, algorithms: provider.signature_verification_algorithms };
     let config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .dangerous()
@@ -51,6 +51,8 @@ pub fn connector(check: Check, pem: Option<&[u8]>) -> anyhow::Result<MakeRustlsC
 struct Verifier {
     check: Check,
     roots: RootCertStore,
+    /// Those of `sslrootcert`. A self-signed server shows one of these itself, which libpq accepts.
+    given: Vec<CertificateDer<'static>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -64,14 +66,17 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         if self.check != Check::Nothing {
+            let is_given = self.given.contains(own);
             let own = ParsedCertificate::try_from(own)?;
-            verify_server_cert_signed_by_trust_anchor(
-                &own,
-                &self.roots,
-                chain,
-                now,
-                self.algorithms.all,
-            )?;
+            if !is_given {
+                verify_server_cert_signed_by_trust_anchor(
+                    &own,
+                    &self.roots,
+                    chain,
+                    now,
+                    self.algorithms.all,
+                )?;
+            }
             if self.check == Check::IssuerAndName {
                 verify_server_name(&own, name)?;
             }
