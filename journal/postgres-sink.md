@@ -32,6 +32,18 @@ Both faults were in the first version, within its first 20 seeds. No test agains
 2. **A restore lost rejects.** A record that was in the backup, and was rejected after it, was neither in the table nor in the restored stream of rejects, and the cursor was past it.
    Now the transaction also lists what it leaves out, and a takeover writes those rejects that the log lacks.
 
+## What a row costs
+
+One task drained 300,000 charges into a table with a primary key, once each way. These are the threads' CPU times, with a debug build on a busy machine.
+
+| | Postgres | the sink's thread |
+| --- | --- | --- |
+| `COPY` in text | 4.7 µs | 1.7 µs |
+| an upsert for each row | 23.1 µs | 11.9 µs |
+
+So 100,000 appended charges a second take half a core in Postgres and a sixth of one in the sink, and we left the encoder as it was first written.
+With the debug build and a load average of 109 on 32 cores, 12 s of `bench/postgres` kept up with that rate, at a p50 of 318 ms and a p99 of 916 ms.
+
 ## Smaller choices
 
 - **A reject goes to the log before the table commits,** in a marker that names it. The other order needs an outbox in Postgres. Skipping named records also means that one which fits later, after an `ALTER`, is not in both.

@@ -49,7 +49,10 @@ impl Principal {
             return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, reason.into()));
         }
         let unknown = || Problem(StatusCode::NOT_FOUND, format!("there is no job named {job}"));
-        self.catalog.job(job).ok_or_else(unknown)
+        let found = self.catalog.job(job).ok_or_else(unknown)?;
+        let stateless =
+            || Problem(StatusCode::NOT_FOUND, format!("{job} is a sink, and has no state"));
+        found.plan.connector.is_none().then_some(found).ok_or_else(stateless)
     }
 
     /// Whether they may read the stream, or see the consumer group, of this name.

@@ -61,6 +61,11 @@ pub async fn explain(
     let tag = tag.ok_or(unknown(format!("{stream} has no partition {partition}")))?;
     let job = found.owner.and_then(|job| catalog.jobs.get(&job));
     let job = job.ok_or(unknown(format!("no job writes {stream}, so it has no markers")))?;
+    if job.plan.connector.is_some() {
+        return Err(unknown(format!(
+            "{stream} has a sink's rejects, and each names its own origin"
+        )));
+    }
     let mark = client.seek(tag.anchor(), tag, Seek::Offset(offset)).await?;
     let mark = mark.filter(|mark| mark.offset <= offset).ok_or(unknown(format!(
         "{stream} partition {partition} has no offset {offset}; \

@@ -54,6 +54,7 @@ impl StateArgs {
             let entries = vec![StateEntry { store, task: None, key, until_ms: None, value }];
             return render(&name, &StateView { position, entries }, json);
         }
+        anyhow::ensure!(job.plan.connector.is_none(), "{name} is a sink, and has no state");
         let code = &job.plan.release.code;
         let find = |version| Definition::find(definitions, &code.kind, version);
         let definition = find(Some(code.version)).or_else(|| find(None));
