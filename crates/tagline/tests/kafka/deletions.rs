@@ -4,11 +4,12 @@
 //! topic is retired on its shard, as a deletion would have it, and the catalog is left alone.
 
 use kafka_protocol::ResponseError::{CoordinatorLoadInProgress, NotLeaderOrFollower};
+use kafka_protocol::messages::{ApiVersionsRequest, TopicName};
 use tagline_log::{Client, Command, ShardId};
 use tagline_metadata::Admin;
 
 use crate::harness::{Cluster, persist, until};
-use crate::wire::{LATEST, TOPIC, batch, offset_commit};
+use crate::wire::{LATEST, TOPIC, batch, lost, offset_commit};
 
 async fn retire_topic(cluster: &Cluster) -> Option<()> {
     let client = Client::connect(cluster.local.address()).await.ok()?;
@@ -51,4 +52,21 @@ fn a_coordinator_with_an_old_catalog_saves_no_commit_under_the_deleted_topic() {
         Ok(()) => panic!("a commit was saved under the deleted topic"),
         Err(error) => Ok(error == CoordinatorLoadInProgress),
     });
+}
+
+#[test]
+fn a_commit_that_fails_for_one_topic_fails_for_all_if_its_client_would_not_retry_a_part() {
+    let (cluster, retry) = (cluster_with_old_catalogs(), CoordinatorLoadInProgress.code());
+    cluster.cli().run(&["stream", "create", "other"]).unwrap();
+    let mut commit = offset_commit(2, String::new());
+    commit.topics.push(commit.topics[0].clone().with_name(TopicName("other".into())));
+    for (library, other) in [("apache-kafka-java", 0), ("librdkafka", retry)] {
+        until(|| {
+            let mut wire = cluster.leader();
+            wire.call(&ApiVersionsRequest::default().with_client_software_name(library.into()))
+                .map_err(lost)?;
+            let topics = wire.call(&commit).map_err(lost)?.topics;
+            Ok(topics.iter().map(|it| it.partitions[0].error_code).eq([retry, other]))
+        });
+    }
 }
