@@ -20,7 +20,7 @@ mod visits;
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use nix::time::{ClockId, clock_gettime};
 use tagline_stream::JobSpec;
 
 use load::Load;
@@ -35,7 +35,7 @@ const USAGE: &str =
     "usage: event_cost billing|visits|unpaid-orders EVENTS_PER_TURN [PARTITIONS] [SECONDS]";
 
 fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock").into()
 }
 
 fn main() -> Result<(), &'static str> {
