@@ -6,7 +6,7 @@
 use std::any::type_name;
 
 use crate::digest::{DigestError, digest};
-use crate::encoding::{Data, put};
+use crate::encoding::{Data, put, try_take};
 
 /// What a job's author can do about a type that cannot be stored.
 pub const ADVICE: &str = "stored types must read back just what they write, without \
@@ -27,10 +27,10 @@ pub(crate) enum Unreadable {
 
 /// Whether `bytes`, which `value` was encoded as, give that value again.
 #[inline]
-pub(crate) fn read_back<T: Data>(value: &T, bytes: &[u8]) -> Result<(), Unreadable> {
+pub(crate) fn read_back<T: Data>(value: &T, mut bytes: &[u8]) -> Result<(), Unreadable> {
     let written = digest(value)?;
-    let (copy, rest) = postcard::take_from_bytes::<T>(bytes).map_err(Unreadable::Undecodable)?;
-    if !rest.is_empty() {
+    let copy = try_take::<T>(&mut bytes).map_err(Unreadable::Undecodable)?;
+    if !bytes.is_empty() {
         return Err(Unreadable::LeftOver);
     }
     if digest(&copy)? == written { Ok(()) } else { Err(Unreadable::Changed) }

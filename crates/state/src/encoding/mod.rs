@@ -1,11 +1,21 @@
 //! The compact form in which events and state travel through shuffles and changelogs.
+//!
+//! The bytes are postcard's. They are written and read here, because postcard takes a loop and a check for
+//! each byte of a number, which was a fifth of some jobs' time (`journal/cost-of-an-event.md`).
+
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
 
 use std::fmt::Display;
 use std::io::Write;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagline_log::BufferFlavor;
+
+use reader::Reader;
+use writer::Writer;
 
 /// Anything that can be shuffled or kept as state. Deriving serde's two traits is enough.
 ///
@@ -33,9 +43,28 @@ pub struct DecodeError;
 /// Adds `value` to the end of `out`. A type that cannot be encoded is a bug in the job.
 #[inline]
 pub fn put<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
-    if let Err(error) = postcard::serialize_with_flavor(value, BufferFlavor(out)) {
-        panic!("a {} cannot be stored: {error}", std::any::type_name::<T>());
+    if let Err(error) = value.serialize(Writer(out)) {
+        refuse(std::any::type_name::<T>(), error);
     }
+}
+
+#[cold]
+fn refuse(type_name: &str, error: postcard::Error) -> ! {
+    panic!("a {type_name} cannot be stored: {error}");
+}
+
+/// The bytes as text, if they are UTF-8.
+#[inline]
+#[expect(
+    unsafe_code,
+    reason = "the general check takes 170 instructions for 80 bytes, and this one 30"
+)]
+pub fn as_text(bytes: &[u8]) -> Option<&str> {
+    if bytes.is_ascii() {
+        // SAFETY: ASCII is UTF-8.
+        return Some(unsafe { str::from_utf8_unchecked(bytes) });
+    }
+    str::from_utf8(bytes).ok()
 }
 
 /// Adds bytes that [`take`] gives back as a `&[u8]`.
@@ -48,8 +77,15 @@ pub(crate) fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 /// Takes one value from the front of `input`.
 #[inline]
 pub fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, DecodeError> {
-    let (value, rest) = postcard::take_from_bytes(input).map_err(|_| DecodeError)?;
-    *input = rest;
+    try_take(input).map_err(|_| DecodeError)
+}
+
+/// The same with the reason for a failure.
+#[inline]
+pub(crate) fn try_take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> postcard::Result<T> {
+    let mut reader = Reader(input);
+    let value = T::deserialize(&mut reader)?;
+    *input = reader.0;
     Ok(value)
 }
 
