@@ -45,8 +45,8 @@ pub struct Budget {
 
 impl Bid {
     pub fn decode(message: &Message<'_>) -> Decoding<Self> {
-        let [ts, heartbeat, bid_id, advertiser, price] =
-            fields(message, ["ts", "heartbeat", "bid_id", "advertiser", "price"])?;
+        let [bid_id, advertiser, price, ts, heartbeat] =
+            fields(message, ["bid_id", "advertiser", "price", "ts", "heartbeat"])?;
         timed(message, ts, heartbeat, || {
             bid_id.id()?;
             price.number(MAX_PRICE)?;
@@ -57,8 +57,8 @@ impl Bid {
 
 impl Impression {
     pub fn decode(message: &Message<'_>, clocks: LogClocks) -> Decoding<Self> {
-        let [ts, heartbeat, impression_id, advertiser, cpc] =
-            fields(message, ["ts", "heartbeat", "impression_id", "advertiser", "cpc"])?;
+        let [impression_id, advertiser, cpc, ts, heartbeat] =
+            fields(message, ["impression_id", "advertiser", "cpc", "ts", "heartbeat"])?;
         timed(message, ts, heartbeat, || {
             let (impression_id, advertiser) = (impression_id.id()?, advertiser.id()?);
             Ok(Self {
@@ -75,8 +75,8 @@ impl Impression {
 
 impl Click {
     pub fn decode(message: &Message<'_>, clocks: LogClocks) -> Decoding<Self> {
-        let [ts, heartbeat, click_id, impression_id] =
-            fields(message, ["ts", "heartbeat", "click_id", "impression_id"])?;
+        let [click_id, impression_id, ts, heartbeat] =
+            fields(message, ["click_id", "impression_id", "ts", "heartbeat"])?;
         timed(message, ts, heartbeat, || {
             let (click_id, impression_id) = (click_id.id()?, impression_id.id()?);
             Ok(Self { click_id, impression_id, logged: clocks.wall })
@@ -86,8 +86,8 @@ impl Click {
 
 impl Budget {
     pub fn decode(message: &Message<'_>) -> Decoding<Self> {
-        let [ts, heartbeat, advertiser, budget] =
-            fields(message, ["ts", "heartbeat", "advertiser", "budget"])?;
+        let [advertiser, budget, ts, heartbeat] =
+            fields(message, ["advertiser", "budget", "ts", "heartbeat"])?;
         if heartbeat.is_true() {
             return Err("budgets takes no heartbeats".into());
         }

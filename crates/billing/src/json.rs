@@ -7,14 +7,22 @@ use std::fmt;
 
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
-use tagline_stream::Message;
+use tagline_stream::FlatValue::{Plain, Whole};
+use tagline_stream::{FlatObject, FlatValue, Message};
 
 use crate::events::Id;
-use crate::fast_json::{self, Value};
 use crate::number::{NotWhole, whole};
 
 const MAX_ID_BYTES: usize = 512;
 const NOT_A_NUMBER: &str = "is neither a number nor a string of digits alone";
+
+/// The value of a field.
+#[derive(Clone, Copy)]
+enum Value<'a> {
+    Flat(FlatValue<'a>),
+    /// The JSON text of any value. Only the full parser gives these.
+    Json(&'a str),
+}
 
 /// A field's name, and its value if the object has it.
 #[derive(Clone, Copy)]
@@ -29,21 +37,28 @@ pub fn fields<'a, const N: usize>(
     message: &Message<'a>,
     names: [&'static str; N],
 ) -> Result<[Field<'a>; N], String> {
+    if let Some(text) = message.json_text()
+        && let Some(values) = FlatObject::pick(text, names)
+    {
+        let mut fields = [Field { name: "", value: None }; N];
+        for at in 0..N {
+            fields[at] = Field { name: names[at], value: values[at].map(Value::Flat) };
+        }
+        return Ok(fields);
+    }
+    unusual_fields(message, names)
+}
+
+#[cold]
+#[inline(never)]
+fn unusual_fields<'a, const N: usize>(
+    message: &Message<'a>,
+    names: [&'static str; N],
+) -> Result<[Field<'a>; N], String> {
     let value = message.json().filter(|it| !it.is_empty()).ok_or("the value is null or empty")?;
     let text = str::from_utf8(value).map_err(|_| not_utf8(message))?;
-    let mut values = [None; N];
-    let quickly = fast_json::read(
-        text,
-        #[inline(always)]
-        |name, value| {
-            if let Some(at) = names.iter().position(|it| it.as_bytes() == name) {
-                values[at] = Some(value);
-            }
-        },
-    );
-    let mut fields = std::array::from_fn(|at| Field { name: names[at], value: values[at] });
-    // The full parser sets again whatever the quick one had found before it gave up.
-    quickly.map_or_else(|| parse(text, &mut fields), Ok).map(|()| fields)
+    let mut fields = names.map(|name| Field { name, value: None });
+    parse(text, &mut fields).map(|()| fields)
 }
 
 #[cold]
@@ -76,7 +91,7 @@ impl<'a> Field<'a> {
     #[inline(always)]
     pub fn number(self, max: u64) -> Result<u64, String> {
         match self.value {
-            Some(Value::Whole(number)) if number <= max => Ok(number),
+            Some(Value::Flat(Whole(number))) if number <= max => Ok(number),
             _ => self.unusual_number(max),
         }
     }
@@ -85,10 +100,10 @@ impl<'a> Field<'a> {
     #[cold]
     fn unusual_number(self, max: u64) -> Result<u64, String> {
         let number = match self.required()? {
-            Value::Whole(number) => Ok(number),
+            Value::Flat(Whole(number)) => Ok(number),
             Value::Json(text) if matches!(text.as_bytes()[0], b'-' | b'0'..=b'9') => whole(text),
-            Value::Plain(text) if is_digits(text) => whole(text),
-            Value::Plain(_) => return Err(self.error(NOT_A_NUMBER)),
+            Value::Flat(Plain(text)) if is_digits(text) => whole(text),
+            Value::Flat(Plain(_)) => return Err(self.error(NOT_A_NUMBER)),
             Value::Json(text) => {
                 let digits = string(text).filter(|text| is_digits(text));
                 whole(&digits.ok_or_else(|| self.error(NOT_A_NUMBER))?)
@@ -106,7 +121,7 @@ impl<'a> Field<'a> {
     #[inline(always)]
     pub fn id(self) -> Result<Id, String> {
         match self.value {
-            Some(Value::Plain(text)) if (1..=MAX_ID_BYTES).contains(&text.len()) => {
+            Some(Value::Flat(Plain(text))) if (1..=MAX_ID_BYTES).contains(&text.len()) => {
                 Ok(Id::new(text))
             }
             _ => self.unusual_id(),
@@ -116,8 +131,8 @@ impl<'a> Field<'a> {
     #[cold]
     fn unusual_id(self) -> Result<Id, String> {
         let id = match self.required()? {
-            Value::Plain(text) => Id::new(text),
-            Value::Whole(number) => Id::new(itoa::Buffer::new().format(number)),
+            Value::Flat(Plain(text)) => Id::new(text),
+            Value::Flat(Whole(number)) => Id::new(itoa::Buffer::new().format(number)),
             Value::Json(text) if is_digits(text) => Id::new(text),
             Value::Json(text) if text.starts_with('"') => {
                 string(text).ok_or_else(|| self.error("has half of a surrogate pair"))?
@@ -239,7 +254,7 @@ mod tests {
             let mut full = NAMES.map(|name| Field { name, value: None });
             let expected = parse(&text, &mut full).map(|()| full.map(judge));
             assert_eq!(fields(&message, NAMES).map(|all| all.map(judge)), expected, "{text}");
-            quick += u32::from(fast_json::read(&text, |_, _| {}).is_some());
+            quick += u32::from(FlatObject::pick(&text, NAMES).is_some());
         }
         assert!(quick > 30_000, "{quick}");
     }

@@ -9,7 +9,6 @@
 //! ```
 
 mod events;
-mod fast_json;
 mod join;
 mod json;
 mod ledger;

@@ -9,6 +9,7 @@ pub mod graph;
 mod initial_values;
 mod input_meter;
 pub mod inspect;
+mod json;
 mod operators;
 pub mod plan;
 mod replay;
@@ -22,6 +23,7 @@ pub use api::{
     Movable, Out, Params, Process, Reject, Side, Sink, Source, State, Stream, Timers,
 };
 pub use evolution::Rollout;
+pub use json::{FlatObject, FlatValue};
 pub use operators::session::Sessions;
 pub use operators::window::{Window, Windowed};
 pub use plan::{JobSpec, PlanError};

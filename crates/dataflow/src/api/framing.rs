@@ -11,28 +11,51 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
+use tagline_state::encoding::as_text;
 
 use super::source::Message;
+use crate::json::QuickReader;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 impl<'a> Message<'a> {
     /// Its value, for a decoder of JSON: without a schema registry's five bytes or a byte order mark,
     /// and only the `payload` if it is Kafka Connect's envelope. The JSON itself is not checked.
-    #[inline]
+    #[inline(always)]
     pub fn json(&self) -> Option<&'a [u8]> {
+        if let Some([b'{', b'"', first, ..]) = self.value
+            && !matches!(first, b's' | b'p' | b'\\')
+        {
+            return self.value;
+        }
         let whole = without_prefixes(self.value?);
         Some(connect_payload(whole).unwrap_or(whole))
     }
+
+    /// The same as text, unless it is not UTF-8.
+    #[inline]
+    pub fn json_text(&self) -> Option<&'a str> {
+        as_text(self.json()?)
+    }
+}
+
+/// As [`from_json`], and quicker for a flat object.
+#[inline]
+pub(crate) fn from_json_quickly<T: DeserializeOwned>(
+    message: &Message<'_>,
+    reader: &mut QuickReader,
+) -> Result<T, String> {
+    message.json_text().and_then(|text| reader.read(text)).map_or_else(|| from_json(message), Ok)
 }
 
 /// Deserializes [`Message::json`]. A type that describes the envelope itself is given all of it.
-pub(crate) fn from_json<T: DeserializeOwned>(message: &Message<'_>) -> Result<T, String> {
+fn from_json<T: DeserializeOwned>(message: &Message<'_>) -> Result<T, String> {
     let whole = without_prefixes(message.value.ok_or("the value is null")?);
     let event = match connect_payload(whole) {
         Some(payload) => serde_json::from_slice(payload)
             .or_else(|error| serde_json::from_slice(whole).map_err(|_| error)),
-        None => serde_json::from_slice(whole),
+        // Text is checked once as a whole, and bytes string by string.
+        None => as_text(whole).map_or_else(|| serde_json::from_slice(whole), serde_json::from_str),
     };
     event.map_err(|error| error.to_string())
 }

@@ -10,8 +10,10 @@ use tagline_log::SliceMeta;
 use tagline_metadata::Priority;
 use tagline_state::Time;
 
+use super::framing::from_json_quickly;
 use crate::graph::{Downstream, InputGroup, OperatorContext, SourceNode};
 use crate::input_meter::InputMeter;
+use crate::json::QuickReader;
 use crate::watermark::{Watermark, millis};
 
 /// A decoder's error may quote any amount of its record, and the reject must still fit in a marker.
@@ -226,8 +228,9 @@ impl<T: 'static> Source<T> {
     where
         T: DeserializeOwned,
     {
-        let source = Self::new(stream, |message| {
-            Ok(Decoded::Event(super::framing::from_json(message)?, message.logged))
+        let mut reader = QuickReader::default();
+        let source = Self::new(stream, move |message| {
+            Ok(Decoded::Event(from_json_quickly(message, &mut reader)?, message.logged))
         });
         Self { is_timed_by_log: true, ..source }
     }

@@ -1,0 +1,7 @@
+//! Reading the JSON that nearly every event is, in a third of a full parser's time.
+
+mod flat;
+mod structs;
+
+pub use flat::{FlatObject, FlatValue};
+pub(crate) use structs::QuickReader;
