@@ -63,9 +63,13 @@ impl OperatorContext {
     /// Raises a clock that operators read, behind any events that wait.
     #[inline]
     pub fn raise(&mut self, clock: &Watermark, to: Time) {
+        if to <= clock.get() {
+            return;
+        }
         if !self.is_deferring() {
             clock.raise(to);
-        } else if to > clock.get() {
+            self.may_have_due |= clock.take_watch();
+        } else {
             clock.expect(to);
             let clock = clock.clone();
             self.defer(Action::Call(Box::new(move |_| clock.raise(to))));

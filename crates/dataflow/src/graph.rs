@@ -47,6 +47,8 @@ pub struct OperatorContext {
     pub wake: Option<Duration>,
     /// The lane that is being run.
     pub lane: usize,
+    /// Whether that lane's operators must be [polled](Operator::poll) before its next event.
+    pub may_have_due: bool,
     /// An event that waits for its state, and all that is to happen after it. Their input counts as
     /// read, so the task must not commit until there is none.
     pub deferred: VecDeque<BlockedEvent>,
@@ -134,6 +136,9 @@ impl<T> Clone for Downstream<T> {
 pub trait Operator {
     /// Raises its own watermark as far as what it has done allows, and says what its input's watermark
     /// has made due next. All of that is done before the lane takes another event.
+    ///
+    /// It is called again only when a clock that it has [watched](Watermark::watch) rises, or when
+    /// [`OperatorContext::may_have_due`] is set, as it must be by whatever adds work that is due already.
     fn poll(&mut self, step: &mut OperatorContext) -> Option<Due>;
 
     /// Does the one thing that [`Operator::poll`] has just named.
@@ -167,7 +172,7 @@ impl Due {
     /// Raises `output` to `input`, or to just before what is due.
     #[inline]
     pub fn holding_back(time: Option<Time>, input: &Watermark, output: &Watermark) -> Option<Self> {
-        output.raise(input.get().min(time.map_or(Time::MAX, |time| time.saturating_sub(1))));
+        output.raise(input.watch().min(time.map_or(Time::MAX, |time| time.saturating_sub(1))));
         time.map(|time| Self { time, is_overdue: time <= output.get() })
     }
 }

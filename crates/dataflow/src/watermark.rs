@@ -63,6 +63,8 @@ struct WatermarkState {
     is_followed_alone: Cell<bool>,
     /// See [`Watermark::expect`].
     expected: Cell<Time>,
+    /// See [`Watermark::watch`].
+    is_watched: Cell<bool>,
     parents: Vec<Watermark>,
 }
 
@@ -82,6 +84,7 @@ impl WatermarkState {
             owner: Owner::Other,
             is_followed_alone: Cell::new(false),
             expected: Cell::new(Time::MIN),
+            is_watched: Cell::new(false),
             parents,
         }
     }
@@ -119,6 +122,32 @@ impl Watermark {
     pub fn raise(&self, to: Time) {
         let time = self.0.time.as_ref().expect("only a clock's owner raises it");
         time.set(time.get().max(to));
+    }
+
+    /// Reads it, and asks to [hear](Watermark::take_watch) of its next rise. The least of several clocks
+    /// rises only once the lowest has, so the others can run on unwatched.
+    #[inline]
+    pub fn watch(&self) -> Time {
+        let (time, lowest) = self.lowest();
+        lowest.is_watched.set(true);
+        time
+    }
+
+    /// Its time, and the clock with an owner from which it has that.
+    #[inline]
+    fn lowest(&self) -> (Time, &WatermarkState) {
+        self.0.time.as_ref().map_or_else(|| self.lowest_parent(), |time| (time.get(), &*self.0))
+    }
+
+    fn lowest_parent(&self) -> (Time, &WatermarkState) {
+        let parents = self.0.parents.iter().map(Self::lowest);
+        parents.min_by_key(|it| it.0).unwrap_or((Time::MAX, &self.0))
+    }
+
+    /// Whether anything has watched it since this was last asked.
+    #[inline]
+    pub fn take_watch(&self) -> bool {
+        self.0.is_watched.take()
     }
 
     /// Notes that deferred work will raise it this far.

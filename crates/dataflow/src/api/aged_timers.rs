@@ -40,6 +40,7 @@ impl<K: Key> AgedTimers<K> {
         }
         young.queues.push(&period, (birth, key.clone(), time));
         young.next_birth = young.next_birth.min(birth);
+        young.note_birth(birth);
     }
 
     /// The same for something that was born earlier. Such a timer stays in memory, and setting it twice
@@ -48,7 +49,9 @@ impl<K: Key> AgedTimers<K> {
     /// A timer that is old enough does not wait again if an upgrade then lengthens the grace. Use this
     /// when a timer has fired for something that is not before [`AgedTimers::grace_start`].
     pub fn set_from(&mut self, key: &K, time: Time, birth: Birth) {
-        self.0.borrow().backdated.borrow_mut().entry(birth.0, &(key.clone(), time));
+        let young = self.0.borrow();
+        young.backdated.borrow_mut().entry(birth.0, &(key.clone(), time));
+        young.note_birth(birth);
     }
 
     /// The watermark that these timers follow.
@@ -98,6 +101,12 @@ impl<K: Key> YoungTimers<K> {
             self.next_birth = self.first_birth().unwrap_or(Birth(Time::MAX));
         }
         self.next_birth < self.grace_start || self.has_old_backdated()
+    }
+
+    fn note_birth(&self, birth: Birth) {
+        if birth <= self.grace_start {
+            self.timers.signals.may_be_due.set(true);
+        }
     }
 
     fn first_birth(&mut self) -> Option<Birth> {

@@ -14,6 +14,7 @@ pub(crate) mod sink;
 mod source;
 mod stream;
 mod timers;
+mod upkeep;
 
 pub use aged_timers::{AgedTimers, Birth};
 pub use chores::Chores;

@@ -13,7 +13,8 @@ use super::aged_timers::{AgedTimers, Birth, YoungTimers};
 use super::chores::Chores;
 use super::keyed::Keyed;
 use super::stream::Stream;
-use super::timers::{Side, Timers};
+use super::timers::{Side, TimerSignals, Timers};
+use super::upkeep::Upkeep;
 use crate::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use crate::graph::{Downstream, Due, Graph, Operator, OperatorContext};
 use crate::watermark::{Watermark, millis};
@@ -120,7 +121,7 @@ pub struct State<K> {
     sides: Option<[Watermark; 2]>,
     /// The clocks that its timers and expiry follow.
     followed: Vec<Watermark>,
-    firing: Rc<Cell<Option<Time>>>,
+    signals: Rc<TimerSignals>,
     timers: Vec<Timers<K>>,
     young_timers: Vec<Rc<RefCell<YoungTimers<K>>>>,
     chores: Vec<Chores<K>>,
@@ -257,10 +258,10 @@ impl<K: Key> State<K> {
         let agenda = Rc::new(RefCell::new(TimeQueue::new()));
         self.followed.push(clock.clone());
         self.keep::<K, ()>("timers", name, agenda.clone(), TimeQueue::view(agenda.clone()));
-        let firing = self.firing.clone();
-        let own = Timers { agenda: agenda.clone(), clock: clock.clone(), firing: firing.clone() };
+        let signals = self.signals.clone();
+        let own = Timers { agenda: agenda.clone(), clock: clock.clone(), signals: signals.clone() };
         self.timers.push(own);
-        Timers { agenda, clock, firing }
+        Timers { agenda, clock, signals }
     }
 
     fn add_overflow<Q: Data, V: Data>(&mut self, table: &mut Table<Q, V>) -> SharedStore {
@@ -294,10 +295,11 @@ pub(super) struct Running<P: Process> {
     moment: Rc<Cell<Moment>>,
     /// The watermark and the age that the arenas were last given.
     expired_to: Option<(Time, Time)>,
+    upkeep: Upkeep,
     input: Watermark,
     output: Watermark,
     outlet: Downstream<P::Out>,
-    firing: Rc<Cell<Option<Time>>>,
+    signals: Rc<TimerSignals>,
 }
 
 impl<P: Process> Running<P> {
@@ -308,7 +310,9 @@ impl<P: Process> Running<P> {
         running.show_stores(step);
         if running.is_ready_for(&key, &event) && !step.is_deferring() {
             let Self { process, outlet, input, .. } = running;
-            return process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
+            process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
+            step.may_have_due |= running.signals.may_be_due.take();
+            return;
         }
         let this = this.clone();
         step.defer(Action::Call(Box::new(move |step| Self::push(&this, step, key, event))));
@@ -326,7 +330,7 @@ impl<P: Process> Running<P> {
         step: &mut OperatorContext,
         call: impl FnOnce(&mut P, &mut Out<'_, P::Out>) -> R,
     ) -> R {
-        step.time = Time::MIN;
+        (step.time, step.may_have_due) = (Time::MIN, true);
         self.show_stores(step);
         let Self { process, outlet, input, .. } = self;
         call(process, &mut Out { step, outlet, input, firing: None })
@@ -347,7 +351,7 @@ impl<P: Process> Running<P> {
     /// The time of the first timer that is due, and which of the timers have it.
     #[inline]
     fn next_timer(&self) -> Option<(Time, usize)> {
-        let due = |it: &Timers<_>| it.agenda.borrow().due_by(it.clock.get());
+        let due = |it: &Timers<_>| it.agenda.borrow().due_by(it.clock.watch());
         self.timers.iter().enumerate().filter_map(|(at, it)| Some((due(it)?, at))).min()
     }
 }
@@ -361,6 +365,7 @@ impl<P: Process> Operator for Running<P> {
         if self.expired_to.replace((watermark, age)) != self.expired_to {
             self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark, age));
             self.floors.iter().for_each(|floor| floor.borrow_mut().advance());
+            self.upkeep.is_due = true;
         }
         let mut has_aged = false;
         self.young_timers.iter().for_each(|young| has_aged |= young.borrow_mut().poll(age));
@@ -375,7 +380,7 @@ impl<P: Process> Operator for Running<P> {
         let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
         // How far the watermark has run beyond the timer depends on when the task heard of it.
         let firing = Some(time.max(self.output.get()));
-        self.firing.set(firing);
+        self.signals.firing.set(firing);
         step.time = time.saturating_sub(1);
         self.show_stores(step);
         let (outlet, input) = (&self.outlet, &self.input);
@@ -386,7 +391,7 @@ impl<P: Process> Operator for Running<P> {
             self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
         });
         step.has_repeating_timers |= count() > before;
-        self.firing.set(None);
+        self.signals.firing.set(None);
     }
 
     fn may_have_much_due(&self, _: &OperatorContext) -> bool {
@@ -403,7 +408,7 @@ impl<P: Process> Operator for Running<P> {
         let first = self.chores.iter().find_map(|it| Some((it.next()?, it)));
         let Some((time, chores)) = first.filter(|_| step.spend(CHORE_FUEL)) else { return false };
         let (key, ()) = chores.0.borrow_mut().pop();
-        step.time = time;
+        (step.time, step.may_have_due) = (time, true);
         self.show_stores(step);
         let (outlet, input) = (&self.outlet, &self.input);
         self.process.on_chore(&key, &mut Out { step, outlet, input, firing: None });
@@ -411,6 +416,9 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn advance(&mut self, step: &mut OperatorContext) {
+        if !self.upkeep.starts(step) && self.is_all_here {
+            return;
+        }
         for arena in &self.arenas {
             while arena.borrow_mut().drop_expired_block() && step.spend(BLOCK_FUEL) {}
             while arena.borrow_mut().cool() && step.spend(COOLING_FUEL) {}
@@ -418,6 +426,9 @@ impl<P: Process> Operator for Running<P> {
         for evict in &mut self.evictors {
             while evict() && step.spend(1) {}
         }
+        let decoded_bytes =
+            self.arenas.first().map_or(u64::MAX, |it| it.borrow().sizes().decoded_bytes);
+        self.upkeep.ends(step, decoded_bytes);
     }
 }
 
@@ -451,7 +462,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
     {
         let Self { stream, key_of, sides, .. } = self.gathered();
         let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
-        let (followed, firing, timers, chores, arenas, evictors) = Default::default();
+        let (followed, signals, timers, chores, arenas, evictors) = Default::default();
         let clock = input.clone();
         let mut state = State {
             graph,
@@ -459,7 +470,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             clock,
             sides,
             followed,
-            firing,
+            signals,
             timers,
             chores,
             arenas,
@@ -469,7 +480,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             moment: Rc::default(),
         };
         let process = make(&mut state);
-        let State { graph, followed, firing, timers, chores, arenas, evictors, .. } = state;
+        let State { graph, followed, signals, timers, chores, arenas, evictors, .. } = state;
         followed.iter().for_each(|clock| graph.borrow_mut().read_time(clock, 1));
         // Any process may ask for `Out::watermark`.
         input.observe();
@@ -489,10 +500,11 @@ impl<K: Key, T: Data> Keyed<K, T> {
             floors: state.floors,
             moment: state.moment,
             expired_to: None,
+            upkeep: Upkeep::default(),
             input,
             output,
             outlet,
-            firing,
+            signals,
         };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));

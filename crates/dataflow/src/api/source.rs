@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagline_log::SliceMeta;
+use tagline_log::{ClockLead, SliceMeta};
 use tagline_metadata::Priority;
 use tagline_state::Time;
 
@@ -99,6 +99,9 @@ impl WatermarkCap {
     /// The cap of a record in this slice, which has this Kafka timestamp.
     #[inline]
     pub fn new(mark: &SliceMeta, timestamp: Time) -> Self {
+        if mark.lead == ClockLead::default() {
+            return Self::plain(mark.logged_ms as Time);
+        }
         let [logged_lead, wall_lead] =
             [mark.lead.logged_s, mark.lead.wall_s].map(|it| 1000 * Time::from(it));
         let steady = (mark.logged_ms as Time).saturating_sub(logged_lead);

@@ -20,8 +20,16 @@ pub enum Side {
 pub struct Timers<K> {
     pub(super) agenda: Rc<RefCell<TimeQueue<K, ()>>>,
     pub(super) clock: Watermark,
+    pub(super) signals: Rc<TimerSignals>,
+}
+
+/// What the timers of one process and its operator tell each other.
+#[derive(Default)]
+pub(super) struct TimerSignals {
     /// How far time has come for the timer that the process is handling, if it is.
-    pub(super) firing: Rc<Cell<Option<Time>>>,
+    pub firing: Cell<Option<Time>>,
+    /// Whether a timer has been set that may be due already.
+    pub may_be_due: Cell<bool>,
 }
 
 impl<K: Key> Timers<K> {
@@ -29,10 +37,13 @@ impl<K: Key> Timers<K> {
     /// Setting the same timer twice is the same as once.
     pub fn set(&mut self, key: &K, time: Time) {
         self.agenda.borrow_mut().entry(time, key);
+        if time <= self.clock.get() {
+            self.signals.may_be_due.set(true);
+        }
     }
 
     /// The watermark that these timers follow.
     pub fn watermark(&self) -> Time {
-        self.clock.get().min(self.firing.get().unwrap_or(Time::MAX))
+        self.clock.get().min(self.signals.firing.get().unwrap_or(Time::MAX))
     }
 }

@@ -37,7 +37,7 @@ impl<K: Key, A: Data + Default> LateEvents<K, A> {
     }
 
     /// Holds the event that is being pushed.
-    pub fn add(&self, step: &OperatorContext, stamp: Time, key: K, partial: A) {
+    pub fn add(&self, step: &mut OperatorContext, stamp: Time, key: K, partial: A) {
         let (mut agenda, due) = (self.0.borrow_mut(), stamp.saturating_add(1));
         let mut encoded = Vec::new();
         put(&mut encoded, &partial);
@@ -54,5 +54,6 @@ impl<K: Key, A: Data + Default> LateEvents<K, A> {
         }
         place.3 = candidates.start;
         *agenda.entry(due, &place) = partial;
+        step.may_have_due = true;
     }
 }

@@ -4,6 +4,7 @@
 //! panes, and so before any watermark passes them or any marker is made.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use tagline_state::{Data, Key, KeyBatch, Time, TimeQueue};
@@ -26,6 +27,10 @@ pub(crate) struct PaneAggregator<K, T, A, F> {
     /// Whether its panes are closed between events, and not only at the end of a turn. Those of a
     /// stage's only lane always are, and so are those whose order matters.
     is_prompt: bool,
+    /// The pane of the last event, which is nearly always that of the next.
+    last_pane: Range<Time>,
+    /// The watermark that closes the panes.
+    input: Watermark,
     /// The watermark of the closed panes.
     output: Watermark,
 }
@@ -37,15 +42,24 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregator<K, T, 
         key_of: Rc<dyn Fn(&T) -> K>,
         add: F,
         is_prompt: bool,
-        output: Watermark,
+        [input, output]: [Watermark; 2],
     ) -> Self {
         let (events, keys) = Default::default();
-        Self { panes, width, key_of, add, events, keys, is_prompt, output }
+        Self { panes, width, key_of, add, events, keys, is_prompt, last_pane: 0..0, input, output }
     }
 
     #[inline]
     pub fn push(&mut self, step: &mut OperatorContext, event: T) {
-        let end = floor(step.time, self.width).saturating_add(self.width);
+        if !self.last_pane.contains(&step.time) {
+            let start = floor(step.time, self.width);
+            self.last_pane = start..start.saturating_add(self.width);
+        }
+        let end = self.last_pane.end;
+        if self.last_pane.start == Time::MIN {
+            // It may be cut short, and then ends before this says.
+            self.last_pane = 0..0;
+        }
+        step.may_have_due |= self.is_prompt && end <= self.input.get();
         self.keys.push(end, &(self.key_of)(&event));
         self.events.push((event, step.time, step.origin));
         if self.events.len() == BATCH_EVENTS {
@@ -56,7 +70,8 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregator<K, T, 
 
 impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> Operator for PaneAggregator<K, T, A, F> {
     fn poll(&mut self, step: &mut OperatorContext) -> Option<Due> {
-        if self.is_prompt || step.stage_lanes == 1 || self.output.needs_order() {
+        self.is_prompt |= step.stage_lanes == 1 || self.output.needs_order();
+        if self.is_prompt {
             self.advance(step);
         }
         None

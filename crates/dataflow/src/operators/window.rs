@@ -107,10 +107,10 @@ impl<K: Key, T: 'static> Keyed<K, T> {
             });
         }
 
-        let (add, output) = (Rc::new(add), panes.clock.clone());
+        let (add, clocks) = (Rc::new(add), [input.clock.clone(), panes.clock.clone()]);
         let add_late = add.clone();
         let add = move |partial: &mut A, time, event| add(partial, time, event);
-        let folder = PaneAggregator::new(agenda, width, key_of.clone(), add, is_prompt, output);
+        let folder = PaneAggregator::new(agenda, width, key_of.clone(), add, is_prompt, clocks);
         let folder = Rc::new(RefCell::new(folder));
         stream.graph.borrow_mut().operators.insert(place, (stream.stage, folder.clone()));
         let (clock, output, late) =
@@ -187,10 +187,12 @@ impl<K: Key, T: 'static> Windowed<K, T> {
             }));
             stamps.keep_if_needed(&windows, name);
         }
+        let clock = panes.clock.clone();
         panes.outlet.attach_in_order(move |step, (key, (pane, closed_through))| {
             let (mut agenda, time) = (agenda.borrow_mut(), step.time);
             let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
             for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {
+                step.may_have_due |= end <= clock.get();
                 let Some(stamp) = closed_through.filter(|&stamp| end <= stamp) else {
                     merge(agenda.entry(end, &key), &pane);
                     continue;

@@ -263,6 +263,7 @@ impl Task {
                 fuel: 0,
                 wake: None,
                 lane: 0,
+                may_have_due: true,
                 deferred: VecDeque::new(),
                 has_repeating_timers: false,
                 stagger: wait,

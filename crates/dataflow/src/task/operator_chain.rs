@@ -100,6 +100,7 @@ impl OperatorChain {
 
     /// Makes it the lane that is being run. It is the task's lane with this `index`.
     pub fn enter(&self, index: usize, step: &mut OperatorContext) {
+        step.may_have_due |= (step.lane, step.age) != (index, self.age);
         (step.lane, step.age) = (index, self.age);
         step.outbox.writable.clone_from(&self.writable);
         step.outbox.sender = self.sender;
@@ -233,8 +234,13 @@ fn senders(wiring: &PlannedJob, stage: usize) -> usize {
 }
 
 /// Does all that event time has made due, or defers that. Says no if the turn was over first.
-#[inline]
+#[inline(always)]
 pub(super) fn settle(graph: &Graph, step: &mut OperatorContext) -> bool {
+    step.origin = None;
+    !(step.may_have_due || step.is_deferring()) || settle_by_polling(graph, step)
+}
+
+fn settle_by_polling(graph: &Graph, step: &mut OperatorContext) -> bool {
     settle_while(graph, step, |step| step.spend(DUE_FUEL)).unwrap_or_else(|| defer_due(graph, step))
 }
 
@@ -269,6 +275,8 @@ fn settle_while(
             }
         }
         let Some((due, operator)) = first else {
+            // Those announce each rise of their clocks, whether or not an operator watches it.
+            step.may_have_due = !step.serial_announcers.is_empty();
             let OperatorContext { serial_announcers, lane, outbox, .. } = step;
             serial_announcers.iter_mut().for_each(|it| it.note_settled(*lane, outbox));
             return Some(true);
@@ -286,8 +294,11 @@ impl Task {
     /// Does what was deferred, in order, as far as the state for it has come.
     pub(super) fn run_deferred(&mut self) {
         let step = &mut self.step;
-        let mut rest = std::mem::take(&mut step.deferred);
         step.has_repeating_timers = false;
+        if !step.is_deferring() {
+            return;
+        }
+        let mut rest = std::mem::take(&mut step.deferred);
         let latest_age = step.age;
         while !step.is_deferring()
             && let Some(BlockedEvent { lane: index, time, origin, row_stamp, age, action }) =
@@ -296,7 +307,7 @@ impl Task {
             let lane = &mut self.lanes[index];
             lane.enter(index, step);
             (lane.wake, step.time, step.origin) = (Some(Duration::ZERO), time, origin);
-            step.age = age;
+            (step.age, step.may_have_due) = (age, true);
             match action {
                 Action::Call(call) => step.with_row_stamp(row_stamp, call),
                 // The end of the turn sees to it, within its limits.

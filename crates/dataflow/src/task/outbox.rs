@@ -39,7 +39,7 @@ pub struct Outbox {
     /// How many records and events it has ever taken.
     items: u64,
     /// What the next marker's state delta is expected to add.
-    pub(super) state_bytes: usize,
+    pub(crate) state_bytes: usize,
 }
 
 impl Outbox {

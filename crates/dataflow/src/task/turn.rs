@@ -76,7 +76,7 @@ impl Task {
             if !step.is_deferring() {
                 lane.graph.operators.iter().for_each(|(_, it)| it.borrow_mut().advance(step));
             }
-            lane.wake = step.wake.take();
+            (lane.wake, step.may_have_due) = (step.wake.take(), true);
         }
         self.advance_forwarding();
         self.follow_senders();

@@ -1,0 +1,35 @@
+//! When a process goes through its stores, to drop what has expired and move out what is too much.
+//!
+//! It may have dozens, and most have nothing to do. No result depends on when they are visited.
+
+use std::time::Duration;
+
+use crate::graph::OperatorContext;
+
+/// The longest wait of a process that has turns.
+const PERIOD: Duration = Duration::from_millis(100);
+/// A table may outgrow its limit by one part in this many meanwhile.
+const OVERSHOOT: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Upkeep {
+    /// Whether something may have expired, or the last visit was cut short.
+    pub is_due: bool,
+    deadline: Duration,
+    /// How many more bytes of the task's state may change before the next visit.
+    allowance: u64,
+}
+
+impl Upkeep {
+    /// Whether the stores are visited at the end of this turn.
+    pub fn starts(&mut self, step: &OperatorContext) -> bool {
+        self.allowance = self.allowance.saturating_sub(step.outbox.state_bytes as u64);
+        self.is_due || self.allowance == 0 || step.now >= self.deadline
+    }
+
+    /// Notes a visit to tables that may each hold `limit` bytes.
+    pub fn ends(&mut self, step: &OperatorContext, limit: u64) {
+        let is_due = step.wake.is_some_and(|wake| wake <= step.now);
+        *self = Self { is_due, deadline: step.now + PERIOD, allowance: limit / OVERSHOOT };
+    }
+}
