@@ -35,24 +35,39 @@ pub struct Floor {
     next_born: Time,
     /// None that is old enough is passed until the watermark is above this.
     next_expiry: Time,
+    /// The birth of the last entry that was not capped, and an expiry that its period has been offered.
+    last_offer: Option<(Time, Time)>,
     /// How far the watermark must be past an expiry.
     pub delay: Time,
 }
 
 impl Floor {
     pub fn new(arena: Rc<RefCell<BlockStore>>) -> Self {
-        Self { arena, offers: Table::new(), next_born: Time::MIN, next_expiry: Time::MIN, delay: 0 }
+        Self {
+            arena,
+            offers: Table::new(),
+            next_born: Time::MIN,
+            next_expiry: Time::MIN,
+            last_offer: None,
+            delay: 0,
+        }
     }
 
     /// Notes an entry that may raise the floor to its expiry, but not above `cap`.
     #[inline]
     pub fn offer(&mut self, born: Time, expiry: Time, cap: Time) {
+        if cap >= expiry && self.last_offer.is_some_and(|last| last.0 == born && expiry <= last.1) {
+            return;
+        }
         let (arena, offered) = (self.arena.borrow(), expiry.min(cap));
         if offered < arena.cutoff().expiry || expiry == Time::MAX {
             return;
         }
         let period = arena.least_age() / PERIODS + 1;
         let (end, is_capped) = ((born - born % period).saturating_add(period - 1), cap < expiry);
+        if !is_capped {
+            self.last_offer = Some((born, expiry));
+        }
         // A period's caps are much alike, so the best of those is the one that is passed first.
         let is_better =
             |old: &Offer| if is_capped { expiry < old.expiry } else { expiry > old.expiry };
@@ -82,6 +97,7 @@ impl Floor {
                 due.push(key);
             }
         });
+        self.last_offer = None;
         due.iter().for_each(|key| _ = self.offers.remove(key));
         (self.next_born, self.next_expiry) = (next_born, next_expiry);
     }

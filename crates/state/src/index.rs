@@ -13,6 +13,8 @@ use std::sync::LazyLock;
 use foldhash::SharedSeed;
 use foldhash::fast::FoldHasher;
 
+use crate::cpu::{equal_bytes, prefetch};
+
 const BUCKET_HANDLES: usize = 12;
 /// A table grows when its buckets have this many handles on average.
 const FULL_HANDLES: usize = 10;
@@ -63,22 +65,18 @@ impl Bucket {
     }
 }
 
-/// Which of the first `len` prints equal this one. All are compared at once, as the bytes of one number.
+/// Which of the first `len` prints equal this one. All are compared at once.
 #[inline]
 pub(super) fn places_of<const N: usize>(
     print: u8,
     prints: &[u8; N],
     len: usize,
 ) -> impl Iterator<Item = usize> + use<N> {
-    const ONES: u128 = u128::MAX / 0xff;
-    const LOW_BITS: u128 = ONES * 0x7f;
     let mut bytes = [0; 16];
     bytes[..N].copy_from_slice(prints);
-    let difference = u128::from_le_bytes(bytes) ^ (ONES * u128::from(print));
-    let equal = !(((difference & LOW_BITS) + LOW_BITS) | difference | LOW_BITS);
-    let mut left = equal & ((1 << (8 * len)) - 1);
+    let mut left = equal_bytes(bytes, print) & ((1 << len) - 1);
     std::iter::from_fn(move || {
-        let place = (left != 0).then(|| left.trailing_zeros() as usize / 8)?;
+        let place = (left != 0).then(|| left.trailing_zeros() as usize)?;
         left &= left - 1;
         Some(place)
     })
@@ -165,11 +163,23 @@ impl Index {
         part.find(hash, is_it).map(|(at, place)| part.buckets[at].handles[place])
     }
 
-    /// Reads from the first bucket that a search for this hash will, and gives something of it.
+    /// Starts to fetch the first bucket that a search for this hash will read.
     #[inline]
-    pub fn touch(&self, hash: u64) -> u32 {
+    pub fn prefetch(&self, hash: u64) {
+        prefetch(self.home(hash));
+    }
+
+    /// The first handle in that bucket that may be the hash's.
+    #[inline]
+    pub fn guess(&self, hash: u64) -> Option<u32> {
+        let bucket = self.home(hash);
+        bucket.places(print(hash)).next().map(|place| bucket.handles[place])
+    }
+
+    #[inline]
+    fn home(&self, hash: u64) -> &Bucket {
         let buckets = &self.parts[self.part(hash)].buckets;
-        buckets[hash as usize & (buckets.len() - 1)].passed
+        &buckets[hash as usize & (buckets.len() - 1)]
     }
 
     /// Removes this very handle, and says whether it was there.

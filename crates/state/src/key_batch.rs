@@ -1,4 +1,4 @@
-//! Keys of an [`Agenda`](super::TimeQueue) that are about to be looked up together.
+//! Keys of a [`TimeQueue`](super::TimeQueue) that are about to be looked up together.
 //!
 //! A lookup in a large store misses the cache twice, in the index and then in the slot, and the
 //! processor can do little else meanwhile. When the keys of many lookups are known beforehand, their
@@ -7,53 +7,67 @@
 use serde::Serialize;
 
 use super::index::hash;
+use super::slots::Slots;
 use crate::encoding::{Time, put};
 
-/// One entry's due time and key, as an agenda stores them.
+/// One entry's due time and key, as a queue stores them.
 #[derive(Clone, Copy)]
 pub struct EncodedKey<'a> {
     pub(super) due: Time,
     pub(super) hash: u64,
     pub(super) bytes: &'a [u8],
+    /// The slot that it most likely has.
+    pub(super) guess: Option<u32>,
 }
 
+struct Item {
+    due: Time,
+    bytes: std::ops::Range<usize>,
+    hash: u64,
+    guess: Option<u32>,
+}
+
+/// The keys of some events, in their order.
 #[derive(Default)]
 pub struct KeyBatch {
     bytes: Vec<u8>,
-    /// Each key's due time, and where its bytes end.
-    ends: Vec<(Time, usize)>,
-    hashes: Vec<u64>,
+    items: Vec<Item>,
 }
 
 impl KeyBatch {
+    /// Adds a key.
     #[inline]
     pub fn push(&mut self, due: Time, key: &impl Serialize) {
+        let start = self.bytes.len();
         put(&mut self.bytes, &(due, key));
-        self.ends.push((due, self.bytes.len()));
+        self.items.push(Item { due, bytes: start..self.bytes.len(), hash: 0, guess: None });
     }
 
-    /// Ends the batch. A key is not hashed as it is pushed, because reading bytes back in other
-    /// sizes than they were just written in stalls the processor.
-    pub(super) fn hash_all(&mut self) -> &[u64] {
-        let mut start = 0;
-        let keys = self.ends.iter().map(|&(_, end)| std::mem::replace(&mut start, end)..end);
-        self.hashes.clear();
-        self.hashes.extend(keys.map(|range| hash(&self.bytes[range])));
-        &self.hashes
-    }
-
-    /// The keys in order, once they have been [prefetched](super::TimeQueue::prefetch).
+    /// Starts to fetch the keys' buckets and then their slots, and gives the keys in order.
+    ///
+    /// A key is not hashed as it is pushed, because reading bytes back in other sizes than they were just
+    /// written in stalls the processor.
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = EncodedKey<'_>> {
-        assert_eq!(self.hashes.len(), self.ends.len(), "a batch is prefetched before it is used");
-        self.ends.iter().zip(&self.hashes).scan(0, |start, (&(due, end), &hash)| {
-            Some(EncodedKey { due, hash, bytes: &self.bytes[std::mem::replace(start, end)..end] })
+    pub(super) fn prefetch<V>(
+        &mut self,
+        slots: &Slots<V>,
+    ) -> impl Iterator<Item = EncodedKey<'_>> + use<'_, V> {
+        for item in &mut self.items {
+            item.hash = hash(&self.bytes[item.bytes.clone()]);
+            slots.prefetch_bucket(item.hash);
+        }
+        self.items.iter_mut().for_each(|item| item.guess = slots.guess(item.hash));
+        self.items.iter().map(|&Item { due, ref bytes, hash, guess }| EncodedKey {
+            due,
+            hash,
+            guess,
+            bytes: &self.bytes[bytes.clone()],
         })
     }
 
+    /// Removes all keys.
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.ends.clear();
-        self.hashes.clear();
+        self.items.clear();
     }
 }

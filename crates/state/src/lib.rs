@@ -17,6 +17,7 @@ mod block_store;
 mod borrowed_key;
 mod cache;
 mod changelog;
+mod cpu;
 mod digest;
 mod dropped;
 pub mod encoding;
@@ -68,7 +69,7 @@ pub use memory::Unavailable;
 pub use memory::{Budget, Memory, Sizes};
 pub use queues::Queues;
 pub use spill::Evictor;
-pub use table::Table;
+pub use table::{Hint, Table};
 pub use time_queue::TimeQueue;
 pub use untyped_table::UntypedTable;
 

@@ -98,6 +98,31 @@ impl Packed {
 impl Short {
     #[inline]
     fn new(text: &str) -> Self {
+        Self::of_hex_words(text).unwrap_or_else(|| Self::of_any(text))
+    }
+
+    /// Packs a text in the first alphabet eight characters at a time, if none is left over.
+    #[inline]
+    fn of_hex_words(text: &str) -> Option<Self> {
+        const ONES: u64 = u64::MAX / 0xff;
+        let (words, []) = text.as_bytes().as_chunks() else { return None };
+        let mut codes = ArrayVec::new();
+        for &word in words {
+            let word = u64::from_le_bytes(word);
+            let digits = ((word & (ONES * 0x0f)) + 9 * (word >> 6 & ONES)) & (ONES * 0x0f);
+            let letters = (digits + ONES * 6) >> 4 & ONES;
+            if digits + ONES * u64::from(b'0') + letters * u64::from(b'a' - b'0' - 10) != word {
+                return None;
+            }
+            let pairs = (digits | digits >> 4) & 0x00ff_00ff_00ff_00ff;
+            let fours = (pairs | pairs >> 8) & 0x0000_ffff_0000_ffff;
+            codes.try_extend_from_slice(&((fours | fours >> 16) as u32).to_le_bytes()).ok()?;
+        }
+        Some(Self { head: text.len() as u8 - 1, codes })
+    }
+
+    #[inline]
+    fn of_any(text: &str) -> Self {
         let codes_of = |byte: &u8| CODES[usize::from(*byte)];
         let seen = text.bytes().fold(0, |seen, byte| seen | u32::from_le_bytes(codes_of(&byte)));
         let alphabet = (0..3).find(|&it| seen.to_le_bytes()[it] & ABSENT == 0).unwrap_or(3);
@@ -209,6 +234,15 @@ mod tests {
         let mut bytes = Vec::new();
         put(&mut bytes, &Packed::new(text).unwrap());
         bytes
+    }
+
+    #[test]
+    fn words_of_hex_digits_are_packed_as_any_text_is() {
+        for (at, stray) in (0..16).flat_map(|at| ('\0'..='ÿ').map(move |stray| (at, stray))) {
+            let mut text = String::from("0123456789abcdef");
+            text.replace_range(at..16.min(at + stray.len_utf8()), &stray.to_string());
+            assert!(Short::new(&text) == Short::of_any(&text), "{text:?}");
+        }
     }
 
     #[test]

@@ -12,10 +12,10 @@
 //! Slots are in order, and each is given as the step from the one before, which is often one byte.
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 
 use super::Store;
 use super::index::{Index, hash};
+use crate::cpu::{equal_keys, prefetch};
 use crate::encoding::{Data, DecodeError, put, put_bytes, take};
 use crate::schema::codec::{Codec, Form};
 
@@ -35,6 +35,7 @@ enum SlotKey {
 }
 
 impl SlotKey {
+    #[inline]
     fn new(key: &[u8]) -> Self {
         let mut inline = [0; INLINE_KEY_BYTES];
         let Some(room) = inline.get_mut(..key.len()) else { return Self::Spilled(key.into()) };
@@ -70,6 +71,7 @@ pub(super) struct Slots<V> {
     /// In pages, so that growing never moves more than one of them.
     pages: Vec<Vec<Slot<V>>>,
     index: Index,
+    len: usize,
     free: Vec<u32>,
     dirty: Vec<u32>,
     /// The place, slot and edition of each entry that was logged whole, oldest first. Outdated
@@ -80,6 +82,8 @@ pub(super) struct Slots<V> {
     /// How many changes a replay has passed over, for want of their entries.
     pub ignored: u64,
     codec: Codec,
+    /// Whether each value is read back as it is logged.
+    pub reads_back: bool,
 }
 
 impl<V> Slot<V> {
@@ -103,6 +107,7 @@ impl<V> Slots<V> {
         Self {
             pages: Vec::new(),
             index: Index::default(),
+            len: 0,
             free: Vec::new(),
             dirty: Vec::new(),
             ages: VecDeque::new(),
@@ -110,6 +115,7 @@ impl<V> Slots<V> {
             live_bytes: 0,
             ignored: 0,
             codec: Codec::default(),
+            reads_back: true,
         }
     }
 
@@ -146,16 +152,38 @@ impl<V> Slots<V> {
 
     #[inline]
     pub fn find_hashed(&self, hash: u64, key: &[u8]) -> Option<u32> {
-        self.index.find(hash, |slot| self.key(slot) == key)
+        self.index.find(hash, |slot| equal_keys(self.key(slot), key))
     }
 
-    /// Reads the buckets of these hashes, and then the slots that they point to. Within each pass no
-    /// read depends on another, so their cache misses overlap.
-    pub fn prefetch(&self, hashes: &[u64]) {
-        black_box(hashes.iter().fold(0, |all, &hash| all ^ self.index.touch(hash)));
-        let slots = hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true));
-        let slots = slots.map(|slot| self.slot(slot));
-        black_box(slots.fold(0, |all, slot| all ^ slot.bytes ^ u32::from(slot.entry.is_some())));
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    #[inline]
+    pub fn prefetch_bucket(&self, hash: u64) {
+        self.index.prefetch(hash);
+    }
+
+    /// The slot that this hash most likely has, which it starts to fetch.
+    #[inline]
+    pub fn guess(&self, hash: u64) -> Option<u32> {
+        self.index.guess(hash).inspect(|&slot| self.prefetch_slot(slot))
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, slot: u32) {
+        let slot = self.slot(slot);
+        prefetch(slot);
+        prefetch(&slot.dirty);
+    }
+
+    /// Whether there is such a slot, and it has this key.
+    #[inline]
+    pub fn has_at(&self, slot: u32, key: &[u8]) -> bool {
+        let page = self.pages.get(slot as usize / PAGE_SLOTS);
+        let entry = page.and_then(|page| page.get(slot as usize % PAGE_SLOTS)?.entry.as_ref());
+        entry.is_some_and(|(its_key, _)| equal_keys(its_key.bytes(), key))
     }
 
     #[inline]
@@ -169,14 +197,18 @@ impl<V> Slots<V> {
 
     #[inline]
     pub fn value_mut(&mut self, slot: u32) -> &mut V {
-        self.touch(slot);
-        self.slot_mut(slot).value_mut()
+        self.touch(slot).value_mut()
     }
 
     /// Adds a key that is not there, and gives its slot.
     pub fn insert(&mut self, key: &[u8], value: V) -> u32 {
+        self.insert_hashed(hash(key), key, value)
+    }
+
+    #[inline]
+    pub fn insert_hashed(&mut self, hash: u64, key: &[u8], value: V) -> u32 {
         let slot = self.free.pop().unwrap_or_else(|| self.grow());
-        self.occupy(slot, key, value);
+        self.occupy(slot, (hash, key), value);
         self.pending_bytes += key.len() + size_of::<V>();
         self.touch(slot);
         slot
@@ -189,7 +221,6 @@ impl<V> Slots<V> {
         value
     }
 
-    #[inline]
     /// The entry that was logged whole the longest ago.
     pub fn oldest_slot(&mut self) -> Option<u32>
     where
@@ -198,28 +229,35 @@ impl<V> Slots<V> {
         self.oldest().map(|_| self.ages[0].1)
     }
 
-    fn touch(&mut self, slot: u32) {
-        if !std::mem::replace(&mut self.slot_mut(slot).dirty, true) {
+    #[inline(always)]
+    fn touch(&mut self, slot: u32) -> &mut Slot<V> {
+        let it = &mut self.pages[slot as usize / PAGE_SLOTS][slot as usize % PAGE_SLOTS];
+        if !std::mem::replace(&mut it.dirty, true) {
             self.dirty.push(slot);
-            self.pending_bytes += self.slot(slot).bytes as usize + 2;
+            self.pending_bytes += it.bytes as usize + 2;
         }
+        it
     }
 
-    fn occupy(&mut self, slot: u32, key: &[u8], value: V) {
+    #[inline]
+    fn occupy(&mut self, slot: u32, (its_hash, key): (u64, &[u8]), value: V) {
         self.slot_mut(slot).entry = Some((SlotKey::new(key), value));
-        self.index.insert(hash(key), slot, |other| hash(slot_in(&self.pages, other).key()));
+        self.len += 1;
+        self.index.insert(its_hash, slot, |other| hash(slot_in(&self.pages, other).key()));
     }
 
     fn vacate(&mut self, slot: u32) -> Option<V> {
         let it = self.slot_mut(slot);
         let ((key, value), bytes) = (it.entry.take()?, std::mem::take(&mut it.bytes));
         it.is_logged = false;
+        self.len -= 1;
         self.live_bytes -= u64::from(bytes);
         self.index.remove(hash(key.bytes()), slot);
         Some(value)
     }
 
     /// Notes the length of the slot's value in the changelog, and where, if it went there whole.
+    #[inline(always)]
     fn logged(&mut self, slot: u32, value_bytes: usize, whole_at: Option<u64>) {
         let it = self.slot_mut(slot);
         let bytes = (it.key().len() + value_bytes + 4) as u32;
@@ -258,7 +296,10 @@ impl<V: Data> Store for Slots<V> {
                 put_bytes(out, key.bytes());
             }
             let start = out.len();
-            self.codec.put(out, value);
+            match self.reads_back {
+                true => self.codec.put(out, value),
+                false => put(out, value),
+            }
             self.logged(slot, out.len() - start, whole.then_some(place));
         }
         (self.dirty, self.pending_bytes) = (dirty, 0);
@@ -290,7 +331,7 @@ impl<V: Data> Store for Slots<V> {
             match key {
                 Some(key) if !known || self.key(slot) != key => {
                     self.vacate(slot);
-                    self.occupy(slot, key, value);
+                    self.occupy(slot, (hash(key), key), value);
                 }
                 _ if known => *self.slot_mut(slot).value_mut() = value,
                 _ => {

@@ -27,6 +27,10 @@ pub struct Table<K, V> {
     keys: PhantomData<K>,
 }
 
+/// Where a table had an entry. It spares the search if the entry is still there, and is otherwise ignored.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hint(u32);
+
 impl<K: Data, V: Data> Table<K, V> {
     pub fn new() -> Self {
         Self::of(Rc::new(RefCell::new(Slots::new())), None)
@@ -34,6 +38,29 @@ impl<K: Data, V: Data> Table<K, V> {
 
     fn of(slots: Rc<RefCell<Slots<V>>>, overflow: Option<Rc<RefCell<BlockStore>>>) -> Self {
         Self { slots, overflow, decoded: RefCell::new(None), key: Vec::new(), keys: PhantomData }
+    }
+
+    /// A table of the engine's own types, which only debug builds read back. They never change their form.
+    #[doc(hidden)]
+    pub fn of_own_types() -> Self {
+        let table = Self::new();
+        table.slots.borrow_mut().reads_back = cfg!(debug_assertions);
+        table
+    }
+
+    /// Adds a key of the engine's own that it has never had.
+    #[doc(hidden)]
+    pub fn insert_new(&mut self, key: &K, value: V) -> Hint {
+        self.encode(key);
+        Hint(self.slots.borrow_mut().insert(&self.key, value))
+    }
+
+    /// As [`Table::remove`].
+    #[doc(hidden)]
+    pub fn remove_hinted(&mut self, key: &K, Hint(slot): Hint) -> Option<V> {
+        self.encode(key);
+        let is_there = RefCell::borrow(&self.slots).has_at(slot, &self.key);
+        if is_there { Some(self.slots.borrow_mut().remove(slot)) } else { self.remove(key) }
     }
 
     /// Gives a new table an overflow.
@@ -115,18 +142,33 @@ impl<K: Data, V: Data> Table<K, V> {
         })
     }
 
-    fn find_decoded(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<u32> {
+    #[inline]
+    fn encode(&mut self, key: &(impl Lookup<K> + ?Sized)) {
         self.key.clear();
         put(&mut self.key, &key.as_stored());
+    }
+
+    /// Whether it is known to have no entry. Many tables are for rare cases, and are asked at every event.
+    #[inline]
+    fn is_surely_empty(&self) -> bool {
+        RefCell::borrow(&self.slots).is_empty()
+            && self.overflow.iter().all(|arena| RefCell::borrow(arena).is_empty())
+    }
+
+    fn find_decoded(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<u32> {
+        self.encode(key);
         RefCell::borrow(&self.slots).find(&self.key)
     }
 
     /// The key's value.
+    #[inline]
     pub fn get<Q>(&mut self, key: &Q) -> Option<impl Deref<Target = V> + use<'_, Q, K, V>>
     where
         Q: Lookup<K> + ?Sized,
     {
-        if let Some(slot) = self.find_decoded(key) {
+        if self.is_surely_empty() {
+            return None;
+        } else if let Some(slot) = self.find_decoded(key) {
             return Some(Ref::map(RefCell::borrow(&self.slots), |slots| slots.value(slot)));
         }
         *self.decoded.get_mut() = Some(self.read_overflow()?);

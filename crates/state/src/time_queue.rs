@@ -14,6 +14,9 @@ use crate::encoding::{Data, DecodeError, Time, put, recall, take};
 use crate::round_trip::assert_readable;
 use crate::schema::codec::Codec;
 
+/// How many entries ahead of the one that is taken out the cache is filled.
+const LOOKAHEAD: usize = 2;
+
 /// A value for each pair of a due time and a key, taken out in order of time and then of
 /// the encoded key. The order in which they came depends on timing, and a takeover loses it.
 pub struct TimeQueue<K, V> {
@@ -22,6 +25,8 @@ pub struct TimeQueue<K, V> {
     due: BTreeMap<Time, VecDeque<u32>>,
     /// The due time whose slots are in the order of their keys, but for any that came after the first left.
     sorted: Option<Time>,
+    /// The first key of `due`.
+    first_due: Option<Time>,
     len: usize,
     key: Vec<u8>,
     keys: PhantomData<K>,
@@ -33,6 +38,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
             slots: Slots::new(),
             due: BTreeMap::new(),
             sorted: None,
+            first_due: None,
             len: 0,
             key: Vec::new(),
             keys: PhantomData,
@@ -58,7 +64,8 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         let mut bytes = std::mem::take(&mut self.key);
         bytes.clear();
         put(&mut bytes, &(due, key));
-        let slot = self.slot_for(EncodedKey { due, hash: hash(&bytes), bytes: &bytes }, || key);
+        let slot = self
+            .slot_for(EncodedKey { due, hash: hash(&bytes), bytes: &bytes, guess: None }, || key);
         self.key = bytes;
         self.slots.value_mut(slot)
     }
@@ -69,9 +76,13 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         self.slots.find_hashed(hash(&self.key), &self.key).is_some()
     }
 
-    /// Brings the entries of these keys into the cache.
-    pub fn prefetch(&self, keys: &mut KeyBatch) {
-        self.slots.prefetch(keys.hash_all());
+    /// Brings the entries of these keys into the cache, and gives the keys in order.
+    #[inline]
+    pub fn prefetch<'a>(
+        &self,
+        keys: &'a mut KeyBatch,
+    ) -> impl Iterator<Item = EncodedKey<'a>> + use<'a, K, V> {
+        keys.prefetch(&self.slots)
     }
 
     /// As [`TimeQueue::entry`]. The key itself is needed only if it is new.
@@ -83,21 +94,30 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
 
     #[inline]
     fn slot_for<Q: Borrow<K>>(&mut self, encoded: EncodedKey<'_>, key: impl FnOnce() -> Q) -> u32 {
-        let EncodedKey { due, hash, bytes } = encoded;
-        self.slots.find_hashed(hash, bytes).unwrap_or_else(|| {
-            let mut key_bytes = bytes;
-            take::<Time>(&mut key_bytes).expect("a key starts with its due time");
-            assert_readable::<K>(key().borrow(), key_bytes);
-            let slot = self.slots.insert(bytes, V::default());
-            self.due.entry(due).or_default().push_back(slot);
-            self.len += 1;
-            slot
-        })
+        let EncodedKey { hash, bytes, guess, .. } = encoded;
+        let guess = guess.filter(|&slot| self.slots.has_at(slot, bytes));
+        let found = guess.or_else(|| self.slots.find_hashed(hash, bytes));
+        found.unwrap_or_else(|| self.add(encoded, key().borrow()))
+    }
+
+    fn add(&mut self, EncodedKey { due, hash, bytes, .. }: EncodedKey<'_>, key: &K) -> u32 {
+        let mut key_bytes = bytes;
+        take::<Time>(&mut key_bytes).expect("a key starts with its due time");
+        assert_readable(key, key_bytes);
+        let slot = self.slots.insert_hashed(hash, bytes, V::default());
+        match self.due.last_entry().filter(|last| *last.key() == due) {
+            Some(mut last) => last.get_mut().push_back(slot),
+            None => self.due.entry(due).or_default().push_back(slot),
+        }
+        self.first_due = Some(self.first_due.map_or(due, |first| first.min(due)));
+        self.len += 1;
+        slot
     }
 
     /// The earliest due time that `watermark` has reached.
+    #[inline]
     pub fn due_by(&self, watermark: Time) -> Option<Time> {
-        self.due.keys().next().copied().filter(|&due| due <= watermark)
+        self.first_due.filter(|&due| due <= watermark)
     }
 
     /// Whether `watermark` reaches more than `most` entries.
@@ -123,17 +143,38 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
     pub fn pop(&mut self) -> (K, V) {
         let mut first = self.due.first_entry().expect("an entry is due");
         if self.sorted.replace(*first.key()) != self.sorted {
-            first.get_mut().make_contiguous().sort_unstable_by_key(|&slot| self.slots.key(slot));
+            sort_by_key(first.get_mut().make_contiguous(), &self.slots);
         }
         let slot = first.get_mut().pop_front().expect("no time is kept without entries");
+        first.get().get(2 * LOOKAHEAD).inspect(|&&slot| self.slots.prefetch_slot(slot));
+        if let Some(&slot) = first.get().get(LOOKAHEAD) {
+            self.slots.prefetch_bucket(hash(self.slots.key(slot)));
+        }
         if first.get().is_empty() {
             first.remove();
-            self.sorted = None;
+            (self.sorted, self.first_due) = (None, self.due.keys().next().copied());
         }
         self.len -= 1;
         let (_, key): (Time, K) = recall(self.slots.key(slot));
         (key, self.slots.remove(slot))
     }
+}
+
+/// Sorts slots that have one due time. Each key is read once, unless two start alike.
+fn sort_by_key<V>(due: &mut [u32], slots: &Slots<V>) {
+    let [first, _, ..] = *due else { return };
+    let time_bytes = 1 + slots.key(first).iter().take_while(|&&byte| byte >= 0x80).count();
+    let start_of = |slot: u32| {
+        let (key, mut start) = (&slots.key(slot)[time_bytes..], [0; 16]);
+        start[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
+        u128::from_be_bytes(start)
+    };
+    let mut starts = Vec::from_iter(due.iter().map(|&slot| (start_of(slot), slot)));
+    starts.sort_unstable_by_key(|it| it.0);
+    for alike in starts.chunk_by_mut(|a, b| a.0 == b.0) {
+        alike.sort_unstable_by_key(|it| slots.key(it.1));
+    }
+    due.iter_mut().zip(starts).for_each(|(place, (_, slot))| *place = slot);
 }
 
 impl<K, V: Data> Store for TimeQueue<K, V> {
@@ -155,6 +196,7 @@ impl<K, V: Data> Store for TimeQueue<K, V> {
             self.due.entry(recall(self.slots.key(slot))).or_default().push_back(slot);
             self.len += 1;
         }
+        self.first_due = self.due.keys().next().copied();
     }
 
     fn live_bytes(&self) -> u64 {

@@ -82,8 +82,8 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> Operator for PaneAggr
             return;
         }
         let (mut panes, current) = (self.panes.borrow_mut(), step.origin);
-        panes.prefetch(&mut self.keys);
-        for (key, (event, time, origin)) in self.keys.iter().zip(self.events.drain(..)) {
+        let keys = panes.prefetch(&mut self.keys);
+        for (key, (event, time, origin)) in keys.zip(self.events.drain(..)) {
             step.origin = origin;
             (self.add)(panes.encoded_entry(key, || (self.key_of)(&event)), time, event);
         }
