@@ -21,6 +21,7 @@ mod meter;
 mod offset_reader;
 mod operator_chain;
 mod outbox;
+mod ranks;
 mod sorter;
 mod span;
 mod store_reader;

@@ -220,7 +220,7 @@ fn release(
         }
         let (shuffle, event, origin) = sorter.pop();
         step.origin = Some(origin);
-        (graph.shuffles[shuffle].receive)(Some(step), &mut &event[..])?;
+        (graph.shuffles[shuffle].receive)(Some(step), &mut &event.0[..])?;
     }
 }
 

@@ -9,40 +9,25 @@
 //! The events of a shuffle that [needs no place in that order](Graph::bypasses_sorter) are due at once.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tagline_state::{BlockStore, Evictor, SharedStore, Table, Time};
+use tagline_state::{BlockStore, Evictor, Hint, SharedStore, Table, Time};
 
 use super::Origin;
+use super::ranks::{Census, EventBytes, Rank, Ranks, Times};
 use crate::graph::Graph;
 use crate::watermark::Watermark;
-
-/// Where an event belongs among the others.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    is_sorted: bool,
-    /// The least of `watermarks`.
-    least: Time,
-    /// Those of `watermarks` that depend only on the input.
-    exact: Vec<Time>,
-    sender: (usize, u32),
-    arrival: u64,
-    /// Its sender's watermarks for the members that need order.
-    watermarks: Vec<Time>,
-}
 
 #[derive(Serialize, Deserialize)]
 struct Waiting {
     /// Its carrier, and its sender's number.
     sender: (usize, u32),
     /// Its sender's watermark for each member.
-    watermarks: Vec<Time>,
+    watermarks: Times,
     shuffle: usize,
     /// Its time and itself, as they were shuffled.
-    event: Bytes,
+    event: EventBytes,
     origin: Origin,
 }
 
@@ -58,7 +43,7 @@ struct Member {
     /// The least watermark that its senders have announced. No event that is still to come has less.
     announced: Watermark,
     /// How many waiting events have each watermark.
-    census: BTreeMap<Time, usize>,
+    census: Census,
 }
 
 /// The waiting events of one group of shuffles.
@@ -69,7 +54,7 @@ pub(super) struct Sorter {
     overflow: Rc<RefCell<BlockStore>>,
     evictor: Evictor,
     /// Not logged: it is rebuilt from the events.
-    ranks: BTreeSet<Rank>,
+    ranks: Ranks,
     next_arrival: u64,
     /// How many events still wait of those that arrived before this number.
     marked: (usize, u64),
@@ -86,9 +71,10 @@ impl Sorter {
             is_followed_alone: graph.shuffles[shuffle].received.is_followed_alone(),
             is_exact: graph.shuffles[shuffle].previous.is_none(),
             announced: Watermark::behind(Vec::new()),
-            census: BTreeMap::new(),
+            census: Census::default(),
         };
-        let (mut waiting, overflow) = (Table::new(), Rc::new(RefCell::new(BlockStore::new())));
+        let (mut waiting, overflow) =
+            (Table::of_own_types(), Rc::new(RefCell::new(BlockStore::new())));
         let evictor = waiting.overflow_to(overflow.clone());
         let has_one_carrier = members.iter().all(|&it| graph.carrier(it) == members[0]);
         let members = members.into_iter().map(member).collect();
@@ -97,7 +83,7 @@ impl Sorter {
             waiting,
             overflow,
             evictor,
-            ranks: BTreeSet::new(),
+            ranks: Ranks::default(),
             next_arrival: 0,
             marked: (0, 0),
             has_one_carrier,
@@ -118,10 +104,13 @@ impl Sorter {
     }
 
     pub fn resume(&mut self) {
+        let mut ranks = Vec::new();
         self.waiting.for_each(|arrival, waiting| {
-            self.ranks.insert(enlist(&mut self.members, arrival, waiting));
+            ranks.push(enlist(&mut self.members, arrival, waiting));
             self.next_arrival = self.next_arrival.max(arrival + 1);
         });
+        ranks.sort_unstable();
+        ranks.into_iter().for_each(|rank| self.ranks.insert(rank));
     }
 
     /// Takes an event, with its sender's watermarks for the shuffles of its carrier.
@@ -143,25 +132,21 @@ impl Sorter {
             // The sender has no partition of that stream, so its other streams say where the event belongs.
             Some(_) if has_rank && !member.is_followed_alone => Time::MAX,
             // Nothing says so, and the others' watermarks would never get as far as the sender's.
-            _ => member
-                .census
-                .keys()
-                .next_back()
-                .map_or(Time::MIN, |it| *it)
-                .max(member.announced.get()),
+            _ => member.census.greatest().unwrap_or(Time::MIN).max(member.announced.get()),
         };
         let watermarks = self.members.iter().map(of).collect();
-        let event = Bytes::copy_from_slice(event);
+        let event = EventBytes(smallvec::SmallVec::from_slice(event));
         let waiting = Waiting { sender, watermarks, shuffle, event, origin };
-        self.ranks.insert(enlist(&mut self.members, self.next_arrival, &waiting));
-        self.waiting.insert(&self.next_arrival, waiting);
+        let mut rank = enlist(&mut self.members, self.next_arrival, &waiting);
+        rank.hint = self.waiting.insert_new(&self.next_arrival, waiting);
+        self.ranks.insert(rank);
         self.next_arrival += 1;
     }
 
     /// Each shuffle, and its watermark as of the next event, whether that has come or not.
     pub fn watermarks(&self) -> impl Iterator<Item = (usize, Time)> {
         self.members.iter().map(|member| {
-            let waiting = member.census.keys().next().copied().unwrap_or(Time::MAX);
+            let waiting = member.census.least().unwrap_or(Time::MAX);
             (member.shuffle, waiting.min(member.announced.get()))
         })
     }
@@ -195,15 +180,16 @@ impl Sorter {
     }
 
     /// Takes out the first event, and gives it with its shuffle and its record. There must be one.
-    pub fn pop(&mut self) -> (usize, Bytes, Origin) {
+    pub fn pop(&mut self) -> (usize, EventBytes, Origin) {
         let first = self.ranks.pop_first().expect("an event is due");
         self.marked.0 -= usize::from(first.arrival < self.marked.1);
-        let waiting = self.waiting.remove(&first.arrival).expect("only waiting events have ranks");
-        for (member, watermark) in self.members.iter_mut().zip(waiting.watermarks) {
-            if (member.is_sorted || !first.is_sorted)
-                && let Some(count @ 2..) = member.census.remove(&watermark)
-            {
-                member.census.insert(watermark, count - 1);
+        let waiting = self
+            .waiting
+            .remove_hinted(&first.arrival, first.hint)
+            .expect("only waiting events have ranks");
+        for (member, &watermark) in self.members.iter_mut().zip(&waiting.watermarks) {
+            if member.is_sorted || !first.is_sorted {
+                member.census.remove(watermark);
             }
         }
         (waiting.shuffle, waiting.event, waiting.origin)
@@ -219,17 +205,29 @@ impl Sorter {
 
 /// Counts an event in each member's census, and gives its rank.
 fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
-    let (mut watermarks, mut exact) = (Vec::new(), Vec::new());
+    let (mut watermarks, mut exact) = (Times::new(), Times::new());
     let is_sorted = members.iter().any(|it| it.shuffle == waiting.shuffle && it.is_sorted);
     for (member, &watermark) in members.iter_mut().zip(&waiting.watermarks) {
         if member.is_sorted || !is_sorted {
-            *member.census.entry(watermark).or_default() += 1;
+            member.census.add(watermark);
         }
-        watermarks.extend(member.needs_order.then_some(watermark));
-        exact.extend((member.needs_order && member.is_exact).then_some(watermark));
+        if member.needs_order {
+            watermarks.push(watermark);
+        }
+        if member.needs_order && member.is_exact {
+            exact.push(watermark);
+        }
     }
     let least = watermarks.iter().copied().min().unwrap_or(Time::MAX);
-    Rank { is_sorted, least, exact, sender: waiting.sender, arrival, watermarks }
+    Rank {
+        is_sorted,
+        least,
+        exact,
+        sender: waiting.sender,
+        arrival,
+        watermarks,
+        hint: Hint::default(),
+    }
 }
 
 #[cfg(test)]

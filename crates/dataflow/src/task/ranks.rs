@@ -1,0 +1,169 @@
+//! What a [sorter](super::sorter) keeps in memory for its waiting events. A usual event allocates nothing.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use tagline_state::{Hint, Time};
+
+/// A sender's queue keeps room for so many ranks while it is empty.
+const IDLE_QUEUE_RANKS: usize = 16;
+
+/// A watermark for each of some shuffles. It is stored as a `Vec` is.
+pub(super) type Times = SmallVec<[Time; 2]>;
+
+/// An event as it was shuffled. It is stored as any string of bytes is.
+pub(super) struct EventBytes(pub SmallVec<[u8; 64]>);
+
+impl Serialize for EventBytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for EventBytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|bytes| Self(SmallVec::from_slice(bytes)))
+    }
+}
+
+/// Where an event belongs among the others.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    pub is_sorted: bool,
+    /// The least of `watermarks`.
+    pub least: Time,
+    /// Those of `watermarks` that depend only on the input.
+    pub exact: Times,
+    pub sender: (usize, u32),
+    pub arrival: u64,
+    /// Its sender's watermarks for the members that need order.
+    pub watermarks: Times,
+    /// Where the event was put.
+    pub hint: Hint,
+}
+
+/// A set of ranks. Those of one sender nearly always come in order, so it is a merge of sorted runs.
+#[derive(Default)]
+pub(super) struct Ranks {
+    /// The first rank of each run that has any, and the run's number.
+    heads: BinaryHeap<Reverse<Box<(Rank, usize)>>>,
+    /// The ranks behind each head.
+    runs: Vec<VecDeque<Rank>>,
+    free_runs: Vec<usize>,
+    /// The run that each sender added to last, and the start of the last rank that it added.
+    open: FxHashMap<(bool, (usize, u32)), (usize, Time, Times)>,
+    len: usize,
+}
+
+impl Ranks {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn first(&self) -> Option<&Rank> {
+        self.heads.peek().map(|Reverse(head)| &head.0)
+    }
+
+    /// Adds a rank. Those that differ only by their arrival must come in that order.
+    pub fn insert(&mut self, rank: Rank) {
+        self.len += 1;
+        let (sender, exact) = ((rank.is_sorted, rank.sender), Times::from_slice(&rank.exact));
+        if let Some(last) = self.open.get_mut(&sender)
+            && (last.1, &last.2) <= (rank.least, &exact)
+        {
+            (last.1, last.2) = (rank.least, exact);
+            return self.runs[last.0].push_back(rank);
+        }
+        let run = self.free_runs.pop().unwrap_or_else(|| {
+            self.runs.push(VecDeque::new());
+            self.runs.len() - 1
+        });
+        self.open.insert(sender, (run, rank.least, exact));
+        self.heads.push(Reverse(Box::new((rank, run))));
+    }
+
+    pub fn pop_first(&mut self) -> Option<Rank> {
+        let mut head = self.heads.peek_mut()?;
+        let run = head.0.1;
+        self.len -= 1;
+        if let Some(next) = self.runs[run].pop_front() {
+            return Some(std::mem::replace(&mut head.0.0, next));
+        }
+        let (first, _) = *PeekMut::pop(head).0;
+        let sender = (first.is_sorted, first.sender);
+        if self.open.get(&sender).is_some_and(|last| last.0 == run) {
+            self.open.remove(&sender);
+        }
+        self.runs[run].shrink_to(IDLE_QUEUE_RANKS);
+        self.free_runs.push(run);
+        Some(first)
+    }
+}
+
+/// How many waiting events have each watermark.
+#[derive(Default)]
+pub(super) struct Census {
+    counts: BTreeMap<Time, usize>,
+    least: Option<Time>,
+}
+
+impl Census {
+    pub fn least(&self) -> Option<Time> {
+        self.least
+    }
+
+    pub fn greatest(&self) -> Option<Time> {
+        self.counts.keys().next_back().copied()
+    }
+
+    pub fn add(&mut self, watermark: Time) {
+        *self.counts.entry(watermark).or_default() += 1;
+        self.least = Some(self.least.map_or(watermark, |least| least.min(watermark)));
+    }
+
+    pub fn remove(&mut self, watermark: Time) {
+        let Entry::Occupied(mut count) = self.counts.entry(watermark) else { return };
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+            self.least = self.counts.keys().next().copied();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn ranks_leave_in_order_even_if_a_sender_goes_back() {
+        let (mut rng, mut ranks, mut model) =
+            (SmallRng::seed_from_u64(1), Ranks::default(), BTreeSet::new());
+        for arrival in 0..50_000 {
+            let (is_sorted, sender) = (rng.random_bool(0.9), (0, rng.random_range(0..4)));
+            let (least, exact) =
+                (arrival as Time / 8 - rng.random_range(0..2), rng.random_range(0..2));
+            let rank = || {
+                let (exact, watermarks, hint) =
+                    (Times::from_slice(&[exact]), Times::new(), Hint::default());
+                Rank { is_sorted, least, exact, sender, arrival, watermarks, hint }
+            };
+            ranks.insert(rank());
+            model.insert(rank());
+            while rng.random_bool(0.51) {
+                assert!(ranks.first() == model.first() && ranks.pop_first() == model.pop_first());
+            }
+            assert_eq!(ranks.len(), model.len());
+        }
+    }
+}
