@@ -187,13 +187,11 @@ fn string_end(bytes: &[u8], mut at: usize) -> Option<usize> {
         let word = word_at(bytes, at);
         let stops = equal(word, b'"') | equal(word, b'\\') | below(word, 0x20);
         if stops != 0 {
-            at += stops.trailing_zeros() as usize / 8;
-            return (bytes[at] == b'"').then_some(at);
+            let place = stops.trailing_zeros() as usize / 8;
+            return ((word >> (8 * place)) as u8 == b'"').then_some(at + place);
         }
         at += 8;
     }
-    at += bytes[at..].iter().position(|it| matches!(it, b'"' | b'\\' | ..0x20))?;
-    (bytes[at] == b'"').then_some(at)
 }
 
 #[cfg(test)]

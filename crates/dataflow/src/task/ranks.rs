@@ -146,6 +146,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn watermarks_and_events_are_stored_as_format_18_has_them() {
+        let (times, event) = (vec![-1, Time::MAX, 7], [0x80; 200]);
+        let ours = (Times::from_slice(&times), EventBytes(SmallVec::from_slice(&event)));
+        let released = (times, bytes::Bytes::copy_from_slice(&event));
+        assert_eq!(postcard::to_stdvec(&ours), postcard::to_stdvec(&released));
+    }
+
+    #[test]
     fn ranks_leave_in_order_even_if_a_sender_goes_back() {
         let (mut rng, mut ranks, mut model) =
             (SmallRng::seed_from_u64(1), Ranks::default(), BTreeSet::new());
