@@ -10,9 +10,11 @@ use std::arch::x86_64::{
     _MM_HINT_T0, _mm_cmpeq_epi8, _mm_loadu_si128, _mm_movemask_epi8, _mm_prefetch, _mm_set1_epi8,
 };
 
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+
 /// Starts to bring the first cache line of a value here. Unlike a load, it holds up nothing that follows.
 #[inline(always)]
-pub(crate) fn prefetch<T>(value: &T) {
+pub fn prefetch<T>(value: &T) {
     // SAFETY: every x86-64 processor has SSE, and the instruction changes no memory.
     #[cfg(target_arch = "x86_64")]
     unsafe {

@@ -58,6 +58,7 @@ pub use borrowed_key::Lookup;
 pub use cache::CacheFile;
 pub use cache::UnnamedFile;
 pub use changelog::{Changelog, Fetch};
+pub use cpu::prefetch;
 pub use dropped::dropped_store;
 pub use expiring::Expiring;
 pub use expiring_lists::ExpiringLists;
@@ -69,7 +70,7 @@ pub use memory::Unavailable;
 pub use memory::{Budget, Memory, Sizes};
 pub use queues::Queues;
 pub use spill::Evictor;
-pub use table::{Hint, Table};
+pub use table::{Hint, Table, Warmer};
 pub use time_queue::TimeQueue;
 pub use untyped_table::UntypedTable;
 

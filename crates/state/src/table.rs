@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
 use super::block_store::{BlockStore, Entry};
+use super::index::hash;
 use super::keys::keys_of;
 use super::slots::Slots;
 use super::spill::{Evictor, evictor};
@@ -26,6 +27,9 @@ pub struct Table<K, V> {
     key: Vec<u8>,
     keys: PhantomData<K>,
 }
+
+/// Takes a key that is soon looked up and was given before, and one that is looked up after that.
+pub type Warmer = Box<dyn Fn([Option<&[u8]>; 2])>;
 
 /// Where a table had an entry. It spares the search if the entry is still there, and is otherwise ignored.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +57,26 @@ impl<K: Data, V: Data> Table<K, V> {
     pub fn insert_new(&mut self, key: &K, value: V) -> Hint {
         self.encode(key);
         Hint(self.slots.borrow_mut().insert(&self.key, value))
+    }
+
+    /// Starts the cache misses of adding this key, or of removing it from where it was put.
+    #[doc(hidden)]
+    pub fn warm(&mut self, key: &K, hint: Option<Hint>) {
+        self.encode(key);
+        let slots = RefCell::borrow(&self.slots);
+        slots.prefetch_bucket(hash(&self.key));
+        hint.filter(|_| !slots.is_empty()).inspect(|Hint(slot)| slots.prefetch_slot(*slot));
+    }
+
+    /// What starts the cache misses of later lookups, by their encoded keys.
+    #[doc(hidden)]
+    pub fn warmer(&self) -> Warmer {
+        let slots = self.slots.clone();
+        Box::new(move |[near, far]| {
+            let slots = RefCell::borrow(&slots);
+            near.inspect(|key| _ = slots.guess(hash(key)));
+            far.inspect(|key| slots.prefetch_bucket(hash(key)));
+        })
     }
 
     /// As [`Table::remove`].

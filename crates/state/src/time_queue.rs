@@ -16,6 +16,8 @@ use crate::schema::codec::Codec;
 
 /// How many entries ahead of the one that is taken out the cache is filled.
 const LOOKAHEAD: usize = 2;
+/// So many entries are sorted in place.
+const FEW_SLOTS: usize = 16;
 
 /// A value for each pair of a due time and a key, taken out in order of time and then of
 /// the encoded key. The order in which they came depends on timing, and a takeover loses it.
@@ -139,6 +141,14 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         })
     }
 
+    /// The encoded keys of the next two entries, as far as their order is known.
+    pub fn upcoming(&self) -> [Option<&[u8]>; 2] {
+        let mut slots = self.due.values().flatten();
+        let keys = [(); 2].map(|()| slots.next().map(|&slot| without_time(self.slots.key(slot))));
+        slots.take(LOOKAHEAD).for_each(|&slot| self.slots.prefetch_slot(slot));
+        keys
+    }
+
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
         let mut first = self.due.first_entry().expect("an entry is due");
@@ -160,12 +170,18 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
     }
 }
 
+/// What follows the due time in an entry's key.
+fn without_time(key: &[u8]) -> &[u8] {
+    &key[1 + key.iter().take_while(|&&byte| byte >= 0x80).count()..]
+}
+
 /// Sorts slots that have one due time. Each key is read once, unless two start alike.
 fn sort_by_key<V>(due: &mut [u32], slots: &Slots<V>) {
-    let [first, _, ..] = *due else { return };
-    let time_bytes = 1 + slots.key(first).iter().take_while(|&&byte| byte >= 0x80).count();
+    if due.len() <= FEW_SLOTS {
+        return due.sort_unstable_by_key(|&slot| slots.key(slot));
+    }
     let start_of = |slot: u32| {
-        let (key, mut start) = (&slots.key(slot)[time_bytes..], [0; 16]);
+        let (key, mut start) = (without_time(slots.key(slot)), [0; 16]);
         start[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
         u128::from_be_bytes(start)
     };

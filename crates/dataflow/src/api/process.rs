@@ -1,12 +1,13 @@
 //! Processes: a job's own logic, with state and timers.
 
+use std::any::TypeId;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_state::{
     BlockStore, Data, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
-    OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View,
+    OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer,
 };
 
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
@@ -127,6 +128,7 @@ pub struct State<K> {
     chores: Vec<Chores<K>>,
     arenas: Vec<Rc<RefCell<BlockStore>>>,
     evictors: Vec<Evictor>,
+    warmers: Vec<Warmer>,
     floors: Vec<Rc<RefCell<Floor>>>,
     pub(crate) moment: Rc<Cell<Moment>>,
 }
@@ -138,6 +140,7 @@ impl<K: Key> State<K> {
         let overflow = self.add_overflow(&mut table);
         self.keep::<Q, V>("a table", name, table.store(), table.view());
         self.keep_overflow(overflow);
+        self.warmers.extend((TypeId::of::<Q>() == TypeId::of::<K>()).then(|| table.warmer()));
         table
     }
 
@@ -290,6 +293,8 @@ pub(super) struct Running<P: Process> {
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
     is_all_here: bool,
     is_after_shuffle: bool,
+    /// For the tables with keys of its own type, in which a timer most likely looks its key up.
+    warmers: Vec<Warmer>,
     evictors: Vec<Evictor>,
     floors: Vec<Rc<RefCell<Floor>>>,
     moment: Rc<Cell<Moment>>,
@@ -378,6 +383,11 @@ impl<P: Process> Operator for Running<P> {
             return assert!(has_aged, "a timer is due, or has come of age");
         };
         let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
+        if !self.warmers.is_empty() {
+            let agenda = self.timers[at].agenda.borrow();
+            let upcoming = agenda.upcoming();
+            self.warmers.iter().for_each(|warm| warm(upcoming));
+        }
         // How far the watermark has run beyond the timer depends on when the task heard of it.
         let firing = Some(time.max(self.output.get()));
         self.signals.firing.set(firing);
@@ -477,6 +487,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             evictors,
             young_timers: Vec::new(),
             floors: Vec::new(),
+            warmers: Vec::new(),
             moment: Rc::default(),
         };
         let process = make(&mut state);
@@ -498,6 +509,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             evictors,
             young_timers: state.young_timers,
             floors: state.floors,
+            warmers: state.warmers,
             moment: state.moment,
             expired_to: None,
             upkeep: Upkeep::default(),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
-use tagline_state::{Hint, Time};
+use tagline_state::{Hint, Time, prefetch};
 
 /// A sender's queue keeps room for so many ranks while it is empty.
 const IDLE_QUEUE_RANKS: usize = 16;
@@ -87,11 +87,17 @@ impl Ranks {
         self.heads.push(Reverse(Box::new((rank, run))));
     }
 
-    pub fn pop_first(&mut self) -> Option<Rank> {
+    /// Takes the first rank, and shows `warm` one that is now among the next few.
+    pub fn pop_first(&mut self, warm: impl FnOnce(&Rank)) -> Option<Rank> {
         let mut head = self.heads.peek_mut()?;
         let run = head.0.1;
         self.len -= 1;
         if let Some(next) = self.runs[run].pop_front() {
+            warm(&next);
+            self.runs[run].iter().take(2).for_each(|it| {
+                prefetch(it);
+                prefetch(&it.hint);
+            });
             return Some(std::mem::replace(&mut head.0.0, next));
         }
         let (first, _) = *PeekMut::pop(head).0;
@@ -169,7 +175,9 @@ mod tests {
             ranks.insert(rank());
             model.insert(rank());
             while rng.random_bool(0.51) {
-                assert!(ranks.first() == model.first() && ranks.pop_first() == model.pop_first());
+                assert!(
+                    ranks.first() == model.first() && ranks.pop_first(|_| {}) == model.pop_first()
+                );
             }
             assert_eq!(ranks.len(), model.len());
         }

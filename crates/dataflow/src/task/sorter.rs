@@ -19,6 +19,9 @@ use super::ranks::{Census, EventBytes, Rank, Ranks, Times};
 use crate::graph::Graph;
 use crate::watermark::Watermark;
 
+/// How many events before its own the cache miss of an arrival is started.
+const ARRIVALS_AHEAD: u64 = 2;
+
 #[derive(Serialize, Deserialize)]
 struct Waiting {
     /// Its carrier, and its sender's number.
@@ -140,6 +143,7 @@ impl Sorter {
         let mut rank = enlist(&mut self.members, self.next_arrival, &waiting);
         rank.hint = self.waiting.insert_new(&self.next_arrival, waiting);
         self.ranks.insert(rank);
+        self.waiting.warm(&(self.next_arrival + ARRIVALS_AHEAD), None);
         self.next_arrival += 1;
     }
 
@@ -181,7 +185,8 @@ impl Sorter {
 
     /// Takes out the first event, and gives it with its shuffle and its record. There must be one.
     pub fn pop(&mut self) -> (usize, EventBytes, Origin) {
-        let first = self.ranks.pop_first().expect("an event is due");
+        let warm = |next: &Rank| self.waiting.warm(&next.arrival, Some(next.hint));
+        let first = self.ranks.pop_first(warm).expect("an event is due");
         self.marked.0 -= usize::from(first.arrival < self.marked.1);
         let waiting = self
             .waiting

@@ -11,6 +11,7 @@
 //! In format 18 the first entry, whose length is never 0, follows the base expiry. No entry has a birth
 //! there, and all count as born at age 0, which is when the job was upgraded.
 
+use crate::cpu::{CACHE_LINE_BYTES, prefetch};
 use crate::encoding::{DecodeError, Time, put, take, take_bytes};
 use crate::schema::codec::Form;
 
@@ -173,6 +174,8 @@ pub(super) fn entries(block: &[u8]) -> impl Iterator<Item = Stored<'_>> {
 /// The offset of the key's last entry in a block that is known to be sound.
 #[inline]
 pub(super) fn find(block: &[u8], key: &[u8]) -> Option<usize> {
+    // Each entry says where the next starts, so without this their cache misses come one by one.
+    block.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
     let (mut rest, mut found) = (&block[header_bytes(block)..], None);
     loop {
         let offset = block.len() - rest.len();

@@ -44,8 +44,15 @@ impl BlockStore {
     }
 
     /// Asks for the key's block, if it has one that is only in the log. Says whether the key can be used now.
+    /// Once nothing is only in the log, it starts the cache misses of a lookup instead.
     pub fn prefetch(&mut self, key: &[u8]) -> bool {
-        let block = self.block_of(self.fingerprint(key));
+        let fingerprint = self.fingerprint(key);
+        if self.is_all_here() {
+            self.index.prefetch(fingerprint);
+            self.cold.warm(fingerprint);
+            return true;
+        }
+        let block = self.block_of(fingerprint);
         let is_missed = block.is_some_and(|number| self.fetch_if_absent(number));
         self.fetches.has_missed |= is_missed;
         !is_missed

@@ -15,6 +15,7 @@ use std::ops::{Index, IndexMut, Range};
 
 use smallvec::SmallVec;
 
+use crate::cpu::prefetch;
 use crate::index::places_of;
 
 const BUCKET_ITEMS: usize = 12;
@@ -136,15 +137,18 @@ impl Part {
     }
 
     /// Adds a fingerprint that is not there. Some bucket must have room.
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, fingerprint: u32, block: u64) {
         let (print, word) = ((fingerprint >> self.depth) as u8, self.word(fingerprint, block));
         let mut at = self.home(fingerprint);
-        while usize::from(self.buckets[at].len) == BUCKET_ITEMS {
-            self.buckets[at].passed |= 1 << (print % 16);
+        let bucket = loop {
+            let bucket = &mut self.buckets[at];
+            if usize::from(bucket.len) < BUCKET_ITEMS {
+                break bucket;
+            }
+            bucket.passed |= 1 << (print % 16);
             at = self.next(at);
-        }
-        let bucket = &mut self.buckets[at];
+        };
         let place = usize::from(bucket.len);
         (bucket.prints[place], bucket.words[place]) = (print, word);
         bucket.len += 1;
@@ -173,7 +177,9 @@ impl Part {
 
     fn of(depth: u32, first: u64, items: &[(u32, u64)], room: usize) -> Self {
         let mut part = Self::new(depth, first, room.max(items.len() + 1));
-        items.iter().for_each(|&(fingerprint, block)| part.add(fingerprint, block));
+        for &(fingerprint, block) in items {
+            part.add(fingerprint, block);
+        }
         part
     }
 }
@@ -219,6 +225,15 @@ impl Fingerprints {
         let number = self.part((order as u32).reverse_bits());
         let part = &self.parts[number];
         (part.live(number, first), order + (1 << (32 - part.depth)))
+    }
+
+    /// Starts to fetch the fingerprint's bucket.
+    #[inline]
+    pub fn prefetch(&self, fingerprint: u32) {
+        let part = &self.parts[self.part(fingerprint)];
+        if part.len > 0 {
+            prefetch(&part.buckets[part.home(fingerprint)]);
+        }
     }
 
     /// Reads each fingerprint's bucket in a loop of its own, so that the cache misses overlap.

@@ -57,11 +57,17 @@ fn refuse(type_name: &str, error: postcard::Error) -> ! {
 #[inline]
 #[expect(
     unsafe_code,
-    reason = "the general check takes 170 instructions for 80 bytes, and this one 30"
+    reason = "the general check takes 170 instructions for 80 bytes, and this one 50"
 )]
 pub fn as_text(bytes: &[u8]) -> Option<&str> {
-    if bytes.is_ascii() {
-        // SAFETY: ASCII is UTF-8.
+    let ((words, rest), or) =
+        (bytes.as_chunks(), |all, word: &[u8; 8]| all | u64::from_le_bytes(*word));
+    let last = match bytes.last_chunk() {
+        Some(word) => or(0, word),
+        None => rest.iter().fold(0, |all, &byte| all | u64::from(byte)),
+    };
+    if words.iter().fold(last, or) & 0x8080_8080_8080_8080 == 0 {
+        // SAFETY: no byte has its top bit set, and ASCII is UTF-8.
         return Some(unsafe { str::from_utf8_unchecked(bytes) });
     }
     str::from_utf8(bytes).ok()

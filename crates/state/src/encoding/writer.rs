@@ -18,6 +18,12 @@ impl Writer<'_> {
     }
 
     #[inline(always)]
+    fn byte(self, byte: u8) -> Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
     fn bytes(self, bytes: &[u8]) -> Result<()> {
         self.0.extend_from_slice(bytes);
         Ok(())
@@ -72,9 +78,9 @@ impl Serializer for Writer<'_> {
 
     values! {
         writer, value;
-        serialize_bool bool => writer.bytes(&[value.into()]),
-        serialize_u8 u8 => writer.bytes(&[value]),
-        serialize_i8 i8 => writer.bytes(&[value as u8]),
+        serialize_bool bool => writer.byte(value.into()),
+        serialize_u8 u8 => writer.byte(value),
+        serialize_i8 i8 => writer.byte(value as u8),
         serialize_u16 u16 => writer.serialize_u64(value.into()),
         serialize_u32 u32 => writer.serialize_u64(value.into()),
         serialize_u64 u64 => writer.varint(value).serialize_unit(),
@@ -108,7 +114,7 @@ impl Serializer for Writer<'_> {
 
     #[inline]
     fn serialize_none(self) -> Result<()> {
-        self.bytes(&[0])
+        self.byte(0)
     }
 
     #[inline]
