@@ -4,7 +4,7 @@
 //! builds the whole graph, for each of its partitions, and runs only its own stage of it. So a
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,12 +17,13 @@ use tagline_state::schema::stored_type::StoredType;
 use tagline_state::schema::unreached_parts::Findings;
 use tagline_state::{Age, Data, Grace, SharedStore, Time, View};
 
+use crate::api::Params;
 use crate::api::movable::Mover;
 use crate::api::sink::ForwardedRecords;
-use crate::api::{Message, Params, WatermarkCap};
 use crate::blocked_events::BlockedEvent;
 use crate::initial_values::InitialGaps;
 use crate::input_meter::InputMeter;
+use crate::message::{Message, WatermarkCap};
 use crate::replay::InputSpan;
 use crate::shuffle::Shuffle;
 use crate::shuffle::forward::Forward;
@@ -95,25 +96,56 @@ impl OperatorContext {
 type Consumer<T> = Box<dyn FnMut(&mut OperatorContext, T)>;
 
 /// Where an operator's events go. Its consumer is attached later; without one they are dropped.
-pub(crate) struct Downstream<T>(Rc<RefCell<Option<Consumer<T>>>>);
+pub(crate) struct Downstream<T>(Rc<Attached<T>>);
+
+struct Attached<T> {
+    consumer: RefCell<Option<Consumer<T>>>,
+    previewer: OnceCell<Previewer<T>>,
+}
+
+/// Is shown an event some time before it is pushed, and gives it back. Says too whether that was of any use.
+type Previewer<T> = Box<dyn Fn(T) -> (T, bool)>;
 
 impl<T> Downstream<T> {
     pub fn new() -> Self {
-        Self(Rc::default())
+        Self(Rc::new(Attached { consumer: RefCell::new(None), previewer: OnceCell::new() }))
     }
 
     pub fn attach(&self, consumer: impl FnMut(&mut OperatorContext, T) + 'static) {
-        *self.0.borrow_mut() = Some(Box::new(consumer));
+        *self.0.consumer.borrow_mut() = Some(Box::new(consumer));
     }
 
     pub fn is_attached(&self) -> bool {
-        self.0.borrow().is_some()
+        self.0.consumer.borrow().is_some()
+    }
+
+    pub fn attach_previewer(&self, previewer: impl Fn(T) -> (T, bool) + 'static) {
+        self.0.previewer.get_or_init(|| Box::new(previewer));
+    }
+
+    /// Has `next` preview the events, which all go there unchanged.
+    pub fn preview_by(&self, next: &Self)
+    where
+        T: 'static,
+    {
+        let next = next.clone();
+        self.attach_previewer(move |event| next.preview(event));
+    }
+
+    /// Lets the process that this event will reach start the cache misses of its lookups. Says whether there
+    /// is one. It changes no result.
+    #[inline]
+    pub fn preview(&self, event: T) -> (T, bool) {
+        match self.0.previewer.get() {
+            Some(previewer) => previewer(event),
+            None => (event, false),
+        }
     }
 
     /// Pushes an event that has `time`, and everything that follows from it.
     #[inline]
     pub fn push_at(&self, step: &mut OperatorContext, time: Time, event: T) {
-        if let Some(consumer) = &mut *self.0.borrow_mut() {
+        if let Some(consumer) = &mut *self.0.consumer.borrow_mut() {
             let before = std::mem::replace(&mut step.time, time);
             consumer(step, event);
             step.time = before;
@@ -214,8 +246,7 @@ pub struct SourceNode {
     pub has_probation: bool,
     /// Whether its watermark alone waits for that.
     pub is_provisional: bool,
-    pub push: Intake,
-    pub peek: Peek,
+    pub intake: Box<dyn Intake>,
     /// What the job said with [`Source::priority`](crate::api::Source::priority).
     pub stated_priority: Option<Priority>,
     /// Whether its events can reach a sink without passing through a window.
@@ -234,11 +265,30 @@ impl SourceNode {
     }
 }
 
-/// Decodes one record, and pushes it on.
-pub(crate) type Intake = Box<dyn FnMut(&mut OperatorContext, &Message<'_>, WatermarkCap)>;
+/// What makes events of one partition's records.
+pub trait Intake {
+    /// Decodes one record, and pushes it on.
+    fn push(&mut self, step: &mut OperatorContext, message: &Message<'_>, cap: WatermarkCap);
 
-/// Decodes one record only for the watermark that it brings. A record that would be rejected has none.
-pub(crate) type Peek = Box<dyn Fn(&Message<'_>, WatermarkCap) -> Option<Time>>;
+    /// Decodes one record only for the watermark that it brings. A record that would be rejected has none.
+    fn peek(&mut self, message: &Message<'_>, cap: WatermarkCap) -> Option<Time>;
+
+    /// Whether [`Intake::decode_ahead`] may be of any use.
+    fn looks_ahead(&self) -> bool;
+
+    /// Decodes a record that no jump of the clocks affects, has its process preview it, and keeps it.
+    /// It must be the one at [`Intake::decoded_end`].
+    fn decode_ahead(&mut self, message: &Message<'_>);
+
+    /// The offset after the records that are kept.
+    fn decoded_end(&self) -> u64;
+
+    /// Has the records that are kept start at this offset. If it is not among theirs, none are left.
+    fn seek(&mut self, offset: u64);
+
+    /// Pushes on the first record that is kept. The message needs no key or value.
+    fn push_decoded(&mut self, step: &mut OperatorContext, message: &Message<'_>);
+}
 
 /// A stream that a stage writes. There is one for each sink.
 pub struct Output {

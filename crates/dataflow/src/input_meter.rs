@@ -6,8 +6,8 @@ use std::time::Duration;
 use tagline_metadata::{Incident, Incidents, InputReport, KeyPlacement, PartitionWatermark};
 use tagline_state::{Grace, Time};
 
-use crate::api::Message;
 use crate::graph::SourceNode;
+use crate::message::Message;
 
 /// A warning quotes no more of a decoder's error than this.
 const MAX_DETAIL_BYTES: usize = 200;

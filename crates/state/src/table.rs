@@ -31,7 +31,7 @@ pub struct Table<K, V> {
 /// Takes a key that is soon looked up and was given before, and one that is looked up after that.
 pub type Warmer = Box<dyn Fn([Option<&[u8]>; 2])>;
 
-/// Where a table had an entry. It spares the search if the entry is still there, and is otherwise ignored.
+/// Where a table had an entry. It spares the search if the entry is still there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Hint(u32);
 
@@ -77,6 +77,27 @@ impl<K: Data, V: Data> Table<K, V> {
             near.inspect(|key| _ = slots.guess(hash(key)));
             far.inspect(|key| slots.prefetch_bucket(hash(key)));
         })
+    }
+
+    /// Where the key's entry is, in a table without an overflow.
+    #[doc(hidden)]
+    pub fn hint(&mut self, key: &K) -> Option<Hint> {
+        self.find_decoded(key).map(Hint)
+    }
+
+    /// The value of an entry of such a table, which must not have been removed.
+    #[doc(hidden)]
+    pub fn get_at(&self, Hint(slot): Hint) -> V
+    where
+        V: Copy,
+    {
+        *RefCell::borrow(&self.slots).value(slot)
+    }
+
+    /// Sets the same value.
+    #[doc(hidden)]
+    pub fn set_at(&mut self, Hint(slot): Hint, value: V) {
+        *self.slots.borrow_mut().value_mut(slot) = value;
     }
 
     /// As [`Table::remove`].

@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tagline_state::encoding::as_text;
 
-use super::source::Message;
 use crate::json::QuickReader;
+use crate::message::Message;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 

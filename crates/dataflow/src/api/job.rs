@@ -7,8 +7,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::definition::Params;
+use super::intake::Reject;
 use super::sink::align_sinks;
-use super::source::{Reject, Source};
+use super::source::Source;
 use super::stream::Stream;
 use crate::graph::{Downstream, Graph};
 use crate::initial_values::InitialGaps;

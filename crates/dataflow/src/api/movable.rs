@@ -42,7 +42,7 @@ pub trait Movable: Process {
     }
 
     /// Merges an entry into what this partition has. Those from one partition keep their order.
-    /// `logged` is when the entry was sent, by the clock of [`Message::logged`](super::source::Message::logged).
+    /// `logged` is when the entry was sent, by the clock of [`Message::logged`](crate::Message::logged).
     fn on_entry(&mut self, entry: Self::Entry, logged: Time);
 
     /// Is called for each key once all entries have arrived, so that those that have met can be acted on.

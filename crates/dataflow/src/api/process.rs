@@ -59,6 +59,9 @@ pub trait Process: 'static {
     /// It is called, perhaps more than once, before each event while some entries are still only in the
     /// log. The event is handled once those that it named are here. Using a key that was not announced
     /// is safe but slow: the task starts again, and reads all of its state first.
+    ///
+    /// At other times it may be called for a batch of events before any of them is handled, so that their
+    /// lookups wait for memory together. It must do nothing but announce keys.
     fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
 }
 
@@ -520,6 +523,16 @@ impl<K: Key, T: Data> Keyed<K, T> {
         };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
+        if running.borrow().arenas.iter().any(|it| it.borrow().is_on_demand) {
+            let (this, key_of) = (running.clone(), key_of.clone());
+            stream.outlet.attach_previewer(move |event| {
+                let running = &mut *this.borrow_mut();
+                if running.is_all_here {
+                    running.process.prefetch(&key_of(&event), &event);
+                }
+                (event, true)
+            });
+        }
         let this = running.clone();
         stream.outlet.attach(move |step, event| Running::push(&this, step, key_of(&event), event));
         (next, running)

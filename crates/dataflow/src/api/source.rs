@@ -1,180 +1,19 @@
 //! Sources: how a stream's records become events, and move event time.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tagline_log::{ClockLead, SliceMeta};
 use tagline_metadata::Priority;
 use tagline_state::Time;
 
 use super::framing::from_json_quickly;
-use crate::graph::{Downstream, InputGroup, OperatorContext, SourceNode};
+use super::intake::{Decoder, Reject, SourceIntake};
+use crate::graph::{Downstream, InputGroup, SourceNode};
 use crate::input_meter::InputMeter;
 use crate::json::QuickReader;
+use crate::message::{Decoded, LogClocks, Message};
 use crate::watermark::{Watermark, millis};
-
-/// A decoder's error may quote any amount of its record, and the reject must still fit in a marker.
-const MAX_ERROR_BYTES: usize = 1024;
-/// A producer's clock that is no further ahead than this is taken to be right.
-const CLOCK_TOLERANCE_MS: Time = 60_000;
-/// Producers that share the nodes' clocks, right or wrong, are no further ahead of them than this.
-const SHARED_CLOCK_SPREAD_MS: Time = 20_000;
-
-/// One record of an input stream.
-#[derive(Clone, Copy, Debug)]
-pub struct Message<'a> {
-    /// Its key, unless that is null.
-    pub key: Option<&'a [u8]>,
-    /// Its value, unless that is null.
-    pub value: Option<&'a [u8]>,
-    /// Its headers, each a name and a value. They are parsed only if they are looked at.
-    pub headers: tagline_batch::Headers<'a>,
-    /// Its partition.
-    pub partition: u32,
-    /// Its offset in that partition.
-    pub offset: u64,
-    /// When it was logged, by the log's clock. A replay sees the same time.
-    pub logged: Time,
-}
-
-/// Two more readings of the time at which a [`Message`] was logged. Both equal [`Message::logged`], except
-/// after a jump of the nodes' clocks. A replay sees the same readings.
-#[derive(Clone, Copy, Debug)]
-#[non_exhaustive]
-pub struct LogClocks {
-    /// What the nodes' clocks showed. The logged time never goes back, so it is later than this for
-    /// a while after clocks that were ahead have been put right.
-    pub wall: Time,
-    /// A time that follows any jump only at double speed, so wrong clocks cannot carry it far ahead.
-    pub steady: Time,
-}
-
-/// What a [`Message`] turned out to be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Decoded<T> {
-    /// An event, and when it happened.
-    Event(T, Time),
-    /// Word that event time has come this far, and nothing else.
-    ///
-    /// `Time::MAX` ends the partition. If the job's events wait for each other after a
-    /// shuffle, as those of a [`Process`](super::process::Process) can, any later one is a [`Reject`].
-    Heartbeat(Time),
-}
-
-/// How far one record may move the watermark of a [steady](Source::steady) source: a leap of the
-/// clocks counts only as far as the shard's steady time has followed it.
-#[derive(Clone, Copy)]
-pub struct WatermarkCap {
-    /// The shard's steady time. It is the logged time, but after a leap.
-    steady: Time,
-    /// See [`LogClocks::wall`].
-    wall: Time,
-    /// By how much its producer's clock may be wrong.
-    suspect_lead: Time,
-    /// No time after this was read off a clock that has leapt along with the nodes'.
-    suspect_until: Time,
-    /// Whether the leap has been taken back, so that it holds for a source that is not steady too.
-    is_disproved: bool,
-    /// Whether the clocks have kept to the leap for long enough to be believed.
-    is_believed: bool,
-}
-
-impl WatermarkCap {
-    /// The cap of a record that was logged at this time, if no leap is in doubt.
-    #[inline]
-    fn plain(logged: Time) -> Self {
-        Self {
-            steady: logged,
-            wall: logged,
-            suspect_lead: 0,
-            suspect_until: Time::MAX,
-            is_disproved: false,
-            is_believed: false,
-        }
-    }
-
-    /// The cap of a record in this slice, which has this Kafka timestamp.
-    #[inline]
-    pub fn new(mark: &SliceMeta, timestamp: Time) -> Self {
-        if mark.lead == ClockLead::default() {
-            return Self::plain(mark.logged_ms as Time);
-        }
-        let [logged_lead, wall_lead] =
-            [mark.lead.logged_s, mark.lead.wall_s].map(|it| 1000 * Time::from(it));
-        let steady = (mark.logged_ms as Time).saturating_sub(logged_lead);
-        // The nodes' clocks may have been put right before the producer's.
-        let own_lead = timestamp.saturating_sub(steady).min(logged_lead);
-        let own_lead = if own_lead > CLOCK_TOLERANCE_MS { own_lead } else { 0 };
-        let suspect_until = match wall_lead {
-            0 => Time::MAX,
-            _ => steady.saturating_add(wall_lead.max(logged_lead) + SHARED_CLOCK_SPREAD_MS),
-        };
-        let is_disproved = logged_lead > wall_lead + CLOCK_TOLERANCE_MS;
-        Self {
-            steady,
-            wall: steady.saturating_add(wall_lead.min(logged_lead)),
-            suspect_lead: wall_lead.max(own_lead),
-            suspect_until,
-            is_disproved,
-            is_believed: false,
-        }
-    }
-
-    /// The same, with what later records have shown of the leap.
-    #[inline]
-    pub fn disproved(self, is_disproved: bool) -> Self {
-        Self { is_disproved: self.is_disproved || is_disproved, ..self }
-    }
-
-    /// The same for a leap that has lasted.
-    #[inline]
-    pub fn believed(self, is_believed: bool) -> Self {
-        Self { is_believed, ..self }
-    }
-
-    #[inline]
-    fn clocks(self) -> LogClocks {
-        LogClocks { wall: self.wall, steady: self.steady }
-    }
-}
-
-impl<T> Decoded<T> {
-    fn time(&self) -> Time {
-        let (Self::Event(_, time) | Self::Heartbeat(time)) = *self;
-        time
-    }
-
-    /// The watermark of its partition is at least this once it has been processed.
-    fn watermark(&self, cap: WatermarkCap, lateness: Time) -> Time {
-        let WatermarkCap { steady, suspect_lead, suspect_until, .. } = cap;
-        let counts_as = match *self {
-            Self::Event(_, time) => time.min(steady),
-            // The leap does not explain it, so it is ahead on purpose.
-            Self::Heartbeat(time) if time > suspect_until => time,
-            // It may be ahead on purpose, so it only loses what the clocks may be wrong by.
-            Self::Heartbeat(time) => time.min(steady.max(time.saturating_sub(suspect_lead))),
-        };
-        counts_as.saturating_sub(lateness)
-    }
-}
-
-/// A record that could not be decoded: see [`Job::rejects`](super::job::Job::rejects).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reject {
-    /// Its stream.
-    pub stream: String,
-    /// Its partition.
-    pub partition: u32,
-    /// Its offset in that partition.
-    pub offset: u64,
-    /// What was wrong with it, cut to 1 KiB.
-    pub error: String,
-}
-
-type Decoder<T> = Box<dyn FnMut(&Message<'_>, LogClocks) -> Result<Decoded<T>, String>>;
 
 /// A stream to [read](super::job::Job::read), and how.
 ///
@@ -305,62 +144,22 @@ impl<T: 'static> Source<T> {
             is_provisional,
             is_timed_by_log,
         } = self;
-        let watermark_of = move |decoded: &Decoded<T>, message: &Message<'_>, cap: WatermarkCap| {
-            let is_capped = (is_steady && !(is_provisional && cap.is_believed))
-                || (cap.is_disproved && !is_timed_by_log);
-            decoded.watermark(
-                if is_capped { cap } else { WatermarkCap::plain(message.logged) },
-                lateness,
-            )
-        };
-        let decode = Rc::new(RefCell::new(decode));
-        let peek_decode = decode.clone();
-        let peek = move |message: &Message<'_>, cap: WatermarkCap| {
-            Some(watermark_of(&peek_decode.borrow_mut()(message, cap.clocks()).ok()?, message, cap))
-        };
         let uncapped = Watermark::behind(Vec::new());
-        let (name, watermark, full) = (stream.clone(), clock.clone(), uncapped.clone());
-        let counts = meter.clone();
-        let push = move |step: &mut OperatorContext, message: &Message<'_>, cap: WatermarkCap| {
-            let decoded = match decode.borrow_mut()(message, cap.clocks()) {
-                // It could not wait for other partitions' events, since no watermark is later.
-                Ok(Decoded::Event(..))
-                    if watermark.get() >= Time::MAX - lateness && watermark.leads_to_sorter() =>
-                {
-                    Err("an event follows the heartbeat of Time::MAX that ended its partition"
-                        .into())
-                }
-                decoded => decoded,
-            };
-            match decoded {
-                Ok(decoded) => {
-                    let reached = watermark_of(&decoded, message, cap);
-                    if reached < decoded.time().saturating_sub(lateness) {
-                        full.raise(
-                            decoded.watermark(WatermarkCap::plain(message.logged), lateness),
-                        );
-                    }
-                    if let Decoded::Event(event, time) = decoded {
-                        counts.note_event(step.now, message, time);
-                        events.push_at(step, time, event);
-                    }
-                    watermark.raise(reached);
-                }
-                Err(mut error) => {
-                    error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
-                    assert!(
-                        rejects.is_attached(),
-                        "{error}; use Job::rejects to pass such records"
-                    );
-                    counts.note_reject(step.now, message, &error);
-                    let Message { partition, offset, logged, .. } = *message;
-                    rejects.push_at(
-                        step,
-                        logged,
-                        Reject { stream: name.clone(), partition, offset, error },
-                    );
-                }
-            }
+        let intake = SourceIntake {
+            stream: stream.clone(),
+            decode,
+            lateness,
+            is_steady,
+            is_provisional,
+            is_timed_by_log,
+            watermark: clock.clone(),
+            uncapped: uncapped.clone(),
+            meter: meter.clone(),
+            events,
+            rejects,
+            looks_ahead: true,
+            ahead: None,
+            next_offset: 0,
         };
         SourceNode {
             stream,
@@ -371,8 +170,7 @@ impl<T: 'static> Source<T> {
             uncapped,
             has_probation: !(is_steady || is_timed_by_log),
             is_provisional,
-            push: Box::new(push),
-            peek: Box::new(peek),
+            intake: Box::new(intake),
             stated_priority: priority,
             is_awaited: false,
         }

@@ -19,6 +19,16 @@ pub enum Either<L, R> {
     Right(R),
 }
 
+impl<L, R> Either<L, R> {
+    pub(super) fn into_left(self) -> Option<L> {
+        if let Self::Left(event) = self { Some(event) } else { None }
+    }
+
+    pub(super) fn into_right(self) -> Option<R> {
+        if let Self::Right(event) = self { Some(event) } else { None }
+    }
+}
+
 /// Events of one type, each with its event time, at one point in a job.
 ///
 /// Events are passed on one at a time, by value, so a type that owns no heap memory goes through
@@ -77,6 +87,21 @@ impl<T: 'static> Stream<T> {
         self.then(move |step, event, next| next.push(step, convert(event)))
     }
 
+    /// The same where `unwrap` undoes `wrap`, so that events can be [previewed](Downstream::preview) beyond it.
+    pub(super) fn wrapped<U: 'static>(
+        self,
+        wrap: impl Fn(T) -> U + Copy + 'static,
+        unwrap: impl Fn(U) -> Option<T> + 'static,
+    ) -> Stream<U> {
+        let (input, next) = (self.outlet.clone(), self.map(wrap));
+        let outlet = next.outlet.clone();
+        input.attach_previewer(move |event| {
+            let (event, is_useful) = outlet.preview(wrap(event));
+            (unwrap(event).expect("a preview gives its event back"), is_useful)
+        });
+        next
+    }
+
     /// Keeps the events that pass a test.
     pub fn filter(self, keep: impl Fn(&T) -> bool + 'static) -> Self {
         self.flat_map(move |event| keep(&event).then_some(event))
@@ -101,11 +126,12 @@ impl<T: 'static> Stream<T> {
     /// `Clone::clone`, two equal streams.
     pub fn branch<U: 'static>(self, derive: impl Fn(&T) -> U + 'static) -> (Self, Stream<U>) {
         let side = self.sibling();
-        let outlet = side.outlet.clone();
+        let (input, outlet) = (self.outlet.clone(), side.outlet.clone());
         let main = self.then(move |step, event, next| {
             outlet.push(step, derive(&event));
             next.push(step, event);
         });
+        input.preview_by(&main.outlet);
         (main, side)
     }
 
@@ -144,6 +170,7 @@ impl<T: 'static> Stream<T> {
         let merged = Stream { clock, inlets, origins, is_spread, ..self.sibling() };
         for part in [self, other] {
             let outlet = merged.outlet.clone();
+            part.outlet.preview_by(&outlet);
             part.outlet.attach(move |step, event| outlet.push(step, event));
         }
         merged

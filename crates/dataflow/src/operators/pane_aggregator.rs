@@ -10,20 +10,32 @@ use std::rc::Rc;
 use tagline_state::{Data, Key, KeyBatch, Time, TimeQueue};
 
 use crate::graph::{Due, Operator, OperatorContext};
+use crate::spare;
 use crate::task::Origin;
 use crate::watermark::{Watermark, floor};
 
 /// More cache misses than a core can have under way, in less memory than its first cache has.
 const BATCH_EVENTS: usize = 32;
 
+struct EventBatch<T> {
+    /// Each with its time, and the record that is to blame if `add` panics.
+    events: Vec<(T, Time, Option<Origin>)>,
+    keys: KeyBatch,
+}
+
+impl<T> Default for EventBatch<T> {
+    fn default() -> Self {
+        Self { events: Vec::new(), keys: KeyBatch::default() }
+    }
+}
+
 pub(crate) struct PaneAggregator<K, T, A, F> {
     panes: Rc<RefCell<TimeQueue<K, A>>>,
     width: Time,
     key_of: Rc<dyn Fn(&T) -> K>,
     add: F,
-    /// Each with its time, and the record that is to blame if `add` panics.
-    events: Vec<(T, Time, Option<Origin>)>,
-    keys: KeyBatch,
+    /// `None` while no event waits.
+    batch: Option<Box<EventBatch<T>>>,
     /// Whether its panes are closed between events, and not only at the end of a turn. Those of a
     /// stage's only lane always are, and so are those whose order matters.
     is_prompt: bool,
@@ -35,7 +47,7 @@ pub(crate) struct PaneAggregator<K, T, A, F> {
     output: Watermark,
 }
 
-impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregator<K, T, A, F> {
+impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregator<K, T, A, F> {
     pub fn new(
         panes: Rc<RefCell<TimeQueue<K, A>>>,
         width: Time,
@@ -44,8 +56,7 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregator<K, T, 
         is_prompt: bool,
         [input, output]: [Watermark; 2],
     ) -> Self {
-        let (events, keys) = Default::default();
-        Self { panes, width, key_of, add, events, keys, is_prompt, last_pane: 0..0, input, output }
+        Self { panes, width, key_of, add, batch: None, is_prompt, last_pane: 0..0, input, output }
     }
 
     #[inline]
@@ -60,15 +71,18 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregator<K, T, 
             self.last_pane = 0..0;
         }
         step.may_have_due |= self.is_prompt && end <= self.input.get();
-        self.keys.push(end, &(self.key_of)(&event));
-        self.events.push((event, step.time, step.origin));
-        if self.events.len() == BATCH_EVENTS {
+        let batch = self.batch.get_or_insert_with(spare::take);
+        batch.keys.push(end, &(self.key_of)(&event));
+        batch.events.push((event, step.time, step.origin));
+        if batch.events.len() == BATCH_EVENTS {
             self.advance(step);
         }
     }
 }
 
-impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> Operator for PaneAggregator<K, T, A, F> {
+impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> Operator
+    for PaneAggregator<K, T, A, F>
+{
     fn poll(&mut self, step: &mut OperatorContext) -> Option<Due> {
         self.is_prompt |= step.stage_lanes == 1 || self.output.needs_order();
         if self.is_prompt {
@@ -78,16 +92,15 @@ impl<K: Key, T, A: Data + Default, F: Fn(&mut A, Time, T)> Operator for PaneAggr
     }
 
     fn advance(&mut self, step: &mut OperatorContext) {
-        if self.events.is_empty() {
-            return;
-        }
+        let Some(mut batch) = self.batch.take() else { return };
         let (mut panes, current) = (self.panes.borrow_mut(), step.origin);
-        let keys = panes.prefetch(&mut self.keys);
-        for (key, (event, time, origin)) in keys.zip(self.events.drain(..)) {
+        let keys = panes.prefetch(&mut batch.keys);
+        for (key, (event, time, origin)) in keys.zip(batch.events.drain(..)) {
             step.origin = origin;
             (self.add)(panes.encoded_entry(key, || (self.key_of)(&event)), time, event);
         }
-        self.keys.clear();
+        batch.keys.clear();
+        spare::give_back(batch);
         step.origin = current;
     }
 }

@@ -141,6 +141,7 @@ impl<T: Data> Stream<T> {
                 Some(stamp) => step.with_row_stamp(stamp, |step| outlet.push(step, event)),
                 None => outlet.push(step, event),
             };
+        self.outlet.preview_by(&next.outlet);
         let mut key = Vec::new();
         self.outlet.attach(move |step, event| {
             let Route { partitions, stamps } = route.get().expect("a task sets its routes");

@@ -24,8 +24,8 @@ use tagline_state::Time;
 
 use super::inputs::Input;
 use super::{Task, TaskError};
-use crate::api::{Message, WatermarkCap};
 use crate::graph::InputGroup;
+use crate::message::{Message, WatermarkCap};
 use crate::watermark::millis;
 
 /// Clocks that keep their lead for this long are believed.
@@ -271,7 +271,7 @@ impl Task {
         let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&slice.tag) else {
             return Ok(false);
         };
-        let inlet = &self.lanes[lane].graph.inlets[inlet];
+        let inlet = &mut self.lanes[lane].graph.inlets[inlet];
         if !(inlet.has_probation && inlet.clock.is_awaited()) {
             return Ok(false);
         }
@@ -280,20 +280,11 @@ impl Task {
         let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
         for record in unpacker.records(Batch::parse(&slice.data)?)? {
             let (record, logged) = (record?, mark.logged_ms as Time);
-            let (offset, headers) = (mark.offset + u64::from(record.index), record.headers());
-            if offset < start {
-                continue;
-            }
-            let message = Message {
-                key: record.key,
-                value: record.value,
-                headers,
-                partition,
-                offset,
-                logged,
-            };
-            let believed = (inlet.peek)(&message, WatermarkCap::new(&mark, record.timestamp_ms));
-            let capped = (inlet.peek)(&message, WatermarkCap::new(&mark, 0).disproved(true));
+            let message =
+                Message { key: record.key, value: record.value, partition, offset, logged };
+            let believed =
+                inlet.intake.peek(&message, WatermarkCap::new(&mark, record.timestamp_ms));
+            let capped = inlet.intake.peek(&message, WatermarkCap::new(&mark, 0).disproved(true));
             if believed > capped.max(Some(inlet.clock.get())) {
                 return Ok(true);
             }

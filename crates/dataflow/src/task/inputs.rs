@@ -10,7 +10,7 @@ use std::ops::Bound;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tagline_log::{Cursor, OffsetGaps, Position, ShardId, Slice, Stamp, Tag};
-use tagline_state::{SharedStore, Table, Time};
+use tagline_state::{Hint, SharedStore, Table, Time};
 
 use super::alignment_backlog::Backlog;
 use super::forwarding::Channel;
@@ -63,7 +63,10 @@ pub(super) struct Inputs {
     pub roles: FxHashMap<Tag, (InputGroup, Input)>,
     /// For each feed that has tags, the slices that have been taken from the log and not finished.
     pub queues: BTreeMap<InputGroup, VecDeque<Slice>>,
+    /// No entry is ever removed.
     pub reached: Table<(Tag, ShardId), InputPosition>,
+    /// Where `reached` has the entries that have been used.
+    places: FxHashMap<(Tag, ShardId), Hint>,
     pub backlogs: Table<Tag, Backlog>,
     /// See [`Progress::consumed`](tagline_metadata::lag::Progress::consumed).
     pub consumed: u64,
@@ -79,11 +82,30 @@ impl Inputs {
         Self {
             roles,
             queues,
-            reached: Table::new(),
+            reached: Table::of_own_types(),
+            places: FxHashMap::default(),
             consumed: 0,
             backlogs: Table::new(),
             is_rewound: false,
             gaps,
+        }
+    }
+
+    fn place(&mut self, input: (Tag, ShardId)) -> Option<Hint> {
+        self.places.get(&input).copied().or_else(|| {
+            self.reached.hint(&input).inspect(|&place| _ = self.places.insert(input, place))
+        })
+    }
+
+    /// How far a tag has been processed on a shard, if it has been at all.
+    pub fn position(&mut self, tag: Tag, shard: ShardId) -> Option<InputPosition> {
+        self.place((tag, shard)).map(|place| self.reached.get_at(place))
+    }
+
+    pub fn set_position(&mut self, tag: Tag, shard: ShardId, position: InputPosition) {
+        match self.place((tag, shard)) {
+            Some(place) => self.reached.set_at(place, position),
+            None => self.reached.insert(&(tag, shard), position),
         }
     }
 
@@ -123,10 +145,13 @@ impl Inputs {
         feed == self.roles[&tag].0
     }
 
-    /// The feed that is served after this one, or first.
+    /// The feed with slices that is served after this one, or first.
     pub fn feed_after(&self, feed: Option<InputGroup>) -> Option<InputGroup> {
         let from = feed.map_or(Bound::Unbounded, Bound::Excluded);
-        self.queues.range((from, Bound::Unbounded)).next().map(|(&feed, _)| feed)
+        self.queues
+            .range((from, Bound::Unbounded))
+            .find(|it| !it.1.is_empty())
+            .map(|(&feed, _)| feed)
     }
 
     pub fn store(&self) -> SharedStore {

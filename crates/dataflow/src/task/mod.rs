@@ -23,6 +23,7 @@ mod operator_chain;
 mod outbox;
 mod ranks;
 mod sorter;
+mod sources;
 mod span;
 mod store_reader;
 mod truncation_check;

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tagline_batch::{Batch, Unpacker};
+use tagline_batch::Unpacker;
 use tagline_log::Slice;
 use tagline_state::Time;
 
 use super::inputs::{Input, InputPosition};
 use super::operator_chain::settle;
-use super::{Origin, StreamRecord, Task, TaskError};
-use crate::api::{Message, WatermarkCap};
+use super::sources::SourceSlice;
+use super::{Origin, Task, TaskError};
 use crate::graph::InputGroup;
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
@@ -33,10 +33,16 @@ impl Task {
         while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
-            while self.step.fuel > 0
-                && !self.is_blocked()
-                && let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
-            {
+            let mut slices_ahead = 0_usize;
+            while self.step.fuel > 0 && !self.is_blocked() {
+                if slices_ahead == 0 {
+                    slices_ahead = self.decode_ahead(feed, unpacker)?;
+                }
+                slices_ahead = slices_ahead.saturating_sub(1);
+                let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
+                else {
+                    break;
+                };
                 if self.is_on_probation(feed, &slice, unpacker)? {
                     self.step.fuel -= 1;
                     continue;
@@ -117,7 +123,7 @@ impl Task {
         }
         let (_, input) = self.inputs.roles[&tag];
         let is_source = matches!(input, Input::Source { .. });
-        let here = self.inputs.reached.get(&(tag, shard)).map(|reached| *reached);
+        let here = self.inputs.position(tag, shard);
         let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
         let start = match reached {
             Some(reached)
@@ -157,8 +163,7 @@ impl Task {
         let allowance = TURN_FUEL + 4 * end.saturating_sub(start) as usize;
         let fuel = std::mem::replace(&mut step.fuel, allowance);
         let (mut offset, mut watermark, had_output) = (start, None, !step.outbox.is_empty());
-        let (mut uncapped, is_disproved) = (None, self.probation.is_disproved(slice));
-        let is_believed = self.probation.is_believed(slice);
+        let mut uncapped = None;
         step.origin = Some(Origin::new(tag, shard, offset));
         match input {
             Input::Source { inlet, .. } if !lane.graph.span.contains(mark.logged_ms) => {
@@ -169,41 +174,17 @@ impl Task {
                 (offset, watermark) = (mark.end_offset(), Some(clock.get()));
             }
             Input::Source { inlet, .. } => {
-                lane.show_source_clocks(step);
-                let (graph, birth) = (&mut lane.graph, Some(self.aging.birth()));
-                let (partition, logged) = (tag.index(), mark.logged_ms as Time);
-                let records = unpacker.records(Batch::parse(&slice.data)?)?;
-                let first = (start - mark.offset) as u32;
-                let mut records = records.skip_while(|it| it.is_ok_and(|it| it.index < first));
-                while offset < end && !step.outbox.is_full() && settle(graph, step) {
-                    // Compaction leaves offsets without a record.
-                    let next = records.next().transpose()?;
-                    offset = next.map_or(mark.end_offset(), |it| mark.offset + u64::from(it.index));
-                    let Some(record) = next.filter(|_| offset < end) else { break };
-                    let place = Some(StreamRecord { inlet: inlet as u32, partition, offset });
-                    step.origin =
-                        Some(Origin { record: place, birth, ..Origin::new(tag, shard, offset) });
-                    let (key, value) = (record.key, record.value);
-                    let cap = WatermarkCap::new(&mark, record.timestamp_ms)
-                        .disproved(is_disproved)
-                        .believed(is_believed);
-                    (graph.inlets[inlet].push)(
-                        step,
-                        &Message {
-                            key,
-                            value,
-                            headers: record.headers(),
-                            partition,
-                            offset,
-                            logged,
-                        },
-                        cap,
-                    );
-                    step.raise(&graph.source_clocks[inlet], graph.inlets[inlet].clock.get());
-                    offset += 1;
-                }
-                watermark = Some(graph.inlets[inlet].clock.get()).filter(|&time| time > Time::MIN);
-                uncapped = graph.inlets[inlet].held_back_from();
+                let source = SourceSlice {
+                    inlet,
+                    slice,
+                    birth: self.aging.birth(),
+                    is_disproved: self.probation.is_disproved(slice),
+                    is_believed: self.probation.is_believed(slice),
+                };
+                offset = lane.read(step, source, start..end, unpacker)?;
+                let inlet = &lane.graph.inlets[inlet];
+                watermark = Some(inlet.clock.get()).filter(|&time| time > Time::MIN);
+                uncapped = inlet.held_back_from();
             }
             Input::Events { shuffle, .. } => {
                 let origin = |taken| Origin::new(tag, shard, start + taken);
@@ -247,7 +228,7 @@ impl Task {
             self.meter.note_first_output(mark.stamp);
         }
         let reached = InputPosition { offset, stamp: mark.stamp, watermark, uncapped };
-        self.inputs.reached.insert(&(tag, shard), reached);
+        self.inputs.set_position(tag, shard, reached);
         Ok(((offset - start) as usize, offset == mark.end_offset()))
     }
 }

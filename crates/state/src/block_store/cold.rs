@@ -49,7 +49,7 @@ impl Cold {
     /// Starts the cache misses of a lookup, so that they overlap with that of the index in memory.
     #[inline]
     pub fn warm(&self, fingerprint: u32) {
-        std::hint::black_box(self.runs.iter().fold(0, |sum, run| sum ^ run.touch(fingerprint)));
+        self.runs.iter().for_each(|run| run.prefetch(fingerprint));
     }
 
     /// The last cold block that has the fingerprint. It may have been forgotten.

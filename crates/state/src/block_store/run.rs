@@ -136,10 +136,10 @@ impl Run {
         }
     }
 
-    /// A word of the fingerprint's line of the filter, for bringing that into the processor's cache.
+    /// Starts to fetch the fingerprint's line of the filter.
     #[inline]
-    pub fn touch(&self, fingerprint: u32) -> u64 {
-        self.filter[share(order_of(fingerprint), self.filter.len())].0[0]
+    pub fn prefetch(&self, fingerprint: u32) {
+        crate::cpu::prefetch(&self.filter[share(order_of(fingerprint), self.filter.len())]);
     }
 
     #[inline]
