@@ -153,7 +153,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
     pub fn pop(&mut self) -> (K, V) {
         let mut first = self.due.first_entry().expect("an entry is due");
         if self.sorted.replace(*first.key()) != self.sorted {
-            sort_by_key(first.get_mut().make_contiguous(), &self.slots);
+            sort_by_key(first.get_mut().make_contiguous(), &|slot| self.slots.key(slot));
         }
         let slot = first.get_mut().pop_front().expect("no time is kept without entries");
         first.get().get(2 * LOOKAHEAD).inspect(|&&slot| self.slots.prefetch_slot(slot));
@@ -176,19 +176,19 @@ fn without_time(key: &[u8]) -> &[u8] {
 }
 
 /// Sorts slots that have one due time. Each key is read once, unless two start alike.
-fn sort_by_key<V>(due: &mut [u32], slots: &Slots<V>) {
+fn sort_by_key<'a>(due: &mut [u32], key_of: &dyn Fn(u32) -> &'a [u8]) {
     if due.len() <= FEW_SLOTS {
-        return due.sort_unstable_by_key(|&slot| slots.key(slot));
+        return due.sort_unstable_by_key(|&slot| key_of(slot));
     }
     let start_of = |slot: u32| {
-        let (key, mut start) = (without_time(slots.key(slot)), [0; 16]);
+        let (key, mut start) = (without_time(key_of(slot)), [0; 16]);
         start[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
         u128::from_be_bytes(start)
     };
     let mut starts = Vec::from_iter(due.iter().map(|&slot| (start_of(slot), slot)));
     starts.sort_unstable_by_key(|it| it.0);
     for alike in starts.chunk_by_mut(|a, b| a.0 == b.0) {
-        alike.sort_unstable_by_key(|it| slots.key(it.1));
+        alike.sort_unstable_by_key(|it| key_of(it.1));
     }
     due.iter_mut().zip(starts).for_each(|(place, (_, slot))| *place = slot);
 }

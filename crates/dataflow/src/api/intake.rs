@@ -63,7 +63,7 @@ impl<T> Default for Ahead<T> {
 }
 
 impl<T> SourceIntake<T> {
-    #[inline(always)]
+    #[inline]
     fn watermark_of(&self, decoded: &Decoded<T>, message: &Message<'_>, cap: WatermarkCap) -> Time {
         let is_capped = (self.is_steady && !(self.is_provisional && cap.is_believed))
             || (cap.is_disproved && !self.is_timed_by_log);
@@ -71,7 +71,7 @@ impl<T> SourceIntake<T> {
         decoded.watermark(cap, self.lateness)
     }
 
-    #[inline(always)]
+    #[inline]
     fn admit(
         &mut self,
         step: &mut OperatorContext,

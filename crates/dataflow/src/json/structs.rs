@@ -75,18 +75,27 @@ impl<'de> Deserializer<'de> for Fields<'_, 'de> {
 impl<'de> MapAccess<'de> for Fields<'_, 'de> {
     type Error = GaveUp;
 
-    #[inline(always)]
+    #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Outcome<Option<S::Value>> {
         if self.0.is_finished() {
             return Ok(None);
         }
-        seed.deserialize(Value(FlatValue::Plain(self.0.name().ok_or(GaveUp)?))).map(Some)
+        seed.deserialize(Value(FlatValue::Plain(next_name(self.0).ok_or(GaveUp)?))).map(Some)
     }
 
-    #[inline(always)]
+    #[inline]
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Outcome<S::Value> {
-        seed.deserialize(Value(self.0.value().ok_or(GaveUp)?))
+        seed.deserialize(Value(next_value(self.0).ok_or(GaveUp)?))
     }
+}
+
+// These two are compiled once, and not again for each of a job's types.
+fn next_name<'de>(object: &mut FlatObject<'de>) -> Option<&'de str> {
+    object.name()
+}
+
+fn next_value<'de>(object: &mut FlatObject<'de>) -> Option<FlatValue<'de>> {
+    object.value()
 }
 
 struct Value<'de>(FlatValue<'de>);
@@ -94,7 +103,7 @@ struct Value<'de>(FlatValue<'de>);
 /// Methods that take only one kind of value.
 macro_rules! only {
     ($kind:ident $visit:ident: $($method:ident)*) => {$(
-        #[inline(always)]
+        #[inline]
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Outcome<V::Value> {
             let FlatValue::$kind(value) = self.0 else { return Err(GaveUp) };
             visitor.$visit(value)

@@ -128,14 +128,3 @@ pub fn partition_hash(key: &[u8]) -> u32 {
 /// Event time: milliseconds since the Unix epoch. A watermark of `t` says that events before `t`
 /// are no longer waited for; it is `Time::MIN` until there is one.
 pub type Time = i64;
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn keys_hash_as_in_the_java_client() {
-        assert_eq!(partition_hash(b"21"), -973_932_308_i32 as u32 & 0x7fff_ffff);
-        assert_eq!(partition_hash(b"abc"), 479_470_107);
-    }
-}

@@ -1,7 +1,6 @@
 //! The bytes are those of postcard, in which released formats were written.
 
 use std::collections::BTreeMap;
-use std::fmt::Debug;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -73,4 +72,10 @@ fn values_are_written_as_postcard_writes_them_and_read_alike_however_damaged() {
         let theirs = postcard::take_from_bytes::<Any>(&bytes).ok();
         assert_eq!(format!("{ours:?}"), format!("{theirs:?}"), "{bytes:?}");
     }
+}
+
+#[test]
+fn keys_hash_as_in_the_java_client() {
+    assert_eq!(partition_hash(b"21"), -973_932_308_i32 as u32 & 0x7fff_ffff);
+    assert_eq!(partition_hash(b"abc"), 479_470_107);
 }

@@ -8,7 +8,7 @@ use serde::ser::{self, Serialize, Serializer};
 pub(super) struct Writer<'a>(pub &'a mut Vec<u8>);
 
 impl Writer<'_> {
-    #[inline(always)]
+    #[inline]
     fn varint(self, number: u64) -> Self {
         match number {
             ..0x80 => self.0.push(number as u8),
@@ -17,13 +17,13 @@ impl Writer<'_> {
         self
     }
 
-    #[inline(always)]
+    #[inline]
     fn byte(self, byte: u8) -> Result<()> {
         self.0.push(byte);
         Ok(())
     }
 
-    #[inline(always)]
+    #[inline]
     fn bytes(self, bytes: &[u8]) -> Result<()> {
         self.0.extend_from_slice(bytes);
         Ok(())
@@ -57,7 +57,7 @@ fn put_wide_varint(out: &mut Vec<u8>, mut number: u128) {
 /// Methods that each take one value, and do with it what follows the arrow.
 macro_rules! values {
     ($writer:ident, $value:ident; $($method:ident $type:ty => $write:expr,)*) => {$(
-        #[inline(always)]
+        #[inline]
         fn $method(self, $value: $type) -> Result<()> {
             let $writer = self;
             $write
@@ -197,7 +197,7 @@ macro_rules! compounds {
             type Error = Error;
 
             $(
-                #[inline(always)]
+                #[inline]
                 fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? part: &T) -> Result<()> {
                     part.serialize(Writer(self.0))
                 }
