@@ -1,13 +1,17 @@
-//! Defining, planning and running a job, without sockets.
+//! Defining, planning and running a job, without sockets. A job's author uses it through `tagline-stream`.
+//!
+//! A job's function calls `api`, which with `operators` and `shuffle` builds a [`graph`]. The [`plan`] deals
+//! that out to tasks, and a [`task`] runs one stage of it: slices go in, and markers come out. `evolution`
+//! judges upgrades, and [`inspect`] and `test_driver` run tasks without a worker. None of these is imported
+//! by one that it builds on.
 
 #![allow(missing_docs, reason = "much is public only for the crates above")]
 
 mod api;
-mod blocked_events;
+mod error;
 mod evolution;
 pub mod graph;
 mod initial_values;
-mod input_meter;
 pub mod inspect;
 mod json;
 mod message;
@@ -21,15 +25,17 @@ mod test_driver;
 mod watermark;
 
 pub use api::{
-    AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, Out, Params, Process,
-    Reject, Side, Sink, Source, State, Stream, Timers,
+    AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, Out, Process, Reject, Side,
+    Sink, Source, State, Stream, Timers,
 };
+pub use error::PlanError;
 pub use evolution::Rollout;
+pub use graph::Params;
 pub use json::{FlatObject, FlatValue};
 pub use message::{Decoded, LogClocks, Message};
 pub use operators::session::Sessions;
 pub use operators::window::{Window, Windowed};
-pub use plan::{JobSpec, PlanError};
+pub use plan::JobSpec;
 pub use replay::Replay;
 pub use test_driver::{Rehearsal, Scheduler, Written};
 pub use watermark::millis;

@@ -15,6 +15,8 @@ pub struct Message<'a> {
     pub key: Option<&'a [u8]>,
     /// Its value, unless that is null.
     pub value: Option<&'a [u8]>,
+    /// Its headers, each a name and a value. They are parsed only if they are looked at.
+    pub headers: tagline_batch::Headers<'a>,
     /// Its partition.
     pub partition: u32,
     /// Its offset in that partition.

@@ -1,6 +1,6 @@
 //! A version of a kind of job, and the releases that parameters make of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::panic::{RefUnwindSafe, catch_unwind};
 
@@ -8,14 +8,11 @@ use tagline_metadata::{CodeVersion, Release};
 use tagline_state::encoding::put;
 
 use super::job::Job;
-use crate::graph::Graph;
-use crate::plan::PlanError;
+use crate::error::PlanError;
+use crate::graph::{Graph, Params};
 
 /// Changing it would make every worker a stranger to every job.
 const FINGERPRINT_SEED: u64 = 0;
-
-/// A job's parameters, as given on the command line.
-pub type Params = BTreeMap<String, String>;
 
 /// A kind of job: a name, and a function that says what such a job does.
 ///

@@ -9,8 +9,8 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use tagline_state::Time;
 
+use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, Intake, OperatorContext};
-use crate::input_meter::InputMeter;
 use crate::message::{Decoded, LogClocks, Message, WatermarkCap};
 use crate::spare;
 use crate::watermark::Watermark;

@@ -6,15 +6,15 @@ use std::rc::Rc;
 use std::str::FromStr;
 use std::time::Duration;
 
-use super::definition::Params;
 use super::intake::Reject;
 use super::sink::align_sinks;
 use super::source::Source;
 use super::stream::Stream;
+use crate::error::PlanError;
+use crate::graph::Params;
+use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, Graph};
 use crate::initial_values::InitialGaps;
-use crate::input_meter::InputMeter;
-use crate::plan::PlanError;
 use crate::watermark::{Watermark, millis};
 
 /// A job while it is being defined.

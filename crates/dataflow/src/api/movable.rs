@@ -17,8 +17,7 @@ use super::keyed::Keyed;
 use super::process::{Out, Process, Running, State};
 use super::stream::Stream;
 use crate::graph::OperatorContext;
-use crate::shuffle::Receiver;
-use crate::shuffle::forward::{ItemHeader, ItemKind};
+use crate::graph::forward::{ItemHeader, ItemKind, Mover, Pass};
 
 /// A [`Process`] whose state can move between partitions. It is run by [`Keyed::process_movable`].
 ///
@@ -48,24 +47,6 @@ pub trait Movable: Process {
     /// Is called for each key once all entries have arrived, so that those that have met can be acted on.
     /// It may be called again for the same key.
     fn on_moved(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
-}
-
-/// One of the two passes over a process's keys.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pass {
-    Send,
-    Reconcile,
-}
-
-/// Goes on with a pass as far as the turn allows, and says whether it has come to the end.
-type Advance = Box<dyn FnMut(&mut OperatorContext, Pass) -> bool>;
-
-/// A movable process, as its task sees it.
-pub struct Mover {
-    pub advance: Advance,
-    pub receive: Receiver,
-    pub entry: StoredType,
-    pub(crate) codec: Codec,
 }
 
 impl<K: Key, T: Data> Keyed<K, T> {

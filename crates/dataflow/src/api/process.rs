@@ -16,7 +16,7 @@ use super::keyed::Keyed;
 use super::stream::Stream;
 use super::timers::{Side, TimerSignals, Timers};
 use super::upkeep::Upkeep;
-use crate::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
+use crate::graph::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use crate::graph::{Downstream, Due, Graph, Operator, OperatorContext};
 use crate::watermark::{Watermark, millis};
 

@@ -8,7 +8,7 @@ use tagline_log::format;
 use tagline_state::encoding::spell;
 
 use super::stream::Stream;
-use crate::graph::{Graph, InputGroup, Output};
+use crate::graph::{Detour, Graph, InputGroup, Output};
 
 type Encoder<T> = Box<dyn FnMut(&T, &mut Vec<u8>)>;
 type Getter<T, R> = Box<dyn Fn(&T) -> R>;
@@ -87,7 +87,8 @@ impl<T: 'static> Stream<T> {
         self.graph.borrow_mut().outputs.push(output);
         let detour: ForwardedRecords = self.sibling();
         let records = detour.outlet.clone();
-        self.graph.borrow_mut().detours.push(detour);
+        let take = Box::new(move |stage| write_in_stage(stage, number, detour));
+        self.graph.borrow_mut().detours.push(Detour { origins: self.origins.clone(), take });
         self.clock.mark_prompt();
         for &inlet in &self.origins {
             self.graph.borrow_mut().inlets[inlet].is_awaited = true;
@@ -116,14 +117,30 @@ impl<T: 'static> Stream<T> {
 }
 
 /// A sink's records, each a partition, a key and a value, in case a later stage has to write them.
-pub(crate) type ForwardedRecords = Stream<(u32, Option<Vec<u8>>, Vec<u8>)>;
+type ForwardedRecords = Stream<(u32, Option<Vec<u8>>, Vec<u8>)>;
+
+/// Has a later stage write the records of the sink with this number.
+fn write_in_stage(stage: usize, number: usize, detour: ForwardedRecords) {
+    let records = detour.relayed_to(stage, InputGroup::Ordered, |_, record| record.0 & !IS_WRAPPED);
+    records.clock.mark_prompt();
+    let output = &mut records.graph.borrow_mut().outputs[number];
+    (output.stage, output.shuffle) = (stage, records.shuffle);
+    records.outlet.attach_in_order(move |step, (partition, key, value)| {
+        let (value, headers): (Option<&[u8]>, Headers) = match partition & IS_WRAPPED {
+            0 => (Some(&value), Vec::new()),
+            _ => format::decode(&value).expect("the sink has encoded it"),
+        };
+        let place = (number, partition & !IS_WRAPPED);
+        step.outbox.write(place, step.time, (key.as_deref(), value), &headers);
+    });
+}
 
 /// Keeps the order of an input's events that several sinks write to one stream. The last of their stages
 /// writes them all, and their shuffles form one group.
 pub(super) fn align_sinks(graph: &RefCell<Graph>) {
     let detours = std::mem::take(&mut graph.borrow_mut().detours);
     let streams = Vec::from_iter(graph.borrow().outputs.iter().map(|it| it.stream.clone()));
-    let mut stages = Vec::from_iter(detours.iter().map(|it| it.stage));
+    let mut stages = Vec::from_iter(graph.borrow().outputs.iter().map(|it| it.stage));
     let sinks = || 0..streams.len();
     let pairs = || sinks().flat_map(|one| sinks().map(move |other| (one, other)));
     let pairs = || pairs().filter(|&(one, other)| streams[one] == streams[other]);
@@ -136,20 +153,8 @@ pub(super) fn align_sinks(graph: &RefCell<Graph>) {
         stages[one] = stages[other];
     }
     for (number, (detour, stage)) in detours.into_iter().zip(stages).enumerate() {
-        if detour.stage < stage {
-            let records =
-                detour.relayed_to(stage, InputGroup::Ordered, |_, record| record.0 & !IS_WRAPPED);
-            records.clock.mark_prompt();
-            let output = &mut graph.borrow_mut().outputs[number];
-            (output.stage, output.shuffle) = (stage, records.shuffle);
-            records.outlet.attach_in_order(move |step, (partition, key, value)| {
-                let (value, headers): (Option<&[u8]>, Headers) = match partition & IS_WRAPPED {
-                    0 => (Some(&value), Vec::new()),
-                    _ => format::decode(&value).expect("the sink has encoded it"),
-                };
-                let place = (number, partition & !IS_WRAPPED);
-                step.outbox.write(place, step.time, (key.as_deref(), value), &headers);
-            });
+        if graph.borrow().outputs[number].stage < stage {
+            (detour.take)(stage);
         }
     }
     let mut graph = graph.borrow_mut();

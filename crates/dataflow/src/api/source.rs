@@ -9,8 +9,8 @@ use tagline_state::Time;
 
 use super::framing::from_json_quickly;
 use super::intake::{Decoder, Reject, SourceIntake};
+use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, InputGroup, SourceNode};
-use crate::input_meter::InputMeter;
 use crate::json::QuickReader;
 use crate::message::{Decoded, LogClocks, Message};
 use crate::watermark::{Watermark, millis};

@@ -6,18 +6,15 @@
 //! for each state and shuffle. Nothing is converted ahead of need, so an upgrade costs a takeover no more
 //! than any other move of a task, and a job that has never changed has no history at all.
 
-mod binding;
-mod history;
 mod rollout;
 mod succession;
 mod table_places;
 mod topology;
 mod wording;
 
-pub(crate) use binding::Binding;
 pub(crate) use table_places::TablePlaces;
 pub(crate) use topology::{inputs, outputs};
 
-use history::SchemaHistory;
+use crate::plan::history::SchemaHistory;
 
 pub use rollout::Rollout;

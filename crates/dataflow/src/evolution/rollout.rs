@@ -3,12 +3,15 @@
 use tagline_metadata::{Addition, Edit, Evolution, Job, Rejection, Release};
 use tagline_state::schema::conversion::DeclaredConversion;
 
+use super::SchemaHistory;
 use super::succession::evolve;
 use super::topology::additions;
-use super::{Binding, SchemaHistory};
-use crate::api::{Definition, Params};
+use crate::api::Definition;
+use crate::error::PlanError;
+use crate::graph::Params;
 use crate::initial_values;
-use crate::plan::{PlanError, PlannedJob};
+use crate::plan::PlannedJob;
+use crate::plan::binding::Binding;
 
 /// A refusal gives at most this many reasons.
 const MAX_REASONS: usize = 4;

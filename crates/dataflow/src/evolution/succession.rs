@@ -12,11 +12,11 @@ use tagline_state::schema::facts::{DeclaredState, below, escaped, states, values
 use tagline_state::schema::shape::Shape;
 
 use super::SchemaHistory;
-use super::binding::event_codecs;
-use super::history::{Place, Trial};
 use super::topology::shuffle_in;
 use super::wording::{explain, given_names, in_the_jobs_words};
 use crate::graph::Graph;
+use crate::plan::binding::event_codecs;
+use crate::plan::history::{Place, Trial};
 
 /// A history on its way to a new release.
 pub(super) struct Successor<'a> {

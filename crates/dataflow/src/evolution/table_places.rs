@@ -13,10 +13,10 @@ use tagline_state::schema::shape::Shape;
 use tagline_state::{Changelog, SharedStore, UntypedTable, dropped_store};
 
 use super::SchemaHistory;
-use super::binding::SHUFFLE_STORES;
-use super::history::Place;
 use super::succession::stores_of;
 use crate::plan::PlannedJob;
+use crate::plan::binding::SHUFFLE_STORES;
+use crate::plan::history::Place;
 
 pub(crate) struct TablePlaces {
     /// The table's escaped name.

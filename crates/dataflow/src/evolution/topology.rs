@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use tagline_metadata::{Addition, Release};
 use tagline_state::schema::facts::{escaped, states};
 
-use super::history::Place;
 use super::succession::Successor;
 use super::wording::{given_names, target};
 use crate::graph::Graph;
 use crate::plan::PlannedJob;
+use crate::plan::history::Place;
 
 /// The number of the shuffle that a subject, or a sentence about one, starts with.
 pub(super) fn shuffle_in(text: &str) -> Option<usize> {

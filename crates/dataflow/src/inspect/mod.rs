@@ -4,7 +4,6 @@
 //! seconds or minutes. The job's parameter `history` keeps it longer.
 
 mod explain;
-mod outline;
 mod state;
 mod table_replica;
 #[cfg(test)]
@@ -15,8 +14,8 @@ use tagline_state::encoding::DecodeError;
 
 use crate::task::TaskError;
 
+pub use crate::plan::outline::{Outline, StageOutline};
 pub use explain::{Explanation, InputRange, explain};
-pub use outline::{Outline, StageOutline};
 pub use state::{StateEntry, StateQuery, StateView, state};
 pub use table_replica::{Found, TableReplica, tables};
 

@@ -9,9 +9,9 @@ use std::rc::Rc;
 
 use tagline_state::{Data, Key, KeyBatch, Time, TimeQueue};
 
+use crate::graph::Origin;
 use crate::graph::{Due, Operator, OperatorContext};
 use crate::spare;
-use crate::task::Origin;
 use crate::watermark::{Watermark, floor};
 
 /// More cache misses than a core can have under way, in less memory than its first cache has.

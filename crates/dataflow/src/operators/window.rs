@@ -18,7 +18,7 @@ use super::late_events::LateEvents;
 use super::pane_aggregator::PaneAggregator;
 use super::row_watermarks::RowWatermarks;
 use crate::api::{Keyed, Stream};
-use crate::blocked_events::MAX_DEFERRED_DUE;
+use crate::graph::blocked_events::MAX_DEFERRED_DUE;
 use crate::graph::{Downstream, Due, Operator, OperatorContext};
 use crate::watermark::{Owner, Watermark, floor, gcd, millis};
 

@@ -16,13 +16,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::Tag;
-use tagline_metadata::{Job, MAX_TASKS};
+use tagline_metadata::{Access, Job, MAX_TASKS};
 use tagline_state::encoding::{DecodeError, take};
 
+use super::binding::Binding;
+use super::outline::Outline;
 use crate::api::Definition;
-use crate::evolution::Binding;
-use crate::inspect::Outline;
-use crate::task::TaskError;
+use crate::error::TaskError;
+use crate::graph::outbox::Destinations;
 
 /// What the planner tells the workers, in [`Plan::layout`](tagline_metadata::Plan::layout).
 #[derive(Serialize, Deserialize)]
@@ -167,5 +168,25 @@ impl PlannedJob {
     pub fn ages(&self, shuffle: usize, to: usize) -> Tag {
         let watermarks = self.watermarks(shuffle, to);
         Tag::shared(watermarks.anchor(), watermarks.space(), watermarks.index() + 1)
+    }
+}
+
+impl Destinations for PlannedJob {
+    fn output_partitions(&self) -> u32 {
+        let output = self.job.plan.streams.iter().find(|it| it.access == Access::Write);
+        output.map_or(1, |it| it.homes.len() as u32)
+    }
+
+    fn output_tag(&self, stream: usize, partition: u32) -> Tag {
+        let anchor = self.job.plan.streams[stream].homes[partition as usize];
+        Tag::local(anchor, self.job.stream_spaces[stream], partition)
+    }
+
+    fn shuffle_tag(&self, shuffle: usize, to: usize, hash: u32) -> Tag {
+        self.events(shuffle, to, self.layout.stages[to].task_for(hash))
+    }
+
+    fn forwarding_tag(&self, partition: u32) -> Tag {
+        self.job.forwarded(self.layout.stages[0].owners[partition as usize])
     }
 }

@@ -6,17 +6,21 @@
 //! Clients often make a job's streams before it starts. Inputs are taken as they are, however wide.
 //! So are outputs, once `fitting` has made them suit the job.
 
+pub(crate) mod binding;
 mod existing_outputs;
+pub(crate) mod history;
 mod layout;
+pub(crate) mod outline;
 mod planner;
 
 use tagline_metadata::{Access, Catalog, Plan, StreamUse, TaskPlan};
 use tagline_state::encoding::put;
-use tagline_state::round_trip::ADVICE;
 
-use crate::api::{Definition, Params};
-use crate::inspect::Outline;
+use crate::api::Definition;
+use crate::error::PlanError;
+use crate::graph::Params;
 use layout::{Stage, events_space};
+use outline::Outline;
 use planner::{Planner, Use, deal};
 
 pub(crate) use layout::Layout;
@@ -37,46 +41,6 @@ pub struct JobSpec {
     pub standbys: u32,
     /// Its parameters.
     pub params: Params,
-}
-
-/// Why a job cannot be started as asked.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PlanError {
-    /// The job does not ask for this parameter.
-    #[error("the job has no parameter {name}; it has {}", known.join(", "))]
-    UnknownParameter {
-        /// What was given.
-        name: String,
-        /// What it asks for.
-        known: Vec<String>,
-    },
-    /// A parameter's value does not parse.
-    #[error("{value:?} is not a value for {name}: {reason}")]
-    BadParameter {
-        /// The parameter.
-        name: String,
-        /// What was given.
-        value: String,
-        /// What is wrong with it.
-        reason: String,
-    },
-    /// A type that the job shuffles or keeps could not be read back.
-    #[error("its {subject} cannot be stored: {reason}; {ADVICE}")]
-    Unstorable {
-        /// Where the job uses the type.
-        subject: String,
-        /// What is wrong with it.
-        reason: String,
-    },
-    /// How this part of a stored type is stored cannot be found out.
-    #[error(
-        "its {0} follows a part that refuses every made-up value, so no upgrade could be checked \
-         against it; use a struct with named fields instead of the tuple, or put that part last"
-    )]
-    HiddenPart(String),
-    /// The numbers of tasks and partitions do not fit the job or the streams that exist.
-    #[error("{0}")]
-    Unfit(String),
 }
 
 impl JobSpec {

@@ -10,8 +10,8 @@ use super::inputs::{Input, Inputs};
 use super::operator_chain::OperatorChain;
 use super::sorter::Sorter;
 use super::watermarks::WatermarkMerger;
-use crate::evolution::Binding;
 use crate::graph::{Graph, InputGroup};
+use crate::plan::binding::Binding;
 
 /// Moves what was added to the feeds of its upgrade.
 pub(super) fn separate_feeds(inputs: &mut Inputs, binding: &Binding, graph: &Graph) {

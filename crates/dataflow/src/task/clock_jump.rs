@@ -280,8 +280,18 @@ impl Task {
         let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
         for record in unpacker.records(Batch::parse(&slice.data)?)? {
             let (record, logged) = (record?, mark.logged_ms as Time);
-            let message =
-                Message { key: record.key, value: record.value, partition, offset, logged };
+            let (offset, headers) = (mark.offset + u64::from(record.index), record.headers());
+            if offset < start {
+                continue;
+            }
+            let message = Message {
+                key: record.key,
+                value: record.value,
+                headers,
+                partition,
+                offset,
+                logged,
+            };
             let believed =
                 inlet.intake.peek(&message, WatermarkCap::new(&mark, record.timestamp_ms));
             let capped = inlet.intake.peek(&message, WatermarkCap::new(&mark, 0).disproved(true));

@@ -16,7 +16,6 @@
 use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_batch::Batch;
 use tagline_log::{Position, Slice, Stamp, Tag};
@@ -24,7 +23,7 @@ use tagline_metadata::lag::Progress;
 use tagline_state::Changelog;
 use tagline_state::encoding::{DecodeError, put, take};
 
-use super::TaskError;
+use super::{Part, TaskError};
 
 const WHOLE: u8 = 0;
 const FIRST: u8 = 1;
@@ -84,14 +83,6 @@ impl Header {
     pub fn is_delivery(self) -> bool {
         self.kind() == DELIVERED
     }
-}
-
-/// One slice of a marker.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
-    pub tag: Tag,
-    pub count: u32,
-    pub data: Bytes,
 }
 
 impl Part {

@@ -20,7 +20,6 @@ mod marker;
 mod meter;
 mod offset_reader;
 mod operator_chain;
-mod outbox;
 mod ranks;
 mod sorter;
 mod sources;
@@ -36,15 +35,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tagline_log::{Cursor, ReadError, ShardId, Slice, Tag};
+use tagline_log::{Cursor, ShardId, Slice, Tag};
 use tagline_metadata::TaskId;
 use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, Changelog, Shown, Table, Time, Viewer};
 
 use crate::api::Definition;
-use crate::graph::{InputGroup, NamedStore, OperatorContext, Output};
-use crate::plan::{PlanError, PlannedJob};
+use crate::graph::inline_watermarks::InlineWatermarkSender;
+use crate::graph::outbox::Outbox;
+use crate::graph::{InputGroup, NamedStore, OperatorContext, Output, StreamRecord};
+use crate::plan::PlannedJob;
 use crate::watermark::Watermark;
 use additions::{ShuffleStores, separate_feeds};
 use aging::Aging;
@@ -60,88 +60,14 @@ use sorter::Sorter;
 use watermark_catch_up::CatchUp;
 use watermarks::{WatermarkMerger, WatermarkSender, stagger};
 
+pub use crate::error::TaskError;
+pub use crate::graph::Origin;
+pub(crate) use crate::graph::outbox::Part;
 pub use holds::HoldsAndTrims;
-pub(crate) use inline_watermarks::InlineWatermarkSender;
-pub(crate) use marker::Part;
 pub(crate) use offset_reader::OffsetReader;
-pub(crate) use outbox::Outbox;
 pub(crate) use store_reader::StoreReader;
 pub use truncation_check::TruncationCheck;
 pub use urgency::Urgency;
-
-const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or remove the \
-                                   job and start it afresh (see \"Backups\" in docs/operations.md)";
-
-/// Why a task cannot go on. Nothing of the step that met it is committed.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum TaskError {
-    #[error(transparent)]
-    Misfit(#[from] DecodeError),
-    #[error(transparent)]
-    Plan(#[from] PlanError),
-    #[error("this program's build of the job does not fit its state: {0}")]
-    Reshaped(String),
-    #[error(
-        "slices of tag {0} that the task needs are no longer in the log. If nodes were restored \
-         from backups, the task's shard is older than the one that it reads: {AFTER_A_BAD_RESTORE}"
-    )]
-    Lost(Tag),
-    #[error(
-        "{name} is not the input that this task read: shard {shard} has lost records that the task \
-         has processed, as when `tagline recover` gave them up, or it was put back from an old copy. To \
-         go on would skip or double events, so the task has stopped: {AFTER_A_BAD_RESTORE}"
-    )]
-    Diverged { name: String, shard: ShardId },
-    #[error(
-        "records of {0} were lost and given up before the task had read them. To go on would skip \
-         events, so the task has stopped. To do without them, remove the job, and start it with \
-         --reprocess once that part of the stream has been trimmed"
-    )]
-    GivenUp(String),
-    #[error("a batch cannot be read: {0}")]
-    Batch(#[from] tagline_batch::BatchError),
-    #[error(transparent)]
-    Read(ReadError),
-}
-
-impl From<ReadError> for TaskError {
-    fn from(error: ReadError) -> Self {
-        match error {
-            ReadError::Trimmed(tag) => Self::Lost(tag),
-            other => Self::Read(other),
-        }
-    }
-}
-
-/// One input of the task: a record, or a shuffled event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    tag: Tag,
-    shard: ShardId,
-    offset: u64,
-    /// The record of a stream that it is, or was made from. What a window or a timer made has none.
-    pub record: Option<StreamRecord>,
-    /// The [stamp](OperatorContext::stamp) that it brought through a shuffle.
-    #[serde(skip)]
-    pub stamp: Option<Time>,
-    /// Its [birth](OperatorContext::birth), unless it has come through a shuffle.
-    #[serde(skip)]
-    pub birth: Option<Time>,
-}
-
-impl Origin {
-    fn new(tag: Tag, shard: ShardId, offset: u64) -> Self {
-        Self { tag, shard, offset, record: None, stamp: None, birth: None }
-    }
-}
-
-/// One record of a stream that the job reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StreamRecord {
-    inlet: u32,
-    partition: u32,
-    offset: u64,
-}
 
 pub struct Task {
     id: TaskId,
@@ -252,7 +178,7 @@ impl Task {
             streams.iter().position(|it| it.name == output.stream).ok_or(DecodeError)
         };
         let sinks = lanes[0].graph.outputs.iter().map(place).collect::<Result<_, _>>()?;
-        let serial_announcers = InlineWatermarkSender::all(&lanes);
+        let serial_announcers = InlineWatermarkSender::all(&wiring, &lanes);
         let outbox = Outbox::new(wiring.clone(), sinks);
         Ok(Self {
             id: TaskId { job: wiring.job.id, index },

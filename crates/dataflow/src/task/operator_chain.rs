@@ -16,10 +16,10 @@ use super::sorter::Sorter;
 use super::watermarks::WatermarkMerger;
 use super::{Origin, Task, TaskError};
 use crate::api::Definition;
-use crate::blocked_events::{Action, BlockedEvent};
+use crate::graph::blocked_events::{Action, BlockedEvent};
+use crate::graph::shuffle::ShuffleMode;
 use crate::graph::{Due, Graph, OperatorContext};
 use crate::plan::PlannedJob;
-use crate::shuffle::ShuffleMode;
 use crate::watermark::Watermark;
 
 /// The fuel that one timer, one row of a window or one sorted event takes.

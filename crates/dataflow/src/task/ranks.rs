@@ -47,6 +47,16 @@ pub(super) struct Rank {
     pub hint: Hint,
 }
 
+/// Whether events are sorted, and who sent them.
+type Sender = (bool, (usize, u32));
+
+/// A run's number, and the start of its last rank.
+struct OpenRun {
+    run: usize,
+    least: Time,
+    exact: Times,
+}
+
 /// A set of ranks. Those of one sender nearly always come in order, so it is a merge of sorted runs.
 #[derive(Default)]
 pub(super) struct Ranks {
@@ -55,8 +65,8 @@ pub(super) struct Ranks {
     /// The ranks behind each head.
     runs: Vec<VecDeque<Rank>>,
     free_runs: Vec<usize>,
-    /// The run that each sender added to last, and the start of the last rank that it added.
-    open: FxHashMap<(bool, (usize, u32)), (usize, Time, Times)>,
+    /// The run that each sender added to last.
+    open: FxHashMap<Sender, OpenRun>,
     len: usize,
 }
 
@@ -74,16 +84,16 @@ impl Ranks {
         self.len += 1;
         let (sender, exact) = ((rank.is_sorted, rank.sender), Times::from_slice(&rank.exact));
         if let Some(last) = self.open.get_mut(&sender)
-            && (last.1, &last.2) <= (rank.least, &exact)
+            && (last.least, &last.exact) <= (rank.least, &exact)
         {
-            (last.1, last.2) = (rank.least, exact);
-            return self.runs[last.0].push_back(rank);
+            (last.least, last.exact) = (rank.least, exact);
+            return self.runs[last.run].push_back(rank);
         }
         let run = self.free_runs.pop().unwrap_or_else(|| {
             self.runs.push(VecDeque::new());
             self.runs.len() - 1
         });
-        self.open.insert(sender, (run, rank.least, exact));
+        self.open.insert(sender, OpenRun { run, least: rank.least, exact });
         self.heads.push(Reverse(Box::new((rank, run))));
     }
 
@@ -102,7 +112,7 @@ impl Ranks {
         }
         let (first, _) = *PeekMut::pop(head).0;
         let sender = (first.is_sorted, first.sender);
-        if self.open.get(&sender).is_some_and(|last| last.0 == run) {
+        if self.open.get(&sender).is_some_and(|last| last.run == run) {
             self.open.remove(&sender);
         }
         self.runs[run].shrink_to(IDLE_QUEUE_RANKS);

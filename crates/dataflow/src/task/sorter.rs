@@ -240,7 +240,8 @@ mod tests {
     use tagline_log::{ShardId, Tag};
 
     use super::*;
-    use crate::api::{Definition, Job, Params, Source};
+    use crate::api::{Definition, Job, Source};
+    use crate::graph::Params;
 
     #[test]
     fn the_events_of_a_sender_with_no_partition_of_the_followed_stream_do_not_wait_for_ever() {

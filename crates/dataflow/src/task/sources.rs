@@ -41,6 +41,7 @@ fn message<'a>(slice: &Slice, offset: u64, record: Option<Record<'a>>) -> Messag
     Message {
         key,
         value,
+        headers: record.map(|it| it.headers()).unwrap_or_default(),
         partition: slice.tag.index(),
         offset,
         logged: slice.mark.logged_ms as Time,

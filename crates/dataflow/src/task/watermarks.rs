@@ -18,7 +18,7 @@ use tagline_log::Tag;
 use tagline_state::encoding::{DecodeError, put, take};
 use tagline_state::{SharedStore, Table, Time};
 
-use super::marker::Part;
+use super::Part;
 use crate::graph::OperatorContext;
 use crate::watermark::{Watermark, floor};
 

@@ -24,8 +24,9 @@ use tagline_state::encoding::partition_hash;
 use tagline_state::{Memory, Time};
 
 use crate::api::Definition;
+use crate::error::PlanError;
 use crate::graph::InputGroup;
-use crate::plan::{JobSpec, PlanError, PlannedJob};
+use crate::plan::{JobSpec, PlannedJob};
 use crate::task::{Part, Task, TaskError};
 use services::{supply, tell_of_clocks, trim};
 

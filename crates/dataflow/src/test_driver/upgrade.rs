@@ -6,8 +6,9 @@ use tagline_metadata::{Change, Edit};
 
 use super::Rehearsal;
 use crate::api::Definition;
+use crate::error::PlanError;
 use crate::evolution::Rollout;
-use crate::plan::{PlanError, PlannedJob};
+use crate::plan::PlannedJob;
 
 impl Rehearsal {
     /// Has the job go on from what it has committed with this code, as `tagline job upgrade` does.

@@ -12,7 +12,7 @@ use tagline_log::{Slice, Tag};
 use tagline_state::encoding::{DecodeError, put, take};
 use tagline_state::{Age, SharedStore, Table, Time};
 
-use crate::task::marker::Part;
+use crate::task::Part;
 use crate::task::operator_chain::OperatorChain;
 use crate::task::sorter::Sorter;
 

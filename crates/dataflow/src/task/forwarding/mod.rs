@@ -20,14 +20,14 @@ use tagline_log::{ShardId, Slice, Tag};
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{Age, SharedStore, Table, Time, Unavailable};
 
+use super::Part;
 use super::inputs::{Input, Inputs};
-use super::marker::Part;
 use super::operator_chain::{OperatorChain, settle};
 use super::{Origin, Task};
-use crate::api::Pass;
+use crate::graph::forward::Pass;
+use crate::graph::forward::{ItemHeader, ItemKind};
 use crate::graph::{InputGroup, OperatorContext};
 use crate::plan::PlannedJob;
-use crate::shuffle::forward::{ItemHeader, ItemKind};
 use progress::{Announcement, Phase, Progress};
 
 /// Bounds on the time between a task's reports, and between summaries.

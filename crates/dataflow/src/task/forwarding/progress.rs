@@ -8,7 +8,7 @@ use tagline_log::Tag;
 use tagline_state::Time;
 use tagline_state::encoding::put;
 
-use crate::task::marker::Part;
+use crate::task::Part;
 use crate::task::operator_chain::OperatorChain;
 use crate::watermark::floor;
 

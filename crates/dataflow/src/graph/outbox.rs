@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tagline_batch::BatchBuilder;
 use tagline_log::Tag;
-use tagline_metadata::Access;
 use tagline_state::Time;
 use tagline_state::encoding::{partition_hash, put};
 
-use super::marker::Part;
-use crate::plan::PlannedJob;
-use crate::shuffle::forward::ItemHeader;
+use super::forward::ItemHeader;
 
 /// A task takes no more input once its next marker is about this large.
 const FULL_BYTES: usize = 256 << 10;
@@ -21,14 +20,37 @@ const SLICE_BYTES: usize = 1 << 20;
 /// because they differ from stage to stage, and what one stage has committed the next must be able to pass on.
 const MAX_ITEM_BYTES: usize = 4 << 20;
 
+/// One slice of a marker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub tag: Tag,
+    pub count: u32,
+    pub data: Bytes,
+}
+
+/// The tags to which a job's plan has its tasks write. All tasks of a thread share it.
+pub(crate) trait Destinations {
+    /// How many partitions each output has.
+    fn output_partitions(&self) -> u32;
+
+    /// A partition of the stream that has this place in the plan.
+    fn output_tag(&self, stream: usize, partition: u32) -> Tag;
+
+    /// Where a shuffle to stage `to` sends the keys with this hash.
+    fn shuffle_tag(&self, shuffle: usize, to: usize, hash: u32) -> Tag;
+
+    /// Where items are forwarded to a partition of the first stage.
+    fn forwarding_tag(&self, partition: u32) -> Tag;
+}
+
 pub struct Outbox {
-    wiring: Rc<PlannedJob>,
+    destinations: Rc<dyn Destinations>,
     /// Each sink's stream, by its place in the plan.
     sinks: Vec<usize>,
     /// How many partitions each has.
     partitions: u32,
     /// The partitions of what is being run, in order. It may write each, modulo `partitions`.
-    pub(super) writable: Rc<[u32]>,
+    pub(crate) writable: Rc<[u32]>,
     /// The number of the lane that is being run. No other lane of its stage has it, in any task.
     pub sender: u32,
     batches: BTreeMap<Tag, BatchBuilder>,
@@ -43,11 +65,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn new(wiring: Rc<PlannedJob>, sinks: Vec<usize>) -> Self {
-        let output = wiring.job.plan.streams.iter().find(|it| it.access == Access::Write);
+    pub(crate) fn new(destinations: Rc<dyn Destinations>, sinks: Vec<usize>) -> Self {
         Self {
-            partitions: output.map_or(1, |it| it.homes.len() as u32),
-            wiring,
+            partitions: destinations.output_partitions(),
+            destinations,
             sinks,
             writable: Rc::new([]),
             sender: 0,
@@ -65,7 +86,7 @@ impl Outbox {
         self.writable[0]
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.bytes == 0
     }
 
@@ -79,7 +100,7 @@ impl Outbox {
     }
 
     /// Whether its output alone is several times what a marker should have.
-    pub(super) fn is_overfull(&self) -> bool {
+    pub(crate) fn is_overfull(&self) -> bool {
         self.bytes >= 3 * FULL_BYTES
     }
 
@@ -105,9 +126,7 @@ impl Outbox {
         (key, value): (Option<&[u8]>, Option<&[u8]>),
         headers: &[(String, Option<Vec<u8>>)],
     ) {
-        let (job, stream) = (&self.wiring.job, self.sinks[sink]);
-        let anchor = job.plan.streams[stream].homes[partition as usize];
-        let tag = Tag::local(anchor, job.stream_spaces[stream], partition);
+        let tag = self.destinations.output_tag(self.sinks[sink], partition);
         let batch = self.batches.entry(tag).or_default();
         let before = batch.size();
         if headers.is_empty() {
@@ -135,23 +154,21 @@ impl Outbox {
         hash: u32,
         encode: impl FnOnce(&mut Vec<u8>) -> usize,
     ) {
-        let task = self.wiring.layout.stages[to].task_for(hash);
-        self.add_item(self.wiring.events(shuffle, to, task), encode);
+        self.add_item(self.destinations.shuffle_tag(shuffle, to, hash), encode);
     }
 
     /// Adds the item that `encode` writes, for a partition of the first stage. `encode` gives its size.
     pub fn forward(&mut self, header: ItemHeader, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
-        let task = self.wiring.layout.stages[0].owners[header.partition as usize];
-        self.add_item(self.wiring.job.forwarded(task), |out| {
+        self.add_item(self.destinations.forwarding_tag(header.partition), |out| {
             put(out, &header);
             encode(out)
         });
     }
 
-    /// Adds a small item to a shuffle, for every task of stage `to`.
-    pub(super) fn broadcast(&mut self, shuffle: usize, to: usize, encode: impl Fn(&mut Vec<u8>)) {
-        for task in 0..self.wiring.layout.stages[to].tasks {
-            self.add_item(self.wiring.events(shuffle, to, task), |out| {
+    /// Adds a small item to each of these tags of a shuffle.
+    pub(crate) fn broadcast(&mut self, tags: &[Tag], encode: impl Fn(&mut Vec<u8>)) {
+        for &tag in tags {
+            self.add_item(tag, |out| {
                 encode(out);
                 0
             });
@@ -173,7 +190,7 @@ impl Outbox {
     }
 
     /// Everything, with each tag's parts in order.
-    pub(super) fn take(&mut self) -> Vec<Part> {
+    pub(crate) fn take(&mut self) -> Vec<Part> {
         let mut parts = std::mem::take(&mut self.closed);
         parts.extend(std::mem::take(&mut self.batches).into_iter().map(batch_part));
         parts.extend(std::mem::take(&mut self.shuffled).into_iter().map(shuffle_part));

@@ -13,7 +13,7 @@ use tagline_state::schema::change::Change;
 use tagline_state::schema::facts::Facts;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct SchemaHistory {
+pub(crate) struct SchemaHistory {
     /// The last version that the job's state was given, counting from 0. A rollback does not lower it,
     /// since values of the version that was undone may still be stored.
     pub version: u32,
@@ -33,7 +33,7 @@ pub(super) struct SchemaHistory {
 
 /// A state's place in its stage's changelogs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Place {
+pub(crate) struct Place {
     /// The state's escaped name, unless the job no longer has it.
     pub name: Option<String>,
     pub stage: usize,
@@ -45,7 +45,7 @@ pub(super) struct Place {
 
 /// An upgrade that can be rolled back. It has dropped nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Trial {
+pub(crate) struct Trial {
     /// The version of the code before it, the shape of that release, and how many places it had.
     pub code_version_before: u32,
     pub shape_before: Facts,

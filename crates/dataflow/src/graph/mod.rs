@@ -4,8 +4,18 @@
 //! builds the whole graph, for each of its partitions, and runs only its own stage of it. So a
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
-use std::cell::{OnceCell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+pub(crate) mod blocked_events;
+mod context;
+pub(crate) mod forward;
+pub(crate) mod inline_watermarks;
+pub(crate) mod input_meter;
+pub(crate) mod key_sampler;
+mod operator;
+pub(crate) mod outbox;
+pub(crate) mod shuffle;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,199 +25,21 @@ use tagline_state::schema::conversion::DeclaredConversion;
 use tagline_state::schema::probe::Schema;
 use tagline_state::schema::stored_type::StoredType;
 use tagline_state::schema::unreached_parts::Findings;
-use tagline_state::{Age, Data, Grace, SharedStore, Time, View};
+use tagline_state::{Data, Grace, SharedStore, Time, View};
 
-use crate::api::Params;
-use crate::api::movable::Mover;
-use crate::api::sink::ForwardedRecords;
-use crate::blocked_events::BlockedEvent;
 use crate::initial_values::InitialGaps;
-use crate::input_meter::InputMeter;
 use crate::message::{Message, WatermarkCap};
 use crate::replay::InputSpan;
-use crate::shuffle::Shuffle;
-use crate::shuffle::forward::Forward;
-use crate::task::{InlineWatermarkSender, Origin, Outbox};
 use crate::watermark::Watermark;
+use forward::{Forward, Mover};
+use input_meter::InputMeter;
+use shuffle::Shuffle;
 
-/// What operators share while a task runs them.
-pub struct OperatorContext {
-    /// The event time of whatever is being pushed.
-    pub time: Time,
-    /// The record that it came from.
-    pub origin: Option<Origin>,
-    /// The [stamp](OperatorContext::stamp) of what comes from a window or a timer, or else `Time::MIN`.
-    pub row_stamp: Time,
-    /// The task's age clock, as of whatever is being pushed.
-    pub age: Age,
-    /// The worker's monotonic time. It may affect only when things happen.
-    pub now: Duration,
-    /// How much more work fits in this turn, in units of about one event.
-    pub fuel: usize,
-    /// When an operator that left work undone wants to go on.
-    pub wake: Option<Duration>,
-    /// The lane that is being run.
-    pub lane: usize,
-    /// Whether that lane's operators must be [polled](Operator::poll) before its next event.
-    pub may_have_due: bool,
-    /// An event that waits for its state, and all that is to happen after it. Their input counts as
-    /// read, so the task must not commit until there is none.
-    pub deferred: VecDeque<BlockedEvent>,
-    /// Whether a timer has set another since the task last went on with what is deferred.
-    pub has_repeating_timers: bool,
-    /// How long this task puts off what all of its stage would otherwise send at once.
-    pub stagger: Duration,
-    /// How many lanes the task's stage has in all of its tasks. Lanes that send serial shuffles count as one.
-    pub stage_lanes: usize,
-    pub serial_announcers: Vec<InlineWatermarkSender>,
-    pub outbox: Outbox,
-}
+pub use context::{OperatorContext, Origin, StreamRecord};
+pub(crate) use operator::{Downstream, Due, Operator};
 
-impl OperatorContext {
-    /// The watermark that the event's own partition had before it. After a shuffle, `clock` is behind
-    /// that by as much as the slowest sender happens to be.
-    #[inline]
-    pub fn stamp(&self, clock: &Watermark) -> Time {
-        clock.get().max(self.origin.and_then(|origin| origin.stamp).unwrap_or(self.row_stamp))
-    }
-
-    /// The age by which the event was logged. [`Age::logged`] never goes back, so it is far later than
-    /// this once a task that is ahead has forwarded anything.
-    #[inline]
-    pub fn birth(&self) -> Time {
-        self.origin.and_then(|origin| origin.birth).unwrap_or(self.age.logged)
-    }
-
-    /// Takes fuel for one piece of work. If the turn is over, asks for another instead.
-    pub fn spend(&mut self, fuel: usize) -> bool {
-        let may = self.fuel > 0 && !self.outbox.is_full();
-        match may {
-            true => self.fuel = self.fuel.saturating_sub(fuel),
-            false => self.wake_at(self.now),
-        }
-        may
-    }
-
-    pub fn wake_at(&mut self, at: Duration) {
-        self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
-    }
-}
-
-type Consumer<T> = Box<dyn FnMut(&mut OperatorContext, T)>;
-
-/// Where an operator's events go. Its consumer is attached later; without one they are dropped.
-pub(crate) struct Downstream<T>(Rc<Attached<T>>);
-
-struct Attached<T> {
-    consumer: RefCell<Option<Consumer<T>>>,
-    previewer: OnceCell<Previewer<T>>,
-}
-
-/// Is shown an event some time before it is pushed, and gives it back. Says too whether that was of any use.
-type Previewer<T> = Box<dyn Fn(T) -> (T, bool)>;
-
-impl<T> Downstream<T> {
-    pub fn new() -> Self {
-        Self(Rc::new(Attached { consumer: RefCell::new(None), previewer: OnceCell::new() }))
-    }
-
-    pub fn attach(&self, consumer: impl FnMut(&mut OperatorContext, T) + 'static) {
-        *self.0.consumer.borrow_mut() = Some(Box::new(consumer));
-    }
-
-    pub fn is_attached(&self) -> bool {
-        self.0.consumer.borrow().is_some()
-    }
-
-    pub fn attach_previewer(&self, previewer: impl Fn(T) -> (T, bool) + 'static) {
-        self.0.previewer.get_or_init(|| Box::new(previewer));
-    }
-
-    /// Has `next` preview the events, which all go there unchanged.
-    pub fn preview_by(&self, next: &Self)
-    where
-        T: 'static,
-    {
-        let next = next.clone();
-        self.attach_previewer(move |event| next.preview(event));
-    }
-
-    /// Lets the process that this event will reach start the cache misses of its lookups. Says whether there
-    /// is one. It changes no result.
-    #[inline]
-    pub fn preview(&self, event: T) -> (T, bool) {
-        match self.0.previewer.get() {
-            Some(previewer) => previewer(event),
-            None => (event, false),
-        }
-    }
-
-    /// Pushes an event that has `time`, and everything that follows from it.
-    #[inline]
-    pub fn push_at(&self, step: &mut OperatorContext, time: Time, event: T) {
-        if let Some(consumer) = &mut *self.0.consumer.borrow_mut() {
-            let before = std::mem::replace(&mut step.time, time);
-            consumer(step, event);
-            step.time = before;
-        }
-    }
-
-    #[inline]
-    pub fn push(&self, step: &mut OperatorContext, event: T) {
-        self.push_at(step, step.time, event);
-    }
-}
-
-impl<T> Clone for Downstream<T> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone())
-    }
-}
-
-/// Something that acts when event time passes.
-pub trait Operator {
-    /// Raises its own watermark as far as what it has done allows, and says what its input's watermark
-    /// has made due next. All of that is done before the lane takes another event.
-    ///
-    /// It is called again only when a clock that it has [watched](Watermark::watch) rises, or when
-    /// [`OperatorContext::may_have_due`] is set, as it must be by whatever adds work that is due already.
-    fn poll(&mut self, step: &mut OperatorContext) -> Option<Due>;
-
-    /// Does the one thing that [`Operator::poll`] has just named.
-    fn fire(&mut self, _step: &mut OperatorContext) {}
-
-    /// Whether too much may fall due in the work that is [deferred](OperatorContext::deferred) to put it all in one
-    /// commit. The answer affects only when things happen.
-    fn may_have_much_due(&self, _: &OperatorContext) -> bool {
-        false
-    }
-
-    /// Does one of its [chores](crate::api::Chores), if it has any and the turn allows. Says whether it did.
-    fn do_chore(&mut self, _step: &mut OperatorContext) -> bool {
-        false
-    }
-
-    /// At the end of a turn, does what no event has to wait for, as far as [`OperatorContext::spend`] allows.
-    fn advance(&mut self, step: &mut OperatorContext);
-}
-
-/// A timer or a window that the watermark has reached.
-#[derive(Clone, Copy)]
-pub struct Due {
-    pub time: Time,
-    /// Whether it was set for a time that its operator's own watermark had passed. No commit may come
-    /// before it, since a successor works out that watermark from what is still due.
-    pub is_overdue: bool,
-}
-
-impl Due {
-    /// Raises `output` to `input`, or to just before what is due.
-    #[inline]
-    pub fn holding_back(time: Option<Time>, input: &Watermark, output: &Watermark) -> Option<Self> {
-        output.raise(input.watch().min(time.map_or(Time::MAX, |time| time.saturating_sub(1))));
-        time.map(|time| Self { time, is_overdue: time <= output.get() })
-    }
-}
+/// A job's parameters, as given on the command line.
+pub type Params = BTreeMap<String, String>;
 
 /// A task reads all its inputs of one feed together, so they keep the log's order among them.
 /// Earlier feeds are served first.
@@ -298,6 +130,14 @@ pub struct Output {
     pub shuffle: Option<usize>,
 }
 
+/// The way for a sink's records to a later stage, in case that has to write them.
+pub(crate) struct Detour {
+    /// The inlets whose events come to the sink without passing through a window.
+    pub origins: Vec<usize>,
+    /// Has the stage with this number write them.
+    pub take: Box<dyn FnOnce(usize)>,
+}
+
 /// One piece of a stage's state.
 pub struct NamedStore {
     pub stage: usize,
@@ -334,7 +174,7 @@ pub struct Graph {
     pub narrow_stages: BTreeSet<usize>,
     pub outputs: Vec<Output>,
     /// One for each output, until the job's function has returned.
-    pub(crate) detours: Vec<ForwardedRecords>,
+    pub(crate) detours: Vec<Detour>,
     /// Each with its stage, upstream first.
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
     pub stores: Vec<NamedStore>,

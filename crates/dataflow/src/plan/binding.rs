@@ -9,14 +9,13 @@ use tagline_state::schema::conversion::{DeclaredConversion, MissingFunction};
 use tagline_state::schema::facts::{escaped, values_of};
 use tagline_state::{SharedStore, dropped_store};
 
-use super::SchemaHistory;
-use super::history::Place;
+use super::history::{Place, SchemaHistory};
 use crate::api::Definition;
+use crate::error::TaskError;
 use crate::graph::{Graph, NamedStore};
-use crate::task::TaskError;
 
 /// An added shuffle takes this many numbers, so that those of later states can be known without the job's code.
-pub(super) const SHUFFLE_STORES: usize = 3;
+pub(crate) const SHUFFLE_STORES: usize = 3;
 
 /// What the tasks of one release need of the history. It is worked out once for all on a thread.
 #[derive(Default)]
@@ -37,7 +36,7 @@ impl Binding {
     }
 
     /// Fails if the job lacks a function that its old values need.
-    pub(super) fn new(history: &SchemaHistory, graph: &Graph) -> Result<Self, String> {
+    pub(crate) fn new(history: &SchemaHistory, graph: &Graph) -> Result<Self, String> {
         let conversions = DeclaredConversion::resolve(&graph.conversions)?;
         let on_trial = history.trial.as_ref().map(|_| history.version);
         let mut translators = BTreeMap::new();
@@ -134,7 +133,7 @@ fn fill(place: &Place, stage: usize, states: &mut Vec<&NamedStore>) -> Vec<Share
 }
 
 /// The subject and the codec of each type that is shuffled or forwarded.
-pub(super) fn event_codecs(graph: &Graph) -> impl Iterator<Item = (String, &Codec)> {
+pub(crate) fn event_codecs(graph: &Graph) -> impl Iterator<Item = (String, &Codec)> {
     let shuffles = graph.shuffles.iter().enumerate();
     shuffles
         .map(|(number, it)| (format!("shuffle {number} event"), &it.codec))

@@ -12,8 +12,8 @@ use std::rc::Rc;
 
 use tagline_state::{Age, Time};
 
+use crate::graph::Origin;
 use crate::graph::{Downstream, OperatorContext};
-use crate::task::Origin;
 use crate::watermark::Watermark;
 
 /// The most entries of one store of timers or windows that may fall due before a deferred event.

@@ -1,0 +1,89 @@
+//! Why a job cannot be started, and why a task cannot go on.
+
+use tagline_log::{ReadError, ShardId, Tag};
+use tagline_state::encoding::DecodeError;
+use tagline_state::round_trip::ADVICE;
+
+const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or remove the \
+                                   job and start it afresh (see \"Backups\" in docs/operations.md)";
+
+/// Why a task cannot go on. Nothing of the step that met it is committed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum TaskError {
+    #[error(transparent)]
+    Misfit(#[from] DecodeError),
+    #[error(transparent)]
+    Plan(#[from] PlanError),
+    #[error("this program's build of the job does not fit its state: {0}")]
+    Reshaped(String),
+    #[error(
+        "slices of tag {0} that the task needs are no longer in the log. If nodes were restored \
+         from backups, the task's shard is older than the one that it reads: {AFTER_A_BAD_RESTORE}"
+    )]
+    Lost(Tag),
+    #[error(
+        "{name} is not the input that this task read: shard {shard} has lost records that the task \
+         has processed, as when `tagline recover` gave them up, or it was put back from an old copy. To \
+         go on would skip or double events, so the task has stopped: {AFTER_A_BAD_RESTORE}"
+    )]
+    Diverged { name: String, shard: ShardId },
+    #[error(
+        "records of {0} were lost and given up before the task had read them. To go on would skip \
+         events, so the task has stopped. To do without them, remove the job, and start it with \
+         --reprocess once that part of the stream has been trimmed"
+    )]
+    GivenUp(String),
+    #[error("a batch cannot be read: {0}")]
+    Batch(#[from] tagline_batch::BatchError),
+    #[error(transparent)]
+    Read(ReadError),
+}
+
+impl From<ReadError> for TaskError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Trimmed(tag) => Self::Lost(tag),
+            other => Self::Read(other),
+        }
+    }
+}
+
+/// Why a job cannot be started as asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    /// The job does not ask for this parameter.
+    #[error("the job has no parameter {name}; it has {}", known.join(", "))]
+    UnknownParameter {
+        /// What was given.
+        name: String,
+        /// What it asks for.
+        known: Vec<String>,
+    },
+    /// A parameter's value does not parse.
+    #[error("{value:?} is not a value for {name}: {reason}")]
+    BadParameter {
+        /// The parameter.
+        name: String,
+        /// What was given.
+        value: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A type that the job shuffles or keeps could not be read back.
+    #[error("its {subject} cannot be stored: {reason}; {ADVICE}")]
+    Unstorable {
+        /// Where the job uses the type.
+        subject: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// How this part of a stored type is stored cannot be found out.
+    #[error(
+        "its {0} follows a part that refuses every made-up value, so no upgrade could be checked \
+         against it; use a struct with named fields instead of the tuple, or put that part last"
+    )]
+    HiddenPart(String),
+    /// The numbers of tasks and partitions do not fit the job or the streams that exist.
+    #[error("{0}")]
+    Unfit(String),
+}

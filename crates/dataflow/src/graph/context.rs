@@ -1,0 +1,106 @@
+//! What operators know of the event that is being pushed, and of the turn.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{ShardId, Tag};
+use tagline_state::{Age, Time};
+
+use super::blocked_events::BlockedEvent;
+use super::inline_watermarks::InlineWatermarkSender;
+use super::outbox::Outbox;
+use crate::watermark::Watermark;
+
+/// One input of the task: a record, or a shuffled event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub(crate) tag: Tag,
+    pub(crate) shard: ShardId,
+    pub(crate) offset: u64,
+    /// The record of a stream that it is, or was made from. What a window or a timer made has none.
+    pub record: Option<StreamRecord>,
+    /// The [stamp](OperatorContext::stamp) that it brought through a shuffle.
+    #[serde(skip)]
+    pub stamp: Option<Time>,
+    /// Its [birth](OperatorContext::birth), unless it has come through a shuffle.
+    #[serde(skip)]
+    pub birth: Option<Time>,
+}
+
+impl Origin {
+    pub(crate) fn new(tag: Tag, shard: ShardId, offset: u64) -> Self {
+        Self { tag, shard, offset, record: None, stamp: None, birth: None }
+    }
+}
+
+/// One record of a stream that the job reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamRecord {
+    pub(crate) inlet: u32,
+    pub(crate) partition: u32,
+    pub(crate) offset: u64,
+}
+
+/// What operators share while a task runs them.
+pub struct OperatorContext {
+    /// The event time of whatever is being pushed.
+    pub time: Time,
+    /// The record that it came from.
+    pub origin: Option<Origin>,
+    /// The [stamp](OperatorContext::stamp) of what comes from a window or a timer, or else `Time::MIN`.
+    pub row_stamp: Time,
+    /// The task's age clock, as of whatever is being pushed.
+    pub age: Age,
+    /// The worker's monotonic time. It may affect only when things happen.
+    pub now: Duration,
+    /// How much more work fits in this turn, in units of about one event.
+    pub fuel: usize,
+    /// When an operator that left work undone wants to go on.
+    pub wake: Option<Duration>,
+    /// The lane that is being run.
+    pub lane: usize,
+    /// Whether that lane's operators must be [polled](Operator::poll) before its next event.
+    pub may_have_due: bool,
+    /// An event that waits for its state, and all that is to happen after it. Their input counts as
+    /// read, so the task must not commit until there is none.
+    pub deferred: VecDeque<BlockedEvent>,
+    /// Whether a timer has set another since the task last went on with what is deferred.
+    pub has_repeating_timers: bool,
+    /// How long this task puts off what all of its stage would otherwise send at once.
+    pub stagger: Duration,
+    /// How many lanes the task's stage has in all of its tasks. Lanes that send serial shuffles count as one.
+    pub stage_lanes: usize,
+    pub serial_announcers: Vec<InlineWatermarkSender>,
+    pub outbox: Outbox,
+}
+
+impl OperatorContext {
+    /// The watermark that the event's own partition had before it. After a shuffle, `clock` is behind
+    /// that by as much as the slowest sender happens to be.
+    #[inline]
+    pub fn stamp(&self, clock: &Watermark) -> Time {
+        clock.get().max(self.origin.and_then(|origin| origin.stamp).unwrap_or(self.row_stamp))
+    }
+
+    /// The age by which the event was logged. [`Age::logged`] never goes back, so it is far later than
+    /// this once a task that is ahead has forwarded anything.
+    #[inline]
+    pub fn birth(&self) -> Time {
+        self.origin.and_then(|origin| origin.birth).unwrap_or(self.age.logged)
+    }
+
+    /// Takes fuel for one piece of work. If the turn is over, asks for another instead.
+    pub fn spend(&mut self, fuel: usize) -> bool {
+        let may = self.fuel > 0 && !self.outbox.is_full();
+        match may {
+            true => self.fuel = self.fuel.saturating_sub(fuel),
+            false => self.wake_at(self.now),
+        }
+        may
+    }
+
+    pub fn wake_at(&mut self, at: Duration) {
+        self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
+    }
+}
