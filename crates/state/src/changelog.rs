@@ -21,6 +21,7 @@ use tagline_log::{Position, Stamp};
 
 use super::block_store::{BlockStore, Span};
 use super::{Memory, SharedStore, Sizes};
+use crate::changed::ChangedStores;
 use crate::encoding::{DecodeError, put, put_bytes, take};
 
 const FIRST_ADDED_STORE: usize = 1 << 24;
@@ -61,6 +62,7 @@ impl Needs {
 
 pub struct Changelog {
     stores: Vec<SharedStore>,
+    changed: ChangedStores,
     /// How many of those come before any that upgrades have added.
     first_stores: usize,
     /// The numbers of those that are arenas.
@@ -99,8 +101,13 @@ impl Changelog {
         let (first_stores, stores) = (first.len(), [first, added].concat());
         let is_arena = |&number: &usize| stores[number].borrow_mut().as_arena().is_some();
         let (arenas, sizes) = ((0..stores.len()).filter(is_arena).collect(), Sizes::USUAL);
+        let changed = ChangedStores::new(stores.len());
+        for (index, store) in stores.iter().enumerate() {
+            store.borrow_mut().report_changes_to(changed.flag(index));
+        }
         Self {
             stores,
+            changed,
             first_stores,
             arenas,
             sizes,
@@ -158,7 +165,10 @@ impl Changelog {
     }
 
     pub fn pending_bytes(&self) -> usize {
-        self.stores.iter().map(|store| store.borrow().pending_bytes()).sum()
+        let pending_bytes = |index: usize| self.stores[index].borrow().pending_bytes();
+        let sum = self.changed.sum(pending_bytes);
+        debug_assert_eq!(sum, (0..self.stores.len()).map(pending_bytes).sum::<usize>());
+        sum
     }
 
     pub fn live_bytes(&self) -> u64 {

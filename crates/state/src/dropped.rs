@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use super::{SharedStore, Store};
+use crate::changed::ChangeFlag;
 use crate::encoding::DecodeError;
 
 /// A store that passes over its old deltas, and keeps none of them from being trimmed.
@@ -17,6 +18,8 @@ impl Store for Dropped {
     fn pending_bytes(&self) -> usize {
         0
     }
+
+    fn report_changes_to(&mut self, _: ChangeFlag) {}
 
     fn write_delta(&mut self, _: u64, _: &mut Vec<u8>) {}
 

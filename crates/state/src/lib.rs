@@ -16,6 +16,7 @@ mod age;
 mod block_store;
 mod borrowed_key;
 mod cache;
+mod changed;
 mod changelog;
 mod cpu;
 mod digest;
@@ -57,6 +58,7 @@ pub use block_store::{BlockStore, ExpireBy};
 pub use borrowed_key::Lookup;
 pub use cache::CacheFile;
 pub use cache::UnnamedFile;
+pub use changed::ChangeFlag;
 pub use changelog::{Changelog, Fetch};
 pub use cpu::prefetch;
 pub use dropped::dropped_store;
@@ -81,6 +83,9 @@ pub type SharedStore = Rc<RefCell<dyn Store>>;
 pub trait Store {
     /// Roughly how long the next delta is. Zero only if nothing has changed.
     fn pending_bytes(&self) -> usize;
+
+    /// Has it set this flag whenever it gains pending bytes.
+    fn report_changes_to(&mut self, flag: ChangeFlag);
 
     /// Writes what has changed since the last delta. The marker will be at `place`.
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>);

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 
 use super::Store;
 use super::index::{Index, hash};
+use crate::changed::ChangeFlag;
 use crate::cpu::{equal_keys, prefetch};
 use crate::encoding::{Data, DecodeError, put, put_bytes, take};
 use crate::schema::codec::{Codec, Form};
@@ -78,6 +79,7 @@ pub(super) struct Slots<V> {
     /// items are skipped.
     ages: VecDeque<(u64, u32, u16)>,
     pending_bytes: usize,
+    changed: ChangeFlag,
     live_bytes: u64,
     /// How many changes a replay has passed over, for want of their entries.
     pub ignored: u64,
@@ -112,6 +114,7 @@ impl<V> Slots<V> {
             dirty: Vec::new(),
             ages: VecDeque::new(),
             pending_bytes: 0,
+            changed: ChangeFlag::default(),
             live_bytes: 0,
             ignored: 0,
             codec: Codec::default(),
@@ -233,6 +236,9 @@ impl<V> Slots<V> {
     fn touch(&mut self, slot: u32) -> &mut Slot<V> {
         let it = &mut self.pages[slot as usize / PAGE_SLOTS][slot as usize % PAGE_SLOTS];
         if !std::mem::replace(&mut it.dirty, true) {
+            if self.dirty.is_empty() {
+                self.changed.set();
+            }
             self.dirty.push(slot);
             self.pending_bytes += it.bytes as usize + 2;
         }
@@ -274,6 +280,10 @@ impl<V> Slots<V> {
 impl<V: Data> Store for Slots<V> {
     fn pending_bytes(&self) -> usize {
         self.pending_bytes
+    }
+
+    fn report_changes_to(&mut self, flag: ChangeFlag) {
+        self.changed = flag;
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {

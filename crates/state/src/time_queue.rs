@@ -10,6 +10,7 @@ use super::index::hash;
 use super::key_batch::{EncodedKey, KeyBatch};
 use super::slots::Slots;
 use super::{Store, View};
+use crate::changed::ChangeFlag;
 use crate::encoding::{Data, DecodeError, Time, put, recall, take};
 use crate::round_trip::assert_readable;
 use crate::schema::codec::Codec;
@@ -196,6 +197,10 @@ fn sort_by_key<'a>(due: &mut [u32], key_of: &dyn Fn(u32) -> &'a [u8]) {
 impl<K, V: Data> Store for TimeQueue<K, V> {
     fn pending_bytes(&self) -> usize {
         self.slots.pending_bytes()
+    }
+
+    fn report_changes_to(&mut self, flag: ChangeFlag) {
+        self.slots.report_changes_to(flag);
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {

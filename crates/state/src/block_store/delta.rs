@@ -19,6 +19,7 @@ use super::entry::{Header, entry_at, header_bytes};
 use super::sealed_index::SealedIndex;
 use super::{BlockStore, Span};
 use crate::Store;
+use crate::changed::ChangeFlag;
 use crate::encoding::{DecodeError, Time, put, put_bytes, take, take_bytes};
 use crate::schema::codec::Codec;
 
@@ -37,7 +38,8 @@ pub(super) struct Unlogged {
     /// Each piece's block, its offset there, and where it starts in `bytes`.
     pieces: Vec<(u64, usize, usize)>,
     /// Whether a delta is needed even if it has no pieces.
-    pub has_news: bool,
+    has_news: bool,
+    changed: ChangeFlag,
     /// The place of each delta that is not known to be saved, and the blocks that it has pieces of.
     unsaved: VecDeque<(u64, Range<u64>)>,
 }
@@ -46,9 +48,19 @@ impl Unlogged {
     #[inline]
     pub fn add(&mut self, number: u64, offset: usize, bytes: &[u8]) {
         if self.pieces.last().is_none_or(|piece| piece.0 != number) {
+            self.changed.set();
             self.pieces.push((number, offset, self.bytes.len()));
         }
         self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Asks for a delta if there is news, even if it has no pieces.
+    #[inline]
+    pub fn note_news(&mut self, is_news: bool) {
+        if is_news {
+            self.has_news = true;
+            self.changed.set();
+        }
     }
 
     /// The first block of which something is not saved yet.
@@ -172,6 +184,10 @@ impl Store for BlockStore {
         self.unlogged.bytes.len() + usize::from(self.unlogged.has_news)
     }
 
+    fn report_changes_to(&mut self, flag: ChangeFlag) {
+        self.unlogged.changed = flag;
+    }
+
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
         let live = self.ring.live();
         let has_seal = self.seals.is_planned();
@@ -183,7 +199,7 @@ impl Store for BlockStore {
         self.clocks.logs_samples |= has_seal;
         self.clocks.put(out);
         self.write_seal(place, out);
-        let Unlogged { bytes, pieces, has_news, unsaved } = &mut self.unlogged;
+        let Unlogged { bytes, pieces, has_news, unsaved, .. } = &mut self.unlogged;
         let ends = pieces.iter().skip(1).map(|piece| piece.2).chain([bytes.len()]);
         for (&(number, offset, start), end) in pieces.iter().zip(ends) {
             let Some(block) = self.ring.get_mut(number) else { continue };

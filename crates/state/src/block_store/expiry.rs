@@ -111,7 +111,7 @@ impl BlockStore {
     #[inline]
     pub fn expire(&mut self, watermark: Time, age: Time) {
         self.clocks.advance(watermark, age);
-        self.unlogged.has_news |= self.clocks.logs_samples && !self.is_empty();
+        self.unlogged.note_news(self.clocks.logs_samples && !self.is_empty());
         self.last_lookup.1 = None;
     }
 
@@ -119,14 +119,16 @@ impl BlockStore {
     pub fn raise_floor(&mut self, floor: Time) {
         if floor >= self.clocks.cutoff.expiry {
             self.clocks.cutoff.expiry = floor.saturating_add(1);
-            (self.unlogged.has_news, self.last_lookup.1) = (true, None);
+            self.unlogged.note_news(true);
+            self.last_lookup.1 = None;
         }
     }
 
     /// Lets nothing more go until the floor is raised again. What has not been dropped is held once more.
     pub fn reset_floor(&mut self) {
         self.clocks.cutoff.expiry = Cutoff::FIRST.expiry;
-        (self.unlogged.has_news, self.last_lookup.1) = (true, None);
+        self.unlogged.note_news(true);
+        self.last_lookup.1 = None;
     }
 
     /// Drops one block, if there is one to drop.
@@ -163,7 +165,7 @@ impl BlockStore {
         self.drop_body(number);
         let is_kept = |(_, block): &(u64, &Block)| !matches!(block.body, Body::Dropped);
         let first = self.ring.iter().find(is_kept).map_or(self.ring.live().end, |it| it.0);
-        self.unlogged.has_news |= first > self.ring.live().start;
+        self.unlogged.note_news(first > self.ring.live().start);
         self.forget_before(first);
         self.last_lookup.1 = None;
         true

@@ -193,7 +193,7 @@ impl BlockStore {
         if entry.is_removal() || !self.clocks.cutoff.holds(entry.expiry, entry.born) {
             if old.is_none() {
                 // It may have expired since the last delta, which a successor must know.
-                self.unlogged.has_news |= self.ring.get(self.ring.live().start).is_some();
+                self.unlogged.note_news(self.ring.get(self.ring.live().start).is_some());
                 return;
             }
             entry = Entry::removal(entry.key);

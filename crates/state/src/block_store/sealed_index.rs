@@ -133,7 +133,7 @@ impl BlockStore {
         let is_overdue = gap > MAX_GAP * usual * sizes.block_bytes as u64;
         if ready >= usual || is_overdue && (ready > 0 || self.seals.unsealed.is_empty()) {
             self.seals.planned = Some(ready.min(4 * usual) as usize);
-            self.unlogged.has_news = true;
+            self.unlogged.note_news(true);
         }
     }
 
