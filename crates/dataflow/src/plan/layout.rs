@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tagline_log::Tag;
 use tagline_metadata::{Access, Job, MAX_TASKS};
 use tagline_state::encoding::{DecodeError, take};
+use tagline_state::{KeyGroup, KeyGroups};
 
 use super::binding::Binding;
 use super::outline::Outline;
@@ -55,13 +56,17 @@ impl Stage {
 
     /// The task for a key's hash: always one that has the partition for that hash.
     pub fn task_for(&self, hash: u32) -> u32 {
+        self.owner_of(KeyGroups::new(self.partitions(), self.tasks).of(hash))
+    }
+
+    /// The task that has a key group. Those that share a partition take its groups in turn.
+    fn owner_of(&self, KeyGroup { partition, share }: KeyGroup) -> u32 {
         let partitions = self.partitions();
-        let partition = hash % partitions;
         if self.tasks <= partitions {
             return self.owners[partition as usize];
         }
         let sharers = (self.tasks - partition).div_ceil(partitions);
-        partition + hash / partitions % sharers * partitions
+        partition + share % sharers * partitions
     }
 
     /// A task's partitions, in order. There is at least one.
@@ -188,5 +193,26 @@ impl Destinations for PlannedJob {
 
     fn forwarding_tag(&self, partition: u32) -> Tag {
         self.job.forwarded(self.layout.stages[0].owners[partition as usize])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn each_key_group_is_in_the_task_where_format_18_put_its_keys() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let (partitions, hash) = (rng.random_range(1..50), rng.random::<u32>() >> 1);
+            let tasks = partitions + (rng.random_range(0..MAX_TASKS) >> rng.random_range(0..16));
+            let stage = Stage { first_task: 0, tasks, owners: (0..partitions).collect() };
+            let sharers = (tasks - hash % partitions).div_ceil(partitions);
+            let released = hash % partitions + hash / partitions % sharers * partitions;
+            assert_eq!(stage.task_for(hash), released);
+        }
     }
 }
