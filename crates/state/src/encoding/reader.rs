@@ -91,8 +91,7 @@ impl<'de> Reader<'de> {
     }
 
     fn character(&mut self) -> Result<char> {
-        let text = as_text(self.bytes()?).filter(|text| text.len() <= 4);
-        text.and_then(|text| text.chars().next()).ok_or(Error::DeserializeBadChar)
+        as_text(self.bytes()?).and_then(|text| text.parse().ok()).ok_or(Error::DeserializeBadChar)
     }
 }
 
