@@ -50,6 +50,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [unreadable-state.md](unreadable-state.md): types that cannot be read back are refused, and each value is checked
 - [job-versions.md](job-versions.md): whether new code may inherit old state
 - [growing-a-job.md](growing-a-job.md): an upgrade appends inputs, shuffles and outputs to the plan, each with a cursor of its own
+- [lookups.md](lookups.md): a node answers for one key from its own copy of a table, once the log has confirmed that it is current
 - [evolving-state.md](evolving-state.md): values are converted as they are read, and written in both forms until an upgrade is final
 - [events-as-they-come.md](events-as-they-come.md): long ids, any spelling of a number and the usual framings, for 1% more instructions
 - [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job

@@ -36,3 +36,9 @@ A job cannot gain a stage, which needs new tasks. It cannot drop an input or a s
 ## Mechanisms that were deleted
 
 The special case for new outputs of the first stage became one kind of addition.
+
+## Replays
+
+`--from`, `--until` and other names for outputs are parameters that exist only if they are given, so no stored type and no fingerprint changed. They go by the time at which a slice was logged,
+which needs no decoding and is the same in every replay. Seeking to `--from` would save reading the earlier input. It was left out because a partition with nothing after that time would
+never get a position, and so would count as lagging and never be trimmed.

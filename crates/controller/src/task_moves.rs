@@ -85,7 +85,10 @@ impl Moves {
                 None => {}
             }
         }
-        if scene.calm && wanted.is_empty() && !seats.iter().any(|seat| seat.is_outdated) {
+        if seats.iter().any(|seat| seat.is_outdated) {
+            // Later stages go first, since an old receiver may have to wait if a new sender precedes it.
+            wanted.reverse();
+        } else if scene.calm && wanted.is_empty() {
             wanted = self.even_out(seats, near, pool);
         }
         for (task, to) in wanted {

@@ -12,6 +12,7 @@ use crate::graph::Params;
 use crate::initial_values;
 use crate::plan::PlannedJob;
 use crate::plan::binding::Binding;
+use crate::replay::{FROM, UNTIL};
 
 /// A refusal gives at most this many reasons.
 const MAX_REASONS: usize = 4;
@@ -32,6 +33,9 @@ impl Rollout {
         let mut all_params = initial_values::to_keep(now, &definition.release(params)?);
         all_params.extend(params.clone());
         let (release, graph) = (definition.release(&all_params)?, definition.build(&all_params)?);
+        if [FROM, UNTIL].iter().any(|&it| now.fixed.get(it) != release.fixed.get(it)) {
+            return Err(misfit("the times between which a job reads are set when it first starts"));
+        }
         let mut history = SchemaHistory::of(job).map_err(misfit)?;
         let check_functions = |history: &_| Binding::new(history, &graph).map(drop).map_err(misfit);
         DeclaredConversion::resolve(&graph.conversions).map_err(misfit)?;

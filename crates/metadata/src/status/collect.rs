@@ -387,7 +387,10 @@ fn event_time(tasks: &[TaskStatus]) -> (Option<i64>, Option<String>) {
     if let Some(task) = tasks.iter().find(|it| it.report.phase != Phase::Running) {
         return (None, Some(format!("task {}, which is not running", task.name)));
     }
-    let readers = tasks.iter().map(|it| &it.report).filter(|it| it.held_by.is_some());
+    let readers = tasks
+        .iter()
+        .map(|it| &it.report)
+        .filter(|it| it.held_by.is_some() && it.watermark_ms != Some(i64::MAX));
     let slowest = readers.min_by_key(|it| it.watermark_ms);
     slowest.map_or((None, None), |it| (it.watermark_ms, it.held_by.clone()))
 }

@@ -1,9 +1,10 @@
-//! Asking a node for one key of a table, over HTTP.
+//! Asking a node for one key of some tables, over HTTP.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
+use tagline_dataflow::inspect::{StateEntry, StateView};
 use tagline_log::Position;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -11,20 +12,40 @@ use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The key's value and its position. None if it has no entry, or the node cannot say.
-pub(super) async fn look_up(address: &str, path: [&str; 3]) -> Option<(Box<RawValue>, Position)> {
-    let [job, table, key] =
-        path.map(|it| String::from_iter(it.bytes().map(|byte| format!("%{byte:02X}"))));
+/// The key's entries, and the last of their positions. None if the node cannot say.
+pub(super) async fn look_up(
+    address: &str,
+    job: &str,
+    tables: &[&str],
+    key: &str,
+) -> Option<StateView> {
+    let mut view = StateView { position: Position::default(), entries: Vec::new() };
+    for &table in tables {
+        let response = timeout(TIMEOUT, get(address, [job, table, key])).await.ok()?.ok()?;
+        if response.starts_with("HTTP/1.0 404") {
+            continue;
+        }
+        let (_, body) = response.strip_prefix("HTTP/1.0 200")?.split_once("\r\n\r\n")?;
+        let mut fields: BTreeMap<&str, Box<RawValue>> = serde_json::from_str(body).ok()?;
+        let position = fields.get("position")?.get().trim_matches('"').parse().ok()?;
+        let (key, value) = (to_raw_value(key).ok()?, fields.remove("value")?);
+        view.position = view.position.max(position);
+        view.entries.push(StateEntry {
+            store: table.into(),
+            task: None,
+            key,
+            until_ms: None,
+            value,
+        });
+    }
+    Some(view)
+}
+
+async fn get(address: &str, path: [&str; 3]) -> std::io::Result<String> {
+    let escape = |text: &str| String::from_iter(text.bytes().map(|byte| format!("%{byte:02X}")));
+    let [job, table, key] = path.map(escape);
     let request = format!("GET /api/jobs/{job}/state/{table}/{key} HTTP/1.0\r\n\r\n");
-    let mut response = String::new();
-    let exchange = async {
-        let mut socket = TcpStream::connect(address).await?;
-        socket.write_all(request.as_bytes()).await?;
-        socket.read_to_string(&mut response).await
-    };
-    timeout(TIMEOUT, exchange).await.ok()?.ok()?;
-    let (_, body) = response.strip_prefix("HTTP/1.0 200")?.split_once("\r\n\r\n")?;
-    let mut fields: BTreeMap<&str, Box<RawValue>> = serde_json::from_str(body).ok()?;
-    let position = fields.get("position")?.get().trim_matches('"').parse().ok()?;
-    Some((fields.remove("value")?, position))
+    let (mut socket, mut response) = (TcpStream::connect(address).await?, String::new());
+    socket.write_all(request.as_bytes()).await?;
+    socket.read_to_string(&mut response).await.map(|_| response)
 }

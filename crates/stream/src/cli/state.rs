@@ -1,7 +1,6 @@
 //! Showing a job's committed state.
 
 use anyhow::Context;
-use serde_json::value::to_raw_value;
 use tagline_dataflow::inspect::{self, StateEntry, StateQuery, StateView};
 use tagline_log::Position;
 use tagline_metadata::Admin;
@@ -45,19 +44,21 @@ impl StateArgs {
         let Some(job) = catalog.job(&name) else {
             return Err(admin.job_not_found(&name).await.into());
         };
-        if let (Some(key), Some(table), None, None) = (&key, &state, &stage, at)
-            && !cluster.is_secured()
-            && let Some(address) = cluster.contact()?.addresses.split(',').next()
-            && let Some((value, position)) = look_up(address, [&name, table, key]).await
-        {
-            let (store, key) = (table.clone(), to_raw_value(key)?);
-            let entries = vec![StateEntry { store, task: None, key, until_ms: None, value }];
-            return render(&name, &StateView { position, entries }, json);
-        }
         anyhow::ensure!(job.plan.connector.is_none(), "{name} is a sink, and has no state");
         let code = &job.plan.release.code;
         let find = |version| Definition::find(definitions, &code.kind, version);
         let definition = find(Some(code.version)).or_else(|| find(None));
+        // A node has only tables. That is enough if no more is wanted, or this program could read no more.
+        let mut tables = inspect::tables(job);
+        tables.retain(|&table| state.as_deref().is_none_or(|it| it == table));
+        if let (Some(key), None, None) = (&key, &stage, at)
+            && (state.is_some() || find(Some(code.version)).is_none())
+            && !(tables.is_empty() || cluster.is_secured())
+            && let Some(address) = cluster.contact()?.addresses.split(',').next()
+            && let Some(view) = look_up(address, &name, &tables, key).await
+        {
+            return render(&name, &view, json);
+        }
         let definition = definition.with_context(|| {
             format!("this program lacks {code}; run `PROGRAM state {name}` with one that has it")
         })?;
@@ -70,7 +71,8 @@ fn render(job: &str, view: &StateView, json: bool) -> anyhow::Result<String> {
     if json {
         return Ok(serde_json::to_string(view)?);
     }
-    let mut text = format!("{job} as of position {}", view.position);
+    let as_of = Some(view.position).filter(|&it| it != Position::default());
+    let mut text = as_of.map_or(job.into(), |it| format!("{job} as of position {it}"));
     for StateEntry { store, task, key, until_ms, value } in &view.entries {
         let until = until_ms.map(|time| format!(", until {time}")).unwrap_or_default();
         let whose = task.as_ref().map(|task| format!("  ({task}{until})")).unwrap_or_default();

@@ -50,3 +50,13 @@ fn another_name_for_an_output_that_the_job_lacks_is_refused() {
     let refusal = start(&Replay { outputs, ..Replay::default() }).err();
     assert!(matches!(refusal, Some(PlanError::UnknownParameter { .. })), "{refusal:?}");
 }
+
+#[test]
+fn no_upgrade_can_have_a_job_pass_over_its_input() {
+    let mut job = start(&Replay::default()).unwrap();
+    for name in ["replay.from", "replay.until"] {
+        let refusal =
+            job.upgrade_with(Definition::new("test", define), &[(name, "2027-01-01T00:00:00Z")]);
+        assert!(refusal.unwrap_err().to_string().contains("are set when it first starts"));
+    }
+}

@@ -140,7 +140,11 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
             task.report.revision.to_string(),
             task.report.instance.to_string(),
             task.report.lag.to_string(),
-            list(task.report.watermark_ms.map(time)),
+            list(
+                task.report
+                    .watermark_ms
+                    .map(|ms| if ms > i64::MAX / 2 { "ended".into() } else { time(ms) }),
+            ),
             task.report.error.clone().unwrap_or_default(),
         ]
     });
