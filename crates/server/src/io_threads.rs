@@ -6,6 +6,8 @@ use std::thread::JoinHandle;
 use parking_lot::Mutex;
 use tagline_store::{IoClass, IoJob, IoResult};
 
+use crate::time_slice::ask_for_short_time_slice;
+
 const VALUE_THREADS: usize = 2;
 const READ_THREADS: usize = 4;
 
@@ -17,33 +19,38 @@ pub(crate) struct IoThreads {
 
 impl IoThreads {
     pub fn start(done: &tokio::sync::mpsc::UnboundedSender<IoResult>) -> std::io::Result<Self> {
-        let mut lanes = Self { queues: Vec::new(), threads: Vec::new() };
-        let crews = [
+        let mut pools = Self { queues: Vec::new(), threads: Vec::new() };
+        let sizes = [
             (IoClass::Log, "log-write", 1),
             (IoClass::Values, "log-values", VALUE_THREADS),
             (IoClass::Read, "log-read", READ_THREADS),
             (IoClass::Background, "log-upkeep", 1),
         ];
-        for (lane, name, threads) in crews {
+        for (class, name, threads) in sizes {
             let (queue, jobs) = mpsc::channel::<IoJob>();
             let jobs = Arc::new(Mutex::new(jobs));
-            lanes.queues.push((lane, queue));
+            pools.queues.push((class, queue));
             for _ in 0..threads {
                 let (jobs, done) = (Arc::clone(&jobs), done.clone());
                 let next = move || jobs.lock().recv().ok();
-                let work = move || while next().is_some_and(|job| done.send(job.run()).is_ok()) {};
-                lanes.threads.push(std::thread::Builder::new().name(name.into()).spawn(work)?);
+                let work = move || {
+                    if matches!(class, IoClass::Log | IoClass::Values) {
+                        ask_for_short_time_slice();
+                    }
+                    while next().is_some_and(|job| done.send(job.run()).is_ok()) {}
+                };
+                pools.threads.push(std::thread::Builder::new().name(name.into()).spawn(work)?);
             }
         }
-        Ok(lanes)
+        Ok(pools)
     }
 
     pub fn run(&self, job: IoJob) {
         let (_, queue) = self
             .queues
             .iter()
-            .find(|(lane, _)| *lane == job.class())
-            .expect("every lane has a crew");
+            .find(|(class, _)| *class == job.class())
+            .expect("every class has threads");
         assert!(queue.send(job).is_ok(), "a disk thread has died");
     }
 

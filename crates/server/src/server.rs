@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Channels, Driver, now};
 use crate::events::Question;
+use crate::time_slice::ask_for_short_time_slice;
 use crate::tls_acceptor::SecureAcceptor;
 
 /// How many connections or questions may wait for the owner before more are dropped.
@@ -94,6 +95,7 @@ impl Server {
             Driver::new(node, wiring, tokio::net::TcpListener::from_std(listener)?, local)?
         };
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
+ask_for_short_time_slice();
             // As a task, so that it takes turns with the connections instead of the I/O poll.
             let mut running = runtime.spawn(driver.run());
             runtime.block_on(async {
