@@ -4,9 +4,8 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
+use tagline_log::net::time_slice::ask_for_short_time_slice;
 use tagline_store::{IoClass, IoJob, IoResult};
-
-use crate::time_slice::ask_for_short_time_slice;
 
 const VALUE_THREADS: usize = 2;
 const READ_THREADS: usize = 4;

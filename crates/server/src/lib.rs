@@ -10,11 +10,9 @@ mod peer_verification;
 mod peers;
 mod server;
 mod starting;
-mod time_slice;
 mod tls_acceptor;
 
 pub use events::{Presence, Question};
 pub use listener::MAX_REQUEST_BYTES;
 pub use server::{Server, ServerConfig};
 pub use starting::serve_while_starting;
-pub use time_slice::ask_for_short_time_slice;

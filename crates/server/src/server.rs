@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use tagline_log::net::local::LocalNode;
+use tagline_log::net::time_slice::ask_for_short_time_slice;
 use tagline_log::{
     Client, ClusterIdentity, Credentials, LoginRequest, Membership, NodeId, OtherProtocol, Session,
     ShardId, Topology, Transport,
@@ -17,7 +18,6 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Channels, Driver, now};
 use crate::events::Question;
-use crate::time_slice::ask_for_short_time_slice;
 use crate::tls_acceptor::SecureAcceptor;
 
 /// How many connections or questions may wait for the owner before more are dropped.

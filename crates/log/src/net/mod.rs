@@ -13,6 +13,7 @@ pub mod relay;
 pub mod relay_choice;
 pub mod socket;
 pub mod tcp_info;
+pub mod time_slice;
 mod tls;
 mod traffic;
 

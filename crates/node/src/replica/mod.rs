@@ -232,21 +232,6 @@ impl Replica {
         self.tick_wholeness(cx);
     }
 
-    /// The first part of a flush: the writes and messages that commits wait for. A flush must follow
-    /// before any more input, so no rule meets entries that are handed out and not applied.
-    pub fn replicate(&mut self, cx: &mut Context) {
-        self.release_synced(cx);
-        self.accept_offer(cx);
-        loop {
-            self.propose(cx);
-            self.hand_over(cx);
-            if !self.raft.has_ready() {
-                break;
-            }
-            self.handle_ready(cx);
-        }
-    }
-
     /// Whether [`Self::replicate`] has left entries to apply.
     pub fn has_committed(&self) -> bool {
         !self.committed.is_empty()

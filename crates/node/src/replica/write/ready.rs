@@ -14,7 +14,29 @@ use crate::peer::message::{PeerMessage, to_stored};
 use crate::replica::Replica;
 
 impl Replica {
+    /// The first part of a flush: the writes and messages that commits wait for. A flush must follow
+    /// before any more input, so no rule meets entries that are handed out and not applied.
+    pub fn replicate(&mut self, cx: &mut Context) {
+        assert!(self.committed.is_empty(), "a flush has applied what had committed");
+        self.release_synced(cx);
+        self.accept_offer(cx);
+        loop {
+            self.propose(cx);
+            self.hand_over(cx);
+            if !self.raft.has_ready() {
+                break;
+            }
+            self.write_and_send(cx);
+        }
+    }
+
+    /// Does all of one round of Raft's output at once.
     pub(crate) fn handle_ready(&mut self, cx: &mut Context) {
+        self.write_and_send(cx);
+        self.apply_waiting(cx);
+    }
+
+    fn write_and_send(&mut self, cx: &mut Context) {
         let mut ready = self.raft.ready();
         let mut mark = self.unsynced.last_mark();
 
