@@ -48,3 +48,11 @@ in those proportions. That also charges tasks for their part of the network's wo
 
 - All workers are taken to be of one size, and no placement is refused for want of memory. Each worker's own budget is what keeps it from running out.
 - A standby counts only against other standbys, although it holds the state too.
+
+## Each stage is spread by itself
+
+Weights did not keep an idle job even. Its tasks all weigh the same, so restarting three workers in turn left each with 16 tasks, and took billing's join from 8, 8 and 8 to 2, 6 and 16.
+The next load then found one worker with two thirds of the state.
+
+The sum of squares that a move must lower now has one more term: each worker's load from the task's stage. It counts twice. With a factor of one, 9 and 7 joins beside 7 and 9 ledgers would stay,
+because the first move of a trade costs the totals as much as it gains the stage. A separate step that swaps two tasks was the other option. It was not built, since it would have needed its own rules for locality and for warming up.

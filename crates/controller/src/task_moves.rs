@@ -115,7 +115,7 @@ impl Moves {
         for seat in seats.iter().filter(|seat| !seat.has_hung) {
             let Some(from) = self.still_at(seat).filter(|&it| pool.contains(it)) else { continue };
             let is_better = |&to: &WorkerId| {
-                !near.is_near(seat, from) || pool.gain(seat.parts, from, to).is_some()
+                !near.is_near(seat, from) || pool.gain(seat.load, from, to).is_some()
             };
             match near.best(seat, pool).filter(is_better) {
                 Some(to) => wanted.push(book(seat, from, to, pool)),
@@ -123,16 +123,18 @@ impl Moves {
             }
         }
         while wanted.len() < MOVES_AT_ONCE {
-            let (takers, mut best) = (pool.lightest_in_any_way(), None);
+            let (mut takers, mut best) = (BTreeMap::new(), None);
             for from in pool.lightest_first() {
                 let is_over_cap = pool.load(from) > near.cap;
                 for (at, &seat) in movable.get(&from).into_iter().flatten().enumerate() {
-                    let is_near = near.is_near(seat, from);
+                    let (is_near, stage) = (near.is_near(seat, from), seat.load.stage);
+                    let takers =
+                        takers.entry(stage).or_insert_with(|| pool.lightest_in_any_way(stage));
                     for (rank, &to) in takers.iter().enumerate().filter(|_| is_over_cap || !is_near)
                     {
                         // A worker that is pushed over the cap would shed tasks that belong there.
                         let fits = pool.load(to) + seat.weight <= near.cap.max(pool.load(from));
-                        let Some(gain) = pool.gain(seat.parts, from, to).filter(|_| fits) else {
+                        let Some(gain) = pool.gain(seat.load, from, to).filter(|_| fits) else {
                             continue;
                         };
                         let merit = (gain, !is_near, seat.standbys.contains(&to), Reverse(rank));
@@ -155,8 +157,8 @@ fn book(
     pool: &mut WorkersByLoad,
 ) -> (TaskId, WorkerId) {
     if pool.contains(from) {
-        pool.add(from, seat.parts, -1);
+        pool.add(from, seat.load, -1);
     }
-    pool.add(to, seat.parts, 1);
+    pool.add(to, seat.load, 1);
     (seat.task, to)
 }

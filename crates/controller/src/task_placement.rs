@@ -19,8 +19,8 @@ use tagline_metadata::{Catalog, Change, Job, TaskId, WorkerId};
 use super::last_heartbeat::LastHeartbeat;
 use super::liveness::{Liveness, WorkerState};
 use super::task_moves::Moves;
-use super::weights::{Weight, Weights};
-use super::workers_by_load::WorkersByLoad;
+use super::weights::{Weight, Weights, stage_name};
+use super::workers_by_load::{TaskLoad, WorkerLoad, WorkersByLoad};
 
 /// When workers start together, the first must not get everything.
 const GATHER: Duration = Duration::from_millis(200);
@@ -52,9 +52,9 @@ pub(crate) struct Placer {
 pub(super) struct TaskPlacement {
     pub task: TaskId,
     home: ShardId,
-    /// The sum of `parts`.
+    /// The total of `load`.
     pub weight: u64,
-    pub parts: Weight,
+    pub load: TaskLoad,
     pub worker: Option<WorkerId>,
     /// Whether it needs a new claim.
     pub moved: bool,
@@ -183,6 +183,7 @@ impl PlacementInputs<'_> {
     }
 
     fn seats(&self, job: &Job, weights: &Weights) -> Vec<TaskPlacement> {
+        let mut stages = BTreeMap::new();
         let seats = job.tasks().map(|(task, plan)| {
             let now = self.catalog.assignments.get(&task);
             let valid = now.filter(|it| self.catalog.is_current(it.worker, it.claim));
@@ -196,7 +197,10 @@ impl PlacementInputs<'_> {
                 task,
                 home: self.catalog.home(job.changelog(task.index)),
                 weight: parts.total(),
-                parts,
+                load: TaskLoad {
+                    stage: *stages.entry(stage_name(plan)).or_insert(task),
+                    weight: parts,
+                },
                 worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
                 moved: false,
                 is_outdated: now.is_some_and(|it| it.revision != job.revision),
@@ -221,11 +225,11 @@ impl Placer {
         self.is_waiting = false;
         let running = scene.catalog.jobs.values().filter(|job| job.running);
         let mut jobs: Vec<_> = running.map(|job| (job, scene.seats(job, weights))).collect();
-        let mut loads = BTreeMap::<_, Weight>::new();
+        let mut loads = BTreeMap::<_, WorkerLoad>::new();
         for seat in jobs.iter().flat_map(|(_, seats)| seats) {
             if let Some(worker) = seat.worker {
                 let bound_for = self.moves.target(seat.task).unwrap_or(worker);
-                loads.entry(bound_for).or_default().add(seat.parts, 1);
+                loads.entry(bound_for).or_default().add(seat.load, 1);
             }
         }
         let total_weight = jobs.iter().flat_map(|(_, seats)| seats).map(|seat| seat.weight).sum();
@@ -273,7 +277,7 @@ impl Placer {
                     .or_else(|| near.best(seat, pool))
                     .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
                 if let Some(worker) = chosen {
-                    pool.add(worker, seat.parts, 1);
+                    pool.add(worker, seat.load, 1);
                     seat.give_to(worker);
                 }
             }
@@ -309,9 +313,9 @@ impl Placer {
         all: &[WorkerId],
         wanted: usize,
     ) {
-        let mut loads = BTreeMap::<_, Weight>::new();
+        let mut loads = BTreeMap::<_, WorkerLoad>::new();
         for seat in &*seats {
-            seat.standbys.iter().for_each(|&it| loads.entry(it).or_default().add(seat.parts, 1));
+            seat.standbys.iter().for_each(|&it| loads.entry(it).or_default().add(seat.load, 1));
         }
         let mut pool = WorkersByLoad::new(all, &mut loads);
         let many_racks = all.iter().any(|&it| scene.rack(it) != scene.rack(all[0]));
@@ -327,7 +331,7 @@ impl Placer {
                 let in_cell = near.followers.get(&seat.home).into_iter().flatten().copied();
                 let in_cell = in_cell.filter(|&it| pool.load(it) + seat.weight <= near.cap);
                 let Some(standby) = in_cell.chain(pool.lightest_first()).find(free) else { break };
-                pool.add(standby, seat.parts, 1);
+                pool.add(standby, seat.load, 1);
                 seat.standbys.push(standby);
             }
         }

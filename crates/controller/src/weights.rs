@@ -1,14 +1,17 @@
 //! What each task weighs, from the processor time and memory that its worker measures.
 //!
 //! A weight has a part for each resource, so that a worker cannot pass for evenly loaded with all
-//! of one and none of the other. Measurements are noisy, and depend a little on where a task runs.
+//! of one and none of the other. Each stage is spread evenly too, since an idle job shows nothing of
+//! what its stages will take under load.
+//!
+//! Measurements are noisy, and depend a little on where a task runs.
 //! So tasks that are near the median of their stage count as equal, and weights stay as they are
 //! until one is well off, by a change in its task's own measurement that has lasted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_metadata::{Catalog, TaskId, WorkerId};
+use tagline_metadata::{Catalog, TaskId, TaskPlan, WorkerId};
 
 use super::last_heartbeat::LastHeartbeat;
 
@@ -21,6 +24,9 @@ const CONFIRM_AFTER: Duration = Duration::from_secs(15);
 const MEAN: u64 = 1000;
 /// What a task weighs for being one, for each unit of its plan's weight.
 const BASE: u64 = 250;
+/// How much the spread of a stage counts beside the totals. Above one, so that two workers trade tasks
+/// of two stages, although the first of those moves makes their totals uneven.
+const STAGE_FACTOR: i64 = 2;
 /// While the mean task takes less than this, a resource counts for less too.
 const SIGNIFICANT: Usage = [10, 16 << 20];
 
@@ -41,10 +47,12 @@ impl Weight {
     }
 
     /// By how much moving it between two loads would lower the sum of their squares, unless that is
-    /// too little to be worth a move.
-    pub fn gain(self, from: Self, to: Self) -> Option<i64> {
+    /// too little to be worth a move. The first has `stage_surplus` more of the task's stage.
+    pub fn gain(self, from: Self, to: Self, stage_surplus: i64) -> Option<i64> {
         let parts = || self.0.into_iter().zip(from.0.into_iter().zip(to.0));
-        let gain = parts().map(|(own, (from, to))| own * (from - to - own)).sum::<i64>();
+        let total = self.total() as i64;
+        let gain = parts().map(|(own, (from, to))| own * (from - to - own)).sum::<i64>()
+            + STAGE_FACTOR * total * (stage_surplus - total);
         (4 * gain > parts().map(|(own, _)| own * own).sum()).then_some(gain)
     }
 }
@@ -109,8 +117,7 @@ impl Weights {
         for (task, plan) in
             catalog.jobs.values().filter(|job| job.running).flat_map(|it| it.tasks())
         {
-            let stage = plan.name.trim_end_matches(|letter: char| letter.is_ascii_digit());
-            stages.entry((task.job, stage)).or_default().push(task);
+            stages.entry((task.job, stage_name(plan))).or_default().push(task);
         }
         let mut smoothed = BTreeMap::<TaskId, Usage>::new();
         for (tasks, part) in stages.values().flat_map(|tasks| [(tasks, 0), (tasks, 1)]) {
@@ -126,6 +133,11 @@ impl Weights {
         }
         smoothed
     }
+}
+
+/// What the names of a stage's tasks have in common.
+pub(crate) fn stage_name(task: &TaskPlan) -> &str {
+    task.name.trim_end_matches(|letter: char| letter.is_ascii_digit())
 }
 
 /// Whether one is over half again the other.

@@ -50,6 +50,24 @@ fn each_kind_of_task_is_even_again_after_every_worker_has_been_restarted_in_turn
 }
 
 #[test]
+fn each_stage_is_even_again_after_quick_restarts_although_all_tasks_weigh_the_same() {
+    let usages: [Usage; 2] = [|_, _| (0, 0), |_, _| (80, 1 << 20)];
+    for usage in usages {
+        let mut world = billing(usage);
+        for at in 0..3 {
+            world.workers[at].leaving = true;
+            while !world.workers[at].dismissed {
+                world.run(TICK);
+            }
+            world.restart(at);
+            world.run(millis(3000));
+        }
+        world.run(millis(10_000));
+        assert_eq!((joins(&world), world.loads()), (vec![8; 3], vec![16; 3]));
+    }
+}
+
+#[test]
 fn neither_noise_nor_a_new_controller_moves_anything() {
     let mut world = billing(|index, now| if index == 30 { (1500, 0) } else { noisy(index, now) });
     world.run(millis(30_000));
