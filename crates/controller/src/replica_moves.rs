@@ -1,7 +1,8 @@
 //! Chooses the next moves of replicas and preferred leaders, for all shards in one pass.
 //!
-//! Every dead replica is replaced at once. Other moves are not urgent. They wait until all replicas
-//! are alive, and then run side by side as long as no node takes part in two.
+//! Every dead replica is replaced at once, unless that would give one rack a majority of its shard.
+//! Other moves are not urgent. They wait until all replicas are alive,
+//! and then run side by side as long as no node takes part in two.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,14 +26,11 @@ pub(super) struct NodeHealth {
 /// The shards whose placement should change now, each with the new one.
 pub(super) fn plan(catalog: &Catalog, health: &NodeHealth) -> BTreeMap<ShardId, Placement> {
     let mut planner = Planner::new(catalog, health);
-    if let Some((shard, place)) = planner.narrower_control_shard() {
-        planner.record(shard, place);
-    }
+    planner.apply(Planner::narrower);
     planner.apply(Planner::replacement);
     if all_replicas_are_fresh(catalog, health) {
         planner.apply_where_free(Planner::evacuation);
-        let wider = planner.wider_control_shard().map(|(_, place)| place);
-        planner.apply_where_free(|_, shard, _| wider.clone().filter(|_| shard == ShardId::CONTROL));
+        planner.apply_where_free(Planner::wider);
         planner.apply_where_free(Planner::better_leader);
         planner.apply_where_free(Planner::better_replica);
     }
@@ -147,34 +145,42 @@ impl<'a> Planner<'a> {
         let alive = place.holders().filter(|id| self.fresh.contains(id)).count();
         let has_majority = alive > place.replicas.len() / 2 || self.led.contains(&shard);
         let new = self.spare(place, old).filter(|_| has_majority)?;
-        Some(replaced(place, old, new))
+        let is_no_worse = self.rack_mates(place, old, new) <= self.rack_mates(place, old, old);
+        let step = replaced(place, old, new);
+        (is_no_worse || self.is_draining(old) || self.is_spread(&step)).then_some(step)
+    }
+
+    fn is_spread(&self, place: &Placement) -> bool {
+        let fullest = place.replicas.iter().map(|&id| self.rack_mates(place, NOBODY, id)).max();
+        fullest <= Some(1) || fullest <= Some(self.catalog.most_on_one_rack(place.replicas.len()))
     }
 
     fn is_usable(&self, node: NodeId) -> bool {
         !self.dead.contains(&node) && !self.is_draining(node)
     }
 
-    fn control_replicas(&self) -> usize {
+    fn wanted_replicas(&self, shard: ShardId) -> usize {
         let usable = self.catalog.nodes.iter().filter(|&(&id, _)| self.is_usable(id));
-        control_replicas(self.catalog.data_replicas(), usable.map(|(_, node)| node.rack.as_str()))
+        let (data, racks) =
+            (self.catalog.data_replicas(), usable.map(|(_, node)| node.rack.as_str()));
+        if shard == ShardId::CONTROL { control_replicas(data, racks) } else { data }
     }
 
-    fn wider_control_shard(&self) -> Option<(ShardId, Placement)> {
-        let mut place = self.catalog.shards.get(&ShardId::CONTROL)?.clone();
-        let lacking =
-            self.control_replicas().checked_sub(place.replicas.len()).filter(|&it| it > 0);
-        for _ in 0..lacking? {
+    fn wider(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
+        let lacking = self.wanted_replicas(shard).saturating_sub(place.replicas.len());
+        let mut place = (lacking > 0).then(|| place.clone())?;
+        for _ in 0..lacking {
             place.replicas.push(self.spare(&place, NOBODY)?);
         }
-        Some((ShardId::CONTROL, place))
+        Some(place)
     }
 
-    /// With too few nodes left, it keeps the best of its replicas. All of those must be alive.
-    fn narrower_control_shard(&self) -> Option<(ShardId, Placement)> {
-        let mut place = self.catalog.shards.get(&ShardId::CONTROL)?.clone();
-        let surplus =
-            place.replicas.len().checked_sub(self.control_replicas()).filter(|&it| it > 0);
-        for _ in 0..surplus? {
+    /// A shard with too many replicas keeps the best. All of those must be alive.
+    fn narrower(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
+        let surplus = place.replicas.len().saturating_sub(self.wanted_replicas(shard));
+        let mut place = (surplus > 0).then(|| place.clone())?;
+        let was_spread = self.is_spread(&place);
+        for _ in 0..surplus {
             let fault = |&id: &NodeId| {
                 (!self.is_usable(id), !self.fresh.contains(&id), self.rack_mates(&place, id, id))
             };
@@ -182,7 +188,11 @@ impl<'a> Planner<'a> {
             place.replicas.retain(|&id| id != worst);
             place.leaving.push(worst);
         }
-        place.replicas.iter().all(|id| self.fresh.contains(id)).then_some((ShardId::CONTROL, place))
+        let is_alive = place.replicas.iter().all(|id| self.fresh.contains(id));
+        let is_healing =
+            place.leaving.iter().any(|&id| !self.fresh.contains(&id) && !self.is_draining(id));
+        let crowds_a_rack = is_healing && was_spread && !self.is_spread(&place);
+        (is_alive && !crowds_a_rack).then_some(place)
     }
 
     fn is_draining(&self, node: NodeId) -> bool {

@@ -97,7 +97,10 @@ fn unrest(status: &Status) -> Vec<String> {
     reasons.retain(|reason| !reason.starts_with(crate::status::certificates::SUBJECT));
     reasons.extend(status.controller.is_none().then(|| "there is no controller".into()));
     for node in status.nodes.iter().filter(|it| !it.up && !it.draining) {
-        reasons.push(format!("{0} is down; if that is for good, `tagline remove {0}`", node.id));
+        reasons.push(format!(
+            "{0} is down; if that is for good, `tagline drain {0}` and `tagline remove {0}`",
+            node.id
+        ));
     }
     for shard in &status.shards {
         let mut members = shard.replicas.iter().chain(&shard.wanted);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_controller::{InitialNode, default_shards, genesis};
 use tagline_log::{NodeId, ShardId};
-use tagline_metadata::{Catalog, Edit, Node};
+use tagline_metadata::{Catalog, Edit, Node, Setting};
 
 use crate::world::{World, millis};
 
@@ -61,8 +61,7 @@ fn a_node_that_stays_dead_is_replaced_on_its_rack_and_used_again_when_it_returns
 
 /// The lost rack may return at any moment. If another dies just then, only that one is down.
 #[test]
-#[should_panic(expected = "one rack holds a majority of these shards")]
-fn known_issue_healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {
+fn healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {
     let mut world = World::new(0);
     assert_on_three_racks(&world.catalog);
     world.live_nodes.retain(|_, node| node.rack != "rack-0");
@@ -76,6 +75,48 @@ fn known_issue_healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {
     });
     let exposed = Vec::from_iter(exposed.map(|(shard, _)| shard.0));
     assert!(exposed.is_empty(), "one rack holds a majority of these shards: {exposed:?}");
+}
+
+#[test]
+fn a_lost_rack_is_healed_onto_the_other_two_once_its_nodes_are_drained() {
+    let mut world = World::new(0);
+    world.live_nodes.retain(|_, node| node.rack != "rack-0");
+    [3, 6].into_iter().for_each(|id| _ = world.edit(Edit::Drain(id, true)).unwrap());
+    world.run(millis(60_000));
+    let counts = replicas_per_node(&world.catalog);
+    assert_eq!((counts[2], counts[5], counts.iter().sum()), (0, 0, 12 * 3));
+}
+
+#[test]
+fn shards_go_from_three_replicas_to_five_and_back_with_a_minority_on_each_rack() {
+    let mut world = World::new(0);
+    world.edit(Edit::Configure(vec![Setting::Replicas(5)])).unwrap();
+    world.run(millis(60_000));
+    let Catalog { nodes, shards, .. } = &world.catalog;
+    for place in shards.values() {
+        let mates =
+            |id| place.replicas.iter().filter(|&it| nodes[it].rack == nodes[id].rack).count();
+        assert!(place.replicas.len() == 5 && place.replicas.iter().all(|id| mates(id) <= 2));
+    }
+    assert_eq!(replicas_per_node(&world.catalog), [10; 6]);
+
+    world.edit(Edit::Configure(vec![Setting::Replicas(3)])).unwrap();
+    world.run(millis(60_000));
+    assert_on_three_racks(&world.catalog);
+    assert_even(&world.catalog);
+}
+
+#[test]
+fn a_number_of_replicas_that_cannot_be_had_is_refused() {
+    let mut world = World::founded(4, 4, 0);
+    let refusal = |world: &mut World, count| {
+        world.edit(Edit::Configure(vec![Setting::Replicas(count)])).unwrap_err().to_string()
+    };
+    assert!([0, 1, 4, 7].iter().all(|&it| refusal(&mut world, it).contains("only from 3")));
+    assert!(refusal(&mut world, 5).contains("need 5 log nodes"));
+    let third_on_its_rack = Node { rack: "rack-1".into(), ..Node::at("host:5") };
+    world.edit(Edit::AddNode(NodeId(5), third_on_its_rack)).unwrap();
+    assert!(refusal(&mut world, 5).contains("one rack would hold over 2"));
 }
 
 #[test]

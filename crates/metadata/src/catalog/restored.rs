@@ -4,7 +4,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tagline_log::{ClusterId, Move, Tag, Topology};
 
-use super::Catalog;
+use super::{Catalog, Settings};
 
 /// A shard's term is never this far beyond that of its milestone, which each new leader reports at once.
 const UNREPORTED_TERMS: u64 = 128;
@@ -44,6 +44,7 @@ impl Catalog {
             draining: new.draining,
             milestones: new.milestones,
             removed_nodes: new.removed_nodes,
+            settings: Settings { replicas: None, ..self.settings },
             origin,
             ..self
         }

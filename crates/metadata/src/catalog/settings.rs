@@ -1,6 +1,7 @@
 //! Choices that hold for a whole cluster, and are changed one by one.
 
 use serde::{Deserialize, Serialize};
+use tagline_log::FieldSince;
 
 /// Choices that hold for a whole cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,11 +14,20 @@ pub struct Settings {
     pub heal_after_ms: u64,
     /// Whether tasks are drawn to workers on the machine that should lead their home shard.
     pub colocate: bool,
+    /// How many replicas each data shard should have, unless it is as many as they were created with.
+    #[serde(with = "FieldSince::<19>")]
+    pub replicas: Option<u8>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { auto_create: false, default_partitions: 1, heal_after_ms: 30_000, colocate: true }
+        Self {
+            auto_create: false,
+            default_partitions: 1,
+            heal_after_ms: 30_000,
+            colocate: true,
+            replicas: None,
+        }
     }
 }
 
@@ -32,6 +42,8 @@ pub enum Setting {
     HealAfterMs(u64),
     /// For [`Settings::colocate`].
     Colocate(bool),
+    /// For [`Settings::replicas`].
+    Replicas(u8),
 }
 
 impl Settings {
@@ -43,6 +55,7 @@ impl Settings {
                 Setting::DefaultPartitions(it) => self.default_partitions = it,
                 Setting::HealAfterMs(it) => self.heal_after_ms = it,
                 Setting::Colocate(it) => self.colocate = it,
+                Setting::Replicas(it) => self.replicas = Some(it),
             }
         }
         self

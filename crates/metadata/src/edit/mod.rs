@@ -264,6 +264,7 @@ impl Catalog {
             Edit::Configure(changes) => {
                 let settings = self.settings.clone().with(changes);
                 check_partitions(settings.default_partitions)?;
+                settings.replicas.map_or(Ok(()), |wanted| self.check_replicas(wanted))?;
                 Change::Settings(settings)
             }
             Edit::AddNode(id, node) => self.add_node(*id, node)?,

@@ -1,5 +1,6 @@
 //! The rules for adding, draining and forgetting nodes and workers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tagline_log::NodeId;
@@ -8,9 +9,47 @@ use super::Rejection;
 use crate::{Catalog, Change, Node, WorkerId};
 
 impl Catalog {
-    /// How many replicas a data shard has. The control shard may have more, while there is room.
+    /// How many replicas a data shard should have. The control shard may have more, while there is room.
     pub fn data_replicas(&self) -> usize {
-        self.shards.values().next_back().map_or(1, |place| place.replicas.len())
+        let at_first = self.shards.values().next_back().map_or(1, |place| place.replicas.len());
+        self.settings.replicas.map_or(at_first, usize::from)
+    }
+
+    /// How many of a shard's `replicas` one rack may hold: a minority, if there are racks enough.
+    /// A rack that is down counts until its nodes are drained.
+    pub fn most_on_one_rack(&self, replicas: usize) -> usize {
+        (replicas / 2).max(replicas.div_ceil(self.rack_sizes().len().max(1)))
+    }
+
+    fn rack_sizes(&self) -> BTreeMap<&str, usize> {
+        let mut sizes = BTreeMap::new();
+        for (_, node) in self.nodes.iter().filter(|(id, _)| !self.draining.contains(&id.0)) {
+            *sizes.entry(node.rack.as_str()).or_default() += 1;
+        }
+        sizes
+    }
+
+    pub(super) fn check_replicas(&self, wanted: u8) -> Result<(), Rejection> {
+        let (wanted, present) = (usize::from(wanted), self.data_replicas());
+        let (sizes, most) = (self.rack_sizes(), self.most_on_one_rack(wanted));
+        let reason = if wanted == present {
+            return Ok(());
+        } else if ![wanted, present].iter().all(|count| [3, 5].contains(count)) {
+            format!(
+                "shards can go only from 3 replicas to 5 or back, not from {present} to {wanted}"
+            )
+        } else if sizes.values().sum::<usize>() < wanted {
+            format!(
+                "{wanted} replicas need {wanted} log nodes that are not drained; add some first"
+            )
+        } else if sizes.values().map(|&size| size.min(most)).sum::<usize>() < wanted {
+            format!(
+                "one rack would hold over {most} of the {wanted} replicas; add nodes on the others"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Rejection::InvalidNode(reason))
     }
 
     pub(super) fn add_node(&self, id: NodeId, node: &Node) -> Result<Change, Rejection> {

@@ -61,8 +61,8 @@ impl Catalog {
                 }
             }
         }
-        let (last, like) = self.shards.get_max().expect("there is always the control shard");
-        let (shard, needed) = (ShardId(last.0 + 1), like.replicas.len());
+        let (last, _) = self.shards.get_max().expect("there is always the control shard");
+        let (shard, needed) = (ShardId(last.0 + 1), self.data_replicas());
         if shard > ShardId::MAX {
             return Err(Rejection::InvalidMove(format!(
                 "a cluster has at most {last} data shards"

@@ -13,6 +13,9 @@ pub struct Args {
     cluster: ClusterArg,
     #[command(flatten)]
     changes: Changes,
+    /// How many replicas each shard has, 3 or 5. `tagline wait` ends when all have that many
+    #[arg(long, value_name = "N")]
+    replicas: Option<u8>,
 }
 
 #[derive(clap::Args)]
@@ -32,24 +35,33 @@ pub struct Changes {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let settings = args.changes.apply(&args.cluster.connect().await?).await?;
+    let admin = args.cluster.connect().await?;
+    let changes = args.changes.list().chain(args.replicas.map(Setting::Replicas));
+    let settings = configure(&admin, changes.collect()).await?;
     Ok(output::json(&settings)?)
 }
 
 impl Changes {
     /// Makes the changes, if there are any, and returns the settings.
     pub async fn apply(&self, admin: &Admin) -> anyhow::Result<Settings> {
+        configure(admin, self.list().collect()).await
+    }
+
+    fn list(&self) -> impl Iterator<Item = Setting> {
         let changes = [
             self.auto_create.map(Setting::AutoCreate),
             self.default_partitions.map(Setting::DefaultPartitions),
             self.heal_after.map(|it| Setting::HealAfterMs(tagline_stream::millis(it) as u64)),
             self.colocate.map(Setting::Colocate),
         ];
-        let changes = Vec::from_iter(changes.into_iter().flatten());
-        let catalog = match changes.is_empty() {
-            true => admin.catalog().await?,
-            false => admin.catalog_with(admin.edit(Edit::Configure(changes)).await?).await?,
-        };
-        Ok(catalog.settings)
+        changes.into_iter().flatten()
     }
+}
+
+async fn configure(admin: &Admin, changes: Vec<Setting>) -> anyhow::Result<Settings> {
+    let catalog = match changes.is_empty() {
+        true => admin.catalog().await?,
+        false => admin.catalog_with(admin.edit(Edit::Configure(changes)).await?).await?,
+    };
+    Ok(Settings { replicas: Some(catalog.data_replicas() as u8), ..catalog.settings })
 }

@@ -68,6 +68,25 @@ async fn a_node_that_stays_dead_is_replaced_by_one_that_joined() {
 }
 
 #[tokio::test]
+async fn a_running_cluster_goes_to_five_replicas_and_then_outlasts_any_two_nodes() {
+    let cluster = cluster(5, &[]);
+    let admin = connect(&cluster).await;
+    cluster.cli().run(&["log", "append", "--tag", "notes", "--shard", "1", "kept"]).unwrap();
+    let old = admin.catalog().await.unwrap().shards[&tagline_log::ShardId(1)].replicas.clone();
+    cluster.cli().run(&["settings", "--replicas", "5"]).unwrap();
+    cluster.cli().run(&["wait"]).unwrap();
+    let status = admin.status().await;
+    assert!(status.shards.iter().all(|shard| shard.replicas.len() == 5), "{:?}", status.shards);
+
+    let survivor = Cli::new(TAGLINE, admin.client().topology().await.nodes[&old[2]].clone());
+    for node in [old[0], old[1]].map(|node| log_node(&cluster, node.0)) {
+        kill(node).await;
+    }
+    assert!(survivor.run(&["log", "last", "notes"]).unwrap().contains("kept"));
+    survivor.run(&["log", "append", "--tag", "notes", "--shard", "1", "more"]).unwrap();
+}
+
+#[tokio::test]
 async fn a_wiped_founder_comes_back_into_the_cluster_that_exists() {
     let mut cluster = cluster(3, &[]);
     let admin = connect(&cluster).await;
