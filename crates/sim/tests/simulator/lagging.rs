@@ -88,8 +88,7 @@ fn a_copy_gains_on_a_shard_that_grows_by_more_than_two_pages_in_each_sync() {
 
 /// Pages are so small here that the shard grows by more than the largest request in each sync.
 #[test]
-#[should_panic(expected = "failed: after")]
-fn known_issue_a_copy_never_gains_on_a_shard_that_outgrows_its_largest_pages() {
+fn a_copy_gains_on_a_shard_that_outgrows_its_largest_pages() {
     catches_up_under_load(256, 30, 80);
 }
 

@@ -261,11 +261,8 @@ impl Replica {
     }
 
     /// Whether the disk cannot take a page of the copy or repair now.
-    pub(crate) fn must_wait_for_room(&self, cx: &Context) -> bool {
-        match self.copier.wants.front().and_then(|want| want.damaged_after) {
-            Some(_) => !self.may_repair(cx),
-            None => self.is_copy_out_of_room(cx),
-        }
+    pub(crate) fn must_wait_for_room(&self, is_repair: bool, cx: &Context) -> bool {
+        if is_repair { !self.may_repair(cx) } else { self.is_copy_out_of_room(cx) }
     }
 
     /// Whether this replica may copy more of what damage has taken.

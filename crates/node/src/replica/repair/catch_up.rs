@@ -6,9 +6,11 @@
 //! node's `CopyPacer` sets the speed.
 //!
 //! Each page costs a round trip and half a sync. So a request names enough tags to fill its pages,
-//! and pages are made larger while the copy hardly gains on its shard.
+//! and the [`window`] grows while the copy hardly gains on its shard. Requests that are out together
+//! name different tags, so each tag is copied in order.
 
 mod slow_links;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -18,6 +20,9 @@ use tagline_log::shard::ShardState;
 use tagline_log::{LogEnd, NodeId, Slice, Stamp, StoredSnapshot, Tag};
 use tagline_store::WriteSeq;
 
+use self::slow_links::PageRequests;
+use self::window::CopyWindow;
+pub(crate) use self::window::MAX_DOUBLINGS;
 use super::lost_slices::Search;
 use crate::context::Context;
 use crate::peer::message::{CopiedPage, Incarnation, Message};
@@ -28,32 +33,18 @@ use crate::replica::write::raft_log;
 /// least only if they fit in a few pages together.
 const TAGS_PER_WANT: RangeInclusive<usize> = 64..=65_536;
 const PAGES_PER_WANT: usize = 1 << MAX_DOUBLINGS;
-/// How often the size of pages may be doubled.
-pub(crate) const MAX_DOUBLINGS: u8 = 3;
-/// Whether the copy gains on its shard is judged after so many pages.
-const PAGES_PER_LAP: u32 = 8;
-/// When a request is taken for lost. [Doubles](slow_links) while no page comes from peers that live.
-const PATIENCE_TICKS: u32 = 50;
 
 #[derive(Default)]
 pub(crate) struct ReplicaFetcher {
     pub wants: VecDeque<MissingRange>,
-    /// The request for the first want, if one is out.
-    pub request: Option<u64>,
-    /// The peer that the last request went to, and when each peer was last asked.
-    asked: Option<NodeId>,
-    asked_ticks: BTreeMap<NodeId, u64>,
-    /// Whether that peer had said nothing at all since its previous request.
-    is_asked_silent: bool,
-    last_id: u64,
-    /// Ticks until that request is given up, or until the next may be sent.
-    wait_ticks: u32,
-    timeouts: u32,
+    pub requests: PageRequests,
+    /// Set from a failure until the next tick.
+    is_pausing: bool,
     /// Picks the peer to ask. Moves on at each failure.
     turn: usize,
-    /// The next page is asked for when the last but one is on disk.
-    imported: [WriteSeq; 2],
-    page_size: PageSize,
+    /// The pages that may not be on disk yet, oldest first. They may fill two windows.
+    imported: VecDeque<WriteSeq>,
+    window: CopyWindow,
     /// The shard's size as of the last page, or of the snapshot.
     shard_bytes: u64,
     /// What may still be copied without pacing. A voter that has fallen only a little behind must
@@ -66,30 +57,6 @@ pub(crate) struct ReplicaFetcher {
     pub trusted_from: LogEnd,
 }
 
-/// How large the pages of one snapshot must be for the copy to gain on the shard.
-#[derive(Default)]
-struct PageSize {
-    doublings: u8,
-    /// Since that was last judged: how many pages have come, their weight, and the shard's growth.
-    pages: u32,
-    copied_bytes: u64,
-    growth_bytes: u64,
-}
-
-impl PageSize {
-    fn note_page(&mut self, bytes: usize, growth_bytes: u64) {
-        self.pages += 1;
-        self.copied_bytes += bytes as u64;
-        self.growth_bytes = self.growth_bytes.saturating_add(growth_bytes);
-        if self.pages == PAGES_PER_LAP {
-            // The pacer alone never holds a copy to less than twice the growth.
-            let is_too_slow = self.growth_bytes > self.copied_bytes * 2 / 3;
-            let doublings = MAX_DOUBLINGS.min(self.doublings + u8::from(is_too_slow));
-            *self = Self { doublings, ..Self::default() };
-        }
-    }
-}
-
 pub(crate) struct MissingRange {
     /// In ascending order, each with the stamp that it has been copied through.
     pub tags: Vec<(Tag, Stamp)>,
@@ -99,11 +66,20 @@ pub(crate) struct MissingRange {
     /// The peers whose last answer was that they lack what comes next too, and how far.
     pub lacked_by: BTreeMap<NodeId, Stamp>,
     pub search: Search,
+    /// The id of its last request, which may still be out.
+    pub request: Option<u64>,
 }
 
 impl MissingRange {
     fn new(tags: Vec<(Tag, Stamp)>, through: Stamp, damaged_after: Option<Stamp>) -> Self {
-        Self { tags, through, damaged_after, lacked_by: BTreeMap::new(), search: Search::Needless }
+        Self {
+            tags,
+            through,
+            damaged_after,
+            lacked_by: BTreeMap::new(),
+            search: Search::Needless,
+            request: None,
+        }
     }
 }
 
@@ -118,10 +94,8 @@ struct PendingSnapshot {
 }
 
 impl ReplicaFetcher {
-    /// A peer addresses a page to whichever life it knows when the read ends, so requests are
-    /// numbered on from the life: an earlier life's page must not pass for this one's.
     pub fn new(life: Incarnation) -> Self {
-        Self { last_id: life.0 / 2, ..Self::default() }
+        Self { requests: PageRequests::new(life), ..Self::default() }
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -144,23 +118,49 @@ impl ReplicaFetcher {
     }
 
     pub fn handle_tick(&mut self) {
-        self.wait_ticks = self.wait_ticks.saturating_sub(1);
-        if self.wait_ticks == 0 && self.request.is_some() {
-            self.timeouts += u32::from(!self.is_asked_silent);
-            self.fail();
+        self.is_pausing = false;
+        self.requests.handle_tick().into_iter().for_each(|id| self.fail(id));
+    }
+
+    /// Ends a request, if it is out. Gives the place of its want, and the peer that was asked.
+    pub fn finish(&mut self, id: u64) -> Option<(usize, NodeId)> {
+        let peer = self.requests.end(Some(id))?;
+        Some((self.wants.iter().position(|want| want.request == Some(id))?, peer))
+    }
+
+    fn fail(&mut self, id: u64) {
+        if let Some((at, peer)) = self.finish(id) {
+            self.wants[at].lacked_by.remove(&peer);
+            self.move_on();
         }
     }
 
-    fn fail(&mut self) {
-        if let (Some(want), Some(peer)) = (self.wants.front_mut(), self.asked) {
-            want.lacked_by.remove(&peer);
+    /// The place of the want to ask for next. A repair is asked for only while no other request is out.
+    fn next_want(&self) -> Option<usize> {
+        let is_free = |want: &MissingRange| {
+            want.damaged_after.is_none() && !self.requests.is_out(want.request)
+        };
+        match self.requests.count() {
+            0 => self.wants.front().map(|_| 0),
+            out if out < self.window.pages() && self.offer.is_some() => {
+                self.wants.iter().position(is_free)
+            }
+            _ => None,
         }
-        self.move_on();
+    }
+
+    /// Shares a want's tags with further ones, if there are too few to fill the window.
+    fn split_want(&mut self, at: usize) {
+        let parts = 1 + self.window.pages().saturating_sub(self.wants.len());
+        let MissingRange { tags, through, .. } = &mut self.wants[at];
+        let (share, through) = (tags.len().div_ceil(parts), *through);
+        let rest = tags.split_off(share);
+        self.wants.extend(rest.chunks(share).map(|it| MissingRange::new(it.into(), through, None)));
     }
 
     /// Tries another peer, and another want first: this one may be beyond anyone's help.
     pub fn move_on(&mut self) {
-        (self.request, self.wait_ticks) = (None, 1);
+        self.is_pausing = true;
         self.turn += 1;
         if self.turn.is_multiple_of(5) {
             self.wants.rotate_left(1);
@@ -168,7 +168,8 @@ impl ReplicaFetcher {
     }
 
     pub fn drop_offer(&mut self) {
-        (self.offer, self.request, self.wait_ticks) = (None, None, 0);
+        (self.offer, self.is_pausing) = (None, false);
+        self.requests.end_all();
         self.wants.retain(|want| want.damaged_after.is_some());
     }
 }
@@ -220,7 +221,7 @@ impl Replica {
             .filter_map(|(tag, after, last)| (after < last).then_some((tag, after)))
             .collect();
         lacking.sort_unstable();
-        self.copier.page_size = PageSize::default();
+        self.copier.window.note_snapshot(cx.ticks);
         let want_bytes = PAGES_PER_WANT * cx.tuning.page_bytes;
         let lacking_bytes =
             |tag| state.tags.total_bytes(tag).saturating_sub(self.state.tags.total_bytes(tag));
@@ -235,13 +236,12 @@ impl Replica {
     }
 
     pub(crate) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
-        if self.copier.request != Some(id) {
-            return;
-        }
-        let Some(page) = page else { return self.copier.fail() };
-        (self.copier.request, self.copier.wait_ticks, self.copier.timeouts) = (None, 0, 0);
+        let Some(page) = page else { return self.copier.fail(id) };
+        let Some((at, _)) = self.copier.finish(id) else { return };
+        self.copier.requests.note_page();
+        let is_repair = self.copier.wants[at].damaged_after.is_some();
         // Every shard of the node may have asked for a page while there was room for one.
-        if self.must_wait_for_room(cx) {
+        if self.must_wait_for_room(is_repair, cx) {
             return;
         }
         let copier = &mut self.copier;
@@ -250,13 +250,13 @@ impl Replica {
             let has_skipped = offer.state.skipped.contains(&(self.applied.index + 1));
             halted.has_imported |= !has_skipped && page.slices.iter().any(is_later);
         }
-        if copier.wants.front().is_some_and(|want| want.damaged_after.is_none()) {
+        if !is_repair {
             let bytes: usize = page.slices.iter().map(Slice::weight).sum();
             let unpaced = bytes.min(copier.unpaced_bytes);
             copier.unpaced_bytes -= unpaced;
             let growth = page.shard_bytes.saturating_sub(copier.shard_bytes);
             copier.shard_bytes += growth;
-            copier.page_size.note_page(bytes, growth);
+            copier.window.note_page(cx.ticks, bytes, growth, &cx.tuning);
             cx.copy_pacer.note_page(cx.ticks, bytes - unpaced, growth, page.is_strained);
         }
         let offered = copier.offer.as_ref().map(|it| it.state.lineage.name(it.checkpoint.end));
@@ -264,16 +264,17 @@ impl Replica {
         offered.into_iter().for_each(|entry| self.remember(entry, cx));
         self.expect_entry(page.applied, cx);
         let copier = &mut self.copier;
-        match copier.wants.front().and_then(|want| want.damaged_after) {
-            Some(_) => cx.store.import_lacking(self.shard, page.slices),
-            None => cx.store.import(page.slices),
+        match is_repair {
+            true => cx.store.import_lacking(self.shard, page.slices),
+            false => cx.store.import(page.slices),
         }
-        copier.imported = [copier.imported[1], cx.store.written()];
+        copier.imported.push_back(cx.store.written());
 
-        let want = copier.wants.front_mut().expect("a request is for the first want");
+        let want = &mut copier.wants[at];
         want.lacked_by.clear();
         want.tags.iter_mut().for_each(|(_, after)| *after = page.through.max(*after));
-        if let Some(done) = copier.wants.pop_front_if(|want| page.through >= want.through)
+        if page.through >= want.through
+            && let Some(done) = copier.wants.remove(at)
             && let Some(after) = done.damaged_after
         {
             cx.store.mended(self.shard, done.tags[0].0, after, done.through);
@@ -289,8 +290,7 @@ impl Replica {
     /// Gives up copying a snapshot's slices, and has the store note them as damaged instead. They are
     /// then never served from here, and are repaired when there is room.
     pub(crate) fn defer_copy(&mut self, cx: &mut Context) {
-        let ReplicaFetcher { offer: Some(offer), wants, request: None, .. } = &mut self.copier
-        else {
+        let ReplicaFetcher { offer: Some(offer), wants, requests, .. } = &mut self.copier else {
             return;
         };
         let deferred = wants.iter().filter(|want| want.damaged_after.is_none());
@@ -300,6 +300,7 @@ impl Replica {
         }
         tracing::warn!(shard = %self.shard, "commits need this full replica, so it copies old records later");
         wants.retain(|want| want.damaged_after.is_some());
+        requests.end_all();
         for (tag, _, last) in offer.state.tags.extents() {
             if let Some(&after) = deferred.get(&tag) {
                 cx.store.condemn(self.shard, tag, after, last);
@@ -309,34 +310,37 @@ impl Replica {
         self.set_deferred_copy(true, cx);
     }
 
-    /// Asks for the next page, if one is wanted and the last is done with.
+    /// Asks for as many pages as are wanted, and as the window allows.
     pub(crate) fn copy(&mut self, cx: &mut Context) {
         self.defer_copy_if_needed(cx);
-        let copier = &self.copier;
-        let is_free = copier.request.is_none() && copier.wait_ticks == 0;
-        let Some(want) = copier.wants.front().filter(|_| is_free) else { return };
-        if self.must_wait_for_room(cx) {
-            return;
-        }
-        // Damage is small, and readers may be waiting for it to be mended.
-        if want.damaged_after.is_none() && copier.unpaced_bytes == 0 && !cx.copy_pacer.may_ask() {
-            return;
+        while self.ask_for_page(cx).is_some() {}
+    }
+
+    fn ask_for_page(&mut self, cx: &mut Context) -> Option<()> {
+        let at = self.copier.next_want().filter(|_| !self.copier.is_pausing)?;
+        self.copier.imported.retain(|&mark| mark > cx.store.synced());
+        let (copier, is_repair) = (&self.copier, self.copier.wants[at].damaged_after.is_some());
+        // Damage is small, and readers may be waiting for it to be repaired.
+        let is_throttled = !is_repair && copier.unpaced_bytes == 0 && !cx.copy_pacer.may_ask();
+        let is_disk_behind = copier.imported.len() >= 2 * copier.window.pages();
+        if is_throttled || is_disk_behind || self.must_wait_for_room(is_repair, cx) {
+            return None;
         }
         // Followers first, to leave the leader to its writers.
-        let is_repair = want.damaged_after.is_some();
         let mut peers = if is_repair { self.possible_holders(cx) } else { self.peers(cx) };
         peers.extend(copier.offer.as_ref().map(|offer| offer.sender));
         peers.sort_unstable_by_key(|&peer| (Some(peer) == self.leader(), peer));
         peers.dedup();
-        if copier.imported[0] <= cx.store.synced() && !peers.is_empty() {
-            let (id, tags, through) = (copier.last_id + 1, want.tags.clone(), want.through);
-            let doublings = if is_repair { 0 } else { copier.page_size.doublings };
-            let request = Message::Copy { id, tags, through, past: self.past, doublings };
-            let peer = peers[copier.turn % peers.len()];
-            self.send(peer, request, cx);
-            self.copier.begin_wait(peer, cx);
-            (self.copier.request, self.copier.last_id) = (Some(id), id);
-        }
+        let peer = peers[copier.turn.checked_rem(peers.len())?];
+        let doublings = if is_repair { 0 } else { copier.window.page_doublings() };
+
+        self.copier.split_want(at);
+        let (id, want) = (self.copier.requests.next_id(), &mut self.copier.wants[at]);
+        want.request = Some(id);
+        let (tags, through) = (want.tags.clone(), want.through);
+        self.send(peer, Message::Copy { id, tags, through, past: self.past, doublings }, cx);
+        self.copier.requests.begin(peer, cx);
+        Some(())
     }
 
     /// Shows Raft the snapshot on offer, once its slices are here or entries have overtaken it.

@@ -75,7 +75,8 @@ impl ReplicaFetcher {
     }
 
     pub fn handle_lack(&mut self, peer: NodeId, id: u64, through: Stamp) {
-        if let Some(want) = self.wants.front_mut().filter(|_| self.request == Some(id)) {
+        if let Some((at, _)) = self.finish(id) {
+            let want = &mut self.wants[at];
             want.lacked_by.insert(peer, through);
             want.check_lack();
             self.move_on();
@@ -151,8 +152,7 @@ impl Replica {
                     cx.store.condemn(self.shard, range.tag, after, through);
                 }
                 cx.store.mended(self.shard, range.tag, damaged_after, range.through);
-                wants.remove(at);
-                self.copier.request.take_if(|_| at == 0);
+                self.copier.requests.end(wants.remove(at).and_then(|want| want.request));
             }
         }
     }
@@ -168,9 +168,7 @@ impl Replica {
     /// Moves each repair past what has been trimmed or given up, and ends those that need no more.
     pub(crate) fn skip_needless_repairs(&mut self, cx: &mut Context) {
         let (shard, losses, copier) = (self.shard, &self.state.losses, &mut self.copier);
-        let mut is_first = true;
         copier.wants.retain_mut(|want| {
-            let is_asked_for = std::mem::take(&mut is_first);
             let Some(damaged_after) = want.damaged_after else { return true };
             let (tag, after) = want.tags[0];
             let next = losses.skip(tag, after.max(cx.store.trimmed(shard, tag)));
@@ -179,7 +177,7 @@ impl Replica {
             }
             want.tags[0].1 = next;
             want.lacked_by.clear();
-            copier.request.take_if(|_| is_asked_for);
+            copier.requests.end(want.request);
             if next >= want.through {
                 cx.store.mended(shard, tag, damaged_after, want.through);
             }
