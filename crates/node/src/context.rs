@@ -7,13 +7,13 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 use tagline_log::protocol::{EndReason, RequestId, Response};
 use tagline_log::recovery::KnownRecoveries;
-use tagline_log::{Answer, Failure, NodeId, Placement, Route, ShardId, Topology};
+use tagline_log::{Answer, Failure, NodeId, Placement, Route, ShardId, TICK, Topology};
 use tagline_store::{DiskSpace, Store, StoreReadId};
 
 use super::catch_up_throttle::CatchUpThrottle;
 use super::deferred_answers::DeferredAnswers;
 use super::push_limit::PushLimiter;
-use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport};
+use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport, PERIOD_TICKS};
 use crate::interface::{ClientRequest, ConnectionId, Now, Output, ReadPurpose};
 use crate::peer::envelope::{Contents, Envelope};
 use crate::peer::message::PeerMessage;
@@ -172,6 +172,9 @@ impl Context {
         let heard = self.peers.values().filter(|peer| self.ticks <= peer.heard_tick + FRESH_TICKS);
         let vitals = Vec::from_iter(heard.map(|peer| peer.vitals));
         self.health.note_oldest_read(self.errands.keys().min().copied());
+        let period = TICK * PERIOD_TICKS as u32;
+        let busy_bytes = self.tuning.busy_bytes_per_second as f64 * period.as_secs_f64();
+        self.health.load.end_period(self.store.usage().written_bytes, busy_bytes as u64);
         self.health.end_period(self.ticks, &vitals);
     }
 

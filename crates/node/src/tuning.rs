@@ -27,6 +27,8 @@ pub struct Tuning {
     pub page_bytes: usize,
     /// How fast the node serves history to peers that catch up and to readers of followers.
     pub replay_bytes_per_second: u64,
+    /// A node that writes this much is not taken for degraded, however it compares with its peers.
+    pub busy_bytes_per_second: u64,
     /// The least time between two comparisons of the replicas' states, in ticks.
     pub comparison_ticks: u64,
     /// A shard that has had nothing to do for so many ticks stops its heartbeats.
@@ -46,6 +48,7 @@ impl Default for Tuning {
             backlog_bytes: 64 << 20,
             page_bytes: 1 << 20,
             replay_bytes_per_second: 600 << 20,
+            busy_bytes_per_second: 64 << 20,
             comparison_ticks: 1000,
             quiesce_after_ticks: 150,
             producers: ProducerLimits::default(),
@@ -65,6 +68,7 @@ impl Tuning {
             backlog_bytes: 32 << 10,
             page_bytes: 4 << 10,
             replay_bytes_per_second: 4 << 20,
+            busy_bytes_per_second: 64 << 20,
             comparison_ticks: 100,
             quiesce_after_ticks: 10,
             producers: ProducerLimits::default(),

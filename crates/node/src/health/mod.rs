@@ -4,6 +4,7 @@
 //! while one of them is far worse than at most of its peers, and for a while after. So when all are
 //! slow, none is sick. A sick node hands over what it leads, and no commit waits for it.
 //! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
+//! A node that is very [busy](load) is not found sick for its syncs or its packets.
 //! A node whose disk hangs is of no use as a leader, so it gives way whoever else is sick.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
@@ -12,6 +13,7 @@
 //! Both last longer with each setback in a row. A restart or a long calm clears the record. A wrong
 //! judgement costs a change of leader, and nothing that is promised depends on it.
 
+mod load;
 mod packet_loss;
 mod sync_time;
 
@@ -22,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{NodeId, Symptom};
 use tagline_store::StoreReadId;
 
+use self::load::Load;
 use self::packet_loss::{LOSSY_PER_MILLE, PacketLoss};
 use self::sync_time::SyncTime;
 
@@ -89,6 +92,7 @@ pub(crate) struct HealthReport {
 pub(crate) struct Health {
     pub sync_time: SyncTime,
     pub packet_loss: PacketLoss,
+    pub load: Load,
     pub clients: ClientContact,
     pub vitals: HealthReport,
     /// The peer whose link loses packets, while it is not known which end is to blame.
@@ -159,8 +163,10 @@ impl Health {
         (self.vitals.most_loss_per_mille, self.suspect) = (loss.most_per_mille, loss.suspect);
         self.vitals.clients = self.clients;
 
+        // One that is sick already may be busy only with catching up.
+        let is_excused = self.load.is_busy() && !self.is_sick();
         let is_worse = |own: u16, floor: u16, vital: fn(&HealthReport) -> u16| {
-            is_far_worse(own, median(peers, vital), floor)
+            !is_excused && is_far_worse(own, median(peers, vital), floor)
         };
         let is_slow = sync_ms
             .is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms))

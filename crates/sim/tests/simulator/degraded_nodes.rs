@@ -4,11 +4,13 @@
 use std::time::Duration;
 
 use tagline_log::{NodeId, ShardId, Symptom, Tag};
-use tagline_sim::{Shape, ms};
+use tagline_node::Tuning;
+use tagline_sim::{Shape, World, ms};
 
 use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 const SHARDS: [ShardId; 3] = [ShardId(0), ShardId(1), ShardId(2)];
+const SHAPE: Shape = Shape { nodes: 3, shards: 3, replicas: 3 };
 const SICK: NodeId = NODES[0];
 
 /// Three nodes that each lead a shard, and a steady writer on each shard.
@@ -19,7 +21,18 @@ struct Ward {
 
 impl Ward {
     fn new() -> Self {
-        let mut stage = Stage::new(Shape { nodes: 3, shards: 3, replicas: 3 }, None);
+        Self::on(Stage::new(SHAPE, None))
+    }
+
+    /// The same, with nodes for which this load is a heavy one.
+    fn overloaded() -> Self {
+        let mut world = World::new(SHAPE, 1);
+        world.retune(Tuning { busy_bytes_per_second: 10_000, ..Tuning::tiny() });
+        world.run_for(ms(5000));
+        Self::on(Stage::around(world))
+    }
+
+    fn on(mut stage: Stage) -> Self {
         let writers = SHARDS.map(|shard| stage.writer(shard));
         let mut ward = Self { stage, writers };
         ward.work_for(ms(1000));
@@ -132,6 +145,18 @@ fn nothing_moves_when_all_disks_are_slow_or_two_of_three() {
         ward.work_for(ms(15_000));
         assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]), "fault {index}");
     }
+}
+
+#[test]
+fn a_busy_node_keeps_its_lead_through_long_syncs_and_lost_packets_but_not_if_its_disk_stops() {
+    let mut ward = Ward::overloaded();
+    let terms = ward.terms();
+    ward.stage.slow_disk(SICK, ms(40));
+    ward.stage.lose_packets(SICK, 0.02);
+    ward.work_for(ms(15_000));
+    assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
+    ward.stage.slow_disk(SICK, ms(3000));
+    assert!(ward.work_until_it_leads(false) < ms(1500));
 }
 
 #[test]
