@@ -25,6 +25,9 @@ Three earlier fixes had each cured one case: [avoiding the worker, shunning the 
 The choice of relay could have been made in the session, by trying the next way at each timeout. But its timeouts double, so a wrong first choice would have cost 0.4 s and a second 0.8 s.
 In a race, each costs 50 ms.
 
+At first the calls themselves raced. A test's log then showed a relay in use with no link cut: the target had started between the direct call's refusal and the relay's call.
+A losing call could also still arrive, and make a slow peer drop the winner. So only probes race now, and the direct call gets a last chance before one relay is used.
+
 ## What each part gains
 
 - The relay alone ends the waits that had no end.

@@ -4,6 +4,10 @@
 //! connects to the target and copies bytes both ways. TLS and the greeting run from end to end, so
 //! the target treats the caller as it would any other, and nothing above this module sees a relay.
 //!
+//! What races is only a probe. A node replaces a peer's connection with each new one, so it must be
+//! greeted in earnest by just one way. And a node that has only now started or woken answers the probe
+//! too, so the direct call gets a last chance first.
+//!
 //! A relayed connection ends once the target answers directly again. Its owner then calls afresh.
 
 use std::sync::Arc;
@@ -58,6 +62,20 @@ pub struct Call {
     choice: Arc<Mutex<RelayChoice>>,
 }
 
+enum Winner {
+    Direct(Result<Greeted, ConnectError>),
+    Relay { path: Path, probe_time: Duration, has_direct_failed: bool },
+}
+
+/// The way to a node through one relay.
+struct Path {
+    relay: (NodeId, String),
+    target: (NodeId, String),
+    /// A greeting for the target that has no effect there.
+    probe: Hello,
+    credentials: Credentials,
+}
+
 impl Dialler {
     /// Prepares a call to `target`, unless `topology` lacks it. `own` is the caller's node, if any.
     pub fn call(&self, topology: &Topology, own: Option<NodeId>, target: NodeId) -> Option<Call> {
@@ -88,29 +106,60 @@ impl Call {
         credentials: &Credentials,
         on_reach: impl FnOnce(),
     ) -> Result<Greeted, ConnectError> {
-        let outcome = self.race(hello, credentials, on_reach).await;
+        let outcome = self.connect(hello, credentials, on_reach).await;
         self.is_answered = outcome.is_ok();
         outcome
     }
 
-    async fn race(
+    async fn connect(
         &self,
         hello: &Hello,
         credentials: &Credentials,
         on_reach: impl FnOnce(),
     ) -> Result<Greeted, ConnectError> {
-        let (began, has_reached) = (Instant::now(), AtomicBool::new(false));
+        let has_reached = AtomicBool::new(false);
         let on_reach = || {
             has_reached.store(true, Relaxed);
             on_reach();
         };
-        let direct = FramedConnection::dial_with(self.address(), hello, credentials, on_reach);
-        let (mut direct, mut failure) = (Box::pin(direct), None);
+        let mut direct =
+            Box::pin(FramedConnection::dial_with(self.address(), hello, credentials, on_reach));
+        let (path, probe_time, has_failed) =
+            match self.race(&mut direct, &has_reached, hello, credentials).await {
+                Winner::Direct(outcome) => return outcome,
+                Winner::Relay { path, probe_time, has_direct_failed } => {
+                    (path, probe_time, has_direct_failed)
+                }
+            };
+        let last_chance = async {
+            match has_failed {
+                true => FramedConnection::dial(self.address(), hello, credentials).await,
+                false => direct.await,
+            }
+        };
+        if let Ok(Ok(greeted)) = timeout(RELAY_STAGGER.max(2 * probe_time), last_chance).await {
+            return Ok(greeted);
+        }
+        let (node, relay) = (self.target.0, path.relay.0);
+        tracing::warn!(%node, %relay, "a node does not answer directly; using a relay");
+        path.dial(hello)
+            .await
+            .ok_or(ConnectError::Unreachable(self.address().into(), WireError::Stalled))
+    }
+
+    async fn race(
+        &self,
+        mut direct: impl Future<Output = Result<Greeted, ConnectError>> + Unpin,
+        has_reached: &AtomicBool,
+        hello: &Hello,
+        credentials: &Credentials,
+    ) -> Winner {
+        let (began, mut failure) = (Instant::now(), None);
         let (mut untried, mut attempts) = (self.relays.iter(), JoinSet::new());
         let mut next_at = began + RELAY_STAGGER;
         loop {
             if let Some(error) = failure.take_if(|_| untried.len() == 0 && attempts.is_empty()) {
-                return Err(error);
+                return Winner::Direct(Err(error));
             }
             tokio::select! {
                 biased;
@@ -118,10 +167,12 @@ impl Call {
                     Err(error @ ConnectError::Unreachable(_, WireError::Io(_))) if self.was_missed => {
                         (failure, next_at) = (Some(error), Instant::now());
                     }
-                    outcome => return outcome,
+                    outcome => return Winner::Direct(outcome),
                 },
                 Some(outcome) = attempts.join_next() => match outcome {
-                    Ok(Some(greeted)) => return Ok(greeted),
+                    Ok(Some((path, probe_time))) => {
+                        return Winner::Relay { path, probe_time, has_direct_failed: failure.is_some() };
+                    }
                     _ => next_at = Instant::now(),
                 },
                 () = sleep_until(next_at), if untried.len() > 0 => {
@@ -129,8 +180,9 @@ impl Call {
                     if is_busy && next_at < began + BUSY_HEAD_START {
                         next_at = began + BUSY_HEAD_START;
                     } else if let Some(relay) = untried.next().cloned() {
-                        let (target, hello) = (self.target.clone(), hello.clone());
-                        attempts.spawn(dial_through(relay, target, hello, credentials.clone()));
+                        let (target, credentials) = (self.target.clone(), credentials.clone());
+                        let probe = Hello { to: hello.to.clone(), ..Hello::default() };
+                        attempts.spawn(Path { relay, target, probe, credentials }.probe());
                         next_at = Instant::now() + RELAY_STAGGER;
                     }
                 }
@@ -149,32 +201,36 @@ impl Drop for Call {
     }
 }
 
-async fn dial_through(
-    (relay, relay_address): (NodeId, String),
-    (target, address): (NodeId, String),
-    hello: Hello,
-    credentials: Credentials,
-) -> Option<Greeted> {
-    let (cluster, _) = hello.to.clone()?;
-    let purpose = Purpose::Relay(target, address.clone());
-    let request = Hello { to: Some((cluster, relay)), purpose, login: None };
-    let (tunnel, _) = FramedConnection::dial(&relay_address, &request, &credentials).await.ok()?;
-    let (near, mut far) = tokio::io::duplex(BUFFER_BYTES);
-    let probe = Hello { to: hello.to.clone(), ..Hello::default() };
-    let mended = direct_answer(address, probe, credentials.clone());
-    tokio::spawn(async move {
-        let mut tunnel = tunnel.into_stream();
-        tokio::select! {
-            () = splice(&mut far, &mut tunnel) => return,
-            () = mended => tracing::info!(node = %target, "a node answers directly again"),
-        }
-        drop(far);
-        sleep(LINGER_TIME).await;
-    });
-    let greeting = timeout(GREETING_TIME, FramedConnection::open(near, &hello, &credentials));
-    let greeted = greeting.await.ok()?.ok().filter(|it| !matches!(it.1, HelloReply::Refused(_)))?;
-    tracing::warn!(node = %target, %relay, "a node does not answer directly; using a relay");
-    Some(greeted)
+impl Path {
+    /// Itself and how long the target took to answer through it, if it did.
+    async fn probe(self) -> Option<(Self, Duration)> {
+        let began = Instant::now();
+        self.dial(&self.probe).await?;
+        Some((self, began.elapsed()))
+    }
+
+    async fn dial(&self, hello: &Hello) -> Option<Greeted> {
+        let (Self { relay: (relay, relay_address), credentials, .. }, (target, address)) =
+            (self, self.target.clone());
+        let (cluster, _) = hello.to.clone()?;
+        let purpose = Purpose::Relay(target, address.clone());
+        let request = Hello { to: Some((cluster, *relay)), purpose, login: None };
+        let (tunnel, _) =
+            FramedConnection::dial(relay_address, &request, credentials).await.ok()?;
+        let (near, mut far) = tokio::io::duplex(BUFFER_BYTES);
+        let mended = direct_answer(address, self.probe.clone(), credentials.clone());
+        tokio::spawn(async move {
+            let mut tunnel = tunnel.into_stream();
+            tokio::select! {
+                () = splice(&mut far, &mut tunnel) => return,
+                () = mended => tracing::info!(node = %target, "a node answers directly again"),
+            }
+            drop(far);
+            sleep(LINGER_TIME).await;
+        });
+        let greeting = timeout(GREETING_TIME, FramedConnection::open(near, hello, credentials));
+        greeting.await.ok()?.ok().filter(|it| !matches!(it.1, HelloReply::Refused(_)))
+    }
 }
 
 /// Ends when the node at `address` answers so soon that a new call would need no relay.

@@ -41,7 +41,8 @@ impl World {
             let own = self.nodes().find(|&node| caller == node.into());
             let draw = self.rng.random();
             let relays = choice.choose(self.now, self.topology(), own, target, draw);
-            let mut tries = relays.into_iter().zip((1..).map(|turn| turn * RELAY_STAGGER));
+            // The direct call has a head start, and a last chance.
+            let mut tries = relays.into_iter().zip((2..).map(|turn| turn * RELAY_STAGGER));
             found =
                 tries.find(|&(it, _)| self.answers(caller, it) && self.answers(it.into(), target));
         }
