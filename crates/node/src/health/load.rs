@@ -6,6 +6,9 @@
 //! Under overload, syncs are large and far apart. So a large one counts for as many periods as it
 //! would have filled.
 
+/// But for no more than these, or a disk that stops under load would be found too late.
+const MOST_PERIODS: u64 = 8;
+
 #[derive(Default)]
 pub(crate) struct Load {
     written_bytes: Option<u64>,
@@ -19,7 +22,8 @@ impl Load {
     pub fn end_period(&mut self, written_bytes: u64, busy_bytes: u64) {
         let earlier = self.written_bytes.replace(written_bytes).unwrap_or(written_bytes);
         let faded = self.recent_bytes.saturating_sub(busy_bytes);
-        self.recent_bytes = faded.max(written_bytes.saturating_sub(earlier));
+        self.recent_bytes =
+            faded.max(written_bytes.saturating_sub(earlier)).min(MOST_PERIODS * busy_bytes);
         self.is_busy = self.recent_bytes >= busy_bytes;
     }
 
