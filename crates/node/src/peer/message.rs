@@ -129,6 +129,8 @@ pub(crate) enum Message {
     Deferring,
     /// From a follower that has the snapshot of the leader of this term, and is copying its slices.
     HasSnapshot(u64),
+    /// The answer, from the leader of this term, if nothing can commit until that copy ends.
+    Awaited(u64),
     /// Asks the leader to [enrol](crate::replica::rejoin::enrolment) a node's disk. A follower passes it on.
     Enrol(NodeId, DiskId),
     /// From a candidate whose log, which ends here, names another disk than the one that has voted.

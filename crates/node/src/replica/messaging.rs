@@ -93,6 +93,7 @@ impl Replica {
             Message::Whole(changes) => self.wholeness.handle_whole(from, changes, cx),
             Message::Deferring => self.wholeness.handle_deferring(from, cx),
             Message::HasSnapshot(term) => self.handle_has_snapshot(from, term, cx),
+            Message::Awaited(term) => self.handle_awaited(term, cx),
             Message::Enrol(node, disk) => self.handle_enrol(from, node, disk, cx),
             Message::Superseded(at) => _ = self.leave_if_superseded(at, cx),
             Message::Wake => self.wake(),

@@ -148,3 +148,54 @@ fn a_copy_ends_whichever_way_each_follower_is_cut_off_from_it() {
         assert!(stage.replica(NODES[4], HOME).unwrap().applied >= missed, "with cuts {cuts}");
     }
 }
+
+/// The third replica has been wiped, and needs over a minute for its copy. `lost` has just failed.
+fn group_that_needs_a_wiped_replica(lost: NodeId) -> Stage {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    for _ in 0..400 {
+        let record = stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 1000)]);
+        stage.outcome(record);
+    }
+    NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(1000)));
+    stage.restart(NODES[2], |disk| disk.wipe());
+    stage.wait_for("the copy", |it| it.coverage().count("catching up from a snapshot") > 0);
+    stage.run_for(ms(3000));
+    stage.stop(lost, Stop::PowerCut);
+    stage
+}
+
+#[test]
+fn commits_do_not_wait_for_the_whole_copy_of_a_wiped_replica() {
+    for &lost in &NODES[..2] {
+        let mut stage = group_that_needs_a_wiped_replica(lost);
+        let (lost_at, writer) = (stage.now(), stage.writer(HOME));
+        stage.save(writer, ORDERS);
+        let waited = stage.now() - lost_at;
+        assert!(waited < ms(2000), "a commit took {waited:?} without node {lost}");
+        assert!(stage.replica(NODES[2], HOME).unwrap().damaged > 0);
+
+        NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(0)));
+        stage.start(lost).unwrap();
+        stage.finish();
+    }
+}
+
+/// The wiped replica then has the only copy of the new records, and the third that of the old.
+#[test]
+fn no_record_is_lost_with_the_leader_that_counted_on_a_wiped_replica() {
+    let mut stage = group_that_needs_a_wiped_replica(NODES[1]);
+    let writer = stage.writer(HOME);
+    let last = stage.save(writer, ORDERS);
+    stage.slow_reads(NODES[1], ms(0));
+    stage.start(NODES[1]).unwrap();
+    stage.step_until(|it| it.role(NODES[1]) != Role::Returning);
+    stage.stop(NODES[0], Stop::PowerCut);
+
+    let read = stage.read(tagline_log::ReadSpec::new([ORDERS]));
+    stage.wait_for("every record", |it| it.seen(read).last() == Some(&last));
+    assert_eq!(stage.seen(read).len(), 401);
+    stage.slow_reads(NODES[0], ms(0));
+    stage.start(NODES[0]).unwrap();
+    stage.finish();
+}

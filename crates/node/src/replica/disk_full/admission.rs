@@ -104,7 +104,7 @@ impl Replica {
     }
 
     /// Whether a follower is silent, or still sends but does not answer this leader.
-    fn is_out_of_reach(&self, node: NodeId, cx: &Context) -> bool {
+    pub(crate) fn is_out_of_reach(&self, node: NodeId, cx: &Context) -> bool {
         cx.silence_ticks(node) > ABSENCE_TICKS
             || self.leadership.as_ref().is_some_and(|it| it.unanswered_ticks.is_overdue(node))
     }
@@ -247,12 +247,14 @@ impl Replica {
     pub(crate) fn defer_copy_if_needed(&mut self, cx: &mut Context) {
         if cx.ticks < self.room.needed_until_tick
             && cx.store.space() >= DiskSpace::VeryLow
-            && self.lost().is_none()
-            && self.halted.is_none()
-            && !self.copies_only_the_catalog()
+            && self.may_defer_copy()
         {
             self.defer_copy(cx);
         }
+    }
+
+    pub(crate) fn may_defer_copy(&self) -> bool {
+        self.lost().is_none() && self.halted.is_none() && !self.copies_only_the_catalog()
     }
 
     /// The catalog is small, and decides what is deleted. It has the first space to itself.

@@ -47,6 +47,13 @@ pub(crate) struct Reconciler {
     pub standstills: StalledVoters,
 }
 
+impl Reconciler {
+    /// Whether `follower` has lately said that it is copying a snapshot's slices.
+    pub fn is_copying(&self, follower: NodeId) -> bool {
+        self.snapshot_confirmed_until.contains_key(&follower)
+    }
+}
+
 impl Replica {
     pub(crate) fn steer(&mut self, cx: &mut Context) {
         self.follow_role(cx);
@@ -75,10 +82,11 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_has_snapshot(&mut self, follower: NodeId, term: u64, cx: &Context) {
+    pub(crate) fn handle_has_snapshot(&mut self, follower: NodeId, term: u64, cx: &mut Context) {
         if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == term) {
             let until = cx.ticks + CONFIRMED_TICKS;
             leadership.steering.snapshot_confirmed_until.insert(follower, until);
+            self.tell_if_awaited(follower, cx);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Fetching slices from peers, by tag: to catch up with a snapshot, and to mend damage.
 //!
 //! A snapshot is only the shard's state. It is not shown to Raft, and so not acknowledged, until
-//! every slice that it retains is on this disk, or on a full disk is noted as damaged. What was copied
+//! every slice that it retains is on this disk, or is noted as damaged because commits cannot wait for it. What was copied
 //! is never copied again, so if the leader has moved on meanwhile, the next round is shorter. The
 //! node's `CopyPacer` sets the speed.
 //!
@@ -9,6 +9,7 @@
 //! and the [`window`] grows while the copy hardly gains on its shard. Requests that are out together
 //! name different tags, so each tag is copied in order.
 
+mod awaited;
 mod slow_links;
 mod window;
 
@@ -89,6 +90,7 @@ struct PendingSnapshot {
     term: Option<u64>,
     checkpoint: StoredSnapshot,
     state: ShardState,
+    since_tick: u64,
     /// If slices were deferred, the cut that makes the note of their absence durable.
     noting_cut: Option<u64>,
 }
@@ -231,8 +233,14 @@ impl Replica {
         self.copier.shard_bytes = state.counters.weight();
         let is_voter = state.members.voters.contains(&cx.me);
         self.copier.unpaced_bytes = if is_voter { 2 * cx.tuning.backlog_bytes } else { 0 };
-        self.copier.offer =
-            Some(PendingSnapshot { sender, term, checkpoint, state, noting_cut: None });
+        self.copier.offer = Some(PendingSnapshot {
+            sender,
+            term,
+            checkpoint,
+            state,
+            since_tick: cx.ticks,
+            noting_cut: None,
+        });
     }
 
     pub(crate) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
@@ -298,7 +306,7 @@ impl Replica {
         if deferred.is_empty() {
             return;
         }
-        tracing::warn!(shard = %self.shard, "commits need this full replica, so it copies old records later");
+        tracing::warn!(shard = %self.shard, "commits need this replica, so it copies old records later");
         wants.retain(|want| want.damaged_after.is_some());
         requests.end_all();
         for (tag, _, last) in offer.state.tags.extents() {
@@ -346,7 +354,7 @@ impl Replica {
     /// Shows Raft the snapshot on offer, once its slices are here or entries have overtaken it.
     /// The store keeps its writes in order, so they are durable before the snapshot is.
     pub(crate) fn accept_offer(&mut self, cx: &mut Context) {
-        let Some(PendingSnapshot { sender, term, checkpoint, state, noting_cut }) =
+        let Some(PendingSnapshot { sender, term, checkpoint, state, noting_cut, .. }) =
             &self.copier.offer
         else {
             return;

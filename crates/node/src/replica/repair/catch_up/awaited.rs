@@ -1,0 +1,42 @@
+//! A long copy that commits are waiting for.
+//!
+//! If a voter fails while another is copying the shard, nothing commits until that copy ends, which can
+//! take minutes. So the leader tells the copier, which then accepts the snapshot at once and
+//! [fetches its slices later](crate::replica::disk_full::incomplete_replicas), as a full replica does.
+//!
+//! No record has fewer copies for it. The new ones are on a majority. The old ones are on the same
+//! disks as before, and the leader has checked that its own is one of those.
+
+use tagline_log::NodeId;
+
+use crate::context::Context;
+use crate::peer::message::Message;
+use crate::replica::Replica;
+
+/// A copy that ends within this time is left to end. Fetching later is slower, and holds up readers.
+const SHORT_COPY_TICKS: u64 = 300;
+
+impl Replica {
+    /// Tells `follower`, which is copying a snapshot, if no majority can commit without such followers.
+    pub(crate) fn tell_if_awaited(&self, follower: NodeId, cx: &mut Context) {
+        let (Some(leadership), members) = (&self.leadership, &self.state.members) else { return };
+        let answers = |node| node == cx.me || !self.is_out_of_reach(node, cx);
+        if members.voters.contains(&follower)
+            && members.is_quorum(answers)
+            && !members.is_quorum(|node| answers(node) && !leadership.steering.is_copying(node))
+            && cx.store.is_whole(self.shard)
+        {
+            self.send(follower, Message::Awaited(leadership.term), cx);
+        }
+    }
+
+    pub(crate) fn handle_awaited(&mut self, term: u64, cx: &mut Context) {
+        let Some(offer) = &self.copier.offer else { return };
+        if offer.term == Some(term)
+            && cx.ticks >= offer.since_tick + SHORT_COPY_TICKS
+            && self.may_defer_copy()
+        {
+            self.defer_copy(cx);
+        }
+    }
+}
