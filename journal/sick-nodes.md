@@ -71,3 +71,17 @@ scenarios of a replica that stalls whenever it leads pass unchanged.
 - A node that clients stop reaching while it owes them nothing keeps its leads, unless a waiting fetch is answered within six seconds. So does one behind a proxy, which acknowledges for the client.
 - A node that is slow for lack of CPU shows only if that delays its syncs, or costs it its leads.
 - The thresholds (three times, 8 ms, 0.5%) were reasoned, not raced, and have not met real disks on separate machines.
+
+## A busy node is not a degraded one
+
+Twelve machines were offered 12,000,000 events/s and took 6,600,000. Five nodes then found themselves worse than their peers, and handed over their leads. That relieves nothing, since a follower writes the same bytes.
+
+A node that has written 64 MiB/s or more is now not found degraded for long syncs or lost packets (`node/src/health/load.rs`). A broken disk or link does not let that much through. A large sync counts for up to 0.8 s afterwards.
+At first there was no such limit, and the test showed that a disk which stopped under load was then found seconds late.
+
+| other option | why not |
+| --- | --- |
+| Compare the time for each byte | A disk whose every sync takes 50 ms gathers larger batches, and so looks like one that is at its bandwidth. |
+| Excuse a node while its shards answer *busy* | A leader that really loses packets answers that too. |
+
+The cost is that a disk with slow syncs keeps its leads for as long as it still takes 64 MiB/s. The threshold is an estimate. The rule is tested in the simulator, and the overload has not been repeated on real machines.

@@ -10,9 +10,12 @@ The pacer now counts a shard's growth as it counts pages, with 64 bytes for each
 
 **Tests.** The two that begin with `a_copy_gains_on_a_shard` in `sim/tests/simulator/lagging.rs`.
 
-**Cost, and what remains.** A replica that hardly gains can put 16 MiB in front of its node's commits, where it was 2 MiB. A shard that grows by more than that in each sync would still outrun its copy,
-which `known_issue_a_copy_never_gains_on_a_shard_that_outgrows_its_largest_pages` shows with small pages.
-
-**What was tried for the remainder.** Once the largest pages were too small, a copy was allowed as many unsynced bytes as a follower is, 64 MiB by default. The expected failure still failed, and so it did with pages two and four times as large.
+**What failed next.** A shard that grew by more than the largest page in each round trip still outran its copy. Once the largest pages were too small, a copy was allowed as many unsynced bytes as a follower is, 64 MiB by default. The expected failure still failed, and so it did with pages two and four times as large.
 In that test the source's reads are as slow as the syncs, and only one request is out at a time, so the limit is one page in each round trip. With only the copying node's disk slow, the two larger sizes caught up, and the test's own did not.
-So the change would only raise one of two limits, and put four times as much in front of the node's other commits. It was not kept. A fix would also need several requests out at once, which has not been tried.
+So the change would only raise one of two limits, and put four times as much in front of the node's other commits. It was not kept.
+
+**The second fix.** Once pages are at their largest, their number is doubled instead, up to half of what a follower may have waiting for its disk (`node/src/replica/repair/catch_up/window.rs`). Requests that are out together name different tags.
+The window is also kept from one snapshot to the next, where each round used to begin with small pages again. `a_copy_gains_on_a_shard_that_outgrows_its_largest_pages` was the expected failure, and passes. The two parts were not measured apart.
+
+**Cost, and what remains.** A replica that hardly gains can put 64 MiB in front of its node's commits, where one that gains easily puts 2 MiB. By default that is four pages of 8 MiB in each round trip, so the limit is four times as high, and is not gone.
+One tag is still copied a page at a time.
