@@ -13,15 +13,17 @@ impl Replica {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
             self.wholeness.forget(from);
-            self.witness.note_life(from, letter.from, cx.time());
-            self.patience.note_restart(from, cx.me);
-            self.comparison.is_due = true;
+            self.continuity.witness().note_life(from, letter.from, cx.time());
+            self.elections.note_restart(from, cx.me);
+            self.comparison.note_change();
         }
         match letter.message {
             _ if !letter.message.is_in_range() || !self.check_counts(from, &letter, cx) => {}
             _ if self.recovery.is_held() => {}
-            _ if self.stopping.is_some() && letter.to != Some(self.life) => {}
-            _ if self.stopping.is_some() => self.handle_while_stopping(from, &letter.message, cx),
+            _ if self.continuity.is_stopping() && letter.to != Some(self.life) => {}
+            _ if self.continuity.is_stopping() => {
+                self.handle_while_stopping(from, &letter.message, cx)
+            }
             Message::Poll { outline, .. }
                 if self.is_in_conflict(from) || self.conflicts_with(&outline) =>
             {
@@ -62,7 +64,9 @@ impl Replica {
             Message::WhichLife(node) => {
                 self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)
             }
-            Message::LifeOf(node, life) => self.witness.note_third(node, life, cx.time()),
+            Message::LifeOf(node, life) => {
+                self.continuity.witness().note_third(node, life, cx.time())
+            }
             Message::WantTrims { past } if !self.confirms_past(from, past, cx) => {}
             Message::WantTrims { .. } => self.serve_trims(from, cx),
             Message::RuledOut(entry) => self.handle_ruled_out(entry, cx),

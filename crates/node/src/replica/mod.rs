@@ -30,14 +30,12 @@ use crate::context::Context;
 use crate::peer::message::Incarnation;
 use disk_full::admission::DiskAdmission;
 use disk_full::incomplete_replicas::IncompleteReplicas;
-use leadership::election_timeout::ElectionTimeout;
-use leadership::quiescence::Quiescence;
+use leadership::Elections;
 use read::subscriptions::Subscriptions;
-use rejoin::clean_stop::{Stopping, Witness};
+use rejoin::Continuity;
 use rejoin::enrolment::DiskStanding;
 use rejoin::poll::RejoinState;
 use rejoin::recovery::RecoveryState;
-use rejoin::vm_rollback::Counts;
 use repair::catch_up::ReplicaFetcher;
 use repair::consistency_check::ConsistencyCheck;
 use repair::halt::Halted;
@@ -52,26 +50,13 @@ pub(crate) struct Replica {
     life: Incarnation,
     /// The life in which each peer was last heard.
     lives: BTreeMap<NodeId, Incarnation>,
-    counts: Counts,
-    /// The last term that this process began as the leader, or zero.
-    last_led_term: u64,
-    /// The last life of each peer that was found to be of another history.
-    conflicts: BTreeMap<NodeId, Incarnation>,
-    /// What an earlier life knew to have committed, until this one has come as far.
-    past: Option<CommitPoint>,
+    continuity: Continuity,
     /// An entry that the node's owner knows the shard to have committed.
     pub milestone: Option<CommitPoint>,
     standing: RejoinState,
     recovery: RecoveryState,
-    stopping: Option<Stopping>,
-    /// Until this tick it is to stop as soon as its voters have finished changing.
-    stop_deferred_until: Option<u64>,
-    witness: Witness,
     raft: RawNode<RaftStorage>,
-    /// After how many ticks without a leader this replica campaigns. Drawn anew each time.
-    election_ticks: usize,
-    patience: ElectionTimeout,
-    quiescence: Quiescence,
+    elections: Elections,
     unsynced: SyncQueue,
     /// Committed entries between [`Self::replicate`] and the flush that follows it.
     committed: Vec<raft::eraftpb::Entry>,
@@ -83,8 +68,6 @@ pub(crate) struct Replica {
     /// The term in which a leader last found it [overdue](write::follower_lag), and that leader's commit.
     behind: LogEnd,
     leadership: Option<Leadership>,
-    /// The term in which it was handed the lead, until it is known whether it won that election.
-    offered_term: Option<u64>,
     feed: Subscriptions,
     copier: ReplicaFetcher,
     room: DiskAdmission,
@@ -95,10 +78,6 @@ pub(crate) struct Replica {
     mends: u64,
     /// The last entry with a command that it has applied since the node started.
     changed_index: u64,
-    /// Whether it has seen its shard at work since the node started: see [`rejoin::cold_start`].
-    is_warm: bool,
-    /// Whether this process made it, empty, when the cluster was founded.
-    is_original: bool,
 }
 
 impl Replica {
@@ -147,20 +126,12 @@ impl Replica {
             disk: cx.store.disk_id(),
             life,
             lives: BTreeMap::new(),
-            counts: Counts::default(),
-            last_led_term: 0,
-            conflicts: BTreeMap::new(),
-            past: ballot.committed,
+            continuity: Continuity::new(ballot.committed, is_original),
             milestone: None,
             standing: RejoinState::new(cx.me, disk.lost_through),
             recovery: RecoveryState::new(cx.ticks),
-            stopping: None,
-            stop_deferred_until: None,
-            witness: Witness::default(),
             raft,
-            election_ticks: leadership::election::draw_timeout(cx),
-            patience: ElectionTimeout::default(),
-            quiescence: Quiescence::default(),
+            elections: Elections::new(cx),
             unsynced: SyncQueue::default(),
             committed: Vec::new(),
             deferred_sends: DeferredSends::default(),
@@ -169,7 +140,6 @@ impl Replica {
             applied,
             behind: LogEnd::default(),
             leadership: None,
-            offered_term: None,
             feed: Subscriptions::new(shard),
             copier: ReplicaFetcher::new(life),
             room: DiskAdmission::default(),
@@ -178,8 +148,6 @@ impl Replica {
             halted: None,
             mends: 0,
             changed_index: 0,
-            is_warm: false,
-            is_original,
         };
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);
@@ -187,7 +155,7 @@ impl Replica {
         replica.trim_store(cx);
         // The store may have acted on trims that are still to be applied again.
         let committed = ballot.committed.map_or(LogEnd::default(), |it| it.end);
-        replica.copier.trusted_from = replica.log_end().max(committed);
+        replica.copier.distrust_until(replica.log_end().max(committed));
         replica.flush(cx);
         replica.send_polls(cx);
         replica.conclude_poll(cx);
@@ -210,7 +178,7 @@ impl Replica {
         if self.standing.is_cleared() {
             self.tick_quiescence(cx);
             if self.is_quiescent() {
-                self.patience.handle_tick(self.raft.raft.term, Some(0));
+                self.elections.handle_quiescent_tick(self.raft.raft.term);
             } else {
                 self.tick_raft(cx);
                 self.steer(cx);
@@ -332,18 +300,14 @@ impl Replica {
             learners: members.learners.clone(),
             applied: self.applied.index,
             changed_index: self.changed_index,
-            waiting_for: match &self.stopping {
-                Some(stopping) => stopping.waiting_for().into_iter().collect(),
-                None if self.stop_deferred_until.is_some() => self.peers(cx),
-                None => self.standing.waiting_for(members, cx.placement(self.shard)),
-            },
+            waiting_for: self.waiting_for(cx),
             damaged: self.copier.damaged() + usize::from(cx.store.has_pending_imports(self.shard)),
             producer_table_percent: self.state.producer_table_percent(),
             halt: self.halted.as_ref().map(|halted| halted.reason),
             may_have_applied_more: !self.standing.is_cleared() || self.applied < self.needed(),
             mends: self.mends,
-            agreed_index: self.comparison.agreed_index,
-            differs_from: self.comparison.differing.clone(),
+            agreed_index: self.comparison.agreed_index(),
+            differs_from: self.comparison.differing().to_vec(),
             counters: self.state.counters,
             clock_skew: self.state.clock.skew(),
             lagging: self.lagging(cx),
@@ -384,7 +348,7 @@ impl Replica {
 
     /// What it must have applied to be caught up.
     fn needed(&self) -> LogEnd {
-        self.standing.floor().max(self.copier.trusted_from)
+        self.standing.floor().max(self.copier.trusted_from())
     }
 }
 

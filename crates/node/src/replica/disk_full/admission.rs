@@ -35,7 +35,7 @@ const NEEDED_TICKS: u64 = 50;
 #[derive(Default)]
 pub(crate) struct DiskAdmission {
     /// The followers from which this leader has kept entries since it last told them of trims.
-    pub left_behind: BTreeSet<NodeId>,
+    pub(super) left_behind: BTreeSet<NodeId>,
     /// Until this tick, the leader's commits wait for this follower.
     needed_until_tick: u64,
 }

@@ -1,7 +1,7 @@
 //! Who may vote and campaign, and when.
 //!
 //! The `raft` crate's own election timer is switched off: it draws from an unseeded generator, and
-//! knows nothing of [`RejoinState`].
+//! knows nothing of [polls](crate::replica::rejoin::poll).
 
 use raft::StateRole;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
@@ -10,9 +10,8 @@ use tagline_log::{LogEnd, NodeId};
 
 use super::election_timeout::LEASE_TICKS;
 use crate::context::Context;
-use crate::peer::message::{Incarnation, Message, RejoinReply};
+use crate::peer::message::Message;
 use crate::replica::Replica;
-use crate::replica::rejoin::poll::RejoinState;
 use crate::replica::write::deferred_sends::WINDOW_MESSAGES;
 use crate::tuning::Tuning;
 
@@ -21,7 +20,6 @@ const HEARTBEAT_TICKS: usize = 5;
 const SPREAD_TICKS: usize = 10;
 /// When the leader's connection closes, followers campaign in turn, this far apart.
 const TURN_TICKS: usize = 3;
-const POLL_TICKS: u64 = 5;
 
 pub(crate) fn raft_config(me: NodeId, tuning: &Tuning) -> raft::Config {
     const NEVER: usize = usize::MAX / 2;
@@ -41,7 +39,7 @@ pub(crate) fn raft_config(me: NodeId, tuning: &Tuning) -> raft::Config {
     }
 }
 
-pub(crate) fn draw_timeout(cx: &mut Context) -> usize {
+pub(super) fn draw_timeout(cx: &mut Context) -> usize {
     LEASE_TICKS + cx.rng.random_range(1..=SPREAD_TICKS)
 }
 
@@ -57,13 +55,13 @@ fn senders_term(message: &RaftMessage) -> u64 {
 impl Replica {
     /// Gives a message to Raft, unless this replica must not act on it.
     pub(crate) fn step(&mut self, message: RaftMessage, cx: &mut Context) {
-        if self.stopping.is_some() {
+        if self.continuity.is_stopping() {
             return;
         }
         if message.msg_type != MessageType::MsgHeartbeatResponse {
             self.wake();
         }
-        self.patience.hear(NodeId(message.from as u32), senders_term(&message), cx.me);
+        self.elections.timeout.hear(NodeId(message.from as u32), senders_term(&message), cx.me);
         if message.msg_type == MessageType::MsgRequestPreVote {
             // So no candidate is ever more than one term ahead of a majority, which bounds the
             // terms that a returning replica must sit out.
@@ -109,7 +107,7 @@ impl Replica {
             // An error means that the sender is not a member, which is no concern of ours.
             drop(self.raft.step(message));
             if is_handover && self.raft.raft.term > term {
-                self.offered_term = Some(self.raft.raft.term);
+                self.elections.offered_term = Some(self.raft.raft.term);
             }
             self.name_term();
         }
@@ -124,7 +122,7 @@ impl Replica {
         self.raft.raft.msgs.push(refusal);
     }
 
-    fn rise_to(&mut self, term: u64) {
+    pub(crate) fn rise_to(&mut self, term: u64) {
         if term > self.raft.raft.term {
             self.raft.raft.become_follower(term, raft::INVALID_ID);
         }
@@ -144,16 +142,16 @@ impl Replica {
     pub(crate) fn tick_raft(&mut self, cx: &mut Context) {
         let leader = self.leader();
         let silence_ticks = leader.map(|leader| self.silence_ticks(leader, cx));
-        self.patience.handle_tick(self.raft.raft.term, silence_ticks);
+        self.elections.timeout.handle_tick(self.raft.raft.term, silence_ticks);
         self.count_down(cx);
         if let (Some(leader), None) = (leader, self.leader()) {
-            self.patience.give_up(leader);
+            self.elections.timeout.give_up(leader);
         }
     }
 
     /// The longest silence that it might sit out. A leader looks for its majority once a lease.
     pub fn patience_ticks(&self) -> u64 {
-        (2 * LEASE_TICKS * self.patience.factor()) as u64
+        (2 * LEASE_TICKS * self.elections.timeout.factor()) as u64
     }
 
     /// For how long a follower has not heard its leader, or a leader a majority.
@@ -171,19 +169,20 @@ impl Replica {
     fn count_down(&mut self, cx: &mut Context) {
         let raft = &mut self.raft.raft;
         // Raft's own waits are fixed, so it is their clock that is slowed. Heartbeats keep theirs.
-        if !cx.ticks.is_multiple_of(self.patience.factor() as u64) {
+        if !cx.ticks.is_multiple_of(self.elections.timeout.factor() as u64) {
             let Some(earlier) = raft.election_elapsed.checked_sub(1) else { return };
             raft.election_elapsed = earlier;
         }
         raft.tick();
         let is_alone = self.state.members.voters == [cx.me];
         // A sick node lets the others try first.
-        let timeout_ticks = self.election_ticks + SPREAD_TICKS * usize::from(cx.health.is_sick());
+        let timeout_ticks =
+            self.elections.campaign_ticks + SPREAD_TICKS * usize::from(cx.health.is_sick());
         if raft.state == StateRole::Leader || (raft.election_elapsed < timeout_ticks && !is_alone) {
             return;
         }
         (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);
-        self.election_ticks = draw_timeout(cx);
+        self.elections.campaign_ticks = draw_timeout(cx);
         if self.may_campaign() && self.may_lead(cx) {
             self.rise_to(self.standing.abstain_through);
             match self.halted {
@@ -199,7 +198,7 @@ impl Replica {
     /// pre-vote fails and nothing is disturbed.
     pub fn handle_peer_lost(&mut self, peer: NodeId, cx: &Context) {
         self.raft.report_unreachable(peer.0.into());
-        self.witness.note_closed(peer, cx.time());
+        self.continuity.witness().note_closed(peer, cx.time());
         if self.leader().is_some_and(|leader| leader == peer || leader == cx.me)
             && self.state.members.voters.contains(&peer)
         {
@@ -210,7 +209,7 @@ impl Replica {
             let turn = heirs.take_while(|&&node| node != cx.me).count();
             self.raft.raft.leader_id = raft::INVALID_ID;
             self.raft.raft.election_elapsed =
-                self.election_ticks.saturating_sub(1 + turn * TURN_TICKS);
+                self.elections.campaign_ticks.saturating_sub(1 + turn * TURN_TICKS);
         }
     }
 
@@ -236,7 +235,7 @@ impl Replica {
 
     pub(crate) fn handle_straining(&mut self, node: NodeId, cx: &Context) {
         if self.leader().is_some_and(|leader| leader == node || leader == cx.me) {
-            self.patience.grant_grace();
+            self.elections.timeout.grant_grace();
         }
     }
 
@@ -247,116 +246,10 @@ impl Replica {
         }
     }
 
-    pub(crate) fn tick_standing(&mut self, cx: &mut Context) {
-        self.standing.handle_tick(self.log_end());
-        self.conclude_poll(cx);
-        if cx.ticks.is_multiple_of(POLL_TICKS) {
-            self.send_polls(cx);
-        }
-        if self.standing.lost.take_if(|lost| self.applied >= *lost).is_some() {
-            cx.store.forget_loss(self.shard);
-        }
-    }
-
-    pub(crate) fn send_polls(&self, cx: &mut Context) {
-        let (round, least_term) = (self.standing.poll().round, self.standing.poll().least_term);
-        for peer in self.standing.addressees(&self.state.members, cx.placement(self.shard)) {
-            self.send(peer, Message::Poll { round, least_term, outline: self.outline() }, cx);
-        }
-    }
-
-    pub(crate) fn answer_poll(
-        &mut self,
-        to: NodeId,
-        round: u64,
-        least_term: u64,
-        cx: &mut Context,
-    ) {
-        self.rise_to(least_term);
-        let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);
-        // A promise to have left a term counts only from the disk. The poll will come again.
-        if self.ballot.0.term >= least_term
-            && (least_term == 0 || self.ballot.1 <= cx.store.synced())
-        {
-            let members = self.state.members.clone();
-            // A log that cannot campaign must not be one that candidates have to match. Whatever
-            // has committed of it is on enough of the voters.
-            let can_campaign = self.raft.raft.promotable() && !self.has_diverged();
-            let end = if can_campaign { self.log_end() } else { self.applied };
-            let is_sound = self.is_sound();
-            let has_lost = self.standing.lost.is_some();
-            let topology_version = cx.topology.version;
-            let stop = self.stop_record_for(to, cx.me);
-            let report = RejoinReply {
-                term,
-                is_leader,
-                is_sound,
-                has_lost,
-                end,
-                members,
-                topology_version,
-                stop,
-                outline: self.outline(),
-                upcoming_voters: self.upcoming_voters(),
-                disk: self.disk,
-                disks: self.logged_disks(),
-            };
-            self.send(to, Message::Report { round, report: report.into() }, cx);
-        }
-    }
-
-    pub(crate) fn conclude_poll(&mut self, cx: &mut Context) {
-        if !self.standing.is_polling()
-            || !self.judge_disks(cx.me)
-            || self.may_have_left(cx)
-            || self.is_kept_out_by_recovery(cx)
-        {
-            return;
-        }
-        let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
-        let (own, members) = (self.log_end(), &self.state.members);
-        let concluded = match self.recovery.is_first(self.life) && !self.standing.is_cleared() {
-            true => Some(self.standing.conclude_after_recovery()),
-            false => self.standing.conclude(own, members, &upcoming, placement),
-        };
-        let Some(term) = concluded else { return };
-        tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
-        self.rise_to(term);
-        self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
-        // After a cold start, let the preferred replica be the first to campaign.
+    /// After a cold start, lets the preferred replica be the first to campaign.
+    pub(crate) fn campaign_soon_if_preferred(&mut self, cx: &Context) {
         if cx.placement(self.shard).replicas.first() == Some(&cx.me) {
-            self.raft.raft.election_elapsed = self.election_ticks - 2 * HEARTBEAT_TICKS;
+            self.raft.raft.election_elapsed = self.elections.campaign_ticks - 2 * HEARTBEAT_TICKS;
         }
-    }
-
-    /// Leaves Raft and returns in a new life, since another process may have acted in its name.
-    pub fn poll_afresh(&mut self, cx: &mut Context) {
-        self.standing.is_first_life = false;
-        // A recovery may have left it no peer that could answer, and the lost nodes name its old processes.
-        let is_lone_survivor =
-            self.recovery.is_first(self.life) && self.state.members.voters == [cx.me];
-        if self.peers(cx).is_empty() || is_lone_survivor {
-            return;
-        }
-        // A witness shows its record to one life only, so one that is still polling goes on.
-        if !self.standing.is_cleared() && self.stopping.is_none() {
-            return self.standing.forget_reports();
-        }
-        tracing::info!(shard = %self.shard, "peers name another process of this node; polling again");
-        self.begin_life(Incarnation(cx.rng.random()), cx);
-    }
-
-    pub(crate) fn begin_life(&mut self, life: Incarnation, cx: &mut Context) {
-        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-        (self.life, self.stopping) = (life, None);
-        self.standing = RejoinState::new(cx.me, self.lost());
-        self.witness.forget_stops();
-        self.wake();
-        self.send_polls(cx);
-    }
-
-    /// Whether its loss is one that no peer can make up for.
-    pub(crate) fn is_stranded(&self) -> bool {
-        self.standing.is_stranded() && self.leader().is_none()
     }
 }

@@ -1,8 +1,44 @@
 //! Elections, changes of membership, and which replica leads.
 
 pub(crate) mod election;
-pub(crate) mod election_timeout;
+mod election_timeout;
 mod membership;
-pub(crate) mod quiescence;
+mod quiescence;
 pub(crate) mod reconcile;
 mod stalled_quorum;
+
+use tagline_log::NodeId;
+
+use self::election_timeout::ElectionTimeout;
+use self::quiescence::Quiescence;
+use crate::context::Context;
+
+/// When a replica campaigns, and when a leader steps down.
+pub(crate) struct Elections {
+    /// After how many ticks without a leader the replica campaigns. Drawn anew each time.
+    campaign_ticks: usize,
+    timeout: ElectionTimeout,
+    quiescence: Quiescence,
+    /// The term in which it was handed the lead, until it is known whether it won that election.
+    offered_term: Option<u64>,
+}
+
+impl Elections {
+    pub fn new(cx: &mut Context) -> Self {
+        let (timeout, quiescence, offered_term) = Default::default();
+        Self { campaign_ticks: election::draw_timeout(cx), timeout, quiescence, offered_term }
+    }
+
+    pub fn note_restart(&mut self, peer: NodeId, me: NodeId) {
+        self.timeout.note_restart(peer, me);
+    }
+
+    /// A quiescent group counts as calm.
+    pub fn handle_quiescent_tick(&mut self, term: u64) {
+        self.timeout.handle_tick(term, Some(0));
+    }
+
+    pub fn reset_timeout(&mut self) {
+        self.timeout = ElectionTimeout::default();
+    }
+}

@@ -39,12 +39,15 @@ pub(crate) enum Quiescence {
 impl Replica {
     /// Whether Raft's timers are stopped.
     pub(crate) fn is_quiescent(&self) -> bool {
-        matches!(self.quiescence, Quiescence::Leading { .. } | Quiescence::Following { .. })
+        matches!(
+            self.elections.quiescence,
+            Quiescence::Leading { .. } | Quiescence::Following { .. }
+        )
     }
 
     pub(crate) fn tick_quiescence(&mut self, cx: &mut Context) {
         let last_index = self.log_end().index;
-        match self.quiescence {
+        match self.elections.quiescence {
             Quiescence::Following { until_tick } if cx.ticks < until_tick => {}
             Quiescence::Following { .. } => self.wake_group(cx),
             _ if !self.is_settled(cx) => self.wake(),
@@ -56,7 +59,8 @@ impl Replica {
             }
             _ => {
                 self.wake();
-                self.quiescence = Quiescence::Idle { index: last_index, since_tick: cx.ticks };
+                self.elections.quiescence =
+                    Quiescence::Idle { index: last_index, since_tick: cx.ticks };
             }
         }
     }
@@ -66,13 +70,13 @@ impl Replica {
         if self.is_quiescent() {
             self.raft.raft.election_elapsed = 0;
         }
-        self.quiescence = Quiescence::Awake;
+        self.elections.quiescence = Quiescence::Awake;
     }
 
     /// Has a quiescent follower find out whether it still has a leader. If it has, heartbeats
     /// resume before anyone campaigns. If not, the other followers' leases end with its own.
     pub(crate) fn wake_group(&mut self, cx: &mut Context) {
-        if matches!(self.quiescence, Quiescence::Following { .. }) {
+        if matches!(self.elections.quiescence, Quiescence::Following { .. }) {
             self.wake();
             self.peers(cx).into_iter().for_each(|peer| self.send(peer, Message::Wake, cx));
         }
@@ -93,7 +97,7 @@ impl Replica {
             && !cx.health.is_sick()
             && !self.has_deferred_copy()
             && !members.is_quorum(|node| cx.space_of(node) < cx.store.space() && node != cx.me)
-            && self.patience.factor() == 1
+            && self.elections.timeout.factor() == 1
             && wanted.first() == Some(&cx.me)
             && members.learners.is_empty()
             && members.joint.is_none()
@@ -104,7 +108,7 @@ impl Replica {
     /// Tells every follower, unless one is silent. That one must hear from a leader when it is back.
     fn quiesce(&mut self, cx: &mut Context) {
         if self.followers(cx).iter().all(|&(follower, _)| cx.is_heard(follower)) {
-            self.quiescence = Quiescence::Leading { index: self.applied.index };
+            self.elections.quiescence = Quiescence::Leading { index: self.applied.index };
             for (follower, period_ticks) in self.followers(cx) {
                 // Its first round may be close, and must not find this one unanswered.
                 self.note_presence(follower);
@@ -156,7 +160,7 @@ impl Replica {
         let is_current = self.raft.raft.term == term && self.log_end().index == commit;
         if is_current && self.leader() == Some(leader) {
             let until_tick = cx.ticks + OVERDUE_FACTOR * period_ticks.min(KEEPALIVE_TICKS);
-            self.quiescence = Quiescence::Following { until_tick };
+            self.elections.quiescence = Quiescence::Following { until_tick };
         }
         // Its log is complete, so the leader cannot tell that the group is in trouble.
         if self.halted.is_some() {

@@ -37,17 +37,22 @@ pub(crate) struct Reconciler {
     /// For how many periods in a row each peer has had all that was committed a period before.
     streaks: BTreeMap<NodeId, u32>,
     /// Who is being handed the lead. No proposals are made meanwhile.
-    pub heir: Option<NodeId>,
+    pub(super) heir: Option<NodeId>,
     handover_deadline: u64,
     /// When the heir takes over although proposals are in flight.
     drain_deadline: Option<u64>,
     sick_retry_tick: u64,
     /// Until when each follower is taken to have a snapshot, and so is not sent another.
     snapshot_confirmed_until: BTreeMap<NodeId, u64>,
-    pub standstills: StalledVoters,
+    pub(super) standstills: StalledVoters,
 }
 
 impl Reconciler {
+    /// The replica to which leadership is being transferred.
+    pub fn transfer_target(&self) -> Option<NodeId> {
+        self.heir
+    }
+
     /// Whether `follower` has lately said that it is copying a snapshot's slices.
     pub fn is_copying(&self, follower: NodeId) -> bool {
         self.snapshot_confirmed_until.contains_key(&follower)
@@ -93,7 +98,8 @@ impl Replica {
     /// An heir may reach its leader and too few others. It is then not handed the lead again at once.
     fn judge_takeover(&mut self, cx: &mut Context) {
         let (term, leader) = (self.raft.raft.term, self.leader());
-        let ended = self.offered_term.take_if(|&mut offered| term > offered || leader.is_some());
+        let ended =
+            self.elections.offered_term.take_if(|&mut offered| term > offered || leader.is_some());
         if ended.is_some() && leader != Some(cx.me) {
             cx.health.note_lost_lead(cx.ticks);
         }

@@ -126,8 +126,8 @@ impl Witness {
 impl Replica {
     /// Leaves Raft, if that can make its return easier.
     pub fn prepare_to_stop(&mut self, cx: &mut Context) {
-        if self.stopping.is_none() {
-            self.stop_deferred_until = Some(cx.ticks + STOP_TICKS);
+        if self.continuity.stopping.is_none() {
+            self.continuity.stop_deferred_until = Some(cx.ticks + STOP_TICKS);
             self.stop_unless_deferred(cx);
         }
     }
@@ -139,7 +139,7 @@ impl Replica {
         if is_changing && self.is_sound() {
             return;
         }
-        self.stop_deferred_until = None;
+        self.continuity.stop_deferred_until = None;
         if !self.is_sound_in_steady_trio(cx.me) {
             return;
         }
@@ -149,16 +149,16 @@ impl Replica {
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
         self.standing.withdraw();
         self.wake();
-        self.stopping =
+        self.continuity.stopping =
             Some(Stopping { witness, token: None, is_recorded: false, since_tick: cx.ticks });
     }
 
     pub(crate) fn tick_stopping(&mut self, cx: &mut Context) {
-        self.stop_deferred_until.take_if(|until| cx.ticks >= *until);
-        if self.stop_deferred_until.is_some() {
+        self.continuity.stop_deferred_until.take_if(|until| cx.ticks >= *until);
+        if self.continuity.stop_deferred_until.is_some() {
             self.stop_unless_deferred(cx);
         }
-        if self.stopping.take_if(|it| cx.ticks >= it.since_tick + STOP_TICKS).is_some() {
+        if self.continuity.stopping.take_if(|it| cx.ticks >= it.since_tick + STOP_TICKS).is_some() {
             (self.life, self.standing) =
                 (Incarnation(cx.rng.random()), RejoinState::new(cx.me, None));
         }
@@ -166,9 +166,9 @@ impl Replica {
     }
 
     pub(crate) fn tick_witness(&mut self, cx: &mut Context) {
-        self.witness.drop_doubtful(cx.time());
-        self.witness.stops.values_mut().for_each(|stop| stop.ticked_at = cx.time());
-        for (&peer, stop) in &self.witness.stops {
+        self.continuity.witness.drop_doubtful(cx.time());
+        self.continuity.witness.stops.values_mut().for_each(|stop| stop.ticked_at = cx.time());
+        for (&peer, stop) in &self.continuity.witness.stops {
             let is_current = self.state.members.generation == stop.record.generation;
             if stop.successor.is_none() && is_current && cx.ticks.is_multiple_of(WATCH_TICKS) {
                 self.send(stop.third, Message::WhichLife(peer), cx);
@@ -177,7 +177,8 @@ impl Replica {
     }
 
     fn send_stop_record(&mut self, cx: &mut Context) {
-        let Some(Stopping { witness, token, is_recorded: false, .. }) = self.stopping else {
+        let Some(Stopping { witness, token, is_recorded: false, .. }) = self.continuity.stopping
+        else {
             return;
         };
         // The next life will back no log that ends before the record's, so its own disk must not.
@@ -196,7 +197,10 @@ impl Replica {
         message: &Message,
         cx: &mut Context,
     ) {
-        let Some(stopping) = self.stopping.as_mut().filter(|it| it.witness == from) else { return };
+        let Some(stopping) = self.continuity.stopping.as_mut().filter(|it| it.witness == from)
+        else {
+            return;
+        };
         match *message {
             Message::StopRecorded => stopping.is_recorded = true,
             Message::StopToken(token) if stopping.token < Some(token) => {
@@ -214,8 +218,8 @@ impl Replica {
         token: Option<u64>,
         cx: &mut Context,
     ) {
-        if token != Some(self.witness.token) {
-            self.send(peer, Message::StopToken(self.witness.token), cx);
+        if token != Some(self.continuity.witness.token) {
+            self.send(peer, Message::StopToken(self.continuity.witness.token), cx);
         } else if self.is_current(record, cx.me) {
             let mut voters = self.state.members.old_group().iter().copied();
             let third = voters.find(|&it| it != peer && it != cx.me).expect("there are three");
@@ -228,7 +232,7 @@ impl Replica {
                 is_third_running: false,
                 ticked_at: cx.time(),
             };
-            self.witness.stops.insert(peer, stop);
+            self.continuity.witness.stops.insert(peer, stop);
             self.send(third, Message::WhichLife(peer), cx);
             self.send(peer, Message::StopRecorded, cx);
         }
@@ -236,7 +240,7 @@ impl Replica {
 
     /// How the peer's last life ended, if this replica can be sure that there was none since.
     pub(crate) fn stop_record_for(&self, peer: NodeId, me: NodeId) -> Option<StopRecord> {
-        let stop = self.witness.stops.get(&peer)?;
+        let stop = self.continuity.witness.stops.get(&peer)?;
         let is_for_it = stop.successor == Some(self.lives[&peer]);
         Some(stop.record).filter(|&record| is_for_it && self.is_current(record, me))
     }

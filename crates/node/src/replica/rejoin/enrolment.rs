@@ -145,7 +145,8 @@ impl Replica {
     /// Does nothing if this is not the moment. The node will ask again.
     fn propose_enrolment(&mut self, node: NodeId, disk: DiskId, cx: &Context) {
         self.wake();
-        let is_staying = self.leadership.as_ref().is_some_and(|it| it.steering.heir.is_none());
+        let is_staying =
+            self.leadership.as_ref().is_some_and(|it| it.steering.transfer_target().is_none());
         // An enrolment that cannot commit would only cast doubt on the disk that it is to replace.
         let takes_part = |peer: NodeId| {
             let progress = self.raft.raft.prs().get(peer.0.into());

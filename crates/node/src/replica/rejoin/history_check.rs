@@ -37,7 +37,7 @@ impl Replica {
         first.data = entry::encode(&Payload::Begin(self.life.0 as u32), 0).into();
         unstable.entries_size += first.data.len();
         let first = first.clone();
-        self.last_led_term = term;
+        self.continuity.last_led_term = term;
         let sent = raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
         sent.filter(|copy| copy.term == term).for_each(|copy| *copy = first.clone());
     }
@@ -78,14 +78,14 @@ impl Replica {
     }
 
     pub fn remember_applied(&mut self, cx: &mut Context) {
-        if self.past.is_none() {
+        if self.continuity.past.is_none() {
             self.remember(self.state.lineage.name(self.applied), cx);
         }
     }
 
     /// Notes that the store is about to lack what was trimmed by the entries up to a peer's `entry`.
     pub(crate) fn expect_entry(&mut self, entry: CommitPoint, cx: &mut Context) {
-        self.copier.trusted_from = self.copier.trusted_from.max(entry.end);
+        self.copier.distrust_until(entry.end);
         self.remember(entry, cx);
     }
 
@@ -99,7 +99,7 @@ impl Replica {
     /// Whether its log has the entries whose slices an earlier life kept. If not, those slices may
     /// be of another history.
     pub(crate) fn has_past(&self) -> bool {
-        self.past.is_none_or(|past| self.has_entry(past))
+        self.continuity.past.is_none_or(|past| self.has_entry(past))
     }
 
     pub(crate) fn has_entry(&self, entry: CommitPoint) -> bool {
@@ -122,24 +122,24 @@ impl Replica {
     }
 
     pub(crate) fn handle_ruled_out(&mut self, entry: CommitPoint, cx: &mut Context) {
-        if self.past == Some(entry) {
+        if self.continuity.past == Some(entry) {
             self.halt(Halt::Diverged { index: entry.end.index }, cx);
         }
     }
 
     /// Halts if the entries that it has applied are not those whose slices an earlier life kept.
     pub(crate) fn check_past(&mut self, cx: &mut Context) {
-        let Some(past) = self.past else { return };
+        let Some(past) = self.continuity.past else { return };
         if self.state.lineage.rules_out(self.applied, past) {
             self.halt(Halt::Diverged { index: past.end.index }, cx);
         } else if self.applied >= past.end {
-            self.past = None;
+            self.continuity.past = None;
         }
     }
 
     /// Gives up entries that its log lacks.
     pub(crate) fn forget_past(&mut self, cx: &mut Context) {
-        (self.past, self.ballot.0.committed) = (None, None);
+        (self.continuity.past, self.ballot.0.committed) = (None, None);
         self.ballot.0.losses += 1;
         cx.store.set_ballot(self.shard, self.ballot.0);
     }
@@ -166,7 +166,7 @@ impl Replica {
     }
 
     pub(crate) fn note_conflict(&mut self, peer: NodeId) {
-        if self.conflicts.insert(peer, self.lives[&peer]) != Some(self.lives[&peer]) {
+        if self.continuity.conflicts.insert(peer, self.lives[&peer]) != Some(self.lives[&peer]) {
             tracing::error!(shard = %self.shard, %peer, "the peer's log is of another history than this one, so neither heeds the other");
         }
         self.standing.forget_report(peer);
@@ -174,13 +174,14 @@ impl Replica {
 
     /// Whether the present life of `peer` is of another history.
     pub(crate) fn is_in_conflict(&self, peer: NodeId) -> bool {
-        self.conflicts.get(&peer).is_some_and(|life| self.lives.get(&peer) == Some(life))
+        self.continuity.conflicts.get(&peer).is_some_and(|life| self.lives.get(&peer) == Some(life))
     }
 
     /// The peers of another history that are still running.
     pub(crate) fn peers_in_conflict(&self, cx: &Context) -> Vec<NodeId> {
         let is_there = |&peer: &NodeId| cx.silence_ticks(peer) <= PRESENCE_TICKS;
-        self.conflicts
+        self.continuity
+            .conflicts
             .keys()
             .copied()
             .filter(|&it| self.is_in_conflict(it) && is_there(&it))

@@ -111,7 +111,7 @@ impl Replica {
         self.follow_role(cx);
         self.standing.withdraw();
         self.copier.drop_offer();
-        self.stopping = None;
+        self.continuity.stopping = None;
         self.recovery.hold = Some(Hold::UntilTick(cx.ticks + HOLD_TICKS));
         Progress::Done
     }
@@ -152,7 +152,7 @@ impl Replica {
         self.raft =
             crate::replica::start_raft(self.applied, self.ballot.0, &self.state, Vec::new(), cx);
         // No other replica may campaign, so it must not wait as long as failed elections have taught it to.
-        self.patience = Default::default();
+        self.elections.reset_timeout();
         self.recovery.hold = Some(Hold::UntilSaved(cx.store.written()));
         Progress::Pending
     }
@@ -217,7 +217,7 @@ impl Replica {
         }
         // It may have copied slices of entries that the recovery has given up.
         self.copier.drop_offer();
-        self.past = self.ballot.0.committed;
+        self.continuity.past = self.ballot.0.committed;
         self.begin_life(life, cx);
         self.conclude_poll(cx);
     }

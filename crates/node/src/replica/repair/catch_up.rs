@@ -37,8 +37,8 @@ const PAGES_PER_WANT: usize = 1 << MAX_DOUBLINGS;
 
 #[derive(Default)]
 pub(crate) struct ReplicaFetcher {
-    pub wants: VecDeque<MissingRange>,
-    pub requests: PageRequests,
+    pub(super) wants: VecDeque<MissingRange>,
+    pub(super) requests: PageRequests,
     /// Set from a failure until the next tick.
     is_pausing: bool,
     /// Picks the peer to ask. Moves on at each failure.
@@ -55,20 +55,20 @@ pub(crate) struct ReplicaFetcher {
     offer: Option<PendingSnapshot>,
     /// Peers leave out what they have trimmed. Until this replica has applied as much as they had,
     /// its state may claim slices that it lacks.
-    pub trusted_from: LogEnd,
+    trusted_from: LogEnd,
 }
 
 pub(crate) struct MissingRange {
     /// In ascending order, each with the stamp that it has been copied through.
-    pub tags: Vec<(Tag, Stamp)>,
-    pub through: Stamp,
+    pub(super) tags: Vec<(Tag, Stamp)>,
+    pub(super) through: Stamp,
     /// Where the damage began, if this is to mend a tag.
-    pub damaged_after: Option<Stamp>,
+    pub(super) damaged_after: Option<Stamp>,
     /// The peers whose last answer was that they lack what comes next too, and how far.
-    pub lacked_by: BTreeMap<NodeId, Stamp>,
-    pub search: Search,
+    pub(super) lacked_by: BTreeMap<NodeId, Stamp>,
+    pub(super) search: Search,
     /// The id of its last request, which may still be out.
-    pub request: Option<u64>,
+    pub(super) request: Option<u64>,
 }
 
 impl MissingRange {
@@ -98,6 +98,15 @@ struct PendingSnapshot {
 impl ReplicaFetcher {
     pub fn new(life: Incarnation) -> Self {
         Self { requests: PageRequests::new(life), ..Self::default() }
+    }
+
+    /// What the replica must have applied before its state and its slices agree.
+    pub fn trusted_from(&self) -> LogEnd {
+        self.trusted_from
+    }
+
+    pub fn distrust_until(&mut self, end: LogEnd) {
+        self.trusted_from = self.trusted_from.max(end);
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -346,7 +355,11 @@ impl Replica {
         let (id, want) = (self.copier.requests.next_id(), &mut self.copier.wants[at]);
         want.request = Some(id);
         let (tags, through) = (want.tags.clone(), want.through);
-        self.send(peer, Message::Copy { id, tags, through, past: self.past, doublings }, cx);
+        self.send(
+            peer,
+            Message::Copy { id, tags, through, past: self.continuity.past(), doublings },
+            cx,
+        );
         self.copier.requests.begin(peer, cx);
         Some(())
     }

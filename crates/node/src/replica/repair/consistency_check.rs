@@ -19,14 +19,14 @@ const KEPT: usize = 16;
 
 pub(crate) struct ConsistencyCheck {
     /// Whether anything has happened that the last comparison did not cover.
-    pub is_due: bool,
+    is_due: bool,
     next_tick: u64,
     /// By the index at which they were taken, and by replica.
     digests: BTreeMap<u64, BTreeMap<NodeId, u64>>,
     /// The last index at which a majority of the voters had this replica's digest.
-    pub agreed_index: u64,
+    agreed_index: u64,
     /// The peers whose last comparable digest was not this replica's.
-    pub differing: Vec<NodeId>,
+    differing: Vec<NodeId>,
 }
 
 impl ConsistencyCheck {
@@ -35,11 +35,25 @@ impl ConsistencyCheck {
         let next_tick = cx.ticks + cx.tuning.comparison_ticks;
         Self { is_due: true, next_tick, digests, agreed_index, differing }
     }
+
+    /// Notes something that the last comparison did not cover.
+    pub fn note_change(&mut self) {
+        self.is_due = true;
+    }
+
+    pub fn agreed_index(&self) -> u64 {
+        self.agreed_index
+    }
+
+    pub fn differing(&self) -> &[NodeId] {
+        &self.differing
+    }
 }
 
 impl Replica {
     pub(crate) fn tick_comparison(&mut self, cx: &Context) {
-        let is_staying = self.leadership.as_ref().is_some_and(|it| it.steering.heir.is_none());
+        let is_staying =
+            self.leadership.as_ref().is_some_and(|it| it.steering.transfer_target().is_none());
         if self.comparison.is_due
             && cx.ticks >= self.comparison.next_tick
             && is_staying

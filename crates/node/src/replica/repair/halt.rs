@@ -181,7 +181,7 @@ impl Replica {
     pub(crate) fn serve_state(&mut self, peer: NodeId, entry: LogEnd, cx: &mut Context) {
         self.note_commit(entry);
         if self.applied >= entry && !self.has_diverged() {
-            self.comparison.is_due = true;
+            self.comparison.note_change();
             self.send(peer, Message::State(self.checkpoint()), cx);
         }
     }
@@ -195,7 +195,9 @@ impl Replica {
 
     /// Whether a peer's state can take the place of this replica's, with the slices that are here.
     pub(crate) fn may_adopt(&mut self, state: &ShardState, end: LogEnd, cx: &mut Context) -> bool {
-        if let Some(past) = self.past.filter(|&past| state.lineage.rules_out(end, past)) {
+        if let Some(past) =
+            self.continuity.past().filter(|&past| state.lineage.rules_out(end, past))
+        {
             self.halt(Halt::Diverged { index: past.end.index }, cx);
         }
         let is_news = |index: &&u64| !self.state.skipped.contains(index);

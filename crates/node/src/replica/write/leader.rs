@@ -87,7 +87,10 @@ impl Replica {
         }
         // A plan to recover a shard that was rolled back is bound to the end of its log.
         let must_wait = !is_confirmed || is_rolled_back && !proposer.has_queued();
-        if must_wait || steering.heir.is_some() || self.raft.raft.lead_transferee.is_some() {
+        if must_wait
+            || steering.transfer_target().is_some()
+            || self.raft.raft.lead_transferee.is_some()
+        {
             return;
         }
         let (raft, is_current) = (&mut self.raft, *term == self.applied.term);
@@ -169,7 +172,11 @@ impl Replica {
         let term = is_leader.then_some(self.raft.raft.term);
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
             tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some(), "leadership changed");
-            if self.leadership.as_ref().is_some_and(|lost| lost.steering.heir.is_none()) {
+            if self
+                .leadership
+                .as_ref()
+                .is_some_and(|lost| lost.steering.transfer_target().is_none())
+            {
                 cx.health.note_lost_lead(cx.ticks);
             }
             self.end_leadership(cx);
@@ -181,7 +188,8 @@ impl Replica {
 
     pub(crate) fn end_leadership(&mut self, cx: &mut Context) {
         let Some(leadership) = self.leadership.take() else { return };
-        let next_leader = self.leader().filter(|&it| it != cx.me).or(leadership.steering.heir);
+        let next_leader =
+            self.leader().filter(|&it| it != cx.me).or(leadership.steering.transfer_target());
         leadership.proposer.close(next_leader, cx);
         self.feed.end_all(next_leader, |leader_only| leader_only, cx);
     }

@@ -220,7 +220,8 @@ impl Replica {
     ) {
         // Ticks never stop, and must not keep an idle shard busy with what follows a change.
         if proposal.commands.iter().any(|command| !matches!(command, Command::Tick(_))) {
-            (self.comparison.is_due, self.changed_index) = (true, entry.index);
+            self.comparison.note_change();
+            self.changed_index = entry.index;
         }
         let Self { shard, state, feed, .. } = self;
         let locate = |&Stored { mark, data, .. }: &Stored| {
