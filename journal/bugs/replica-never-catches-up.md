@@ -17,5 +17,8 @@ So the change would only raise one of two limits, and put four times as much in 
 **The second fix.** Once pages are at their largest, their number is doubled instead, up to half of what a follower may have waiting for its disk (`node/src/replica/repair/catch_up/window.rs`). Requests that are out together name different tags.
 The window is also kept from one snapshot to the next, where each round used to begin with small pages again. `a_copy_gains_on_a_shard_that_outgrows_its_largest_pages` was the expected failure, and passes. The two parts were not measured apart.
 
+Random seeds seldom need a second request, so they were also run with four requests forced on every copy. Then 14 of 500 stalled: requests that failed together each moved on to the next peer, and so came round to the same one.
+They now count once, which `a_copy_with_many_requests_out_turns_to_another_peer_when_its_source_is_cut_off` checks.
+
 **Cost, and what remains.** A replica that hardly gains can put 64 MiB in front of its node's commits, where one that gains easily puts 2 MiB. By default that is four pages of 8 MiB in each round trip, so the limit is four times as high, and is not gone.
 One tag is still copied a page at a time.

@@ -53,6 +53,16 @@ fn a_follower_whose_disk_hangs_does_not_take_itself_for_ready() {
 
 /// Has a follower miss three seconds of writes to 20,000 tags in turn, which then go on.
 fn catches_up_under_load(page_bytes: usize, sync_ms: u64, slices_each_tick: usize) {
+    catches_up_despite(page_bytes, sync_ms, slices_each_tick, None);
+}
+
+/// The same, with a `fault` after the copy's first three seconds.
+fn catches_up_despite(
+    page_bytes: usize,
+    sync_ms: u64,
+    slices_each_tick: usize,
+    fault: Option<fn(&mut Stage)>,
+) {
     let mut stage = Stage::around(World::full_size(Shape { nodes: 3, shards: 1, replicas: 3 }, 1));
     stage.retune(Tuning { backlog_bytes: 512 << 10, page_bytes, ..Tuning::default() });
     stage.nodes().for_each(|node| stage.slow_disk(node, ms(sync_ms)));
@@ -70,6 +80,10 @@ fn catches_up_under_load(page_bytes: usize, sync_ms: u64, slices_each_tick: usiz
     stage.pause(NODES[2]);
     work_for(&mut stage, 300);
     stage.resume(NODES[2]);
+    if let Some(fault) = fault {
+        work_for(&mut stage, 300);
+        fault(&mut stage);
+    }
     work_for(&mut stage, 1500);
     let rounds = stage.coverage().count("catching up from a snapshot");
     assert!(rounds > 0);
@@ -90,6 +104,11 @@ fn a_copy_gains_on_a_shard_that_grows_by_more_than_two_pages_in_each_sync() {
 #[test]
 fn a_copy_gains_on_a_shard_that_outgrows_its_largest_pages() {
     catches_up_under_load(256, 30, 80);
+}
+
+#[test]
+fn a_copy_with_many_requests_out_turns_to_another_peer_when_its_source_is_cut_off() {
+    catches_up_despite(256, 30, 80, Some(|stage| stage.cut(NODES[1], NODES[2])));
 }
 
 /// A group of five whose last node has just been offered a snapshot, and has copied nothing of it.

@@ -43,6 +43,8 @@ pub(crate) struct ReplicaFetcher {
     is_pausing: bool,
     /// Picks the peer to ask. Moves on at each failure.
     turn: usize,
+    /// The peer that was last asked, until a request to it fails.
+    source: Option<NodeId>,
     /// The pages that may not be on disk yet, oldest first. They may fill two windows.
     imported: VecDeque<WriteSeq>,
     window: CopyWindow,
@@ -142,7 +144,7 @@ impl ReplicaFetcher {
     fn fail(&mut self, id: u64) {
         if let Some((at, peer)) = self.finish(id) {
             self.wants[at].lacked_by.remove(&peer);
-            self.move_on();
+            self.move_on(peer);
         }
     }
 
@@ -170,7 +172,11 @@ impl ReplicaFetcher {
     }
 
     /// Tries another peer, and another want first: this one may be beyond anyone's help.
-    pub fn move_on(&mut self) {
+    /// Requests that fail together count once, or the turn could come round to the same peer.
+    pub fn move_on(&mut self, failed: NodeId) {
+        if self.source.take_if(|source| *source == failed).is_none() {
+            return;
+        }
         self.is_pausing = true;
         self.turn += 1;
         if self.turn.is_multiple_of(5) {
@@ -361,6 +367,7 @@ impl Replica {
             cx,
         );
         self.copier.requests.begin(peer, cx);
+        self.copier.source = Some(peer);
         Some(())
     }
 

@@ -79,7 +79,7 @@ impl ReplicaFetcher {
             let want = &mut self.wants[at];
             want.lacked_by.insert(peer, through);
             want.check_lack();
-            self.move_on();
+            self.move_on(peer);
         }
     }
 
