@@ -77,7 +77,8 @@ fn catch_up(trio: &mut Trio, bytes_per_tick: usize) -> usize {
     let missed = trio.replica(LEADER).applied;
     let has_caught_up = (0..6000).any(|_| {
         link.run_tick(trio);
-        trio.replica(LAGGARD).applied >= missed
+        let laggard = trio.replica(LAGGARD);
+        laggard.applied >= missed && laggard.damaged == 0
     });
     assert!(has_caught_up, "it has not caught up after {} snapshots", link.snapshots);
     link.snapshots
