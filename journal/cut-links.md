@@ -1,7 +1,7 @@
 # Connections go round a cut link, and nothing is placed around it
 
 A call that gets no answer is raced against calls through other nodes, which copy its bytes. With one link between two machines cut for good,
-the longest wait of a charge in `tagline chaos --links` was 844 ms, and with two links 831 ms. Before, some charges waited for as long as the cut lasted.
+the longest wait of a charge in `tagline chaos --links` was 189 to 844 ms, and with two links 737 to 831 ms. Before, some charges waited for as long as the cut lasted.
 
 ## The problem
 
@@ -44,7 +44,7 @@ broken connection. A first refusal, which is how a killed process shows, tries n
 
 - `simulate links` cuts any one or two links for good, one way or both, under the real controller, with busy and with idle links. No payment may wait over 2 s for each cut, and every replica must keep up.
   It has the real choice of relays and the real timeouts of sessions. The sockets are a model. The other subjects have no relays, so their cuts are as hard as before.
-- `tagline chaos --links` does the same to real processes. The figures above are from one run of a debug build at 3,000 events/s.
+- `tagline chaos --links` does the same to real processes. The figures above are from two runs of a debug build on a busy machine, at 2,000 and 3,000 events/s.
 - With three network namespaces and dropped packets, 200 clicks were charged within a second, and 40 new producers and 30 new consumers of librdkafka all got through.
 
 ## What was deleted
