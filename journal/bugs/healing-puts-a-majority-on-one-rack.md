@@ -7,7 +7,7 @@ Three shards stopped for as long as that one was dead, although only one rack wa
 When the lost rack returns, the replicas spread out again, but that takes a copy for each shard, and a node takes part in only one such move at a time.
 
 **Fix.** A dead replica is replaced only if no rack then holds a majority of the shard, or if its rack was as crowded before. Racks that are down count as racks, so a cluster that only ever had two heals as before.
-The control shard no longer shrinks from five replicas to three onto two racks either. Draining a dead node says that it will not return, and lifts the rule for its replicas.
+The control shard no longer shrinks from five replicas to three onto two racks either. Draining a dead node says that it will not return, and lifts the rule for its replicas. So does a recovery that has left a shard fewer than three voters.
 
 **Cost.** With three racks and one away, a shard has two copies until the rack returns or an operator drains it. It used to have three after half a minute. So one more lost node now stops its shards, where only a second rack did.
 

@@ -19,8 +19,8 @@ const NOBODY: NodeId = NodeId(0);
 pub(super) struct NodeHealth {
     pub fresh: BTreeSet<NodeId>,
     pub dead: BTreeSet<NodeId>,
-    /// The shards that the fresh nodes lead.
-    pub led: BTreeSet<ShardId>,
+    /// The shards that the fresh nodes lead, each with the number of its voters.
+    pub led: BTreeMap<ShardId, usize>,
 }
 
 /// The shards whose placement should change now, each with the new one.
@@ -53,7 +53,7 @@ struct Planner<'a> {
     catalog: &'a Catalog,
     fresh: &'a BTreeSet<NodeId>,
     dead: &'a BTreeSet<NodeId>,
-    led: &'a BTreeSet<ShardId>,
+    led: &'a BTreeMap<ShardId, usize>,
     loads: BTreeMap<NodeId, Load>,
     /// Of how many data shards each node is the preferred leader.
     leads: BTreeMap<NodeId, usize>,
@@ -143,11 +143,14 @@ impl<'a> Planner<'a> {
     fn replacement(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
         let old = *place.replicas.iter().find(|id| self.dead.contains(id))?;
         let alive = place.holders().filter(|id| self.fresh.contains(id)).count();
-        let has_majority = alive > place.replicas.len() / 2 || self.led.contains(&shard);
+        let has_majority = alive > place.replicas.len() / 2 || self.led.contains_key(&shard);
         let new = self.spare(place, old).filter(|_| has_majority)?;
         let is_no_worse = self.rack_mates(place, old, new) <= self.rack_mates(place, old, old);
+        // A recovery has taken the votes of the dead, so their return would not help.
+        let is_recovered = self.led.get(&shard).is_some_and(|&voters| voters < 3);
         let step = replaced(place, old, new);
-        (is_no_worse || self.is_draining(old) || self.is_spread(&step)).then_some(step)
+        (is_no_worse || is_recovered || self.is_draining(old) || self.is_spread(&step))
+            .then_some(step)
     }
 
     fn is_spread(&self, place: &Placement) -> bool {

@@ -24,7 +24,7 @@ pub(crate) struct ReplicaPlacer {
     silent: BTreeMap<NodeId, u32>,
     heard: BTreeSet<NodeId>,
     /// The shards that each node led at its last beat.
-    led: BTreeMap<NodeId, Vec<ShardId>>,
+    led: BTreeMap<NodeId, Vec<(ShardId, usize)>>,
     /// The moves under way, each with a version of the topology since which it has been the same.
     moves: BTreeMap<ShardId, (Placement, u64)>,
     next_round: Duration,

@@ -60,7 +60,7 @@ pub(crate) struct Stalls {
 
 impl Stalls {
     pub fn handle_node(&mut self, now: Duration, beat: &NodeHeartbeat) {
-        self.led_at.extend(beat.led.iter().map(|&shard| (shard, now)));
+        self.led_at.extend(beat.led.iter().map(|&(shard, _)| (shard, now)));
     }
 
     pub fn handle_worker(

@@ -139,8 +139,8 @@ pub struct NodeHeartbeat {
     pub voters: Vec<(ShardId, Vec<NodeId>)>,
     /// What it finds wrong with itself, if it is doing much worse than its peers.
     pub symptom: Option<Symptom>,
-    /// Every shard that it leads.
-    pub led: Vec<ShardId>,
+    /// Every shard that it leads, with the number of its voters.
+    pub led: Vec<(ShardId, usize)>,
     /// Newer [milestones](crate::Catalog::milestones) for shards that it leads, each after the one
     /// that it has checked its log against.
     pub milestones: Vec<(ShardId, Option<CommitPoint>, CommitPoint)>,

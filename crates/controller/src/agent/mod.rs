@@ -204,7 +204,7 @@ async fn send_beat(
     let node = Node { disk: status.enrolled_disk(), ..node.clone() };
     let milestones = offers.due(&status);
     let leads = status.replicas.iter().filter(|it| it.role == Role::Leader);
-    let led = leads.clone().map(|replica| replica.shard).collect();
+    let led = leads.clone().map(|replica| (replica.shard, replica.voters.len())).collect();
     let settled = leads.filter(|replica| replica.learners.is_empty());
     let voters = settled.map(|replica| (replica.shard, replica.voters.clone())).collect();
     let (topology_version, symptom) = (status.topology_version, status.symptom);

@@ -89,7 +89,7 @@ fn a_move_is_not_ended_by_a_leader_that_has_not_heard_of_it() {
         topology_version: before,
         voters,
         symptom: None,
-        led: vec![shard],
+        led: vec![(shard, 3)],
     };
     world.controller.handle_node(world.now, Asker(0), &beat);
     assert!(world.controller.poll_draft().is_none());

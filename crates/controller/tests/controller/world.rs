@@ -329,7 +329,11 @@ impl World {
             let has_majority = |group: &[NodeId]| {
                 2 * group.iter().filter(|it| self.live_nodes.contains_key(it)).count() > group.len()
             };
-            let led = voters.iter().filter(|it| has_majority(&it.1)).map(|it| it.0).collect();
+            let led = voters
+                .iter()
+                .filter(|it| has_majority(&it.1))
+                .map(|it| (it.0, it.1.len()))
+                .collect();
             let beat = NodeHeartbeat {
                 id,
                 node,
