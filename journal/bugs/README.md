@@ -155,6 +155,7 @@ A page also says what remains of its bug. The README's [known issues](../../READ
 - [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
 - [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
 - [A replacement on an unmounted disk takes itself for new, on the word of the machine that it replaced](replacement-takes-itself-for-new.md)
+- [A late request from a disk that had gone superseded the one in its place](late-enrolment-supersedes-a-living-disk.md)
 - [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
 - [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
 - [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)

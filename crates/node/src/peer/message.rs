@@ -9,7 +9,7 @@ use tagline_log::{
 };
 use tagline_store::Entry;
 
-use crate::replica::rejoin::enrolment::LoggedDisks;
+use crate::replica::rejoin::enrolment::{EnrolmentRequest, LoggedDisks};
 
 /// One life of a replica, from its start to its end. Drawn at random, because a counter kept on a
 /// disk would go back with the disk.
@@ -132,7 +132,7 @@ pub(crate) enum Message {
     /// The answer, from the leader of this term, if nothing can commit until that copy ends.
     Awaited(u64),
     /// Asks the leader to [enrol](crate::replica::rejoin::enrolment) a node's disk. A follower passes it on.
-    Enrol(NodeId, DiskId),
+    Enrol(EnrolmentRequest),
     /// From a candidate whose log, which ends here, names another disk than the one that has voted.
     Superseded(LogEnd),
 }

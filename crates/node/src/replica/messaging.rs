@@ -46,10 +46,11 @@ impl Replica {
             Message::Report { round, mut report } => {
                 // The disk may have been exchanged for one that the witness is too far behind to tell.
                 report.stop.take_if(|stop| self.conflicts_with(&stop.outline));
+                let request = report.disks.request_for(cx.me, self.disk);
                 self.standing.handle_report(from, round, *report);
                 self.conclude_poll(cx);
                 if !self.is_enrolled() {
-                    self.send(from, Message::Enrol(cx.me, self.disk), cx);
+                    self.send(from, Message::Enrol(request), cx);
                 }
             }
             Message::Copy { id, past, tags, .. } if !self.confirms_past(from, past, cx) => {
@@ -98,7 +99,7 @@ impl Replica {
             Message::Deferring => self.wholeness.handle_deferring(from, cx),
             Message::HasSnapshot(term) => self.handle_has_snapshot(from, term, cx),
             Message::Awaited(term) => self.handle_awaited(term, cx),
-            Message::Enrol(node, disk) => self.handle_enrol(from, node, disk, cx),
+            Message::Enrol(request) => self.handle_enrol(from, request, cx),
             Message::Superseded(at) => _ = self.leave_if_superseded(at, cx),
             Message::Wake => self.wake(),
             Message::Needed => self.handle_needed(cx),

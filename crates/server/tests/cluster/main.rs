@@ -1,6 +1,7 @@
 //! The log as a client sees it, over real sockets and files.
 
 mod duplicate_nodes;
+mod enrolment;
 mod expiries;
 mod failures;
 mod forged;

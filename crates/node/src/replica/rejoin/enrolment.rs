@@ -41,6 +41,22 @@ pub(crate) struct LoggedDisks {
     committed: Disks,
 }
 
+/// A node's wish that its disk should count.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct EnrolmentRequest {
+    node: NodeId,
+    disk: DiskId,
+    /// The end of the log by which it did not. A request that a later enrolment has overtaken may be
+    /// from a disk that has gone, and must not supersede the one that has taken its place.
+    as_of_index: u64,
+}
+
+impl LoggedDisks {
+    pub fn request_for(&self, node: NodeId, disk: DiskId) -> EnrolmentRequest {
+        EnrolmentRequest { node, disk, as_of_index: self.end.index }
+    }
+}
+
 /// Whether a replica's disk counts, by the answers to its poll so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DiskStanding {
@@ -122,29 +138,30 @@ impl Replica {
             && self.state.disks.of(cx.me) != Some(self.disk)
             && self.is_caught_up()
         {
-            self.handle_enrol(cx.me, cx.me, self.disk, cx);
+            self.handle_enrol(cx.me, self.logged_disks().request_for(cx.me, self.disk), cx);
         }
     }
 
-    /// Takes a request that `disk` count for `node`, which may be unable to reach the leader itself.
+    /// Takes the request of a node, which may be unable to reach the leader itself.
     pub(crate) fn handle_enrol(
         &mut self,
         from: NodeId,
-        node: NodeId,
-        disk: DiskId,
+        request: EnrolmentRequest,
         cx: &mut Context,
     ) {
         match self.leader() {
-            Some(leader) if leader == cx.me => self.propose_enrolment(node, disk, cx),
-            Some(leader) if leader == node => self.wake_group(cx),
-            Some(leader) if from == node => self.send(leader, Message::Enrol(node, disk), cx),
+            Some(leader) if leader == cx.me => self.propose_enrolment(request, cx),
+            Some(leader) if leader == request.node => self.wake_group(cx),
+            Some(leader) if from == request.node => self.send(leader, Message::Enrol(request), cx),
             _ => {}
         }
     }
 
     /// Does nothing if this is not the moment. The node will ask again.
-    fn propose_enrolment(&mut self, node: NodeId, disk: DiskId, cx: &Context) {
+    fn propose_enrolment(&mut self, request: EnrolmentRequest, cx: &Context) {
         self.wake();
+        let (EnrolmentRequest { node, disk, as_of_index }, disks) = (request, &self.state.disks);
+        let present_since = disks.of(node).and_then(|present| disks.counts_since(node, present));
         let is_staying =
             self.leadership.as_ref().is_some_and(|it| it.steering.transfer_target().is_none());
         // An enrolment that cannot commit would only cast doubt on the disk that it is to replace.
@@ -154,7 +171,8 @@ impl Replica {
         };
         if is_staying
             && self.leading_term().is_some()
-            && self.state.disks.of(node) != Some(disk)
+            && disks.of(node) != Some(disk)
+            && present_since.is_none_or(|since| since.index <= as_of_index)
             && self.state.members.is_quorum(takes_part)
             && self.unapplied().find_map(entry::decode_enrolment).is_none()
             && self
