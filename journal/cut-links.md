@@ -47,6 +47,9 @@ broken connection. A first refusal, which is how a killed process shows, tries n
 - `tagline chaos --links` does the same to real processes. The figures above are from two runs of a debug build on a busy machine, at 2,000 and 3,000 events/s.
 - With three network namespaces and dropped packets, 200 clicks were charged within a second, and 40 new producers and 30 new consumers of librdkafka all got through.
 
+One seed failed at first. Its link was cut one way, and the model went on delivering the node's pushes, so the worker never noticed that its markers were lost. TCP stops sending after a timeout without acknowledgements,
+and the model now does too. With namespaces, a cut in one direction under a steady flow of clicks delayed no charge by more than 0.79 s.
+
 ## What was deleted
 
 Shunning a node, with its part in the placement of leaders. The controller's search for workers at other nodes. The passing on of ticks and policies.
@@ -55,5 +58,6 @@ Avoiding a worker stays, for one that has no way at all to some node.
 ## What is left
 
 - The controller gives a worker up after a third of a second, which is before any relay is in place. So a cut of that one link costs a takeover, and that worker is idle for about 12 s.
+- A proxy that acknowledges a worker's requests and drops them, while it passes the node's pushes, is noticed only when those pushes pause.
 - A path has one relay at most.
 - A relay's machine carries the cut link's traffic twice, on the log's thread.
