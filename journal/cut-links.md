@@ -31,7 +31,7 @@ A losing call could also still arrive, and make a slow peer drop the winner. So 
 ## What each part gains
 
 - The relay alone ends the waits that had no end.
-- The closer watch on quiet feeds bounds the time until a cut is noticed at 1.4 s, where it was 10.2 s. An idle worker's thread pays with at most 33 pings a second, which is what
+- The closer watch on quiet feeds bounds the time until a cut is noticed at about 1.4 s, where it was 10.2 s. An idle worker's thread pays with at most 33 pings a second, which is what
   it already sent with 330 leaders. So the bound of two seconds on an *idle* link holds up to about 50 leaders. A link that carries three messages a second is watched as closely at any size.
 
 ## At scale
@@ -48,7 +48,8 @@ broken connection. A first refusal, which is how a killed process shows, tries n
 - With three network namespaces and dropped packets, 200 clicks were charged within a second, and 40 new producers and 30 new consumers of librdkafka all got through.
 
 One seed failed at first. Its link was cut one way, and the model went on delivering the node's pushes, so the worker never noticed that its markers were lost. TCP stops sending after a timeout without acknowledgements,
-and the model now does too. With namespaces, a cut in one direction under a steady flow of clicks delayed no charge by more than 0.79 s.
+and the model now does too. Five of 1,000 seeds then failed, for a slip in that model and for a real flaw: a push that still got across put off the next ping. A worker now pings each second whatever it hears.
+Those five seeds and 1,000 fresh ones then passed. With namespaces, a cut in one direction under a steady flow of clicks delayed no charge by more than 0.79 s.
 
 ## What was deleted
 

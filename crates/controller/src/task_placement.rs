@@ -290,11 +290,11 @@ impl Placer {
     fn group_by_leader(catalog: &Catalog, seats: &mut [TaskPlacement], free: Vec<usize>) {
         let mut kinds = BTreeMap::<_, (Vec<usize>, Vec<WorkerId>)>::new();
         for at in free {
-            let TaskPlacement { task, parts, worker: Some(worker), .. } = seats[at] else {
+            let TaskPlacement { task, load, worker: Some(worker), .. } = seats[at] else {
                 continue;
             };
             let streams = &catalog.jobs[&task.job].plan.tasks[task.index as usize].streams;
-            let (tasks, workers) = kinds.entry((parts.0, streams)).or_default();
+            let (tasks, workers) = kinds.entry((load.weight.0, streams)).or_default();
             tasks.push(at);
             workers.push(worker);
         }

@@ -28,7 +28,7 @@ const SILENCE_DECAY: u32 = 8;
 const KEEPALIVE_TICKS: u32 = 1000;
 /// The same for a session that watches its feeds closely. It then gets round a cut link within two
 /// seconds, however quiet that was.
-const CLOSE_KEEPALIVE_TICKS: u32 = 120;
+const CLOSE_KEEPALIVE_TICKS: u32 = 100;
 /// But such a session pings its quiet feeds no more often than once in so many ticks, all together.
 const TICKS_PER_PING: u32 = 3;
 /// A node is suspected if a ping stays unanswered for this long, or for a few of its round trips if
@@ -67,8 +67,10 @@ pub(super) struct NodeKeepalive {
     held: Vec<RequestId>,
     /// Whether it has a replica of a shard whose leader we read from, and so may have news for us.
     is_candidate: bool,
-    /// The longest silence of its feeds that goes without a ping, if that is less than usual.
+    /// If its feeds are watched closely, the longest time between pings. A push does not put those
+    /// off, since the first few still cross a link that is cut the other way.
     close_keepalive_ticks: Option<u32>,
+    ticks_since_pong: u32,
     /// Whether the present connection has been pinged. A node announces itself only on those.
     has_pinged: bool,
     /// Whether the present connection has been used for more than pings.
@@ -151,6 +153,7 @@ impl NodeKeepalive {
     /// Notes a message, and says whether to ping.
     pub fn heard(&mut self, is_pong: bool) -> bool {
         let usual = self.usual_silence_ticks;
+        self.ticks_since_pong *= u32::from(!is_pong);
         self.usual_silence_ticks = self.silent_ticks.max(usual - usual.div_ceil(SILENCE_DECAY));
         (self.silent_ticks, self.suspect_ticks, self.has_respite) = (0, 0, is_pong);
         if let Some(round_trip_ticks) = self.ping_ticks.take_if(|_| is_pong) {
@@ -175,6 +178,7 @@ impl NodeKeepalive {
 
     pub fn tick(&mut self) -> Option<Step> {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.ticks_since_pong = self.ticks_since_pong.saturating_add(1);
         self.suspect_ticks = self.suspect_ticks.saturating_add(self.is_suspect.into());
         let patience = self.patience();
         if let Some(age) = &mut self.ping_ticks {
@@ -184,7 +188,7 @@ impl NodeKeepalive {
                 Step::HangUp
             });
         }
-        (self.silent_ticks >= self.allowance()?).then(|| {
+        (self.silent_ticks >= self.allowance()? || self.ticks_to_close_ping() == 0).then(|| {
             self.usual_silence_ticks = self.usual_silence_ticks.max(self.silent_ticks);
             (self.has_pinged, self.ping_ticks, self.silent_ticks) = (true, Some(0), PING_TICKS);
             Step::Ping
@@ -195,9 +199,14 @@ impl NodeKeepalive {
     pub fn stride(&self) -> Option<u32> {
         let (end, most) = match self.ping_ticks {
             Some(_) => (PING_TICKS + self.patience(), self.patience() / STEPS),
-            None => (self.allowance()?, u32::MAX),
+            None => (self.allowance()?, self.ticks_to_close_ping().max(1)),
         };
         Some(end.saturating_sub(self.silent_ticks).clamp(1, most))
+    }
+
+    fn ticks_to_close_ping(&self) -> u32 {
+        let period = self.close_keepalive_ticks.filter(|_| !self.feeds.is_empty());
+        period.map_or(u32::MAX, |period| period.saturating_sub(self.ticks_since_pong))
     }
 
     /// For how long it may be silent before it is pinged.
@@ -207,8 +216,7 @@ impl NodeKeepalive {
             Some(short)
         } else if !self.feeds.is_empty() {
             let usual = SILENCE_FACTOR.saturating_mul(self.usual_silence_ticks);
-            let keepalive = self.close_keepalive_ticks.unwrap_or(KEEPALIVE_TICKS);
-            let most = if self.held.is_empty() { keepalive } else { HELD_PING_TICKS };
+            let most = if self.held.is_empty() { KEEPALIVE_TICKS } else { HELD_PING_TICKS };
             Some(usual.clamp(short, most))
         } else if !self.held.is_empty() {
             Some(HELD_PING_TICKS)
@@ -272,7 +280,7 @@ mod tests {
             keepalive.watch_closely(feeding_nodes);
             ping(&mut keepalive)
         });
-        assert_eq!(ticks, [120, 120, 300, 1000]);
+        assert_eq!(ticks, [100, 120, 300, 1000]);
     }
 
     #[test]

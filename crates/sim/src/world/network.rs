@@ -192,12 +192,14 @@ impl World {
     /// TCP sends nothing new once its acknowledgements have been missing for a timeout. Only a world
     /// with relays, which times its waits, goes by that. Any other has the harder case.
     fn is_blocked(&mut self, id: ConnectionId, from: Endpoint, to: Endpoint) -> bool {
+        if self.is_path_cut(id, from, to) {
+            return true;
+        }
         let is_unacknowledged = self.relays.is_some() && self.is_path_cut(id, to, from);
         let it = self.network.connections.get_mut(&id).expect("the caller found it");
         it.unacknowledged_since =
             is_unacknowledged.then(|| it.unacknowledged_since.unwrap_or(self.now));
         it.unacknowledged_since.is_some_and(|since| self.now >= since + RESEND_TIME)
-            || self.is_path_cut(id, from, to)
     }
 
     fn is_path_cut(&self, id: ConnectionId, from: Endpoint, to: Endpoint) -> bool {
