@@ -41,7 +41,7 @@ use tagline_state::{Memory, ProgressCounter};
 
 use cpu::ThreadCpu;
 use log_maintenance::LogMaintenance;
-use run_queue::RunQueue;
+use run_queue::{Need, RunQueue};
 use runner::{Runner, TaskFactory, recipe};
 use task_session::{Owners, TaskSession};
 
@@ -49,8 +49,6 @@ pub use supervisor::{Supervisor, ThreadId};
 
 /// How often holds and trims are sent, and lag is measured.
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
-/// The turns between two looks at the network.
-const TURNS_PER_CALL: usize = 16;
 /// On a thread with no time to spare, a standby that is being built still gets a turn this often.
 const BUILDING_GAP: Duration = Duration::from_millis(5);
 
@@ -173,7 +171,7 @@ impl Worker {
             self.wake(task);
         }
         // One of them may have been told to take over.
-        self.building.drain(..).for_each(|task| self.ready.push(task, false));
+        self.building.drain(..).for_each(|task| self.ready.push(task, Need::Ordinary));
     }
 
     /// Takes an event of the session. It ignores those that are not its own.
@@ -236,8 +234,8 @@ impl Worker {
             self.built_at = now;
             self.turn(now, session, task);
         }
-        for _ in 0..TURNS_PER_CALL {
-            let Some(task) = self.ready.pop() else { break };
+        self.ready.start_round();
+        while let Some(task) = self.ready.pop() {
             match self.runners.get(&task).is_some_and(Runner::is_building) {
                 true => self.building.push_back(task),
                 false => self.turn(now, session, task),
@@ -326,7 +324,7 @@ impl Worker {
     fn wake(&mut self, task: TaskId) {
         if let Some(runner) = self.runners.get_mut(&task).filter(|it| !it.is_queued) {
             runner.is_queued = true;
-            self.ready.push(task, runner.is_swamped());
+            self.ready.push(task, runner.need());
         }
     }
 

@@ -24,7 +24,7 @@ const TURN_RECORDS: u64 = 256;
 const TURN_BYTES: usize = 64 << 10;
 const TURN_SLICES: usize = 32;
 /// For how long after an urgent record its output is still expected.
-const EXPECTATION: Duration = Duration::from_millis(100);
+const EXPECTATION: Duration = Duration::from_millis(40);
 
 /// Judges one task's slices by their streams' priorities, and by the output that earlier ones gave.
 pub struct Urgency {
@@ -67,6 +67,11 @@ impl Urgency {
             }
         }
         count > 0 && records < TURN_RECORDS && bytes < TURN_BYTES
+    }
+
+    /// Whether somebody may be waiting for what this slice causes.
+    pub fn is_urgent(&self, slice: &Slice) -> bool {
+        self.priority(slice.tag) <= Some(Priority::Urgent) && !slice.tag.is_ticks()
     }
 
     /// Notes slices that the task is about to be offered.
@@ -161,19 +166,19 @@ mod tests {
     #[test]
     fn impressions_are_taken_at_once_while_a_recent_click_has_given_no_output() {
         let (mut urgency, impression) = (urgency(), [slice(IMPRESSIONS, 1)]);
-        for now_ms in [0, 90] {
+        for now_ms in [0, 30] {
             urgency.note_taken(&[slice(CLICKS, 1)]);
             urgency.note_turn(Duration::from_millis(now_ms), 0);
         }
-        assert!(!waits(&urgency, 110, &impression) && waits(&urgency, 110, &[slice(BIDS, 1)]));
-        urgency.note_turn(Duration::from_millis(95), 1);
-        assert!(!waits(&urgency, 99, &impression) && waits(&urgency, 110, &impression));
+        assert!(!waits(&urgency, 50, &impression) && waits(&urgency, 50, &[slice(BIDS, 1)]));
+        urgency.note_turn(Duration::from_millis(35), 1);
+        assert!(!waits(&urgency, 39, &impression) && waits(&urgency, 50, &impression));
     }
 
     #[test]
     fn records_of_normal_priority_that_give_output_by_themselves_do_not_wait() {
         let mut urgency = urgency();
         urgency.note_turn(Duration::ZERO, 3);
-        assert!(!waits(&urgency, 50, &[slice(IMPRESSIONS, 1)]));
+        assert!(!waits(&urgency, 30, &[slice(IMPRESSIONS, 1)]));
     }
 }

@@ -33,6 +33,7 @@ use tagline_state::{Memory, Unavailable};
 use super::changelog_reader::ChangelogReader;
 use super::cpu::TaskCpu;
 use super::fetcher::Fetcher;
+use super::run_queue::Need;
 use super::running_task::RunningTask;
 use super::task_session::TaskSession;
 
@@ -153,8 +154,13 @@ impl Runner {
         matches!(self.state, State::Following(..)) && self.report.phase != Phase::Following
     }
 
-    pub fn is_swamped(&self) -> bool {
-        self.task.as_ref().is_some_and(Task::is_swamped)
+    /// Why it needs its next turn.
+    pub fn need(&self) -> Need {
+        match &self.state {
+            _ if self.task.as_ref().is_some_and(Task::is_swamped) => Need::Swamped,
+            State::Running(running, _) if running.is_urgent => Need::Urgent,
+            _ => Need::Ordinary,
+        }
     }
 
     /// Whether it runs and has committed. While that lasts, only sweeps change its report.
