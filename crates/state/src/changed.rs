@@ -21,6 +21,10 @@ impl ChangedStores {
         ChangeFlag(Some((Self(self.0.clone()), store)))
     }
 
+    pub fn has(&self, store: usize) -> bool {
+        self.0[store / 64].get() >> (store % 64) & 1 == 1
+    }
+
     /// Sums the pending bytes of the stores that may have any, and forgets those that have none.
     pub fn sum(&self, pending_bytes: impl Fn(usize) -> usize) -> usize {
         let mut sum = 0;

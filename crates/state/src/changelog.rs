@@ -198,8 +198,8 @@ impl Changelog {
         }
         let (mut oldest, mut recent) = (place, place);
         for (index, store) in self.stores.iter().enumerate() {
-            let mut store = store.borrow_mut();
-            if is_review || store.pending_bytes() > 0 {
+            if is_review || self.changed.has(index) {
+                let mut store = store.borrow_mut();
                 store.as_arena().into_iter().for_each(|arena| arena.prepare_commit(place));
                 if store.pending_bytes() > 0 {
                     self.scratch.clear();

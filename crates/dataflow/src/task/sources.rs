@@ -70,8 +70,11 @@ impl OperatorChain {
             return Ok(offset);
         }
         let (mark, first) = (slice.mark, (offset - slice.mark.offset) as u32);
-        let records = unpacker.records(Batch::parse(&slice.data)?)?;
-        let mut records = records.skip_while(|it| it.as_ref().is_ok_and(|it| it.index < first));
+        let mut records = unpacker.records(Batch::parse(&slice.data)?)?;
+        let mut rest = records.clone();
+        while first > 0 && rest.next().transpose()?.is_some_and(|it| it.index < first) {
+            records = rest.clone();
+        }
         while self.looks_ahead_in(inlet, slice) {
             for offset in offset..end.min(offset + BATCH_RECORDS) {
                 step.origin = Some(origin(inlet, slice, offset));

@@ -9,7 +9,7 @@ use super::as_text;
 pub(super) struct Reader<'de>(pub &'de [u8]);
 
 impl<'de> Reader<'de> {
-    #[inline]
+    #[inline(always)]
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (array, rest) = self.0.split_first_chunk().ok_or(Error::DeserializeUnexpectedEnd)?;
         self.0 = rest;
@@ -17,7 +17,7 @@ impl<'de> Reader<'de> {
     }
 
     /// A number of at most so many bits.
-    #[inline]
+    #[inline(always)]
     fn varint<const BITS: u32>(&mut self) -> Result<u64> {
         let [number @ ..0x80, rest @ ..] = self.0 else { return self.long_varint::<BITS>() };
         self.0 = rest;
@@ -59,7 +59,7 @@ impl<'de> Reader<'de> {
         Err(Error::DeserializeBadVarint)
     }
 
-    #[inline]
+    #[inline(always)]
     fn signed<const BITS: u32>(&mut self) -> Result<i64> {
         self.varint::<BITS>().map(|it| (it >> 1) as i64 ^ -((it & 1) as i64))
     }
@@ -68,18 +68,18 @@ impl<'de> Reader<'de> {
         self.wide_varint(128).map(|it| (it >> 1) as i128 ^ -((it & 1) as i128))
     }
 
-    #[inline]
+    #[inline(always)]
     fn length(&mut self) -> Result<usize> {
         self.varint::<{ usize::BITS }>().map(|len| len as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     fn flag(&mut self, error: Error) -> Result<bool> {
         let [byte @ (0 | 1)] = self.array()? else { return Err(error) };
         Ok(byte == 1)
     }
 
-    #[inline]
+    #[inline(always)]
     fn bytes(&mut self) -> Result<&'de [u8]> {
         let len = self.length()?;
         self.0.split_off(..len).ok_or(Error::DeserializeUnexpectedEnd)
@@ -98,7 +98,7 @@ impl<'de> Reader<'de> {
 /// Methods that each give their visitor what follows the arrow.
 macro_rules! values {
     ($reader:ident; $($method:ident $visit:ident => $value:expr,)*) => {$(
-        #[inline]
+        #[inline(always)]
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
             let $reader = self;
             visitor.$visit($value)

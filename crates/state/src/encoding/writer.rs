@@ -8,7 +8,7 @@ use serde::ser::{self, Serialize, Serializer};
 pub(super) struct Writer<'a>(pub &'a mut Vec<u8>);
 
 impl Writer<'_> {
-    #[inline]
+    #[inline(always)]
     fn varint(self, number: u64) -> Self {
         match number {
             ..0x80 => self.0.push(number as u8),
@@ -17,13 +17,13 @@ impl Writer<'_> {
         self
     }
 
-    #[inline]
+    #[inline(always)]
     fn byte(self, byte: u8) -> Result<()> {
         self.0.push(byte);
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn bytes(self, bytes: &[u8]) -> Result<()> {
         self.0.extend_from_slice(bytes);
         Ok(())
@@ -57,7 +57,7 @@ fn put_wide_varint(out: &mut Vec<u8>, mut number: u128) {
 /// Methods that each take one value, and do with it what follows the arrow.
 macro_rules! values {
     ($writer:ident, $value:ident; $($method:ident $type:ty => $write:expr,)*) => {$(
-        #[inline]
+        #[inline(always)]
         fn $method(self, $value: $type) -> Result<()> {
             let $writer = self;
             $write
