@@ -8,6 +8,8 @@
 use crate::varint::{take_bytes, take_i32, take_i64};
 use crate::{Batch, BatchError};
 
+const SHORT_BYTES: usize = 256;
+
 /// One record of a batch.
 #[derive(Clone, Copy, Debug)]
 pub struct Record<'a> {
@@ -40,13 +42,29 @@ impl<'a> Record<'a> {
 
     /// A checksum of its contents and its time, which does not depend on the batch that it is in.
     pub fn checksum(&self) -> u32 {
-        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
-        digest.update(&self.timestamp_ms.to_le_bytes());
-        for field in [self.key, self.value, Some(self.headers)] {
-            digest.update(&field.map_or(u32::MAX, |it| it.len() as u32).to_le_bytes());
-            digest.update(field.unwrap_or_default());
+        // A call to the checksum costs more than copying a short record, so that takes only one.
+        let (mut short, mut len) = ([0; SHORT_BYTES], 0);
+        self.visit_checksummed(|piece| {
+            if let Some(room) = short.get_mut(len..len + piece.len()) {
+                room.copy_from_slice(piece);
+            }
+            len += piece.len();
+        });
+        if let Some(whole) = short.get(..len) {
+            return crc_fast::crc32_iscsi(whole);
         }
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        self.visit_checksummed(|piece| digest.update(piece));
         digest.finalize() as u32
+    }
+
+    #[inline(always)]
+    fn visit_checksummed(&self, mut visit: impl FnMut(&[u8])) {
+        visit(&self.timestamp_ms.to_le_bytes());
+        for field in [self.key, self.value, Some(self.headers)] {
+            visit(&field.map_or(u32::MAX, |it| it.len() as u32).to_le_bytes());
+            visit(field.unwrap_or_default());
+        }
     }
 
     /// A checksum of its key and its value alone.
@@ -143,6 +161,30 @@ impl<'a> Iterator for Records<'a> {
                 Some(_) => self.fail("its records' offsets are not consecutive"),
                 None => self.fail("a record's lengths do not add up"),
             },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Shards store these checksums, so they must not change.
+    #[test]
+    fn a_record_of_any_length_has_the_checksum_of_its_time_and_its_prefixed_fields() {
+        for len in 0..2 * SHORT_BYTES as u32 {
+            let bytes = vec![7; len as usize];
+            let value = Some(&bytes[..]);
+            let record = Record {
+                index: 0,
+                timestamp_ms: 5,
+                key: None,
+                value,
+                header_count: 0,
+                headers: &[],
+            };
+            let whole = [&5_i64.to_le_bytes()[..], &[0xff; 4], &len.to_le_bytes(), &bytes, &[0; 4]];
+            assert_eq!(record.checksum(), crc_fast::crc32_iscsi(&whole.concat()));
         }
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use futures::future::{BoxFuture, poll_fn};
+use tagline_log::net::time_slice::ask_for_short_time_slice;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A thread takes this many producers before the next thread gets any.
@@ -50,15 +51,21 @@ impl Threads {
     /// Starts `count` threads for connections, and as many for bulk. `log` runs the node.
     pub fn start(count: usize, log: Handle) -> io::Result<(Self, ThreadsGuard)> {
         let mut guard = ThreadsGuard(Vec::new());
-        let mut start = |name, threads| {
+        let mut start = |name, threads, on_start: fn()| {
             let mut builder = Builder::new_multi_thread();
-            let runtime = builder.worker_threads(threads).thread_name(name).enable_all().build()?;
+            let runtime = builder
+                .worker_threads(threads)
+                .thread_name(name)
+                .on_thread_start(on_start)
+                .enable_all()
+                .build()?;
             let handle = runtime.handle().clone();
             guard.0.push(runtime);
             io::Result::Ok(handle)
         };
-        let bulk = start("kafka-bulk", count)?;
-        let connections = (0..count).map(|_| Ok((start("kafka", 1)?, Arc::default())));
+        let bulk = start("kafka-bulk", count, || {})?;
+        let connections =
+            (0..count).map(|_| Ok((start("kafka", 1, ask_for_short_time_slice)?, Arc::default())));
         let connections = connections.collect::<io::Result<_>>()?;
         Ok((Self { log, bulk, connections }, guard))
     }
