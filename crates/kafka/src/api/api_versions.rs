@@ -2,7 +2,7 @@
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
-use kafka_protocol::messages::{ApiVersionsRequest, ApiVersionsResponse};
+use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
 
 use super::{APIS, RequestContext};
 use crate::compat::Library;
@@ -12,9 +12,12 @@ pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> Ap
     listing()
 }
 
-/// The answer to a version that is too new.
+/// The answer to a version that is too new. As in Kafka it lists only this API, so that the client asks
+/// again and gives its name. franz-go makes do with a longer list.
 pub fn refusal() -> ApiVersionsResponse {
-    listing().with_error_code(ResponseError::UnsupportedVersion.code())
+    let mut refusal = listing().with_error_code(ResponseError::UnsupportedVersion.code());
+    refusal.api_keys.retain(|it| it.api_key == ApiKey::ApiVersions as i16);
+    refusal
 }
 
 pub fn listing() -> ApiVersionsResponse {

@@ -180,7 +180,12 @@ fn a_client_from_the_future_is_told_the_versions_and_a_stranger_is_hung_up_on() 
     wire.send_frame(&[0, 18, 0, 99, 0, 0, 0, 7, 1, 2, 3]).unwrap();
     let answer = wire.receive_version::<ApiVersionsRequest>(0).unwrap();
     assert_eq!(outcome(answer.error_code, ()), Err(UnsupportedVersion));
-    assert!(!answer.api_keys.is_empty());
+    let listed = Vec::from_iter(answer.api_keys.iter().map(|it| it.api_key));
+    assert_eq!(
+        listed,
+        [18],
+        "told of all APIs, franz-go would not ask again, and would stay unnamed"
+    );
 
     std::io::Write::write_all(&mut wire.0, b"GET / HTTP/1.1\r\n\r\n").unwrap();
     assert_eq!(wire.receive_frame().unwrap_err().kind(), ErrorKind::UnexpectedEof);
