@@ -30,14 +30,14 @@ fn look_up(node: &str, advertiser: &str) -> Option<Value> {
 
 pub fn billing_grows_through_crashes_and_no_lookup_is_behind_a_consumer() {
     let mut fleet = Fleet(LocalCluster::start(TAGLINE, &Layout::default()).unwrap());
-    let times = "attribution=1s --param lateness=500ms --param grace=1m";
+    let times = "attribution=1s --param lateness=500ms --param grace=10s";
     fleet.tagline(&format!("job start billing --tasks 24 --param {times}"));
     fleet.tagline("stream create notes --partitions 3");
     fleet.tagline(&format!("stream write notes{}", r#" "early""#.repeat(NOTES as usize)));
     let new = [(); 3].map(|()| fleet.add_worker("billing-4"));
     let status = fleet.0.cli().status().unwrap();
     let nodes = Vec::from_iter(status.nodes_of(Role::Log));
-    let load = "bench billing --json --audit --rate 3000 --seconds 8 --attribution 1s --grace 1m \
+    let load = "bench billing --json --audit --rate 3000 --seconds 8 --attribution 1s --grace 10s \
                 --lateness 500ms --late 0 --orphans 0 --linger-clicks 2ms";
     let mut consumer = fleet.0.cli().command();
     consumer.args(["stream", "read", "charges", "--follow"]).stdout(Stdio::piped());
