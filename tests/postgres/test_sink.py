@@ -145,6 +145,16 @@ class SinkTest(unittest.TestCase):
             self.assertEqual([reject["offset"] for reject in rejects], [1, 2, 4, 5, 6, 7, 8, 9])
             self.assertEqual(rejects[0]["value"], "not json")
 
+    def test_a_reason_quotes_no_value_since_any_user_may_see_a_status(self) -> None:
+        for name, options in (("discreet", []), ("discreet_keyed", ["--key", "n"])):
+            self.prepare(name, "n smallint PRIMARY KEY, words tsvector")
+            self.cluster.run(*self.command("--rejects", f"{name}-rejects", *options))
+            values = [{"n": 'card: "4111"'}, {"n": 4111_1111}, '"4111"', {"n": 2, "words": "'4111"}, {"n": 1}]
+            self.send(*[(None, value) for value in values])
+            self.expect([(1, None)])
+            reasons = [json.loads(record["value"])["error"] for record in self.cluster.records(f"{name}-rejects")]
+            self.assertEqual(["4111" in reason for reason in reasons], [False] * 4, reasons)
+
     def test_a_new_sink_goes_on_where_the_table_stopped(self) -> None:
         self.prepare("again", "n int", "--partitions", "2")
         self.send(*[(str(n), {"n": n}) for n in range(10)])

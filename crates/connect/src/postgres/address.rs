@@ -20,6 +20,8 @@ const EXAMPLE: &str = "the URL must look like postgres://USER:PASSWORD@HOST:PORT
     with any @, ? or & of the password percent-encoded";
 const PARAMETERS: [&str; 7] =
     ["host", "hostaddr", "port", "user", "dbname", "options", "channel_binding"];
+/// The sink has its own values for these.
+const OVERRIDDEN: [&str; 3] = ["application_name", "connect_timeout", "target_session_attrs"];
 
 /// Where a database is, and how to check that it is the right one. It has no password.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +36,7 @@ pub struct Address {
 impl Address {
     /// Splits a URL into an address and a password. It reads the file that `sslrootcert` names.
     pub fn parse(url: &str) -> anyhow::Result<(Self, Option<Vec<u8>>)> {
+        let url = url.trim();
         let rest = url.strip_prefix("postgres://").or(url.strip_prefix("postgresql://"));
         let rest = rest.context(EXAMPLE)?;
         let (place, query) = rest.split_once('?').unwrap_or((rest, ""));
@@ -46,26 +49,37 @@ impl Address {
             None => (place.into(), None),
         };
         let (mut ssl_mode, mut roots, mut kept) = (None, None, Vec::new());
+        let mut trusts_system = false;
         for parameter in query.split('&').filter(|it| !it.is_empty()) {
             match parameter.split_once('=').context(EXAMPLE)? {
                 ("password", value) => password = Some(value),
                 ("sslmode", value) => ssl_mode = Some(value.to_owned()),
+                ("sslrootcert", "system") => trusts_system = true,
                 ("sslrootcert", value) => {
                     let path = percent_decode_str(value).decode_utf8_lossy();
                     roots = Some(std::fs::read(&*path).context("reading sslrootcert")?);
                 }
                 (name, _) if PARAMETERS.contains(&name) => kept.push(parameter),
+                (name, _) if OVERRIDDEN.contains(&name) => {}
                 _ => bail!(
                     "the URL may have only the parameters password, sslmode, sslrootcert, {}",
-                    PARAMETERS.join(", ")
+                    [&PARAMETERS[..], &OVERRIDDEN].concat().join(", ")
                 ),
             }
+        }
+        if trusts_system {
+            let mode = ssl_mode.get_or_insert("verify-full".into());
+            ensure!(mode == "verify-full", "sslrootcert=system needs sslmode=verify-full");
         }
         let mark = if kept.is_empty() { "" } else { "?" };
         let address =
             Self { url: format!("postgres://{place}{mark}{}", kept.join("&")), ssl_mode, roots };
         let (config, check) = address.config()?;
         ensure!(!config.get_hosts().is_empty() && config.get_user().is_some(), EXAMPLE);
+        // After a wrong separator, a password would pass for part of a name, and be shown with that.
+        let shown = percent_decode_str(&address.url).decode_utf8_lossy().to_lowercase();
+        let login = place.split_once('@').unwrap_or_default().0.to_lowercase();
+        ensure!(!shown.contains("password=") && !login.contains("%3a"), EXAMPLE);
         if address.roots.is_some() {
             tls::connector(check, address.roots.as_deref())?;
         }
@@ -136,6 +150,22 @@ mod tests {
             let (address, password) = Address::parse(url).unwrap();
             assert_eq!(address.to_string(), "postgres://ann@db1:5433,db2/ads?sslmode=require");
             assert_eq!(password.unwrap(), b"a@b:c");
+        }
+    }
+
+    #[test]
+    fn a_url_as_a_provider_gives_it_is_taken() {
+        let url = "postgres://ann@db/ads?connect_timeout=10&application_name=a&sslrootcert=system";
+        let (address, _) = Address::parse(&format!("{url}\n")).unwrap();
+        assert_eq!(address.to_string(), "postgres://ann@db/ads?sslmode=verify-full");
+        assert!(Address::parse(&format!("{url}&sslmode=require")).is_err());
+    }
+
+    #[test]
+    fn a_password_after_a_wrong_separator_is_not_taken_for_a_name() {
+        for rest in ["ann@db/ads&password=XQ", "db/ads?user=ann;Password=XQ", "ann%3AXQ@db/ads"] {
+            let error = Address::parse(&format!("postgres://{rest}")).unwrap_err();
+            assert_eq!(error.to_string(), EXAMPLE);
         }
     }
 

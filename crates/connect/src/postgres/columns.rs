@@ -55,6 +55,10 @@ pub fn push_cells<'a>(
     cells.resize(start + columns.len(), Cell::Absent);
     let cells = &mut cells[start..];
     match &row.value {
+        // The parser's error would quote it.
+        Some(value) if !value.trim_ascii_start().starts_with(b"{") => {
+            return Err(Misfit("its value is not a JSON object".into()));
+        }
         Some(value) => read_object(columns, value, cells, |_| true).map_err(|error| {
             Misfit(format!("its value is not a JSON object that fits: {error}"))
         })?,
@@ -74,7 +78,7 @@ pub fn push_cells<'a>(
             // A key that is no object with this field can still be the value itself.
             _ = read_object(columns, key, cells, |other| other == at);
             if cells[at] == Cell::Absent && is_only_key {
-                cells[at] = key_cell(column, row)?;
+                cells[at] = whole_key_cell(column, row)?;
             }
         }
         match cells[at] {
@@ -102,6 +106,19 @@ fn coordinate<'a>(column: &Column, row: &'a Row) -> Result<Option<Cell<'a>>, Mis
         _ => return Ok(None),
     };
     Ok(Some(Cell::Text(text.into())))
+}
+
+/// A key that is a JSON string or number gives the same cell as such a field does, so that a tombstone
+/// finds the row which a value has made.
+fn whole_key_cell<'a>(column: &Column, row: &'a Row) -> Result<Cell<'a>, Misfit> {
+    let json = serde_json::from_slice::<&RawValue>(row.key.as_deref().unwrap_or_default());
+    match (json, column.kind) {
+        (Ok(json), Kind::Timestamp) => cell(column.kind, 0, json).map_err(Misfit),
+        (Ok(json), Kind::Other) if json.get().starts_with('"') => {
+            cell(column.kind, 0, json).map_err(Misfit)
+        }
+        _ => key_cell(column, row),
+    }
 }
 
 fn key_cell<'a>(column: &Column, row: &'a Row) -> Result<Cell<'a>, Misfit> {
@@ -269,6 +286,9 @@ mod tests {
         assert_eq!(line(&one, r#"{"a":5,"n":9}"#, None).unwrap(), "5\n");
         assert_eq!(line(&two, r#"{"b":2,"a":1}"#, None).unwrap(), "1\t2\n");
         assert!(line(&two, "k", None).is_err());
+        assert_eq!(line(&one, r#""k\u00e9""#, None).unwrap(), "ké\n");
+        let time = [Column { kind: Kind::Timestamp, ..key("at") }];
+        assert_eq!(line(&time, "1500", None).unwrap(), "1970-01-01T00:00:01.500Z\n");
     }
 
     #[test]

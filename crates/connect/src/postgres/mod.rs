@@ -216,7 +216,11 @@ impl Table for PostgresTable {
         self.client.batch_execute("ROLLBACK TO written").await?;
         let context = cause.where_().and_then(|it| it.split_once(", column ")?.1.split(':').next());
         let column = context.map(|name| format!(", in column {name}")).unwrap_or_default();
-        Ok(Err(Misfit(shorten(cause.message()) + &column)))
+        let reason = match is_about_value(cause) {
+            true => without_value(cause.message()),
+            false => cause.message().into(),
+        };
+        Ok(Err(Misfit(shorten(&reason) + &column)))
     }
 
     async fn left_out(&mut self, from: &Cursors) -> Result<Rejected, Stop> {
@@ -238,8 +242,30 @@ impl Table for PostgresTable {
 
 /// Bad data, a broken constraint, a row too large for an index, or a trigger's own refusal.
 fn is_about_row(error: &DbError) -> bool {
-    matches!(error.code().code().get(..2), Some("22" | "23"))
+    is_about_value(error)
+        || error.code().code().starts_with("23")
         || [SqlState::PROGRAM_LIMIT_EXCEEDED, SqlState::RAISE_EXCEPTION].contains(error.code())
+}
+
+/// Types such as `tsvector`, `ltree` and `hstore` call bad text a syntax error.
+fn is_about_value(error: &DbError) -> bool {
+    let is_input =
+        |place: &str| place.starts_with("COPY ") || place.starts_with("unnamed portal parameter");
+    error.code().code().starts_with("22")
+        || *error.code() == SqlState::SYNTAX_ERROR && error.where_().is_some_and(is_input)
+}
+
+/// A task's error is shown to users who may not read its stream. Postgres puts a value between quotes,
+/// which differ by language, or after a colon.
+fn without_value(message: &str) -> String {
+    const QUOTES: [char; 6] = ['"', '«', '»', '„', '“', '”'];
+    let unquoted = match message.split_once(QUOTES) {
+        Some((before, rest)) => {
+            format!("{before}…{}", rest.rsplit_once(QUOTES).unwrap_or_default().1)
+        }
+        None => message.into(),
+    };
+    unquoted.split(':').next().unwrap_or_default().into()
 }
 
 impl From<Error> for Stop {
