@@ -43,6 +43,7 @@ pub fn rejected(rejection: Rejection) -> ApiError {
         Rejection::InvalidPartitions(_) => InvalidPartitions,
         Rejection::StreamExists(_) => TopicAlreadyExists,
         Rejection::UnknownStream(_) => UnknownTopicOrPartition,
+        Rejection::SizeOfCompacted(_) => InvalidConfig,
         Rejection::Forbidden => TopicAuthorizationFailed,
         _ => PolicyViolation,
     };

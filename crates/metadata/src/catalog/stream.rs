@@ -62,7 +62,8 @@ impl Stream {
     }
 
     /// The same stream with these limits, and its others as they are. The default limit on the size
-    /// of a job's input goes once a user says how much to keep, since it could cut that short.
+    /// of a job's input goes once a user says how much to keep, since it could cut that short. It also
+    /// goes once the stream is compacted.
     pub fn limited(mut self, limits: &[Limit]) -> Self {
         for limit in limits {
             if matches!(limit, Limit::Ms(_) | Limit::PartitionBytes(_))
@@ -90,6 +91,12 @@ impl Stream {
             }
         }
         self.cleanup.was_ever_compacted |= self.cleanup.compacts();
+        if self.cleanup.was_ever_compacted
+            && !self.is_size_asked_for
+            && self.retention.stream_bytes == Retention::JOB_INPUT.stream_bytes
+        {
+            self.retention.stream_bytes = None;
+        }
         self
     }
 

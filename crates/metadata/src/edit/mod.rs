@@ -243,6 +243,12 @@ pub enum Rejection {
         /// The outputs.
         streams: Vec<String>,
     },
+    /// Nothing would enforce a limit on this stream's whole size.
+    #[error(
+        "stream {0} cannot have a limit on its whole size (--stream-bytes, or retention.topic.bytes) \
+         if it is or ever was compacted; lift that limit, and limit the size of each partition"
+    )]
+    SizeOfCompacted(String),
 }
 
 impl Catalog {
@@ -254,7 +260,7 @@ impl Catalog {
             }
             Edit::DeleteStream(name) => Change::StreamGone(self.unused_stream(name)?.name),
             Edit::GrowStream { name, partitions } => self.grow_stream(name, *partitions)?,
-            Edit::LimitStream(name, limits) => self.known_stream(name)?.limited(limits).into(),
+            Edit::LimitStream(name, limits) => streams::limit(self.known_stream(name)?, limits)?,
             Edit::NameTags(names) => return self.name_tags(names),
             Edit::StartJob { plan, input_retention, keeps_standbys, reprocess } => {
                 return self.start_job(plan, *input_retention, *keeps_standbys, *reprocess);

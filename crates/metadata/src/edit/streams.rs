@@ -11,6 +11,14 @@ use crate::{Catalog, Change, Limit, NAMED_SPACE, Retention, Stream};
 const MAX_NAMED_TAGS: usize = 100_000;
 const MAX_NAMED_BYTES: usize = 2 << 20;
 
+pub(super) fn limit(stream: Stream, limits: &[Limit]) -> Result<Change, Rejection> {
+    let stream = stream.limited(limits);
+    match stream.cleanup.was_ever_compacted && stream.retention.stream_bytes.is_some() {
+        true => Err(Rejection::SizeOfCompacted(stream.name)),
+        false => Ok(stream.into()),
+    }
+}
+
 impl Catalog {
     pub(super) fn create_stream(
         &self,
@@ -28,7 +36,7 @@ impl Catalog {
         let (shards, space) = (self.data_shards(), self.next_space());
         let turn = if (partitions as usize) < shards.len() { space as usize } else { 0 };
         let homes = (0..partitions as usize).map(|i| shards[(turn + i) % shards.len()]).collect();
-        Ok(Stream::new(name, space, homes, Retention::DEFAULT).limited(limits).into())
+        limit(Stream::new(name, space, homes, Retention::DEFAULT), limits)
     }
 
     pub(super) fn grow_stream(&self, name: &str, partitions: u32) -> Result<Change, Rejection> {

@@ -1,14 +1,18 @@
 //! A topic's settings: changing them, and whom they bind.
 
+use kafka_protocol::ResponseError::InvalidConfig;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
-use kafka_protocol::messages::{DescribeConfigsRequest, IncrementalAlterConfigsRequest};
+use kafka_protocol::messages::{
+    AlterConfigsRequest, DescribeConfigsRequest, IncrementalAlterConfigsRequest,
+    alter_configs_request,
+};
 use serde_json::{Value, json};
 use tagline_log::{Client, ReadSpec};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 use crate::wire::*;
 
 pub fn set(wire: &mut Wire, name: &'static str, value: impl ToString) {
@@ -23,6 +27,45 @@ pub fn set(wire: &mut Wire, name: &'static str, value: impl ToString) {
     wire.send_frame(&encode(0, &request).unwrap()).unwrap();
     let response = wire.receive_version::<IncrementalAlterConfigsRequest>(0).unwrap();
     assert_eq!(response.responses[0].error_code, 0);
+}
+
+/// Gives the topic these settings and no others, and gives the names of those that it then has.
+fn replace(wire: &mut Wire, settings: &[(&'static str, &'static str)]) -> Outcome<Vec<String>> {
+    let configs = settings.iter().map(|&(name, value)| {
+        alter_configs_request::AlterableConfig::default()
+            .with_name(name.into())
+            .with_value(Some(value.into()))
+    });
+    let resource = alter_configs_request::AlterConfigsResource::default()
+        .with_resource_type(2)
+        .with_resource_name(TOPIC.into())
+        .with_configs(configs.collect());
+    let request = AlterConfigsRequest::default().with_resources(vec![resource]);
+    wire.send_frame(&encode(0, &request).unwrap()).unwrap();
+    outcome(wire.receive_version::<AlterConfigsRequest>(0).unwrap().responses[0].error_code, ())?;
+
+    let resource =
+        DescribeConfigsResource::default().with_resource_type(2).with_resource_name(TOPIC.into());
+    let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+    wire.send_frame(&encode(1, &request).unwrap()).unwrap();
+    let response = wire.receive_version::<DescribeConfigsRequest>(1).unwrap();
+    let own = response.results[0].configs.iter().filter(|it| it.config_source == 1);
+    Ok(own.map(|it| it.name.to_string()).collect())
+}
+
+#[test]
+fn the_older_call_resets_what_it_does_not_name_and_no_limit_is_taken_that_would_be_ignored() {
+    let cluster = Cluster::start(&[]);
+    let wire = &mut cluster.leader();
+    let (size, age, compact) = (
+        ("retention.topic.bytes", "1000"),
+        ("retention.ms", "9000"),
+        ("cleanup.policy", "compact"),
+    );
+    until(|| Ok(replace(wire, &[age, size])? == [age.0, size.0]));
+    assert_eq!(replace(wire, &[size, compact]), Err(InvalidConfig));
+    until(|| Ok(replace(wire, &[compact])? == [compact.0]));
+    assert_eq!(replace(wire, &[size]), Err(InvalidConfig));
 }
 
 #[test]
