@@ -90,5 +90,7 @@ async fn delete(
             Command::Expire { version: catalog.version, trims: vec![(tag, through, offset)] };
         client.call(home, expire).await.or(Err(NotLeaderOrFollower))?;
     }
+    // Otherwise fetches would learn of it only seconds later.
+    broker.tails.confirm(catalog.home(tag), vec![tag]).await.or(Err(NotLeaderOrFollower))?;
     Ok(offset)
 }

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tagline_log::{
     Client, Cursor, Failure, Order, Position, ReadSpec, Reader, ShardId, Slice, Stamp, Start, Tag,
+    TagInfo,
 };
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -47,6 +48,8 @@ struct Tail {
     skipped: u64,
     /// See [`OffsetStatus::start`].
     start: u64,
+    /// See [`OffsetStatus::expired_end`].
+    expired_end: u64,
     /// The end at the last sweep.
     swept_end: u64,
     /// The least offset that was asked for, in the last sweep's time in which any was.
@@ -63,6 +66,8 @@ struct Tail {
 pub struct OffsetStatus {
     /// Nothing before this is retained. It may be a few seconds out of date.
     pub start: u64,
+    /// The offset after the last record before `start`. It is less if offsets were skipped there.
+    pub expired_end: u64,
     /// Everything before this is committed. So may more be, by now.
     pub end: u64,
     /// That of the last batch before `end`.
@@ -125,6 +130,7 @@ impl View<'_> {
         let buffer = &tail.buffer;
         Some(OffsetStatus {
             start: tail.start,
+            expired_end: tail.expired_end,
             end: tail.confirmed_end.max(buffer.end_offset()),
             end_stamp: tail.end_stamp,
             total_bytes: tail.total_bytes,
@@ -169,7 +175,7 @@ impl TailCache {
                 stamp = stamp.max(info.trimmed).max(info.last.unwrap_or_default().stamp);
                 Tail::starting_at(end)
             });
-            tail.start = tail.start.max(info.gaps.skip(info.expired_below));
+            tail.note_start(info);
             tail.skipped = tail.skipped.max(end - info.total_count());
             tail.confirmed_end = tail.confirmed_end.max(end);
             tail.total_bytes = tail.total_bytes.max(info.total_bytes);
@@ -212,8 +218,7 @@ impl TailCache {
             let described = self.client.describe(shard, tags.clone()).await;
             let mut state = self.state.lock();
             for info in described.iter().flatten() {
-                let start = info.gaps.skip(info.expired_below);
-                state.change(info.tag, |tail| tail.start = tail.start.max(start));
+                state.change(info.tag, |tail| tail.note_start(info));
             }
         }
     }
@@ -250,12 +255,19 @@ impl Tail {
             end_stamp: Stamp::ZERO,
             skipped: 0,
             start: 0,
+            expired_end: 0,
             swept_end: end,
             asked: end,
             stuck_sweeps: 0,
             idle_sweeps: 0,
             waiters: SmallVec::new(),
         }
+    }
+
+    fn note_start(&mut self, TagInfo { gaps, expired_below, .. }: &TagInfo) {
+        let last_expired = gaps.count(0..*expired_below).checked_sub(1);
+        self.start = self.start.max(gaps.skip(*expired_below));
+        self.expired_end = self.expired_end.max(last_expired.map_or(0, |it| gaps.nth(it) + 1));
     }
 
     fn note_asked(&mut self, offset: u64) {

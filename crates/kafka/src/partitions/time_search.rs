@@ -50,7 +50,9 @@ impl TimeSearch {
         // If the log is silent, or retention overtook the search, asking again will do.
         while let Ok(Ok(batch)) = timeout(PATIENCE, reader.next()).await {
             let Some(batch) = batch else { return Ok(None) };
-            if let Some(found) = self.look_through(batch.slices.into(), time_ms).await? {
+            if let Some(found) =
+                self.look_through(batch.slices.into(), info.expired_below, time_ms).await?
+            {
                 return Ok(Some(found));
             }
         }
@@ -60,12 +62,13 @@ impl TimeSearch {
     async fn look_through(
         &self,
         mut slices: VecDeque<Slice>,
+        start: u64,
         time_ms: i64,
     ) -> Result<Option<(u64, i64)>, ResponseError> {
         let mut found = None;
         while found.is_none() && !slices.is_empty() {
             let mut unpacker = self.unpacker.clone().lock_owned().await;
-            let turn = move || (take_turn(&mut unpacker, &mut slices, time_ms), slices);
+            let turn = move || (take_turn(&mut unpacker, &mut slices, start, time_ms), slices);
             (found, slices) = spawn_blocking(turn).await.map_err(|_| NotLeaderOrFollower)?;
         }
         Ok(found)
@@ -75,6 +78,7 @@ impl TimeSearch {
 fn take_turn(
     unpacker: &mut Unpacker,
     slices: &mut VecDeque<Slice>,
+    start: u64,
     time_ms: i64,
 ) -> Option<(u64, i64)> {
     let mut unpacked_bytes = 0;
@@ -83,8 +87,10 @@ fn take_turn(
         let records = Batch::parse(&slice.data).and_then(|batch| unpacker.records(batch));
         let Ok(records) = records else { continue };
         unpacked_bytes += records.bytes_left();
-        if let Some(record) = records.flatten().find(|it| it.timestamp_ms >= time_ms) {
-            return Some((slice.mark.offset + u64::from(record.index), record.timestamp_ms));
+        let mut times =
+            records.flatten().map(|it| (slice.mark.offset + u64::from(it.index), it.timestamp_ms));
+        if let Some(found) = times.find(|&(offset, ms)| offset >= start && ms >= time_ms) {
+            return Some(found);
         }
     }
     None
@@ -114,7 +120,7 @@ mod tests {
     #[test]
     fn a_turn_ends_by_what_was_unpacked_and_not_by_what_was_stored() {
         let mut slices = dense_slices(3);
-        assert_eq!(take_turn(&mut Unpacker::new(), &mut slices, 2), None);
+        assert_eq!(take_turn(&mut Unpacker::new(), &mut slices, 0, 2), None);
         assert_eq!(slices.len(), 2);
     }
 
@@ -122,8 +128,8 @@ mod tests {
     async fn a_long_search_holds_up_neither_its_thread_nor_a_short_search() {
         let search = TimeSearch::default();
         let held = search.unpacker.lock().await;
-        let mut long = Box::pin(search.look_through(dense_slices(4), 3));
-        let mut short = Box::pin(search.look_through(dense_slices(1), 0));
+        let mut long = Box::pin(search.look_through(dense_slices(4), 0, 3));
+        let mut short = Box::pin(search.look_through(dense_slices(1), 0, 0));
         assert_eq!(((&mut long).now_or_never(), (&mut short).now_or_never()), (None, None));
         drop(held);
         assert_eq!((&mut long).now_or_never(), None);

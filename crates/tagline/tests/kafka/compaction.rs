@@ -107,9 +107,12 @@ fn records_are_deleted_up_to_any_offset_unless_a_job_has_yet_to_read_them() {
     let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
     let mut wire = cluster.leader();
     (0..3).for_each(|_| write(&mut wire, &["a=1", "b=1"]));
+    assert_eq!(consume(&mut wire, 0).unwrap().len(), 6);
     assert_eq!([3, 1, 7].map(|it| delete(&mut wire, it)), [Ok(3), Ok(3), Err(OffsetOutOfRange)]);
     assert_eq!(wire.list_offset(EARLIEST), Ok(3));
     assert_eq!(consume(&mut wire, 3).unwrap(), ["3:b=1", "4:a=1", "5:b=1"]);
+    assert_eq!((consume(&mut wire, 2), wire.list_offset(0)), (Err(OffsetOutOfRange), Ok(3)));
+    assert_eq!(cluster.cli().run(&["stream", "read", TOPIC]).unwrap().lines().count(), 3);
     cluster.cli().run(&["job", "start", "billing"]).unwrap();
     cluster.cli().run(&["job", "stop", "billing"]).unwrap();
     write(&mut wire, &["a=2"]);

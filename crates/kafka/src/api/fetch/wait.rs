@@ -34,6 +34,9 @@ pub async fn until_ready(
                 match want.tag {
                     Ok(tag) if led.contains_key(&catalog.home(tag)) => {
                         want.standing = tails.watch(tag, want.offset, news);
+                        if want.standing.is_some_and(|it| want.offset < it.expired_end) {
+                            want.tag = Err(OffsetOutOfRange);
+                        }
                     }
                     Ok(_) => want.tag = Err(NotLeaderOrFollower),
                     Err(_) => {}

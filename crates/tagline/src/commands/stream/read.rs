@@ -2,6 +2,7 @@
 //!
 //! Partitions that are added while it follows are read from their start, by a reader of their own.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::pin::pin;
 use std::time::Duration;
@@ -67,6 +68,8 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
     let known = (catalog.version, stream.clone());
     let mut additions = pin!(try_unfold(known, |known| next_addition(admin, known)));
     let mut out = BufWriter::new(io::stdout());
+    // A slice stays whole when only its first records are deleted.
+    let starts = BTreeMap::from_iter(infos.iter().map(|it| (it.tag, it.expired_below)));
     let mut left = args.limit.unwrap_or(usize::MAX);
     while left > 0 {
         let slices = tokio::select! {
@@ -79,7 +82,8 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
         };
         let Some(slices) = slices else { break };
         for slice in &slices {
-            let first = args.offset.unwrap_or(0).saturating_sub(slice.mark.offset);
+            let start = args.offset.max(starts.get(&slice.tag).copied());
+            let first = start.unwrap_or(0).saturating_sub(slice.mark.offset);
             let records = unpacker.records(Batch::parse(&slice.data)?)?;
             for record in
                 records.skip_while(|it| it.is_ok_and(|it| u64::from(it.index) < first)).take(left)
@@ -154,7 +158,7 @@ async fn after_all(client: &Client, tags: &[Tag]) -> anyhow::Result<Cursor> {
 async fn before_offset(client: &Client, info: &TagInfo, offset: u64) -> anyhow::Result<Stamp> {
     let (shard, end, offset) = (info.tag.anchor(), info.end_offset(), info.gaps.skip(offset));
     Ok(match client.seek(shard, info.tag, Seek::Offset(offset)).await? {
-        Some(mark) if mark.offset <= offset => mark.stamp.previous(),
+        Some(mark) if mark.offset.max(info.expired_below) <= offset => mark.stamp.previous(),
         None if offset == end => last_stamp(info),
         _ => bail!("offset {offset} is out of range; `tagline stream describe` shows what is kept"),
     })
