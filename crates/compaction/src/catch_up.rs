@@ -78,7 +78,7 @@ impl CatchUp {
         self.sources.iter().position(|it| it.queue.is_empty() && !it.has_ended)
     }
 
-    /// Takes the next batch of one of its reads.
+    /// Takes the next batch of one of its reads. It can go on after [`Error::GivenUp`].
     pub fn handle_batch(&mut self, read: usize, batch: Batch) -> Result<(), Error> {
         let source = &mut self.sources[read];
         source.has_ended = batch.ended;
@@ -94,7 +94,7 @@ impl CatchUp {
             )?);
         }
         let is_late = source.queue.front().map_or(batch.ended, |first| first.mark.offset > from);
-        if is_late && !source.has_begun {
+        if is_late && !std::mem::replace(&mut source.has_begun, true) {
             return Err(Error::GivenUp(tag));
         }
         source.has_begun |= !source.queue.is_empty();

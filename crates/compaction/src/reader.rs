@@ -40,6 +40,8 @@ impl CompactedReader {
                 Err(Error::Read(ReadError::Trimmed(_))) => {
                     (self.catch_up, self.readers) = Default::default()
                 }
+                // As in any read of the log, only the offsets tell of that.
+                Err(Error::GivenUp(_)) => {}
                 taken => {
                     let mut slices = taken?;
                     let is_new =

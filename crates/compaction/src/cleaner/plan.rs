@@ -6,7 +6,7 @@ use tagline_log::{Command, Compact, Seek, SliceMeta, Stamp, Survivors, TagInfo};
 use tagline_metadata::{Cleanup, Stream};
 
 use super::{Known, Round};
-use crate::log::seek;
+use crate::log::{describe, seek};
 use crate::{ChunkEntry, Error, Index, Log};
 
 /// What one pass is to do.
@@ -38,9 +38,15 @@ impl<L: Log> Round<'_, L> {
         known: &'a mut Known,
     ) -> Result<Option<Plan<'a>>, Error> {
         let (version, tag, copy) = (self.catalog.version, info.tag, info.live_survivors());
-        if let (Some(expired), None) = (&info.survivors, copy) {
-            let old = Some(Survivors::clone(expired));
+        if let Some(old) = info.survivors.as_deref()
+            && (copy.is_none() || self.was_let_go(old).await?)
+        {
+            let old = Some(old.clone());
             self.call(Command::Compact(Compact { version, tag, old, new: None }.into())).await?;
+            if let Some(Survivors { offsets, .. }) = copy {
+                let (stream, partition) = (&stream.name, tag.index());
+                tracing::warn!(stream, partition, ?offsets, "a recovery has lost the survivors");
+            }
             return Ok(None);
         }
         self.refresh(info, known).await?;
@@ -74,6 +80,14 @@ impl<L: Log> Round<'_, L> {
                 copy.tag.anchor() != self.shard || 2 * size(plan.chunks) < size(&index.chunks)
             });
         Ok(is_due.then_some(plan))
+    }
+
+    /// An earlier home lets its copy go once this shard has its own. If a recovery then loses that and the
+    /// move, the move is made again, and brings the old pointer.
+    async fn was_let_go(&self, copy: &Survivors) -> Result<bool, Error> {
+        let home = copy.tag.anchor();
+        Ok(home != self.shard
+            && describe(self.log, home, vec![copy.tag]).await?[0].trimmed >= copy.last)
     }
 
     async fn refresh(&self, info: &TagInfo, known: &mut Known) -> Result<(), Error> {
