@@ -108,7 +108,7 @@ impl Authorizer {
             // The leader takes it only for what every replica has lost.
             Operation::Command(Command::AcceptLoss(ranges)) => {
                 self.account.is_administrator()
-                    && ranges.iter().all(|it| self.stream(it.tag).is_some())
+                    && ranges.iter().all(|it| self.stream_with_records_in(it.tag).is_some())
             }
             Operation::Command(_) => false,
         }
@@ -128,10 +128,15 @@ impl Authorizer {
         catalog.stream_in(tag.space()).filter(|it| it.tag(tag.index()) == Some(tag)).cloned()
     }
 
+    /// The stream that has the tag as a partition, or keeps a partition's survivors in it.
+    fn stream_with_records_in(&self, tag: Tag) -> Option<Arc<Stream>> {
+        let compacted = self.catalog.borrow().stream_in(tag.space()).cloned();
+        self.stream(tag).or(compacted.filter(|it| it.keeps_survivors_in(tag)))
+    }
+
     /// Tags that are no stream's, such as a job's state, are for those who may read every stream.
     fn may_read(&self, tag: Tag) -> bool {
-        let compacted = self.catalog.borrow().stream_in(tag.space()).cloned();
-        let stream = self.stream(tag).or(compacted.filter(|it| it.keeps_survivors_in(tag)));
+        let stream = self.stream_with_records_in(tag);
         let name = stream.as_ref().map_or("", |it| &it.name);
         tag.space() != CATALOG_TAG.space() && self.account.may(Right::Read, name)
     }
@@ -222,6 +227,7 @@ mod tests {
             is_size_asked_for: false,
         };
         let (clicks, mut catalog) = (stream.tag(0).unwrap(), Catalog::default());
+        let [survivors, _] = stream.survivor_tags(0, ShardId(1));
         catalog.apply(&Change::from(stream));
         let passes = |prefix: &str, tag| {
             let grants = [Grant { right: Right::Admin, prefix: prefix.into() }].into();
@@ -232,6 +238,7 @@ mod tests {
             matches!(screen.judge(call), Authorization::Passed(_))
         };
         assert!(passes("", clicks));
+        assert!(passes("", survivors));
         assert!(!passes("clicks", clicks));
         assert!(!passes("", CATALOG_TAG));
     }
