@@ -28,7 +28,7 @@ Survivors pass through Raft again at each pass. At the default ratio a pass writ
   so delivering survivors first would have let a crash skip another input's records.
 - **No dependence on the worker's catalog.** A task looks for survivors only when a read fails as trimmed. It then reads each tag from a stamp that it was told, so a pass in between fails the read again. A read from "the earliest slice" would have skipped silently.
 - **Retention searches no compacted partition.** A search passes over compacted slices, and a trim up to what it found would have ended all survivors. Such a partition is trimmed by age alone, and the cleaner sees to its size.
-  That is why `retention.topic.bytes` does not apply to it.
+  That is why `retention.topic.bytes` is refused for it.
 - **Whole keys, not hashes,** so no collision can delete a record.
 
 ## Measurements
@@ -53,6 +53,6 @@ The simulator found it in half of its first 60 seeds.
 
 ## What is left
 
-- Nothing tests a compacted topic through a `recover` that loses records, or with survivors that every replica has lost.
+- [A review](reviews/compaction-and-sinks.md) tried a `recover` that loses records, and survivors that every replica has lost. New jobs and sinks cannot pass such a loss.
 - A task that is taken over among survivors reads the copy from its start again, and drops what it has had.
 - A pass holds 128 MiB of keys. A partition with many millions of new keys needs many passes, and each writes all survivors.
