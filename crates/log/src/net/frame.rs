@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::traffic::{RECEIVED, SENT};
-use super::{ConnectionPermit, RequestReader};
+use super::{ConnectionPermit, RequestReader, in_place};
 use crate::format::in_format;
 use crate::{BufferFlavor, FORMAT, WIRE_VERSION};
 
@@ -195,8 +195,14 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         self.warn_if_huge(len).await;
         self.fill(len, &mut reported).await?;
         self.warn_if_huge(len).await;
-        let messages = in_format(FORMAT, || decode(&self.buffer[..len], crc));
-        self.buffer.advance(len);
+        let decode = |body: &[u8]| in_format(FORMAT, || decode(body, crc));
+        let messages = if len >= in_place::MIN_SHARED_FRAME_BYTES {
+            in_place::sharing(self.buffer.split_to(len).freeze(), decode)
+        } else {
+            let messages = decode(&self.buffer[..len]);
+            self.buffer.advance(len);
+            messages
+        };
         if let Some(reader) = &mut self.limited {
             reader.finish(&mut self.buffer);
         } else if len > 4 * SMALL_BYTES {

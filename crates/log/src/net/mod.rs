@@ -6,6 +6,7 @@ pub mod connection_limit;
 mod delayed_ack;
 pub mod frame;
 mod handoff;
+pub mod in_place;
 pub mod local;
 pub mod node_info;
 mod receive_budget;

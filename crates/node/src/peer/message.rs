@@ -1,7 +1,9 @@
 //! The messages between the replicas of one shard.
 
+use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use tagline_log::net::in_place;
 use tagline_log::shard::{Members, TermSummary};
 use tagline_log::validation::MAX_COUNT;
 use tagline_log::{
@@ -247,9 +249,17 @@ pub(crate) struct RaftMessage {
     reject: bool,
     reject_hint: u64,
     is_transfer: bool,
+    #[serde(deserialize_with = "entries_in_place")]
     entries: Vec<Entry>,
     /// In the answer to a candidate, the disk that votes.
     pub voter: Option<DiskId>,
+}
+
+fn entries_in_place<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Entry>, D::Error> {
+    #[derive(Deserialize)]
+    struct SentEntry(u64, u64, u8, #[serde(deserialize_with = "in_place::deserialize")] Bytes);
+    let entry = |SentEntry(term, index, kind, data)| Entry { term, index, kind, data };
+    Ok(Vec::deserialize(deserializer)?.into_iter().map(entry).collect())
 }
 
 /// The kinds that may cross the network, by their number on the wire.
