@@ -62,7 +62,7 @@ pub(crate) struct Driver {
     door: Arc<PortListener>,
     arrivals: mpsc::Receiver<DriverEvent>,
     done: mpsc::UnboundedReceiver<IoResult>,
-    lanes: IoThreads,
+    io: IoThreads,
     peers: Peers,
     link_monitor: LinkMonitor,
     clients: FxHashMap<ConnectionId, ConnectedClient>,
@@ -111,6 +111,7 @@ impl Driver {
         node: Node,
         wiring: Channels,
         listener: TcpListener,
+        uses_io_uring: bool,
         mut local: mpsc::UnboundedReceiver<LocalClient>,
     ) -> std::io::Result<Self> {
         let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
@@ -147,7 +148,7 @@ impl Driver {
             door,
             arrivals,
             done,
-            lanes: IoThreads::start(&done_in)?,
+            io: IoThreads::start(&done_in, uses_io_uring)?,
             clients: FxHashMap::default(),
             last_connection: 0,
             written: Vec::new(),
@@ -167,6 +168,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => is_tick = true,
+                () = self.io.ring_completed() => {}
                 Some(job) = self.done.recv() => done = Some(job),
                 _ = self.arrivals.recv_many(&mut arrivals, ARRIVALS) => {}
                 Ok(()) = self.wiring.offers.changed() => {
@@ -174,7 +176,9 @@ impl Driver {
                 }
             }
             self.node.set_time(now(self.wiring.started));
-            for job in done.into_iter().chain(std::iter::from_fn(|| self.done.try_recv().ok())) {
+            for job in done.into_iter().chain(std::iter::from_fn(|| {
+                self.done.try_recv().ok().or_else(|| self.io.poll_ring())
+            })) {
                 self.node.handle_done(job);
             }
             arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()));
@@ -265,7 +269,7 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
-        assert!(!self.lanes.is_broken(), "a disk thread has died");
+        assert!(!self.io.is_broken(), "a disk thread has died");
         self.link_monitor.handle_tick(&mut self.node);
         self.node.handle_tick();
         self.peers.handle_tick(self.node.patience_ticks());
@@ -342,7 +346,7 @@ impl Driver {
     fn carry_out(&mut self) -> Result<(), String> {
         while let Some(output) = self.node.poll_output() {
             match output {
-                Output::Job(job) => self.lanes.run(job),
+                Output::Job(job) => self.io.run(job),
                 Output::Send { to, route, envelope } => {
                     self.peers.send(to, route, &envelope, self.node.topology())
                 }
@@ -351,6 +355,7 @@ impl Driver {
                 Output::Failed(failure) => return Err(failure),
             }
         }
+        self.io.submit();
         self.peers.flush();
         for connection in self.written.drain(..) {
             if let Some(client) = self.clients.get_mut(&connection) {

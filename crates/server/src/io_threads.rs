@@ -1,4 +1,4 @@
-//! The threads on which the store's blocking jobs run.
+//! The threads on which the store's blocking jobs run, unless a [`Ring`] takes them.
 
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use tagline_log::net::time_slice::ask_for_short_time_slice;
 use tagline_store::{IoClass, IoJob, IoResult};
 
+use crate::ring::Ring;
+
 const VALUE_THREADS: usize = 2;
 const READ_THREADS: usize = 4;
 
@@ -14,11 +16,17 @@ const READ_THREADS: usize = 4;
 pub(crate) struct IoThreads {
     queues: Vec<(IoClass, mpsc::Sender<IoJob>)>,
     threads: Vec<JoinHandle<()>>,
+    ring: Option<Ring>,
 }
 
 impl IoThreads {
-    pub fn start(done: &tokio::sync::mpsc::UnboundedSender<IoResult>) -> std::io::Result<Self> {
-        let mut pools = Self { queues: Vec::new(), threads: Vec::new() };
+    pub fn start(
+        done: &tokio::sync::mpsc::UnboundedSender<IoResult>,
+        uses_io_uring: bool,
+    ) -> std::io::Result<Self> {
+        let warn = |error: &std::io::Error| tracing::warn!(%error, "io_uring is not available, so threads will write the log");
+        let ring = uses_io_uring.then(|| Ring::open().inspect_err(warn).ok()).flatten();
+        let mut pools = Self { queues: Vec::new(), threads: Vec::new(), ring };
         let sizes = [
             (IoClass::Log, "log-write", 1),
             (IoClass::Values, "log-values", VALUE_THREADS),
@@ -44,7 +52,38 @@ impl IoThreads {
         Ok(pools)
     }
 
-    pub fn run(&self, job: IoJob) {
+    pub fn run(&mut self, job: IoJob) {
+        let Some(ring) = &mut self.ring else { return self.run_on_thread(job) };
+        match job.into_direct() {
+            Ok(write) => ring.push(write),
+            Err(job) => self.run_on_thread(*job),
+        }
+    }
+
+    /// Starts the writes that the ring has taken.
+    pub fn submit(&mut self) {
+        self.ring.iter_mut().for_each(Ring::submit);
+    }
+
+    /// Waits until [`Self::poll_ring`] has something to do. Cancel-safe.
+    pub async fn ring_completed(&mut self) {
+        match &mut self.ring {
+            Some(ring) => ring.completed().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// The next write that the ring has finished.
+    pub fn poll_ring(&mut self) -> Option<IoResult> {
+        loop {
+            match self.ring.as_mut()?.poll_done()? {
+                Ok(done) => return Some(done),
+                Err(job) => self.run_on_thread(*job),
+            }
+        }
+    }
+
+    fn run_on_thread(&self, job: IoJob) {
         let (_, queue) = self
             .queues
             .iter()

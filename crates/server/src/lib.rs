@@ -8,6 +8,7 @@ mod link_monitor;
 mod listener;
 mod peer_verification;
 mod peers;
+mod ring;
 mod server;
 mod starting;
 mod tls_acceptor;

@@ -32,6 +32,12 @@ pub struct ServerConfig {
     pub listener: TcpListener,
     /// If given, the node speaks only TLS, and trusts only other members.
     pub membership: Option<Membership>,
+    /// Whether the log's own thread writes and syncs, through io_uring, where that is allowed.
+    ///
+    /// At 2,000,000 events/s that saved three nodes 0.8 of 5.2 cores, at the same latency. It is off by
+    /// default because most tests of hung and failing disks intercept `fdatasync`, and so do not reach it.
+    /// Turn it on where nodes are short of CPU. See `journal/commit-path.md`.
+    pub uses_io_uring: bool,
     /// The rest.
     pub node: NodeConfig,
 }
@@ -56,7 +62,7 @@ pub struct Server {
 impl Server {
     /// Recovers the node from its folder, which blocks, and starts it.
     pub fn start(
-        ServerConfig { dir, listener, membership, node: config }: ServerConfig,
+        ServerConfig { dir, listener, membership, uses_io_uring, node: config }: ServerConfig,
     ) -> Result<Self, StartError> {
         let identity = config.identity.clone();
         let started = std::time::Instant::now();
@@ -92,7 +98,13 @@ impl Server {
         let handle = runtime.handle().clone();
         let driver = {
             let _inside = runtime.enter();
-            Driver::new(node, wiring, tokio::net::TcpListener::from_std(listener)?, local)?
+            Driver::new(
+                node,
+                wiring,
+                tokio::net::TcpListener::from_std(listener)?,
+                uses_io_uring,
+                local,
+            )?
         };
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || {
 ask_for_short_time_slice();

@@ -21,6 +21,7 @@
 
 mod checkpoint;
 mod config;
+mod direct_write;
 mod disk;
 mod engine;
 mod file_pool;
@@ -49,6 +50,7 @@ mod wal;
 mod wal_frame;
 
 pub use config::StoreConfig;
+pub use direct_write::DirectWrite;
 pub use disk::{Disk, DiskSnapshot, FileDisk, FileKind, FileName, MemoryDisk};
 pub use engine::Store;
 pub use interface::*;

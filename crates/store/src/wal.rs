@@ -5,6 +5,9 @@
 //! the batch's job runs.
 
 use std::collections::VecDeque;
+use std::fs::File;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -281,6 +284,41 @@ impl Batch {
         WriteSeq(Place { file: self.file(), offset, len: 0 }.address())
     }
 
+    /// Makes its pages, followed by its zeros, and returns the length of the pages.
+    fn pack(&mut self, pages: &Pages) -> usize {
+        let (file, first, end) = (self.file(), self.start.page, self.end_page(pages));
+        let mut start = 0;
+        let pieces = self.frames.iter().flat_map(|(head_end, data)| {
+            [&self.heads[std::mem::replace(&mut start, *head_end)..*head_end], data]
+        });
+        let batch = self.start.batch;
+        let label = |page| Label { batch, is_first: page == first, is_last: page + 1 == end };
+        let [len, zeros] = [end - first, self.zero_pages].map(|it| pages.start_of(it) as usize);
+        let pack = |buffer: &mut _| {
+            pages.pack((file, first), pieces, |page| label(page).to_bits(), buffer)
+        };
+        self.buffer.fill(len + zeros, pack);
+        len
+    }
+
+    pub fn packed(&self) -> &[u8] {
+        self.buffer.bytes()
+    }
+
+    /// Where its pages go.
+    pub fn extent(&self, pages: &Pages) -> (FileName, Range<u64>) {
+        (self.file(), pages.start_of(self.start.page)..pages.start_of(self.end_page(pages)))
+    }
+
+    /// Packs it and gives its file, if one direct write is all that it takes.
+    pub fn prepare_direct(&mut self, pages: &Pages) -> Option<Arc<File>> {
+        if !self.is_named || self.is_cached {
+            return None;
+        }
+        let (name, range) = self.extent(pages);
+        pages.disk.begin_direct_write(name, range).inspect(|_| _ = self.pack(pages))
+    }
+
     /// Writes and syncs the batch. It can be tried again after [`IoFailure::NoRoom`].
     pub fn write(&mut self, pages: &Pages) -> Result<(), IoFailure> {
         let (file, first, end) = (self.file(), self.start.page, self.end_page(pages));
@@ -293,17 +331,7 @@ impl Batch {
             // The name is durable before any page is valid under it, so it is never given twice.
             synced(pages.disk.sync_names())?;
         }
-        let mut start = 0;
-        let pieces = self.frames.iter().flat_map(|(head_end, data)| {
-            [&self.heads[std::mem::replace(&mut start, *head_end)..*head_end], data]
-        });
-        let batch = self.start.batch;
-        let label = |page| Label { batch, is_first: page == first, is_last: page + 1 == end };
-        let [len, zeros] = [end - first, self.zero_pages].map(|it| pages.start_of(it) as usize);
-        let pack = |buffer: &mut _| {
-            pages.pack((file, first), pieces, |page| label(page).to_bits(), buffer)
-        };
-        self.buffer.fill(len + zeros, pack);
+        let len = self.pack(pages);
         let write = |page, data| match self.is_cached {
             true => pages.disk.write(file, pages.start_of(page), data),
             false => pages.disk.write_uncached(file, pages.start_of(page), data),

@@ -32,7 +32,13 @@ async fn start_log(dir: &TempDir) -> (Server, Client) {
         store: StoreConfig { segment_bytes: 4 << 20, ..StoreConfig::default() },
         tuning: Tuning::default(),
     };
-    let config = ServerConfig { dir: dir.path().into(), listener, membership: None, node };
+    let config = ServerConfig {
+        dir: dir.path().into(),
+        listener,
+        membership: None,
+        uses_io_uring: false,
+        node,
+    };
     (Server::start(config).unwrap(), Client::connect(&address).await.unwrap())
 }
 

@@ -97,7 +97,13 @@ fn config(dir: &TempDir, node: NodeId, listener: TcpListener, topology: &Topolog
         // Small, so that a follower that is away for a moment needs a snapshot.
         tuning: Tuning { backlog_bytes: 1 << 20, ..Tuning::default() },
     };
-    ServerConfig { dir: dir.path().into(), listener, membership: None, node }
+    ServerConfig {
+        dir: dir.path().into(),
+        listener,
+        membership: None,
+        uses_io_uring: node.identity.node == NodeId(2),
+        node,
+    }
 }
 
 pub async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {

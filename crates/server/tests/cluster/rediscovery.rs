@@ -32,7 +32,13 @@ fn generation(node: u32, version: u64) -> Generation {
         store: StoreConfig { segment_bytes: 1 << 20, ..StoreConfig::default() },
         tuning: Tuning::default(),
     };
-    let config = ServerConfig { dir: dir.path().into(), listener, membership: None, node };
+    let config = ServerConfig {
+        dir: dir.path().into(),
+        listener,
+        membership: None,
+        uses_io_uring: false,
+        node,
+    };
     Generation { topology, address, server: Server::start(config).unwrap(), _dir: dir }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::num::NonZero;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{Advice, OFlags, fadvise};
 
+use super::aligned::ALIGNMENT;
 use super::direct::{self, ReadAhead};
 use super::recent_writes::RecentWrites;
 use super::{Disk, FileName};
@@ -67,18 +69,34 @@ impl FileDisk {
         let refused = |error| OpenError::Io { folder: name(), error };
         create_durably(&path).map_err(refused)?;
         let folder = File::open(&path).map_err(refused)?;
+        let location = name();
         match folder.try_lock() {
-            Ok(()) => Ok(Self {
+            Ok(()) => Self {
                 writes_directly: direct::is_supported(&folder),
                 path,
                 folder,
                 open: Mutex::default(),
                 recent_writes: Mutex::default(),
                 read_ahead: Mutex::default(),
-            }),
+            }
+            .await_orphaned_writes()
+            .map_err(|error| OpenError::Io { folder: location, error }),
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse { folder: name() }),
             Err(TryLockError::Error(error)) => Err(refused(error)),
         }
+    }
+
+    /// A write through io_uring can outlive a process that is killed. It keeps its file open, and so locked.
+    fn await_orphaned_writes(self) -> io::Result<Self> {
+        if self.writes_directly {
+            let segments = self.list()?.into_keys().filter(|it| matches!(it, FileName::Segment(_)));
+            let newest =
+                BTreeMap::from_iter(segments.map(|it| (LogId::of_segment(it.number()), it)));
+            for file in newest.into_values().filter_map(|it| File::open(self.path_of(it)).ok()) {
+                file.lock().and_then(|()| file.unlock())?;
+            }
+        }
+        Ok(self)
     }
 
     fn path_of(&self, name: FileName) -> PathBuf {
@@ -89,10 +107,8 @@ impl FileDisk {
     fn file(&self, name: FileName, access: Access, create: bool) -> io::Result<Arc<File>> {
         let changes = {
             let open = &mut *self.open.lock();
-            open.uses += 1;
-            if let Some((file, used)) = open.files.get_mut(&(name, access)) {
-                *used = open.uses;
-                return Ok(file.clone());
+            if let Some(file) = open.get((name, access)) {
+                return Ok(file);
             }
             open.changes
         };
@@ -103,6 +119,9 @@ impl FileDisk {
         let file = options.read(true).write(true).create(create).open(self.path_of(name))?;
         if access == Access::Exact {
             _ = fadvise(&file, 0, None, Advice::Random);
+        } else if access == Access::Direct {
+            // See `await_orphaned_writes`.
+            file.lock_shared()?;
         }
         let file = Arc::new(file);
         let _closed_after_unlocking = self.open.lock().keep((name, access), &file, changes);
@@ -118,6 +137,13 @@ impl FileDisk {
 }
 
 impl OpenFiles {
+    fn get(&mut self, key: (FileName, Access)) -> Option<Arc<File>> {
+        self.uses += 1;
+        let (file, used) = self.files.get_mut(&key)?;
+        *used = self.uses;
+        Some(file.clone())
+    }
+
     /// Returns the file that had to make room.
     fn keep(
         &mut self,
@@ -212,10 +238,21 @@ impl Disk for FileDisk {
             }
             written => written?,
         }
+        self.end_direct_write(name, offset, data);
+        Ok(())
+    }
+
+    fn begin_direct_write(&self, name: FileName, range: Range<u64>) -> Option<Arc<File>> {
+        let is_aligned = (range.start | range.end).is_multiple_of(ALIGNMENT as u64);
+        let file = self.open.lock().get((name, Access::Direct)).filter(|_| is_aligned)?;
+        self.read_ahead.lock().note_write(name, range.start);
+        Some(file)
+    }
+
+    fn end_direct_write(&self, name: FileName, offset: u64, data: &[u8]) {
         if is_wal(name) {
             self.recent_writes.lock().add(name, offset, data, Instant::now());
         }
-        Ok(())
     }
 
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {

@@ -7,6 +7,9 @@ mod memory;
 mod recent_writes;
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::sync::Arc;
 use std::{fmt, io};
 
 pub(crate) use aligned::AlignedBuffer;
@@ -109,6 +112,15 @@ pub trait Disk: Send + Sync {
     fn write_uncached(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write(file, offset, data)
     }
+
+    /// The file to which the caller may itself make such a write of this range, if it is open for that
+    /// already. This does not block.
+    fn begin_direct_write(&self, _file: FileName, _range: Range<u64>) -> Option<Arc<File>> {
+        None
+    }
+
+    /// Takes note that the caller has made that write.
+    fn end_direct_write(&self, _file: FileName, _offset: u64, _data: &[u8]) {}
 
     /// Makes a file at least this long, with zeros, creating it if need be.
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()>;

@@ -10,18 +10,23 @@
 //   $VOLATILE_COPY/INODE.data        a file's durable bytes
 //   $VOLATILE_COPY/INODE.link        the file itself, so that its inode is not used again
 //   $VOLATILE_COPY/ignore-syncs      while this exists, nothing becomes durable
+//   $VOLATILE_COPY/used-ring         exists once a write has gone through io_uring
 
 #define _GNU_SOURCE
 #include <dirent.h>
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/io_uring.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -215,6 +220,44 @@ ssize_t pwritev(int fd, const struct iovec *parts, int count, off_t offset) {
 
 ssize_t pwritev2(int fd, const struct iovec *parts, int count, off_t offset, int flags) {
     return note_write(fd, syscall(SYS_pwritev2, fd, parts, count, offset, 0L, flags), offset, flags);
+}
+
+// A second view of the submission queue of the process's one io_uring.
+static struct io_uring_params ring;
+static char *queue;
+static struct io_uring_sqe *entries;
+
+static void watch_ring(int fd, const struct io_uring_params *params) {
+    ring = *params;
+    queue = mmap(NULL, ring.sq_off.array + ring.sq_entries * sizeof(unsigned), PROT_READ, MAP_SHARED, fd, IORING_OFF_SQ_RING);
+    entries = mmap(NULL, ring.sq_entries * sizeof *entries, PROT_READ, MAP_SHARED, fd, IORING_OFF_SQES);
+    require(queue != MAP_FAILED && entries != MAP_FAILED, "mapping the ring");
+}
+
+// Makes each write that is about to be submitted, with its flags. The kernel then repeats it.
+static void note_submissions(void) {
+    unsigned head = *(unsigned *)(queue + ring.sq_off.head), tail = *(unsigned *)(queue + ring.sq_off.tail);
+    for (char path[PATH_MAX]; head != tail; head++) {
+        struct io_uring_sqe *entry = &entries[((unsigned *)(queue + ring.sq_off.array))[head % ring.sq_entries]];
+        struct iovec part = {(void *)entry->addr, entry->len};
+        if (entry->opcode == IORING_OP_WRITE && pwritev2(entry->fd, &part, 1, entry->off, entry->rw_flags) > 0)
+            close(open(in_copy(path, 0, "used-ring"), O_WRONLY | O_CREAT, 0600));
+    }
+}
+
+long syscall(long number, ...) {
+    long (*real)(long, ...) = dlsym(RTLD_NEXT, "syscall"), it[6];
+    va_list arguments;
+    va_start(arguments, number);
+    for (int nth = 0; nth < 6; nth++)
+        it[nth] = va_arg(arguments, long);
+    va_end(arguments);
+    if (number == SYS_io_uring_enter && queue)
+        note_submissions();
+    long result = real(number, it[0], it[1], it[2], it[3], it[4], it[5]);
+    if (number == SYS_io_uring_setup && result >= 0)
+        watch_ring(result, (void *)it[1]);
+    return result;
 }
 
 // On a 64-bit system these are other names for the same calls.

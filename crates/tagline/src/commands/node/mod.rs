@@ -79,6 +79,9 @@ pub struct Args {
     /// The most disk that it may use, such as 500GiB
     #[arg(long, value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
+    /// Write the log through io_uring, which takes less CPU. Where that is forbidden, threads write it
+    #[arg(long, env = "TAGLINE_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
+    io_uring: bool,
     /// The most threads that serve Kafka clients. As many again take large requests and answers
     /// [default: by the number of cores]
     #[arg(long, value_name = "N")]
@@ -105,8 +108,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let identity = Identity { cluster: cluster.clone(), node: id };
     let store = StoreConfig { is_read_only: !is_confirmed, ..store };
     let config = NodeConfig { identity, topology, store, tuning: Tuning::default() };
-    let mut server =
-        Server::start(ServerConfig { dir: args.dir.clone(), listener, membership, node: config })?;
+    let mut server = Server::start(ServerConfig {
+        dir: args.dir.clone(),
+        listener,
+        membership,
+        uses_io_uring: args.io_uring,
+        node: config,
+    })?;
     tracing::info!(%id, %cluster, address = node.address, "the node has started");
 
     // This thread is left to the agent, so that no Kafka client can delay the controller.
