@@ -24,7 +24,7 @@ So the shard takes a merged item whole or not at all. If any part is a retry or 
 failure. Nothing may overtake those parts meanwhile: a forgotten producer may start at any number, and a later batch would shut out the earlier one. So a
 queue sends nothing behind a merged item until that is answered. A property test shows that merging changes no batch's fate.
 
-The merged batch uses the last codec that a producer used on the stream, so no consumer meets one that it could not read before.
+The merged batch first used the last codec that any producer had used on the stream. That was wrong: a consumer of other partitions met a codec that it lacked. It is now compressed only if all its producers use the same codec.
 
 **Who lingers.** Merging needs a few milliseconds of gathering, which a click must not pay. We thought of telling the streams apart by their rates. But with
 few partitions, clicks are as dense as impressions, so the job says it: the planner marks what only feeds windows as bulk, and billing calls impressions normal.
