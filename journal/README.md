@@ -89,6 +89,8 @@ A review names tests as they were then, and some have since been renamed or repl
 - [pushing-from-followers.md](pushing-from-followers.md): who pushes the shuffle
 - [beside-the-leader.md](beside-the-leader.md): tasks beside their shards, and what a packet costs
 - [bulk-in-tasks.md](bulk-in-tasks.md): processing bids late and in batches, and why we removed that
+- [cost-of-an-event.md](cost-of-an-event.md): what an event costs a task, what made it cheaper, and why operators still pass single events
+- [key-groups.md](key-groups.md): the fixed groups of keys that a rescale can hand over
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
 - [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window, and why a node still has one thread
 - [thrift.md](thrift.md): entries go at once to one follower only

@@ -9,7 +9,7 @@ Events also lost their order if they passed different numbers of shuffles, or di
 
 **Fix.** Shuffles whose events meet again form a group, and those of a group that come from one stage share one tag for each receiver
 (`dataflow/src/shuffle/mod.rs`). Once an event waits for its state, everything that would touch state, output or a watermark after it goes on one list,
-and is done in that order (`dataflow/src/blocked_events.rs`).
+and is done in that order (`dataflow/src/graph/blocked_events.rs`).
 
 A partition's events now have one sender in each stage. No shuffle skips a stage: events are relayed through it, in the same tags as those that they will meet.
 A stage that gets events by key and shuffles them again has one task (`dataflow/src/plan/planner.rs`). If sinks of different stages write one input's events to one stream, the

@@ -10,3 +10,4 @@
 
 **Cost.** Every shuffle before a process now carries watermarks, up to ten a second from each sender. Billing's ledger gets one only when a
 sender's least watermark moves, which takes a record on `budgets`. Jobs' shapes and stores changed, and with them the format.
+That estimate was wrong: ledgers got 328,000 such slices a second. They are now [sent at a fixed rate](../cost-of-an-event.md#watermarks-that-nothing-waits-for).
