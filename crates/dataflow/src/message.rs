@@ -45,7 +45,7 @@ pub enum Decoded<T> {
     /// Word that event time has come this far, and nothing else.
     ///
     /// `Time::MAX` ends the partition. If the job's events wait for each other after a
-    /// shuffle, as those of a [`Process`](crate::Process) can, any later one is a [`Reject`].
+    /// shuffle, as those of a [`Process`](crate::Process) can, any later one is a [`Reject`](crate::Reject).
     Heartbeat(Time),
 }
 

@@ -1,6 +1,6 @@
 //! Finding one table's stores in its tasks' changelogs, from the catalog alone.
 //!
-//! This arrives at the numbers that [`Binding::stores`](super::Binding::stores) and a task give them.
+//! This arrives at the numbers that [`Binding::stores`](crate::plan::binding::Binding::stores) and a task give them.
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -60,7 +60,7 @@ pub struct OperatorContext {
     pub wake: Option<Duration>,
     /// The lane that is being run.
     pub lane: usize,
-    /// Whether that lane's operators must be [polled](Operator::poll) before its next event.
+    /// Whether that lane's operators must be [polled](super::Operator::poll) before its next event.
     pub may_have_due: bool,
     /// An event that waits for its state, and all that is to happen after it. Their input counts as
     /// read, so the task must not commit until there is none.

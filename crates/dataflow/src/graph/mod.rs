@@ -36,7 +36,8 @@ use input_meter::InputMeter;
 use shuffle::Shuffle;
 
 pub use context::{OperatorContext, Origin, StreamRecord};
-pub(crate) use operator::{Downstream, Due, Operator};
+pub(crate) use operator::Downstream;
+pub use operator::{Due, Operator};
 
 /// A job's parameters, as given on the command line.
 pub type Params = BTreeMap<String, String>;

@@ -84,7 +84,7 @@ pub trait Operator {
     /// Raises its own watermark as far as what it has done allows, and says what its input's watermark
     /// has made due next. All of that is done before the lane takes another event.
     ///
-    /// It is called again only when a clock that it has [watched](Watermark::watch) rises, or when
+    /// It is called again only when a clock that it has watched (`Watermark::watch`) rises, or when
     /// [`OperatorContext::may_have_due`] is set, as it must be by whatever adds work that is due already.
     fn poll(&mut self, step: &mut OperatorContext) -> Option<Due>;
 
