@@ -93,6 +93,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [key-groups.md](key-groups.md): the fixed groups of keys that a rescale can hand over
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
 - [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window, and why a node still has one thread
+- [commit-path.md](commit-path.md): sending before applying, direct writes, short time slices, and why io_uring is an option
 - [thrift.md](thrift.md): entries go at once to one follower only
 - [stampede.md](stampede.md): what a takeover does to the tasks around it
 - [overload.md](overload.md): overload should be plain lag

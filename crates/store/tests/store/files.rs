@@ -1,8 +1,11 @@
 //! The store on the real file system.
 
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tagline_log::Stamp;
+use rustix::io::Errno;
+use tagline_log::{ClusterIdentity, Identity, NodeId, Stamp};
 use tagline_store::*;
 
 use crate::harness::{Harness, SHARD, tag};
@@ -71,4 +74,63 @@ fn slices_that_bypassed_the_page_cache_come_back_at_once_and_after_a_restart() {
     harness.settle();
     drop(harness);
     assert_eq!(open().read(tag(1), 0).unwrap(), kept);
+}
+
+/// A store on real files that has synced one entry, and the write of its second. None on a file system
+/// that is not written directly.
+fn second_write(directory: &Path) -> Option<(Store, DirectWrite)> {
+    let (mut store, _) = open_store(directory);
+    let entry = |index| vec![Entry { term: 1, index, kind: 0, data: "apples".into() }];
+    store.append(SHARD, entry(1));
+    while let Some(job) = store.poll_job() {
+        store.handle_done(job.run());
+    }
+    store.append(SHARD, entry(2));
+    let write = store.poll_job().unwrap().into_direct().ok();
+    let is_ext4 = rustix::fs::statfs(directory).unwrap().f_type == 0xEF53;
+    assert!(write.is_some() || !is_ext4 || rustix::param::page_size() != 4096);
+    Some((store, write?))
+}
+
+fn open_store(directory: &Path) -> (Store, Recovered) {
+    let identity = Identity { cluster: ClusterIdentity::new("shop", 1), node: NodeId(1) };
+    Store::open(Arc::new(FileDisk::open(directory).unwrap()), &identity, StoreConfig::default())
+        .unwrap()
+}
+
+#[test]
+fn a_direct_write_that_is_cut_short_or_refused_is_made_again_in_the_usual_way() {
+    for outcome in [Ok(512), Err(Errno::NOSPC.into()), Err(Errno::INVAL.into())] {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let Some((mut store, write)) = second_write(directory.path()) else { return };
+        let Err(job) = write.finish(outcome) else { panic!("it counts as done") };
+        store.handle_done(job.run());
+        assert_eq!(store.synced(), store.written());
+        drop(store);
+        assert_eq!(open_store(directory.path()).1.shards[&SHARD].entries.len(), 2);
+    }
+}
+
+#[test]
+fn a_direct_write_that_the_device_fails_stops_the_store() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let Some((mut store, write)) = second_write(directory.path()) else { return };
+    let Ok(done) = write.finish(Err(Errno::IO.into())) else { panic!("it is tried again") };
+    store.handle_done(done);
+    assert!(store.synced() < store.written());
+    assert!(std::iter::from_fn(|| store.poll_event()).any(|it| matches!(it, Event::Failed(_))));
+}
+
+#[test]
+fn a_directory_is_not_opened_while_a_write_of_its_last_user_is_running() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let Some((store, write)) = second_write(directory.path()) else { return };
+    let held_by_the_kernel = write.file().try_clone().unwrap();
+    drop((store, write));
+    std::thread::scope(|scope| {
+        let opening = scope.spawn(|| FileDisk::open(directory.path()).unwrap());
+        std::thread::sleep(Duration::from_millis(200));
+        assert!(!opening.is_finished());
+        drop(held_by_the_kernel);
+    });
 }

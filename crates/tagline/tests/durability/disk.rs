@@ -48,6 +48,17 @@ impl VolatileDisk {
         fs::write(self.copy.join("ignore-syncs"), "").unwrap();
     }
 
+    /// Whether the process was granted an io_uring, on a file system that it writes directly.
+    pub fn could_use_ring(&self) -> bool {
+        let kind = rustix::fs::statfs(&self.folder).unwrap().f_type as u32;
+        self.copy.join("has-ring").exists() && [0xEF53, 0x5846_5342].contains(&kind)
+    }
+
+    /// Whether the process has written through io_uring since the last power cut.
+    pub fn has_used_ring(&self) -> bool {
+        self.copy.join("used-ring").exists()
+    }
+
     /// Whether a segment has one of the numbers that are kept for value logs.
     pub fn has_value_log(&self) -> bool {
         let number =

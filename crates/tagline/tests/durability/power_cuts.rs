@@ -180,6 +180,8 @@ async fn publish(
         let names =
             Vec::from_iter((0..PUBLISHED_RECORDS).map(|nth| format!("{cut}/{number}/{nth}")));
         let items = names.iter().map(|name| PublishItem::new(tag, 1, None, padded(name).into()));
+        // The input of jobs bypasses the page cache.
+        let items = items.map(|item| PublishItem { is_input: id >= 3, ..item });
         let answer = client.call(tag.anchor(), Command::Publish(items.collect())).await;
         if let Ok(Answer::Published(fates)) = answer {
             let places = fates.into_iter().map(|fate| (tag, fate.unwrap().offset));
@@ -221,5 +223,22 @@ async fn a_power_cut_loses_nothing_that_was_acknowledged_from_value_logs() {
         );
         let lost = (trial.count_lost().await, trial.count_lost_publishes().await);
         assert_eq!(lost, (0, 0), "records were lost in cut {cut}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_loses_nothing_with_io_uring_or_where_that_is_forbidden() {
+    let mut trial = Trial::start(4).await;
+    for variable in ["TAGLINE_IO_URING=1", "VOLATILE_NO_RING=1"] {
+        kill_all(&trial.nodes).await;
+        for node in &mut trial.nodes {
+            node.disk.cut_power();
+            node.command.insert(1, variable.into());
+        }
+        trial.start_nodes();
+        trial.cut_power_under_load().await;
+        let lost = (trial.count_lost().await, trial.count_lost_publishes().await);
+        assert_eq!(lost, (0, 0), "records were lost with {variable}");
+        assert!(trial.nodes.iter().all(|it| it.disk.has_used_ring() == it.disk.could_use_ring()));
     }
 }

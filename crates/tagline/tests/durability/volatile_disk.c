@@ -11,6 +11,8 @@
 //   $VOLATILE_COPY/INODE.link        the file itself, so that its inode is not used again
 //   $VOLATILE_COPY/ignore-syncs      while this exists, nothing becomes durable
 //   $VOLATILE_COPY/used-ring         exists once a write has gone through io_uring
+//   $VOLATILE_COPY/has-ring          exists once the kernel has granted an io_uring
+//   $VOLATILE_NO_RING                if set, io_uring is forbidden, as in many containers
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -232,6 +234,8 @@ static void watch_ring(int fd, const struct io_uring_params *params) {
     queue = mmap(NULL, ring.sq_off.array + ring.sq_entries * sizeof(unsigned), PROT_READ, MAP_SHARED, fd, IORING_OFF_SQ_RING);
     entries = mmap(NULL, ring.sq_entries * sizeof *entries, PROT_READ, MAP_SHARED, fd, IORING_OFF_SQES);
     require(queue != MAP_FAILED && entries != MAP_FAILED, "mapping the ring");
+    char path[PATH_MAX];
+    close(open(in_copy(path, 0, "has-ring"), O_WRONLY | O_CREAT, 0600));
 }
 
 // Makes each write that is about to be submitted, with its flags. The kernel then repeats it.
@@ -252,6 +256,8 @@ long syscall(long number, ...) {
     for (int nth = 0; nth < 6; nth++)
         it[nth] = va_arg(arguments, long);
     va_end(arguments);
+    if (number == SYS_io_uring_setup && getenv("VOLATILE_NO_RING"))
+        return errno = EPERM, -1;
     if (number == SYS_io_uring_enter && queue)
         note_submissions();
     long result = real(number, it[0], it[1], it[2], it[3], it[4], it[5]);
