@@ -106,14 +106,29 @@ impl Placement {
     }
 
     /// Whether `node` may have left the shard, and deleted its copy. In a shard of format 18 any node
-    /// may have. That matters from its next move on, which may ask such a node back.
+    /// may have. That matters once it moves or gains replicas, which may ask such a node back.
     pub fn may_have_left(&self, node: NodeId) -> bool {
-        let has_moved = !self.former.is_empty() || !self.leaving.is_empty();
+        let has_grown = self.replicas.len() > self.founders.len();
+        let has_moved = has_grown || !self.former.is_empty() || !self.leaving.is_empty();
         self.former.contains(&node) || self.disks.is_empty() && has_moved
     }
 
     /// Every node that has or should have a copy.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.replicas.iter().chain(&self.leaving).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_of_format_18_that_gains_replicas_may_have_asked_a_node_back() {
+        let founded = Placement::new([1, 2, 3].map(NodeId).into());
+        let mut place = Placement { replicas: [3, 4, 5].map(NodeId).into(), ..founded };
+        assert!(!place.may_have_left(NodeId(3)));
+        place.replicas.extend([1, 2].map(NodeId));
+        assert!(place.may_have_left(NodeId(1)));
     }
 }
