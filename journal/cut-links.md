@@ -48,8 +48,9 @@ broken connection. A first refusal, which is how a killed process shows, tries n
 - With three network namespaces and dropped packets, 200 clicks were charged within a second, and 40 new producers and 30 new consumers of librdkafka all got through.
 
 One seed failed at first. Its link was cut one way, and the model went on delivering the node's pushes, so the worker never noticed that its markers were lost. TCP stops sending after a timeout without acknowledgements,
-and the model now does too. Five of 1,000 seeds then failed, for a slip in that model and for a real flaw: a push that still got across put off the next ping. A worker now pings each second whatever it hears.
+and for a while the model did too. Five of 1,000 seeds then failed, for a slip in that model and for a real flaw: a push that still got across put off the next ping. A worker now pings each second whatever it hears.
 Those five seeds and 1,000 fresh ones then passed. With namespaces, a cut in one direction under a steady flow of clicks delayed no charge by more than 0.79 s.
+The pings made the change to the model needless, so [a review](reviews/log-and-relays.md) took it back.
 
 ## What was deleted
 

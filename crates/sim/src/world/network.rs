@@ -75,8 +75,6 @@ struct Connection {
     node: NodeId,
     /// The node that it goes through, if any, and when that began to pass it on.
     relay: Option<(NodeId, Duration)>,
-    /// When it first carried something that TCP could not acknowledge.
-    unacknowledged_since: Option<Duration>,
     /// The life of the node that accepted it, once one has.
     life: Option<u64>,
     requests: Pipe<Request>,
@@ -188,21 +186,7 @@ impl World {
     }
 
     /// Whether nothing gets from one end of a connection to the other at present.
-    ///
-    /// TCP sends nothing new once its acknowledgements have been missing for a timeout. Only a world
-    /// with relays, which times its waits, goes by that. Any other has the harder case.
-    fn is_blocked(&mut self, id: ConnectionId, from: Endpoint, to: Endpoint) -> bool {
-        if self.is_path_cut(id, from, to) {
-            return true;
-        }
-        let is_unacknowledged = self.relays.is_some() && self.is_path_cut(id, to, from);
-        let it = self.network.connections.get_mut(&id).expect("the caller found it");
-        it.unacknowledged_since =
-            is_unacknowledged.then(|| it.unacknowledged_since.unwrap_or(self.now));
-        it.unacknowledged_since.is_some_and(|since| self.now >= since + RESEND_TIME)
-    }
-
-    fn is_path_cut(&self, id: ConnectionId, from: Endpoint, to: Endpoint) -> bool {
+    fn is_blocked(&self, id: ConnectionId, from: Endpoint, to: Endpoint) -> bool {
         match self.network.connections[&id].relay {
             Some((relay, since)) if self.now < since || self.node(relay).is_none() => true,
             Some((relay, _)) => self.is_cut(from, relay) || self.is_cut(relay, to),
@@ -273,7 +257,6 @@ impl World {
             client,
             node,
             relay,
-            unacknowledged_since: None,
             life: None,
             requests,
             responses,
