@@ -8,6 +8,7 @@ At `27585ac`, seeds [373](wiped-follower-has-no-room-for-its-copy.md) and [93732
 The test shows this. No seed has been confirmed to fail because of it.
 
 **What was tried.** Two ways to use up the reserve are closed: [unsynced writes](unsynced-writes-not-counted-against-room.md) and [copied pages](pages-of-many-copies-fill-a-follower.md).
+A third is open. In seed 226340694720610 at `c26822c9`, a lone node with a disk of 300 KiB restarts over thirty times. Each restart takes about 4 KiB, until its shards cannot commit the first entry of a term.
 With real sizes the simulator came nowhere near the end of the reserve, but another program can take it. Making room on the disk ends the wait.
 A cure would be a cut at the last synced batch, which needs the shards' state as of that batch. It has not been tried.
 
