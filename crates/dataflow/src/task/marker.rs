@@ -143,8 +143,9 @@ pub(super) struct Markers {
     undelivered: VecDeque<Part>,
     /// The place after the last marker that is known to be saved.
     saved_to: u64,
-    /// The kind and length of each marker that has been handed out and is not known to be saved.
-    in_flight: VecDeque<(u8, u64)>,
+    /// Each marker that has been handed out and is not known to be saved: its kind, the length of its
+    /// slice for the changelog, and that of all its slices.
+    in_flight: VecDeque<(u8, u64, u64)>,
     queued: VecDeque<Marker>,
     /// The place after all of those.
     end: u64,
@@ -193,7 +194,7 @@ impl Markers {
     }
 
     pub fn has_room(&self) -> bool {
-        let bytes = || self.in_flight.iter().map(|it| it.1).sum::<u64>();
+        let bytes = || self.in_flight.iter().map(|it| it.2).sum::<u64>();
         self.in_flight.len() < 2
             || self.in_flight.len() < MAX_IN_FLIGHT && bytes() < SMALL_IN_FLIGHT_BYTES
     }
@@ -312,13 +313,14 @@ impl Markers {
     pub fn poll(&mut self) -> Option<Marker> {
         let marker = self.has_room().then(|| self.queued.pop_front())??;
         let (header, _) = Header::take(&mut &marker[0].data[..]).expect("it was written here");
-        self.in_flight.push_back((header.kind(), marker[0].data.len() as u64));
+        let bytes = marker.iter().map(|part| part.data.len() as u64).sum();
+        self.in_flight.push_back((header.kind(), marker[0].data.len() as u64, bytes));
         Some(marker)
     }
 
     /// Notes that the oldest marker in flight was saved at this position.
     pub fn saved(&mut self, position: Position, changelog: &mut Changelog) {
-        let (kind, bytes) = self.in_flight.pop_front().expect("only appended markers are saved");
+        let (kind, bytes, _) = self.in_flight.pop_front().expect("only appended markers are saved");
         self.note_saved(kind, bytes, position, changelog);
     }
 
@@ -345,5 +347,28 @@ impl Markers {
             .front()
             .filter(|it| it.0 <= place)
             .map(|it| Position { stamp: it.1.stamp.previous(), ..it.1 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
+    use tagline_state::Table;
+
+    use super::*;
+
+    #[test]
+    fn only_two_markers_with_large_outputs_are_in_flight() {
+        let in_flight = [10, 100_000].map(|bytes| {
+            let [own, tag] = [1, 2].map(|space| Tag::local(ShardId(1), space, 0));
+            let mut changelog = Changelog::of_first(Table::<u8, u8>::new().store());
+            let mut markers = Markers::new(own);
+            for _ in 0..10 {
+                let output = Part { tag, count: 1, data: vec![0; bytes].into() };
+                markers.commit(&mut changelog, vec![output], Progress::default());
+            }
+            std::iter::from_fn(|| markers.poll()).count()
+        });
+        assert_eq!(in_flight, [MAX_IN_FLIGHT, 2]);
     }
 }
