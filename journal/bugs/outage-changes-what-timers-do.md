@@ -122,3 +122,28 @@ that are merged with raw events before timers, for which no test showed a differ
 
 A job that gets a serial shuffle, separate tags or a table of stamps has another shape. If it has state from an earlier build, its tasks refuse that state and leave it unchanged, so it must be started afresh.
 No other job's encoding changes. Some get other values for their stamps, which mean what they did before.
+
+## Timers whose rows are merged with a slower stream
+
+**How it showed.** In [a review](../reviews/answers-after-the-engine-rewrite.md) with generated jobs. A window's rows were connected with a stream before a process with timers, and its rows were merged with a further stream.
+That process gave other rows after a backlog, although no event was late. The last release has this bug too.
+
+**Cause.** The two streams share their tags, and the window's rows have others. So an event of the first stream has no watermark for the rows, and it was ranked by the lesser of the two that it has.
+But nothing waits for the further stream's watermark, since that stream needs no order. An event could therefore leave before one of a lower rank had come.
+
+**Fix.** Only the watermarks of shuffles that need order count for that rank (`Sorter::add`). No job's shape or encoding changes.
+
+**Test.** `timers_behind_a_window_and_a_stream_whose_rows_are_merged_with_a_slower_stream`, in `outages/partly_sorted.rs`.
+
+## Sessions of a window's late rows
+
+This bug is open.
+
+**How it showed.** In the same review. Sessions took a tumbling window's rows with `already_partitioned`, and were then merged or connected with another stream. After a backlog the job gave other sessions.
+The smallest such job gave the same rows if no event was late, or if the merge was left out. The last release has this bug too.
+
+**Cause.** By reading, the other stream reaches a sink without a window, so the group of the window's panes is left unsorted (`Graph::complete_groups`). Timing then decides at which watermark the sessions see a further row.
+
+**Fix.** None was tried.
+
+**Test.** `known_issue_sessions_of_a_windows_late_rows_that_are_merged_with_other_events`, in `outages/partly_sorted.rs`, is expected to fail.

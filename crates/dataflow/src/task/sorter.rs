@@ -124,10 +124,13 @@ impl Sorter {
         (shuffle, event): (usize, &[u8]),
         origin: Origin,
     ) {
-        // A member that comes from another stage is held to the least that this sender has.
-        let least = watermarks.iter().map(|it| it.1).min().unwrap_or(Time::MIN);
         let orders =
             |shuffle| self.members.iter().any(|it| it.shuffle == shuffle && it.needs_order);
+        // A member that comes from another stage is held to the least that this sender has. If any of those
+        // need order, only they count, since no event waits for the others to be announced.
+        let has_ordered = watermarks.iter().any(|it| orders(it.0));
+        let counted = watermarks.iter().filter(|it| !has_ordered || orders(it.0));
+        let least = counted.map(|it| it.1).min().unwrap_or(Time::MIN);
         let has_rank = watermarks.iter().any(|&(shuffle, own)| own < Time::MAX && orders(shuffle));
         let of = |member: &Member| match watermarks.iter().find(|it| it.0 == member.shuffle) {
             Some(&(_, own)) if own < Time::MAX => own,

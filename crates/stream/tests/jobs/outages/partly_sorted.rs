@@ -47,3 +47,29 @@ fn their_windows() {
         enriched(job).tumbling(Duration::from_millis(50)).count("n").write(Sink::json("out"));
     });
 }
+
+fn counts(events: Stream<Event>) -> Stream<Event> {
+    let counts = by_key(events).tumbling(Duration::from_millis(50)).count("counts");
+    counts.map(|row| (row.key, row.value as Time))
+}
+
+#[test]
+fn timers_behind_a_window_and_a_stream_whose_rows_are_merged_with_a_slower_stream() {
+    assert_timeless_in(&LAYOUTS, LATENESS_MS, |job| {
+        let (left, again) = read(job, "left").branch(Event::clone);
+        let timed = by_key(counts(left)).connect(by_key(again)).process(Witness::new);
+        let slower = job.read(source("right").lateness(Duration::from_millis(200)));
+        timed.merge(slower).write(Sink::json("out"));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the rows are not those of a live run")]
+fn known_issue_sessions_of_a_windows_late_rows_that_are_merged_with_other_events() {
+    assert_timeless(|job| {
+        let rows = by_key(counts(read(job, "left"))).already_partitioned();
+        let sessions = rows.sessions(Duration::from_millis(80)).count("sessions");
+        let sessions = sessions.map(|row| (row.key, row.start + row.value as Time));
+        sessions.merge(read(job, "right")).write(Sink::json("out"));
+    });
+}
