@@ -37,6 +37,11 @@ fn since_1970(number: u64) -> Option<Timestamp> {
 }
 
 fn relative(text: &str, now: &Zoned) -> Option<Timestamp> {
+    // To some "30M" is minutes, and to others months.
+    if text.split(|it: char| !it.is_alphabetic()).any(|word| word == "M") {
+        return None;
+    }
+    let text = &*text.to_lowercase();
     let offset = text.strip_prefix("now").unwrap_or(text).trim_start();
     let duration = |text: &str| humantime::parse_duration(text.trim()).ok();
     if let Some(past) = offset.strip_prefix('-').or(offset.strip_suffix("ago")) {
@@ -53,18 +58,21 @@ fn on_a_clock(text: &str, now: &Zoned) -> Option<Timestamp> {
     let (rest, last) = text.rsplit_once(' ').unwrap_or((text, ""));
     let (text, zone) = match last {
         _ if last.starts_with(['+', '-']) => return format!("{rest}{last}").parse().ok(),
-        _ if last.eq_ignore_ascii_case("utc") => (rest, TimeZone::UTC),
+        _ if ["utc", "gmt"].contains(&&*last.to_lowercase()) => (rest, TimeZone::UTC),
         _ if last.contains('/') => (rest, TimeZone::get(last).ok()?),
         _ => (text, now.time_zone().clone()),
     };
     let today = now.with_time_zone(zone.clone()).date();
     let time_of_day = |text: &str| match text.find(':')? {
-        _ if text.contains(['+', '-']) => None,
+        // `Time` would take an offset or a zone in brackets, and ignore it.
+        _ if text.contains(['+', '-', '[']) => None,
         1 => format!("0{text}").parse::<Time>().ok(),
         _ => text.parse().ok(),
     };
+    let text = &*text.to_uppercase().replace("TODAY", "today").replace("YESTERDAY", "yesterday");
     let (day, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
     let civil = match day {
+        _ if day.contains('[') => return None,
         "today" => today.to_datetime(time_of_day(time)?),
         "yesterday" => today.yesterday().ok()?.to_datetime(time_of_day(time)?),
         _ if day == text && day.contains(':') => today.to_datetime(time_of_day(day)?),
@@ -81,7 +89,7 @@ mod tests {
 
     use super::*;
 
-    const CASES: [(&str, &str); 21] = [
+    const CASES: [(&str, &str); 25] = [
         ("2027-01-08T09:30:00Z", "2027-01-08T09:30:00Z"),
         ("2027-01-08T09:30:00.25+01:00", "2027-01-08T08:30:00.25Z"),
         ("2027-01-08 09:30:00 -0500", "2027-01-08T14:30:00Z"),
@@ -97,6 +105,10 @@ mod tests {
         (" now ", "2027-01-09T23:00:00Z"),
         ("2h ago", "2027-01-09T21:00:00Z"),
         ("3 days ago", "2027-01-06T23:00:00Z"),
+        ("Yesterday", "2027-01-08T22:00:00Z"),
+        ("NOW", "2027-01-09T23:00:00Z"),
+        ("2H ago", "2027-01-09T21:00:00Z"),
+        ("Today 09:30 GMT", "2027-01-09T09:30:00Z"),
         ("-90m", "2027-01-09T21:30:00Z"),
         ("now-1h", "2027-01-09T22:00:00Z"),
         ("in 5 minutes", "2027-01-09T23:05:00Z"),
@@ -125,6 +137,9 @@ mod tests {
             "9:30 pm",
             "09:30+05:00",
             "1969-12-31",
+            "30M ago",
+            "2027-01-08T09:30[Asia/Tokyo]",
+            "2027-01-08[Asia/Tokyo]",
         ];
         for text in doubtful {
             assert_eq!(parse(text), None, "{text}");
