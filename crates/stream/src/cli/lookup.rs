@@ -20,7 +20,11 @@ pub(super) async fn look_up(
     key: &str,
 ) -> Option<StateView> {
     let mut view = StateView { position: Position::default(), entries: Vec::new() };
-    for &table in tables {
+    // A string may be typed with the quotes that `job state` shows it in.
+    let unquoted = serde_json::from_str::<String>(key).ok();
+    let keys = [key].into_iter().chain(unquoted.as_deref());
+    let wanted = Vec::from_iter(keys.flat_map(|key| tables.iter().map(move |&it| (it, key))));
+    for (table, key) in wanted {
         let response = timeout(TIMEOUT, get(address, [job, table, key])).await.ok()?.ok()?;
         if response.starts_with("HTTP/1.0 404") {
             continue;

@@ -23,7 +23,7 @@ pub(super) struct ReplayArgs {
     #[arg(long = "output", value_name = "NAME=OTHER", value_parser = renaming)]
     outputs: Vec<(String, String)>,
     /// Add this to the names of all other outputs, such as -mended
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    #[arg(long, value_name = "TEXT", value_parser = suffix, allow_hyphen_values = true)]
     output_suffix: Option<String>,
 }
 
@@ -32,10 +32,20 @@ fn renaming(text: &str) -> Result<(String, String), &'static str> {
     Ok((name.into(), other.into()))
 }
 
+/// A suffix may start with a hyphen, so the next option would pass for one that was left out.
+fn suffix(text: &str) -> Result<String, &'static str> {
+    if text.starts_with("--") { Err("write it like -mended") } else { Ok(text.into()) }
+}
+
 impl ReplayArgs {
     pub fn replay(&self) -> Replay {
         let Self { from, until, outputs, output_suffix } = self.clone();
         Replay { from, until, outputs, output_suffix }
+    }
+
+    fn other_name(&self, output: &str) -> Option<String> {
+        let given = self.outputs.iter().rfind(|it| it.0 == output).map(|it| it.1.clone());
+        given.or_else(|| Some(format!("{output}{}", self.output_suffix.as_ref()?)))
     }
 
     /// How its times were understood, to end a sentence about the job.
@@ -71,6 +81,10 @@ impl ReplayArgs {
         {
             bail!("the job has no output {unknown}; it has {}", outputs.join(", "));
         }
+        let renamed = Vec::from_iter(outputs.iter().filter_map(|it| self.other_name(it)));
+        for name in renamed {
+            check_is_not_clients(&name, admin, catalog).await?;
+        }
         let Some(from) = self.from else { return Ok(()) };
         for stream in graph.inlets.iter().filter_map(|inlet| catalog.stream(&inlet.stream)) {
             let homes = admin.client().trace(&Vec::from_iter(stream.tags())).await?.concat();
@@ -86,6 +100,19 @@ impl ReplayArgs {
         }
         Ok(())
     }
+}
+
+/// A job becomes the only writer of its outputs, so a mistaken name would shut a stream's producers out.
+async fn check_is_not_clients(name: &str, admin: &Admin, catalog: &Catalog) -> anyhow::Result<()> {
+    let stream = catalog.stream(name).filter(|it| it.owner.is_none() && it.former_owner.is_none());
+    let Some(stream) = stream else { return Ok(()) };
+    let partitions = admin.client().survey(&Vec::from_iter(stream.tags())).await?;
+    ensure!(
+        partitions.iter().all(|it| it.end_offset() == 0),
+        "the job cannot start: clients have written to stream {name}, and would be shut out of it; \
+         give that output another name"
+    );
+    Ok(())
 }
 
 /// Refuses a new job whose outputs another job writes, and says how a copy gets its own.

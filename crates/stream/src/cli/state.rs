@@ -56,6 +56,8 @@ impl StateArgs {
             && !(tables.is_empty() || cluster.is_secured())
             && let Some(address) = cluster.contact()?.addresses.split(',').next()
             && let Some(view) = look_up(address, &name, &tables, key).await
+            // A key that no table has may still be in a window or a map.
+            && (state.is_some() || !view.entries.is_empty())
         {
             return render(&name, &view, json);
         }

@@ -16,9 +16,18 @@ pub struct Args {
     json: bool,
 }
 
+#[derive(serde::Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    status: &'a Status,
+    /// Risks that were chosen, and that leave the cluster healthy.
+    advice: Vec<String>,
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let status = args.cluster.connect().await?.status().await;
-    Ok(if args.json { output::json(&status) } else { print(&status) }?)
+    let report = Report { status: &status, advice: Vec::from_iter(single_replicas(&status)) };
+    Ok(if args.json { output::json(&report) } else { print(&status) }?)
 }
 
 fn print(status: &Status) -> std::io::Result<()> {

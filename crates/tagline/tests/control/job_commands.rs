@@ -148,3 +148,49 @@ fn an_upgrade_waits_for_a_worker_that_is_just_starting() {
     cluster.spawn(&worker).unwrap();
     assert!(upgrade.wait().unwrap().success());
 }
+
+#[test]
+fn a_key_is_found_in_any_stage_with_or_without_its_quotes() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' '))).unwrap();
+    run("job start billing --tasks 4");
+    run(r#"stream write impressions {"impression_id":"i","advertiser":"acme","cpc":7,"ts":1}"#);
+    run(r#"stream write clicks {"click_id":"c","impression_id":"i","ts":1}"#);
+    let is_charged = |_: &_| !run("stream read charges").is_empty();
+    cluster.cli().wait_until("the click is charged", PATIENCE, is_charged).unwrap();
+
+    assert!(run("job state billing --key i").contains(r#"impressions["i"]"#));
+    for key in ["acme", r#""acme""#] {
+        let said = run(&format!("job state billing --state accounts --key {key}"));
+        assert!(said.contains(r#"accounts["acme"] = {"seq":1,"total":7,"#), "{said}");
+    }
+}
+
+#[test]
+fn a_replay_writes_neither_the_live_jobs_streams_nor_those_of_clients() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
+    let replay = |rest: &str| run(&format!("job start billing --name copy --output-suffix {rest}"));
+    let refusal = |rest| replay(rest).unwrap_err().to_string();
+    run("job start billing --partitions 1").unwrap();
+    run("stream create orders").unwrap();
+    run("stream write orders first").unwrap();
+
+    assert!(refusal("-2 --output unbilled=charges --reprocess").contains("written by job billing"));
+    assert!(
+        refusal("-2 --output charges=orders").contains("clients have written to stream orders")
+    );
+    assert!(refusal("--reprocess").contains("write it like -mended"));
+    run("stream write orders second").unwrap();
+    run("stream create charges-2").unwrap();
+    replay("-2").unwrap();
+}
+
+#[test]
+fn people_and_scripts_are_told_of_a_single_replica() {
+    let cluster = crate::harness::cluster(1, &[]);
+    for command in [&["status"][..], &["status", "--json"]] {
+        let tells = |_: &_| cluster.cli().run(command).unwrap().contains("has a single replica");
+        cluster.cli().wait_until("the status tells of it", PATIENCE, tells).unwrap();
+    }
+}

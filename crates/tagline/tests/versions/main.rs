@@ -26,6 +26,7 @@ fn main() -> ExitCode {
         scope.spawn(growing::billing_grows_through_crashes_and_no_lookup_is_behind_a_consumer);
         scope.spawn(new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs);
     });
+    another_versions_program_finds_a_key_that_is_in_no_table();
     ExitCode::SUCCESS
 }
 
@@ -176,4 +177,14 @@ fn new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs() {
         assert!(total == before + 1 && label_before <= label && label != "third");
     }
     assert_eq!(last.values().map(|it| it.0).sum::<u64>(), sent as u64);
+}
+
+fn another_versions_program_finds_a_key_that_is_in_no_table() {
+    let mut fleet = Fleet::new(0);
+    fleet.add_worker("billing-3");
+    fleet.run("billing-3", "start billing --tasks 2").unwrap();
+    let impression = r#"{"impression_id":"i","advertiser":"a","cpc":1,"ts":1}"#;
+    fleet.tagline(&format!("stream write impressions {impression}"));
+    let is_found = |_: &_| fleet.tagline("job state billing --key i").contains("impressions[");
+    fleet.0.cli().wait_until("the impression is shown", PATIENCE, is_found).unwrap();
 }
