@@ -58,15 +58,16 @@ pub(super) async fn produce(link: Link, tag: Tag, seed: u64, end: Duration, note
 }
 
 /// Reads all partitions from their beginning to their present end, as a new job does. If `holds_on` has
-/// any shards, it holds the partitions there meanwhile.
+/// any shards, it holds the partitions there meanwhile, as the reading with this `number`.
 pub(super) async fn read(
     link: &Link,
     tags: &[Tag],
-    holds_on: &[ShardId],
+    (holds_on, number): (&[ShardId], usize),
     pause: Duration,
 ) -> Reading {
     for &shard in holds_on {
-        let holds = Command::Hold(tags.iter().map(|&tag| (HOLDER, tag, Stamp::ZERO)).collect());
+        let holds =
+            Command::Hold(tags.iter().map(|&tag| (holder(number), tag, Stamp::ZERO)).collect());
         link.call(shard, holds.into()).await.expect("a hold is never refused");
     }
     let mut reading = Reading { was_held: !holds_on.is_empty(), ..Reading::default() };
@@ -80,11 +81,16 @@ pub(super) async fn read(
     Reading { ended: link.now(), ..reading }
 }
 
-const HOLDER: HolderId = HolderId(1 << 32);
+/// Each reading has its own, since a release that was sent twice may arrive after the next hold.
+fn holder(reading: usize) -> HolderId {
+    HolderId(1 << 32 | reading as u64)
+}
 
-pub(super) async fn release(link: &Link, tags: &[Tag], shards: &[ShardId]) {
+/// Releases the holds of all readings up to the one with this `number`.
+pub(super) async fn release(link: &Link, tags: &[Tag], shards: &[ShardId], number: usize) {
     for &shard in shards {
-        let release = Command::Release(tags.iter().map(|&tag| (HOLDER, tag)).collect());
+        let holds = (0..=number).flat_map(|it| tags.iter().map(move |&tag| (holder(it), tag)));
+        let release = Command::Release(holds.collect());
         link.call(shard, release.into()).await.expect("a release is never refused");
     }
 }

@@ -208,19 +208,22 @@ async fn keep_reading(
     let mut rng = StdRng::seed_from_u64(seed);
     while link.now() < end {
         let holds_on = if rng.random_ratio(1, 3) { &shards[..] } else { &[] };
-        let reading = clients::read(&link, &tags, holds_on, ms(rng.random_range(0..60))).await;
+        let number = notes.borrow().readings.len();
+        let reading =
+            clients::read(&link, &tags, (holds_on, number), ms(rng.random_range(0..60))).await;
         notes.borrow_mut().readings.push(reading);
-        clients::release(&link, &tags, &shards).await;
+        clients::release(&link, &tags, &shards, number).await;
         link.sleep(ms(rng.random_range(0..500))).await;
     }
 }
 
 async fn audit(link: Link, tags: Vec<Tag>, shards: Vec<ShardId>, notes: Notes) {
+    let number = notes.borrow().readings.len();
     // A move may have carried a hold past its release.
-    clients::release(&link, &tags, &shards).await;
+    clients::release(&link, &tags, &shards, number).await;
     while clients::retained_bytes(&link, &shards, tags[0].space()).await > MOST_BYTES {
         link.sleep(ms(200)).await;
     }
-    let reading = clients::read(&link, &tags, &[], Duration::ZERO).await;
+    let reading = clients::read(&link, &tags, (&[], number), Duration::ZERO).await;
     notes.borrow_mut().readings.push(reading);
 }
