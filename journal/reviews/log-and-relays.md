@@ -24,6 +24,9 @@ That is more than one cut link, and it shows that a shard without input does not
 | The two tests of short lives | They have the same limits, and measure what is retained directly. |
 | `slow_copies.rs`, the Kafka fuzzer, the accumulator's codecs, `recovery-loses-a-move` | Stricter. |
 | The restore on each machine, the refused parameter and variant, `degraded_nodes.rs` | As strict. |
+| The older tests in `billing/tests/clocks.rs` | They are unchanged, but the default grace now lets them pass without the cap on expiry. A new test with a short grace had one of their three kinds of leap. It now has all three, and passes. |
+| The power cuts | The older tests keep their workloads. The one for io_uring has its shim make each write first, so it checks the write's flags, but not that the node waits for it to complete. |
+| Two lines of `format/18.txt` | They name other types for the same bytes. |
 | `simulate releases` | It has one more check. It accepts a refusal during a move for any kind of upgrade, though only the new kind needs that. |
 
 `worker-cut-off-from-one-node` and the audit's `cut_link` are unchanged, but a relay can now heal their cuts. Only the simulator still has such cuts without one.

@@ -73,16 +73,18 @@ fn a_click_is_late_by_the_nodes_clocks_and_not_by_a_leap_that_they_have_taken_ba
 
 #[test]
 fn a_leap_beyond_the_grace_that_the_watermarks_followed_costs_no_later_charge() {
-    let mut job = Rehearsal::new(BILLING);
-    job.upgrade_with(BILLING, &[("grace", "1m")]).unwrap();
-    job.set_log_time(NOW + LEAP);
-    job.set_clock_lead(LEAP_S, LEAP_S);
-    click(&mut job, "ahead", NOW + LEAP);
-    beat(&mut job, NOW + LEAP + 11 * MINUTE);
-    job.pass_age(Duration::from_secs(12 * 60));
-    job.set_clock_lead(LEAP_S - 12 * 60, 0);
-    click(&mut job, "right", NOW + 12 * MINUTE);
-    assert_eq!(count(&mut job, "charges"), 2);
+    for (logged_s, wall_s) in [(0, LEAP_S), (LEAP_S, LEAP_S), (LEAP_S, 0)] {
+        let mut job = Rehearsal::new(BILLING);
+        job.upgrade_with(BILLING, &[("grace", "1m")]).unwrap();
+        job.set_log_time(NOW + 1000 * i64::from(logged_s));
+        job.set_clock_lead(logged_s, wall_s);
+        click(&mut job, "ahead", NOW + LEAP);
+        beat(&mut job, NOW + LEAP + 11 * MINUTE);
+        job.pass_age(Duration::from_secs(12 * 60));
+        job.set_clock_lead(logged_s.saturating_sub(12 * 60), 0);
+        click(&mut job, "right", NOW + 12 * MINUTE);
+        assert_eq!(count(&mut job, "charges"), 2, "with leads of {logged_s} and {wall_s} s");
+    }
 }
 
 /// A job after an outage of the log, with a click that has an impression and one that has none.
