@@ -17,6 +17,9 @@ A model that wrote none of this code read it, and tried it with librdkafka, the 
 | Bad text for a `tsvector` stopped a sink in spite of `--rejects`, since Postgres calls that a syntax error. | It is a record that does not fit. | the one for values above |
 | URLs with `connect_timeout`, `application_name`, `target_session_attrs` or `sslrootcert=system` were refused. | They are taken. | `a_url_as_a_provider_gives_it_is_taken` |
 
+The simulator's seed 2 reported that a pass had overtaken a reader with a hold. Its reader used one holder for every read, and a late repeat of an earlier release ended the new hold.
+A real holder is released only once its job is removed, and never returns. Each simulated read now has its own, and the check is as it was.
+
 ## Left
 
 - In the first scene the survivors are gone, however old they were. An ordinary stream would have kept those records on the old shard.
