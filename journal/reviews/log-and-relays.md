@@ -27,6 +27,7 @@ That is more than one cut link, and it shows that a shard without input does not
 | The older tests in `billing/tests/clocks.rs` | They are unchanged, but the default grace now lets them pass without the cap on expiry. A new test with a short grace had one of their three kinds of leap. It now has all three, and passes. |
 | The power cuts | The older tests keep their workloads. The one for io_uring has its shim make each write first, so it checks the write's flags, but not that the node waits for it to complete. |
 | Two lines of `format/18.txt` | They name other types for the same bytes. |
+| The reader in `simulate compaction` (`4f19571f`) | As strict. A resent release could lift its next hold, so each reading has its own holder. The planted bug `IgnoresHolds` is still found. |
 | `simulate releases` | It has one more check. It accepts a refusal during a move for any kind of upgrade, though only the new kind needs that. |
 
 `worker-cut-off-from-one-node` and the audit's `cut_link` are unchanged, but a relay can now heal their cuts. Only the simulator still has such cuts without one.
