@@ -28,13 +28,13 @@ class Refusals(unittest.TestCase):
         self.addCleanup(cluster.stop, signal.SIGKILL)
         return cluster
 
-    def test_transactions_compaction_and_placed_replicas_are_refused_and_leave_nothing(self):
+    def test_transactions_unknown_settings_and_placed_replicas_are_refused_and_leave_nothing(self):
         cluster = self.up(1)
         admin = AdminClient(settings(cluster.address))
         for topic, error in (
-            (NewTopic("a", 1, config={"cleanup.policy": "compact"}), "INVALID_CONFIG"),
-            (NewTopic("b", 1, config={"cleanup.policy": "delete,compact"}), "INVALID_CONFIG"),
-            (NewTopic("c", 1, config={"message.timestamp.type": "LogAppendTime"}), "INVALID_CONFIG"),
+            (NewTopic("a", 1, config={"cleanup.policy": "archive"}), "INVALID_CONFIG"),
+            (NewTopic("b", 1, config={"cleanup.policy": "compact,archive"}), "INVALID_CONFIG"),
+            (NewTopic("c", 1, config={"message.timestamp.type": "ArrivalTime"}), "INVALID_CONFIG"),
             (NewTopic("d", 1, replica_assignment=[[1]]), "INVALID_REPLICA_ASSIGNMENT"),
         ):
             with self.assertRaisesRegex(KafkaException, error):
