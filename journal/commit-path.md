@@ -1,9 +1,10 @@
 # The path of a commit through a node
 
 **Decision.** A node sends before it applies, writes its logs past the page cache, and asks Linux for short time slices. On a quiet host those took billing's p50
-at 2,000,000 events/s from 36.9 to 19.3 ms. Writing through io_uring gave the same latency on 4.4 cores instead of 5.2. It is an option that is off by default.
+at 2,000,000 events/s from 36.9 to 19.3 ms, in one run each. Writing through io_uring gave the same latency on 4.4 cores instead of 5.0. It is an option that is off by default.
 
 **The goals were missed.** The nodes were to take 2.5 cores, a step of a click 1.5 ms, and the marker storm was to reach 400,000 markers a second. It saves 146,000 to 169,000.
+**Takeovers have become twice as slow,** probably through the direct write-ahead log.
 
 ## The problem
 
@@ -47,6 +48,13 @@ The figures are p50 / p99 in ms, and the three nodes' cores. Every answer was ri
 The last row is the default, and has one run, in which the allocator also kept its freed memory. Direct writes and sending first were not timed apart here.
 An earlier trial, in the journal of `4107e49`, gave them 4 to 5 ms and 3.4 ms.
 
+At `76db80e9`, with the new engine, three runs of 11 s in turn on a quiet host gave this.
+
+| | p50 / p99, ms | the nodes' cores |
+| --- | --- | --- |
+| threads | 16.5 / 40, 16.2 / 43, 17.0 / 41 | 5.0, 5.0, 5.1 |
+| io_uring | 14.9 / 32, 17.0 / 39, 16.1 / 38 | 4.3, 4.4, 4.4 |
+
 We had expected the hand-offs themselves to be the cost. But the disk's threads waited for a core about twice as long as they ran, 2.3 cores' worth against 1.1,
 on a machine that was not full. Short time slices brought that to 1.0 against 0.85. io_uring has no such threads.
 
@@ -72,6 +80,10 @@ An acknowledgement that arrives while entries are being applied still waits for 
 
 A takeover reads a page for each recent marker, so the last five seconds of the write-ahead log stay in memory. An older megabyte is fetched whole at its third read.
 Streams that no job reads keep their value logs in the page cache, since their consumers may be far behind.
+
+We had guessed that this would be enough. But `tagline bench recovery --rate 2000000 --after 12s --attribution 10s` took 454, 387 and 407 ms at `dd95e3d9`, just before direct writes,
+and 772, 1,012 and 1,051 ms at `76db80e9`, in turn. Some forty commits lie between those, several of them in the workers, so the cause is not proven.
+The likely one is that a replay reaches further back than the copy in memory, which is two seconds or so at this rate. The next step is to time the same with a cached write-ahead log.
 
 ## The marker storm
 
