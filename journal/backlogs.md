@@ -32,11 +32,15 @@ Only a batch's header is copied, to be given its offset. The library still encod
 | eight readers | 2,138–2,252, 2.8–2.9 | 4,700–5,447, 1.6–1.8 | **5,250–5,915, 1.2–1.4** |
 
 Kafka is still ahead with eight readers, and our writing became about 5% slower. All three read from the page cache: these runs came before the store wrote directly.
+Three runs of `4f19571f` alone, which does, were much the same: 437–533 MB/s written, 1,609–1,769 read at 1.0–1.2 CPU seconds a GB, and 4,804–4,991 with eight readers.
 
 ## Yielding
 
 Filling a topic had taken billing's p99 from 9 to 179 ms, and eight readers of a backlog had taken it to 93. A window for each queue, as bids have, would not cover readers. So the node has one rate for both.
 It falls by 30% in each 20 ms in which urgent commits take half as long again as they do alone, and a millisecond more. Otherwise it grows by 5%. It has a floor of 32 MB/s, because a throttle without one [once starved the bids](accumulator.md#holding-back-bulk).
 A producer is slowed by leaving its next request unread, so nothing queues in the node.
+
+In three runs of `4f19571f` at 500,000 events/s, each second's p99 was 13 to 15 ms with billing alone. **Beside a fill it was still 26 to 60 ms,** although the fill was held to 104 MB/s, which is about the floor.
+Beside two readers, who got 780 MB/s between them, it was 16 to 29 ms. We suspect that the fill's batches of 1 MB each hold up the commits behind them. There was no run in turn without the limit.
 
 Impressions now have a window too, but it never falls below 1 MiB, where that of bids falls to 8 KiB. Clicks have 16 MiB of room that no other stream can take. These two rules have not been measured under overload.

@@ -44,6 +44,7 @@ The machine as a whole is 80% busy, and the load generator takes 14 of its cores
   against none of 20 before. With the warning back it was none of 30.
 - The profile showed a checksum of every record, which franz-go should not need. It asks for a newer ApiVersions than we have, and our refusal listed all APIs, so it never asked again and never gave its name.
   The refusal now lists one API, as Kafka's does. This came after the figures above, as did a short time slice for the connections' threads.
+  With both, and with the new engine and direct writes, three runs of `4f19571f` alone gave 63 / 211, 58 / 186 and 61 / 142 ms from 100 producers.
 
 ## Deleted
 
