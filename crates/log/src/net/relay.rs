@@ -18,7 +18,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -31,9 +30,6 @@ use crate::{ConnectError, Credentials, NodeId, Topology, WireError};
 /// The wait for the first relay if the target's machine has answered. The node is then most likely
 /// only busy, but the cut may be behind a proxy.
 const BUSY_HEAD_START: Duration = Duration::from_millis(150);
-/// A caller has at most so many probes under way for all such nodes together. If every node is slow, a
-/// full race for each call would make four connections of one, and so keep them slow.
-const MAX_BUSY_PROBES: usize = 3;
 /// How often the owner of a relayed connection calls the target directly.
 const PROBE_PERIOD: Duration = Duration::from_secs(5);
 /// A relayed connection is closed so long after its owner has left it. The target would take an
@@ -47,14 +43,12 @@ type Greeted = (FramedConnection, HelloReply);
 #[derive(Clone)]
 pub struct Dialler {
     choice: Arc<Mutex<RelayChoice>>,
-    busy_probes: Arc<Semaphore>,
     epoch: Instant,
 }
 
 impl Default for Dialler {
     fn default() -> Self {
-        let busy_probes = Arc::new(Semaphore::new(MAX_BUSY_PROBES));
-        Self { choice: Arc::default(), busy_probes, epoch: Instant::now() }
+        Self { choice: Arc::default(), epoch: Instant::now() }
     }
 }
 
@@ -66,7 +60,6 @@ pub struct Call {
     was_missed: bool,
     is_answered: bool,
     choice: Arc<Mutex<RelayChoice>>,
-    busy_probes: Arc<Semaphore>,
 }
 
 enum Winner {
@@ -95,7 +88,6 @@ impl Dialler {
             was_missed: choice.is_missed(target),
             is_answered: false,
             choice: Arc::clone(&self.choice),
-            busy_probes: Arc::clone(&self.busy_probes),
         })
     }
 }
@@ -190,8 +182,7 @@ impl Call {
                     } else if let Some(relay) = untried.next().cloned() {
                         let (target, credentials) = (self.target.clone(), credentials.clone());
                         let probe = Hello { to: hello.to.clone(), ..Hello::default() };
-                        let path = Path { relay, target, probe, credentials };
-                        attempts.spawn(path.probe(is_busy.then(|| Arc::clone(&self.busy_probes))));
+                        attempts.spawn(Path { relay, target, probe, credentials }.probe());
                         next_at = Instant::now() + RELAY_STAGGER;
                     }
                 }
@@ -211,13 +202,8 @@ impl Drop for Call {
 }
 
 impl Path {
-    /// Itself and how long the target took to answer through it, if it did. It first waits for a
-    /// place within `limit`.
-    async fn probe(self, limit: Option<Arc<Semaphore>>) -> Option<(Self, Duration)> {
-        let _place = match limit {
-            Some(limit) => limit.acquire_owned().await.ok(),
-            None => None,
-        };
+    /// Itself and how long the target took to answer through it, if it did.
+    async fn probe(self) -> Option<(Self, Duration)> {
         let began = Instant::now();
         self.dial(&self.probe).await?;
         Some((self, began.elapsed()))
@@ -296,32 +282,5 @@ async fn copy(input: impl AsyncRead + Unpin, mut output: impl AsyncWrite + Unpin
     {
         let count = bytes.len();
         input.consume(count);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::TcpListener;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_caller_for_whom_every_node_is_slow_opens_few_further_connections() {
-        // The kernel answers for each, and nothing greets the caller.
-        let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = listeners.iter().map(|it| it.local_addr().unwrap().to_string());
-        let nodes = (1..).map(NodeId).zip(addresses).collect();
-        let (topology, dialler) = (Topology { nodes, ..Topology::default() }, Dialler::default());
-        let mut calls = JoinSet::new();
-        for &node in topology.nodes.keys() {
-            let call = dialler.call(&topology, None, node).unwrap();
-            let to = Some((crate::ClusterIdentity::new("test", 1), node));
-            let hello = Hello { to, ..Hello::default() };
-            calls.spawn(async move { _ = call.dial(&hello, &Credentials::default(), || {}).await });
-        }
-        sleep(BUSY_HEAD_START + 8 * RELAY_STAGGER).await;
-        listeners.iter().for_each(|it| it.set_nonblocking(true).unwrap());
-        let opened = listeners.iter().flat_map(|it| it.incoming().map_while(Result::ok)).count();
-        assert!(opened <= listeners.len() + MAX_BUSY_PROBES, "{opened} connections");
     }
 }
