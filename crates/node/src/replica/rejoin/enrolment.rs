@@ -46,14 +46,21 @@ pub(crate) struct LoggedDisks {
 pub(crate) struct EnrolmentRequest {
     node: NodeId,
     disk: DiskId,
-    /// The end of the log by which it did not. A request that a later enrolment has overtaken may be
+    /// The end of the log by which it did not.
+    as_of: LogEnd,
+}
+
+impl EnrolmentRequest {
+    /// Whether an election, or the enrolment of the node's present disk, came after it. It may then be
     /// from a disk that has gone, and must not supersede the one that has taken its place.
-    as_of_index: u64,
+    fn is_overtaken(&self, term: u64, present_since: Option<LogEnd>) -> bool {
+        self.as_of.term < term || present_since.is_some_and(|it| it.index > self.as_of.index)
+    }
 }
 
 impl LoggedDisks {
     pub fn request_for(&self, node: NodeId, disk: DiskId) -> EnrolmentRequest {
-        EnrolmentRequest { node, disk, as_of_index: self.end.index }
+        EnrolmentRequest { node, disk, as_of: self.end }
     }
 }
 
@@ -160,7 +167,7 @@ impl Replica {
     /// Does nothing if this is not the moment. The node will ask again.
     fn propose_enrolment(&mut self, request: EnrolmentRequest, cx: &Context) {
         self.wake();
-        let (EnrolmentRequest { node, disk, as_of_index }, disks) = (request, &self.state.disks);
+        let (EnrolmentRequest { node, disk, .. }, disks) = (request, &self.state.disks);
         let present_since = disks.of(node).and_then(|present| disks.counts_since(node, present));
         let is_staying =
             self.leadership.as_ref().is_some_and(|it| it.steering.transfer_target().is_none());
@@ -172,7 +179,7 @@ impl Replica {
         if is_staying
             && self.leading_term().is_some()
             && disks.of(node) != Some(disk)
-            && present_since.is_none_or(|since| since.index <= as_of_index)
+            && !request.is_overtaken(self.raft.raft.term, present_since)
             && self.state.members.is_quorum(takes_part)
             && self.unapplied().find_map(entry::decode_enrolment).is_none()
             && self
@@ -218,5 +225,20 @@ impl Replica {
             self.begin_life(Incarnation(cx.rng.random()), cx);
         }
         is_superseded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_from_before_an_election_does_not_supersede_a_founders_disk() {
+        let as_of = LogEnd { term: 1, index: 30 };
+        let request = EnrolmentRequest { node: NodeId(3), disk: DiskId::default(), as_of };
+        let founded = Some(LogEnd::default());
+        assert!(!request.is_overtaken(1, founded));
+        assert!(request.is_overtaken(2, founded));
+        assert!(request.is_overtaken(1, Some(LogEnd { index: 31, ..as_of })));
     }
 }
