@@ -35,6 +35,8 @@ const TICKS_PER_PING: u32 = 3;
 /// that is longer. Each time, the wait doubles, so that a very slow network still works.
 const PATIENCE_TICKS: u32 = 20;
 const MAX_PATIENCE_TICKS: u32 = 320;
+/// A closely watched node that goes on pushing may leave a ping unanswered so many times as long.
+const DEAF_FACTOR: u32 = 3;
 /// The wait for a node that has only [lingering](super::Session::linger) questions, or none.
 const LINGER_TICKS: u32 = 1000;
 /// A ping's wait is counted in at least so many steps, so a client that is held up waits longer.
@@ -183,7 +185,8 @@ impl NodeKeepalive {
         let patience = self.patience();
         if let Some(age) = &mut self.ping_ticks {
             *age = MAX_PATIENCE_TICKS.min(*age + 1);
-            return (self.silent_ticks >= PING_TICKS + patience).then(|| {
+            let is_deaf = self.close_keepalive_ticks.is_some() && *age >= DEAF_FACTOR * patience;
+            return (is_deaf || self.silent_ticks >= PING_TICKS + patience).then(|| {
                 self.slowness_ticks = 2 * self.slowness_ticks.clamp(PATIENCE_TICKS, patience);
                 Step::HangUp
             });
@@ -288,6 +291,17 @@ mod tests {
         let mut vigil = quiet_feed();
         (0..50).for_each(|_| _ = (vigil.tick(), vigil.heard(false)));
         assert_eq!(steps(&mut vigil), [12, 32]);
+    }
+
+    #[test]
+    fn pushes_do_not_hide_that_a_node_hears_nothing() {
+        let mut keepalive = quiet_feed();
+        keepalive.watch_closely(1);
+        let hung_up_at = (1..1000).find(|_| {
+            keepalive.heard(false);
+            matches!(keepalive.tick(), Some(Step::HangUp))
+        });
+        assert_eq!(hung_up_at, Some(160));
     }
 
     #[test]
