@@ -123,4 +123,5 @@ A review names tests as they were then, and some have since been renamed or repl
 - [fleet-load.md](fleet-load.md): measuring with the clients and settings that a user has
 - [audit.md](audit.md): every promise, checked from outside
 - [splitting-the-crates.md](splitting-the-crates.md): how three crates became ten, and what that cost
+- [sweeping-seeds.md](sweeping-seeds.md): why CI keeps its fresh seeds, and what more of them found
 - [dependencies.md](dependencies.md): why `raft` 0.7, protobuf 2 and `humantime` stay, in spite of their advisories
