@@ -4,7 +4,7 @@
 at 2,000,000 events/s from 36.9 to 19.3 ms, in one run each. Writing through io_uring gave the same latency on 4.4 cores instead of 5.0. It is an option that is off by default.
 
 **The goals were missed.** The nodes were to take 2.5 cores, a step of a click 1.5 ms, and the marker storm was to reach 400,000 markers a second. It saves 146,000 to 169,000.
-**Takeovers have become twice as slow,** probably through the direct write-ahead log.
+**A direct write-ahead log made takeovers twice as slow, so by default it stays in the page cache.** That gives back about 3 ms of the gain in the tables below, which have a direct one.
 
 ## The problem
 
@@ -83,7 +83,17 @@ Streams that no job reads keep their value logs in the page cache, since their c
 
 We had guessed that this would be enough. But `tagline bench recovery --rate 2000000 --after 12s --attribution 10s` took 454, 387 and 407 ms at `dd95e3d9`, just before direct writes,
 and 772, 1,012 and 1,051 ms at `76db80e9`, in turn. Some forty commits lie between those, several of them in the workers, so the cause is not proven.
-The likely one is that a replay reaches further back than the copy in memory, which is two seconds or so at this rate. The next step is to time the same with a cached write-ahead log.
+The likely one is that a replay reaches further back than the copy in memory, which is two seconds or so at this rate.
+
+We then timed that change alone, in turn: `75d30321` against `48c4c9cf`. Each run was that command, and then `bench/billing --rate 2000000 --producers 6 --seconds 16 --warmup 5 --attribution 10s --grace 2s`.
+
+| write-ahead log | recovery, ms | p50, ms | p99, ms | seconds that the virtual CPUs waited for the host |
+| --- | --- | --- | --- | --- |
+| direct | 933, 730, 829 | 16.3, 17.1, 16.9 | 45, 42, 45 | 1, 2, 3 |
+| cached | 330, 301, 413 | 19.2, 24.8, 28.5 | 44, 84, 168 | 1, 13, 24 |
+
+So it was the cause, and we chose the cached one. It costs 3 ms in the one quiet pair. The other two cached runs had a noisier host, so they do not exclude a higher cost.
+A direct log needs a cache that holds each task's recent markers, and not the last seconds of everything.
 
 ## The marker storm
 

@@ -78,3 +78,18 @@ All runs kept up with their load, but they are shorter than a window, so none co
 - A takeover with large state or with standbys, a node's restart, a restore, a network partition, and planned changes.
 - Several machines, TLS, and Kafka clients other than the built-in one.
 - Availability that a fix gives up by refusing or waiting. The page of [each bug](bugs/README.md) describes that.
+
+## Age and forwarding
+
+Here "this one" is the tree before the crates were split, and "the last release" is `be6f487`.
+The command is `bench/billing --rate 2000000 --seconds 85`, with an attribution of 60 s and a grace of 10 s. The cluster and the load shared one virtual machine of 32 AMD EPYC cores,
+on a contended host. The two releases ran in turn, and every run is shown. All were right and held their rate.
+
+| | p50 | p99 | worst second's p99 | latest `spend` row | cores, log and workers | workers' MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| the last release | 36, 32, 23 | 100, 113, 59 | 188, 223, 115 | 2,582, 2,947, 2,952 | 12.3, 12.1, 12.9 | 1,895 to 1,902 |
+| this one | 24, 26, 28 | 69, 66, 90 | 205, 141, 170 | 4,299, 4,446, 4,180 | 12.3, 12.3, 12.1 | 2,169 to 2,173 |
+| this one with `--misplace`, so that every impression and click is forwarded | 85 | 234 | 510 | 4,420 | 13.2 | 2,202 |
+
+Charges' latency and CPU are level. Workers take 14% more memory, and **`spend` rows come about 1.4 s later**, which is near their limit of 5 s.
+Both releases miss the target p50 of 20 ms here. With every event misplaced, the target p99 of 150 ms is missed too.
