@@ -45,7 +45,7 @@ At 500,000 events/s, workers peaked at 1.50 GiB with a grace of ten minutes, and
 Two earlier tries, on a machine with a load of over 100, ended after about 520 and 590 s, when the bids' producers were 90 s behind. The checker counts that as a violation, and found no other.
 We put it down to that load. Workers had reached 1.60 and 1.76 GiB by then, with tasks being taken over in at least the second, against 1.23 GiB for the short grace. So the margin is smaller under overload.
 
-At 2,000,000 events/s and a short grace, age, forwarding and this change together left CPU and charges' latency [level](../docs/benchmarks.md#this-release-against-the-last). We did not measure them apart.
+At 2,000,000 events/s and a short grace, age, forwarding and this change together left CPU and charges' latency [level](what-the-fixes-cost.md#age-and-forwarding). We did not measure them apart.
 The latest `spend` row came after 4.2 to 4.4 s, where it had taken 2.6 to 3.0 s. We have not found why.
 
 ## A takeover still grows with the grace
