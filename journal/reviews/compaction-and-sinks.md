@@ -8,6 +8,7 @@ A model that wrote none of this code read it, and tried it with librdkafka, the 
 | --- | --- | --- |
 | A partition moved, and its new shard was recovered from a replica that had not heard of that. The move was made again, with a pointer to survivors that the old shard had let go. Nobody could read the partition from its start, and it was never compacted again. | The cleaner drops that pointer, and logs a warning. | `compacted-topic-outlives-a-loss` |
 | A tombstone with the key `"a"`, as a JSON serializer writes it, left the row `a` in the table, and nothing said so. | A key that is a JSON string is unquoted. A number is a time, as in a field. | `a_key_column_comes_from_the_value_or_else_from_the_key` |
+| A tombstone whose key was in Kafka Connect's envelope deleted nothing, and the field `userId` did not fill the column `userid`. Neither gave an error. | The envelope is taken off, any other object that lacks the key's field does not fit, and case is ignored where no name is exact. | `connects_envelope_is_taken_off_keys_and_values`, and the two beside it |
 | A sink's error quoted the value that did not fit, and a user without any right can see that error. | Values are cut out of Postgres's reason. | `test_a_reason_quotes_no_value_since_any_user_may_see_a_status` |
 | With `/ads&password=X`, `?user=ann;password=X` or `ann%3AX@`, the password passed for part of a name, and reached the error and the logs. | Such a URL is refused. | `a_password_after_a_wrong_separator_is_not_taken_for_a_name` |
 | After DeleteRecords at 3, a fetch at 1 got that record, a search by time gave 0, and `stream read` printed all. | All three keep to the first offset. | `records_are_deleted_up_to_any_offset_unless_a_job_has_yet_to_read_them` |
@@ -27,7 +28,6 @@ A real holder is released only once its job is removed, and never returns. Each 
 - A new job gets the deleted records of a batch that stays.
 - Nothing shows a p99 under 150 ms from click to row. The [only run](../postgres-sink.md) was on a debug build and an overloaded machine.
 - A topic is within three times its live size once it has settled, and [not at its peak](../compaction.md#measurements).
-- A tombstone whose key is in Kafka Connect's envelope of `schema` and `payload` deletes nothing. The field `userId` does not fill the column `userid`. Neither gives an error.
 - Row-level security stops a sink that appends, and a field for a `GENERATED ALWAYS` identity that is not the key stops one that upserts. Both show Postgres's reason.
 - The console's "Older" goes back 50 offsets, so among sparse survivors it can show the same page again.
 - `NOT_COORDINATOR` was not reproduced. A node gives it once it has lost its shard's lead, and leaders did change on this machine under load.

@@ -54,7 +54,7 @@ pub fn push_cells<'a>(
     let start = cells.len();
     cells.resize(start + columns.len(), Cell::Absent);
     let cells = &mut cells[start..];
-    match &row.value {
+    match row.value.as_deref().map(|value| without_envelope(columns.iter(), value)) {
         // The parser's error would quote it.
         Some(value) if !value.trim_ascii_start().starts_with(b"{") => {
             return Err(Misfit("its value is not a JSON object".into()));
@@ -74,11 +74,14 @@ pub fn push_cells<'a>(
             cells[at] = cell;
         }
         if column.is_key && cells[at] == Cell::Absent {
-            let key = row.key.as_deref().unwrap_or_default();
-            // A key that is no object with this field can still be the value itself.
-            _ = read_object(columns, key, cells, |other| other == at);
-            if cells[at] == Cell::Absent && is_only_key {
-                cells[at] = whole_key_cell(column, row)?;
+            let key_columns = columns.iter().filter(|it| it.is_key);
+            let key = row.key.as_deref().map(|key| without_envelope(key_columns, key));
+            let is_object =
+                read_object(columns, key.unwrap_or_default(), cells, |other| other == at).is_ok();
+            // The text of an object would name no row, and its tombstone would do nothing.
+            let can_be_whole = is_only_key && (!is_object || column.kind == Kind::Json);
+            if cells[at] == Cell::Absent && can_be_whole {
+                cells[at] = whole_key_cell(column, key)?;
             }
         }
         match cells[at] {
@@ -93,10 +96,32 @@ pub fn push_cells<'a>(
     Ok(())
 }
 
+/// The payload, if this is Kafka Connect's envelope and no column asks for either of its fields.
+fn without_envelope<'a, 'c>(
+    mut columns: impl Iterator<Item = &'c Column>,
+    json: &'a [u8],
+) -> &'a [u8] {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Envelope<'a> {
+        #[serde(rename = "schema")]
+        _schema: IgnoredAny,
+        #[serde(borrow)]
+        payload: &'a RawValue,
+    }
+    // A struct could also be read from an array.
+    if !json.trim_ascii_start().starts_with(b"{")
+        || columns.any(|it| ["schema", "payload"].contains(&it.name.as_str()))
+    {
+        return json;
+    }
+    serde_json::from_slice::<Envelope>(json).map_or(json, |it| it.payload.get().as_bytes())
+}
+
 /// The cell of a column that is about the record, and not one of its fields.
 fn coordinate<'a>(column: &Column, row: &'a Row) -> Result<Option<Cell<'a>>, Misfit> {
     let text = match column.name.as_str() {
-        "_key" => return key_cell(column, row).map(Some),
+        "_key" => return key_cell(column, row.key.as_deref()).map(Some),
         "_partition" => row.partition.to_string(),
         "_offset" => row.offset.to_string(),
         "_timestamp" if column.kind == Kind::Timestamp => {
@@ -110,19 +135,19 @@ fn coordinate<'a>(column: &Column, row: &'a Row) -> Result<Option<Cell<'a>>, Mis
 
 /// A key that is a JSON string or number gives the same cell as such a field does, so that a tombstone
 /// finds the row which a value has made.
-fn whole_key_cell<'a>(column: &Column, row: &'a Row) -> Result<Cell<'a>, Misfit> {
-    let json = serde_json::from_slice::<&RawValue>(row.key.as_deref().unwrap_or_default());
+fn whole_key_cell<'a>(column: &Column, key: Option<&'a [u8]>) -> Result<Cell<'a>, Misfit> {
+    let json = serde_json::from_slice::<&RawValue>(key.unwrap_or_default());
     match (json, column.kind) {
         (Ok(json), Kind::Timestamp) => cell(column.kind, 0, json).map_err(Misfit),
         (Ok(json), Kind::Other) if json.get().starts_with('"') => {
             cell(column.kind, 0, json).map_err(Misfit)
         }
-        _ => key_cell(column, row),
+        _ => key_cell(column, key),
     }
 }
 
-fn key_cell<'a>(column: &Column, row: &'a Row) -> Result<Cell<'a>, Misfit> {
-    let Some(key) = &row.key else { return Ok(Cell::Null) };
+fn key_cell<'a>(column: &Column, key: Option<&'a [u8]>) -> Result<Cell<'a>, Misfit> {
+    let Some(key) = key else { return Ok(Cell::Null) };
     if column.kind == Kind::Bytes {
         let mut text = String::from("\\x");
         key.iter().for_each(|byte| write!(text, "{byte:02x}").expect("a string takes it"));
@@ -163,7 +188,11 @@ impl<'a, F: Fn(usize) -> bool> Visitor<'a> for Fields<'_, 'a, F> {
 
     fn visit_map<M: MapAccess<'a>>(self, mut fields: M) -> Result<(), M::Error> {
         while let Some(Unescaped(name)) = fields.next_key()? {
-            let found = self.columns.iter().position(|it| it.name == name);
+            // Postgres folds unquoted names, so `userId` was created as `userid`. An exact name wins.
+            let found = self.columns.iter().position(|it| it.name == name).or_else(|| {
+                let folded = self.columns.iter().position(|it| it.name.eq_ignore_ascii_case(&name));
+                folded.filter(|&at| self.cells[at] == Cell::Absent)
+            });
             let Some(at) = found.filter(|&at| (self.is_wanted)(at)) else {
                 fields.next_value::<IgnoredAny>()?;
                 continue;
@@ -289,6 +318,37 @@ mod tests {
         assert_eq!(line(&one, r#""k\u00e9""#, None).unwrap(), "ké\n");
         let time = [Column { kind: Kind::Timestamp, ..key("at") }];
         assert_eq!(line(&time, "1500", None).unwrap(), "1970-01-01T00:00:01.500Z\n");
+    }
+
+    #[test]
+    fn a_field_fills_a_column_of_another_case_unless_one_has_its_exact_name() {
+        let columns = [column("userid", Kind::Other)];
+        for value in [r#"{"userId":1}"#, r#"{"userId":2,"userid":1}"#, r#"{"userid":1,"userId":2}"#]
+        {
+            assert_eq!(line(&columns, "", Some(value)).unwrap(), "1\n");
+        }
+        let both = [column("userid", Kind::Other), column("userId", Kind::Other)];
+        assert_eq!(line(&both, "", Some(r#"{"userId":1}"#)).unwrap(), "\\N\t1\n");
+        assert_eq!(line(&[key("userid")], r#"{"userId":1}"#, None).unwrap(), "1\n");
+    }
+
+    #[test]
+    fn connects_envelope_is_taken_off_keys_and_values() {
+        let columns = [key("a"), column("n", Kind::Other)];
+        let wrap = |payload| format!(r#"{{"schema":{{"type":"struct"}},"payload":{payload}}}"#);
+        for key in ["5", r#""5""#, r#"{"a":5}"#] {
+            assert_eq!(line(&columns, &wrap(key), None).unwrap(), "5\n");
+            assert_eq!(line(&columns, &wrap(key), Some(&wrap(r#"{"n":1}"#))).unwrap(), "5\t1\n");
+        }
+        let kept = [column("payload", Kind::Json), column("n", Kind::Other)];
+        assert_eq!(line(&kept, "", Some(&wrap(r#"{"n":1}"#))).unwrap(), "{\"n\":1}\t\\N\n");
+    }
+
+    #[test]
+    fn a_tombstone_whose_key_is_an_object_of_other_fields_does_not_fit() {
+        assert!(line(&[key("a")], r#"{"id":5}"#, None).is_err());
+        let json = [Column { kind: Kind::Json, ..key("a") }];
+        assert_eq!(line(&json, r#"{"id":5}"#, None).unwrap(), "{\"id\":5}\n");
     }
 
     #[test]
