@@ -32,6 +32,6 @@ No replay reached the live job's outputs, and no change of `attribution` doubled
 ## Left as it is
 
 - The limit on a lookup's copy is for each table, and not for the node.
-- `--param replay.from=...` passes by the check for trimmed input, and the other `replay.` parameters pass by that for clients' streams.
+- `--param replay.from=...` passes by the check for trimmed input, and the other `replay.` parameters pass by that for clients' streams. `--param` has since come to refuse these names.
 - A refused upgrade of `replay.output-suffix` advises `job.adjustable`, which does not help.
 - The output of `date`, and zones such as `CET`, are refused as times.

@@ -27,6 +27,11 @@ pub struct Replay {
 }
 
 impl Replay {
+    /// Whether a parameter of this name is one of those that [`Replay::params`] gives.
+    pub fn has_param(name: &str) -> bool {
+        [FROM, UNTIL, SUFFIX].contains(&name) || name.starts_with(OUTPUT)
+    }
+
     /// The parameters that say so.
     pub fn params(&self) -> BTreeMap<String, String> {
         let time = |time: SystemTime| humantime::Timestamp::from(time).to_string();

@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan};
 
 use super::replay::{ReplayArgs, check_outputs_are_free};
-use crate::{Definition, JobSpec};
+use crate::{Definition, JobSpec, Replay};
 
 /// Half of what the controller allows, which leaves room for other people's moves.
 const EDITS_AT_ONCE: usize = 32;
@@ -51,6 +51,10 @@ pub struct StartArgs {
 
 pub(super) fn parameter(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("a parameter is written NAME=VALUE")?;
+    // Only the options are checked against what the streams hold.
+    if Replay::has_param(name) {
+        return Err("it is set by --from, --until, --output or --output-suffix of `job start`");
+    }
     Ok((name.into(), value.into()))
 }
 

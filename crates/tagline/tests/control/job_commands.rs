@@ -181,6 +181,10 @@ fn a_replay_writes_neither_the_live_jobs_streams_nor_those_of_clients() {
         refusal("-2 --output charges=orders").contains("clients have written to stream orders")
     );
     assert!(refusal("--reprocess").contains("write it like -mended"));
+    for param in ["output.charges=orders", "from=2020-01-01T00:00:00Z"] {
+        let said = replay(&format!("-2 --param replay.{param}")).unwrap_err().to_string();
+        assert!(said.contains("it is set by --from"), "{said}");
+    }
     run("stream write orders second").unwrap();
     run("stream create charges-2").unwrap();
     replay("-2").unwrap();
