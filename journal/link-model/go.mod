@@ -1,0 +1,3 @@
+module link-model
+
+go 1.24
