@@ -26,14 +26,14 @@ pub struct Broker {
     pub(crate) headroom: Arc<Mutex<Headroom>>,
     pub(crate) answers: ResponseBudget,
     pub(crate) requests: RequestBudget,
-    pub(crate) scout: LeaderCache,
+    pub(crate) leaders: LeaderCache,
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
     pub(crate) tails: TailCache,
     pub(crate) survivors: SurvivorReads,
     pub(crate) cursors: Arc<Cursors>,
     pub(crate) time_search: TimeSearch,
-    pub(crate) seats: Coordinators,
+    pub(crate) coordinators: Coordinators,
     pub(crate) producer_ids: ProducerIds,
 }
 
@@ -46,13 +46,13 @@ impl Broker {
             headroom,
             answers: ResponseBudget::new(),
             requests: RequestBudget::default(),
-            scout: LeaderCache::new(host.clone()),
+            leaders: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),
             tails: TailCache::new(host.client.clone()),
             survivors: SurvivorReads::default(),
             cursors: Cursors::start(),
             time_search: TimeSearch::default(),
-            seats: Coordinators::start(host.clone()),
+            coordinators: Coordinators::start(host.clone()),
             producer_ids: ProducerIds::default(),
             host,
         }

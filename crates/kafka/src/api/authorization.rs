@@ -37,7 +37,7 @@ impl ClientContext<'_> {
 
     /// As [`Self::visible_stream`]. An id is no use in a complaint, so a lack of rights is not told.
     pub(super) fn stream_with_id(&self, id: Uuid) -> Found {
-        self.door
+        self.broker
             .stream_with_id(id)
             .filter(|stream| self.may_see(&stream.name))
             .ok_or(UnknownTopicId)
@@ -47,7 +47,7 @@ impl ClientContext<'_> {
         if !is_allowed {
             return Err(TopicAuthorizationFailed);
         }
-        self.door.host.catalog.borrow().stream(name).cloned().ok_or(UnknownTopicOrPartition)
+        self.broker.host.catalog.borrow().stream(name).cloned().ok_or(UnknownTopicOrPartition)
     }
 
     /// A group is for those who could read a stream of its name.
@@ -57,6 +57,6 @@ impl ClientContext<'_> {
 
     pub(super) fn seat(&self, group: &str) -> Result<Arc<CoordinatorHandle>, ResponseError> {
         self.check_group(group)?;
-        self.door.seats.of_group(group)
+        self.broker.coordinators.of_group(group)
     }
 }

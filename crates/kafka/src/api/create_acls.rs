@@ -32,7 +32,7 @@ async fn create(call: &RequestContext<'_>, acl: &AclCreation) -> Result<(), ApiE
                 .await
         }
         (Some(user), None)
-            if call.door.catalog().accounts.get(user).is_some_and(|it| is_implied(it, acl)) =>
+            if call.broker.catalog().accounts.get(user).is_some_and(|it| is_implied(it, acl)) =>
         {
             Ok(())
         }

@@ -39,7 +39,7 @@ async fn delete(
     // Each filter looks at every grant, and a request can have many.
     tokio::task::yield_now().await;
     let mut deleted = Vec::new();
-    for (user, grant) in filter.grants(&call.door.catalog()) {
+    for (user, grant) in filter.grants(&call.broker.catalog()) {
         let (resource_type, pattern_type, name, operation) = acls::binding(&grant);
         let revoke = Edit::User(user.clone(), UserEdit::Revoke(vec![grant.clone()]));
         let (code, message) = ApiError::of(&topics::edit(call.caller, revoke, false).await);

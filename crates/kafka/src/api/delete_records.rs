@@ -26,7 +26,7 @@ pub async fn serve(
         let stream = &call.caller.stream(Right::Admin, &topic.name);
         let deletions = topic.partitions.into_iter().map(|partition| async move {
             let start =
-                delete(call.door, stream, partition.partition_index, partition.offset).await;
+                delete(call.broker, stream, partition.partition_index, partition.offset).await;
             DeleteRecordsPartitionResult::default()
                 .with_partition_index(partition.partition_index)
                 .with_error_code(code_of(&start))

@@ -31,7 +31,7 @@ pub async fn doubted_spaces(
     group: &str,
     spaces: BTreeSet<u32>,
 ) -> Result<BTreeSet<u32>, ResponseError> {
-    let (host, catalog) = (&call.door.host, call.door.catalog());
+    let (host, catalog) = (&call.broker.host, call.broker.catalog());
     let own = shard_of(&catalog, group);
     let ask = |shard, tags| async move {
         let patience = if shard == own { PATIENCE } else { OTHER_SHARD_PATIENCE };
@@ -39,7 +39,7 @@ pub async fn doubted_spaces(
     };
     tokio::select! {
         doubted = check(&catalog, own, &call.caller.silent_shards, spaces, ask) => Ok(doubted),
-        () = call.door.lead_lost(own) => Err(NotCoordinator),
+        () = call.broker.lead_lost(own) => Err(NotCoordinator),
     }
 }
 

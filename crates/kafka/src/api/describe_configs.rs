@@ -53,11 +53,11 @@ fn settings(
 ) -> Result<Vec<Setting>, ApiError> {
     // The broker without a name stands for what has been set for all of them.
     if resource.resource_type == BROKER && !resource.resource_name.is_empty() {
-        return Ok(topic_settings::broker_settings(call.door.host.node, &call.door.catalog()));
+        return Ok(topic_settings::broker_settings(call.broker.host.node, &call.broker.catalog()));
     } else if resource.resource_type != topics::TOPIC {
         return Ok(Vec::new());
     }
     let name = &resource.resource_name;
     let stream = call.caller.visible_stream(name)?;
-    Ok(topic_settings::settings(&stream, &call.door.catalog()))
+    Ok(topic_settings::settings(&stream, &call.broker.catalog()))
 }

@@ -27,7 +27,7 @@ pub async fn serve(
         Some(OUTLINE_BYTES + members)
     };
     let bytes = names.iter().zip(&seats).filter_map(size_of).sum();
-    let _turn = call.door.answers.turn_to_copy(bytes).await;
+    let _turn = call.broker.answers.turn_to_copy(bytes).await;
     let views = names
         .iter()
         .zip(&seats)

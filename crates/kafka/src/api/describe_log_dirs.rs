@@ -34,7 +34,7 @@ async fn describe(
         return Err(ClusterAuthorizationFailed);
     }
     let (node, client, catalog) =
-        (call.door.host.node, &call.door.host.client, call.door.catalog());
+        (call.broker.host.node, &call.broker.host.client, call.broker.catalog());
     let mut tags = BTreeSet::new();
     if request.topics.is_none() {
         tags.extend(catalog.streams.values().flat_map(|stream| stream.tags()));
@@ -52,7 +52,7 @@ async fn describe(
         let own = first.map_or(0, |it| info.total_bytes.saturating_sub(it.bytes_before));
         Ok::<_, Failure>((info.tag, own + info.live_survivors().map_or(0, |it| it.bytes)))
     };
-    let infos = list_offsets::describe(call.door, tags).await.into_values();
+    let infos = list_offsets::describe(call.broker, tags).await.into_values();
     let sizes = futures::stream::iter(infos).map(size).buffered(CONCURRENT_SEARCHES);
     let mut topics = BTreeMap::<u32, Vec<_>>::new();
     for (tag, bytes) in sizes.try_collect::<Vec<_>>().await.or(Err(KafkaStorageError))? {

@@ -24,13 +24,13 @@ pub async fn serve(
     let is_batched = call.version() >= 4;
     let keys = if is_batched { request.coordinator_keys } else { vec![request.key] };
     let (catalog, mut leaders, mut coordinators) =
-        (call.door.catalog(), BTreeMap::new(), Vec::new());
+        (call.broker.catalog(), BTreeMap::new(), Vec::new());
     for key in keys {
         let found = match (request.key_type, call.caller.check_group(&key)) {
             (GROUP, Ok(())) => {
                 let leader = match leaders.entry(groups::shard_of(&catalog, &key)) {
                     Entry::Occupied(known) => known.into_mut(),
-                    Entry::Vacant(unknown) => unknown.insert(find(call.door, &key).await),
+                    Entry::Vacant(unknown) => unknown.insert(find(call.broker, &key).await),
                 };
                 leader.clone().ok_or(CoordinatorNotAvailable.into())
             }
@@ -61,9 +61,9 @@ pub async fn serve(
         .with_port(only.port)
 }
 
-async fn find(door: &Broker, group: &str) -> Option<MetadataResponseBroker> {
-    let catalog = door.catalog();
+async fn find(broker: &Broker, group: &str) -> Option<MetadataResponseBroker> {
+    let catalog = broker.catalog();
     let shard = groups::shard_of(&catalog, group);
-    let leader = door.scout.leaders(&[shard], leader_cache::WAIT).await.remove(&shard)?.node;
-    Some(metadata::broker(leader, catalog.nodes.get(&leader)?))
+    let leader = broker.leaders.leaders(&[shard], leader_cache::WAIT).await.remove(&shard)?.node;
+    Some(metadata::describe_broker(leader, catalog.nodes.get(&leader)?))
 }

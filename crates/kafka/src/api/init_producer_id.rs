@@ -13,7 +13,9 @@ pub async fn serve(
 ) -> InitProducerIdResponse {
     let id = match request.transactional_id {
         Some(_) => Err(TransactionalIdAuthorizationFailed),
-        None => call.door.producer_ids.next(&call.door.host).await.ok_or(CoordinatorLoadInProgress),
+        None => {
+            call.broker.producer_ids.next(&call.broker.host).await.ok_or(CoordinatorLoadInProgress)
+        }
     };
     InitProducerIdResponse::default()
         .with_error_code(code_of(&id))

@@ -17,7 +17,7 @@ use tagline_log::{NodeId, ShardId, Tag};
 use tagline_metadata::Catalog;
 use tokio::sync::watch;
 
-use super::metadata::{broker, broker_id};
+use super::metadata::{broker_id, describe_broker};
 use super::{ClientContext, RequestContext};
 use crate::Broker;
 use crate::broker::tag_of;
@@ -64,7 +64,7 @@ pub async fn add_to_fetch(call: &RequestContext<'_>, response: &mut FetchRespons
             if answer.error_code == NotLeaderOrFollower.code()
                 && let stream = call.caller.stream_with_id(topic.topic_id)
                 && let Ok(tag) = tag_of(&stream, answer.partition_index)
-                && !call.door.leads(call.door.home(tag))
+                && !call.broker.leads(call.broker.home(tag))
             {
                 refused.push((tag, &mut answer.current_leader));
             }
@@ -81,51 +81,55 @@ pub async fn add_to_fetch(call: &RequestContext<'_>, response: &mut FetchRespons
 
 /// Has `fill` put a leader and its epoch in each partition's hint. Returns the brokers so named.
 async fn fill_in<H>(
-    ClientContext { door, .. }: &ClientContext<'_>,
+    ClientContext { broker, .. }: &ClientContext<'_>,
     refused: Vec<(Tag, &mut H)>,
     fill: impl Fn(&mut H, BrokerId, i32),
 ) -> Vec<MetadataResponseBroker> {
     if refused.is_empty() {
         return Vec::new();
     }
-    let catalog = door.catalog();
+    let catalog = broker.catalog();
     let shards = BTreeSet::from_iter(refused.iter().map(|&(tag, _)| catalog.home(tag)));
-    let leaders = door.scout.leaders(&Vec::from_iter(shards), PATIENCE).await;
+    let leaders = broker.leaders.leaders(&Vec::from_iter(shards), PATIENCE).await;
     let mut brokers = BTreeMap::new();
     for (tag, hint) in refused {
         let shard = catalog.home(tag);
         // What was found a moment ago may be this node's own lead, which it has just lost.
-        let found = leaders.get(&shard).filter(|it| it.node != door.host.node || door.leads(shard));
+        let found =
+            leaders.get(&shard).filter(|it| it.node != broker.host.node || broker.leads(shard));
         let found = found.map(|leader| (leader.node, LeaderTerm::During(leader.term)));
-        if let Some((id, reign)) = found.or_else(|| guess(door, &catalog, shard))
+        if let Some((id, reign)) = found.or_else(|| guess(broker, &catalog, shard))
             && let Some(node) = catalog.nodes.get(&id)
         {
             fill(hint, broker_id(id), leader_epoch(&catalog, tag, reign));
-            brokers.entry(id).or_insert_with(|| broker(id, node));
+            brokers.entry(id).or_insert_with(|| describe_broker(id, node));
         }
     }
     brokers.into_values().collect()
 }
 
 /// Only a former leader may guess. Anyone else could outbid a leader that is still in office.
-fn guess(door: &Broker, catalog: &Catalog, shard: ShardId) -> Option<(NodeId, LeaderTerm)> {
-    let term = *door.ended_terms.lock().get(&shard).filter(|_| !door.leads(shard))?;
-    let heir = catalog.shards.get(&shard)?.replicas.iter().find(|&&id| id != door.host.node)?;
+fn guess(broker: &Broker, catalog: &Catalog, shard: ShardId) -> Option<(NodeId, LeaderTerm)> {
+    let term = *broker.ended_terms.lock().get(&shard).filter(|_| !broker.leads(shard))?;
+    let heir = catalog.shards.get(&shard)?.replicas.iter().find(|&&id| id != broker.host.node)?;
     Some((*heir, LeaderTerm::After(term)))
 }
 
 /// Notes each lead that the node loses, and starts on what its clients are about to ask.
-pub async fn watch_leads(door: Weak<Broker>, mut leading: watch::Receiver<BTreeMap<ShardId, u64>>) {
+pub async fn watch_leads(
+    broker: Weak<Broker>,
+    mut leading: watch::Receiver<BTreeMap<ShardId, u64>>,
+) {
     let mut before = leading.borrow_and_update().clone();
     while leading.changed().await.is_ok()
-        && let Some(door) = door.upgrade()
+        && let Some(broker) = broker.upgrade()
     {
         let now = leading.borrow_and_update().clone();
         let ended =
             Vec::from_iter(before.into_iter().filter(|(id, term)| now.get(id) != Some(term)));
         if !ended.is_empty() {
-            door.ended_terms.lock().extend(ended);
-            door.scout.call_witnesses();
+            broker.ended_terms.lock().extend(ended);
+            broker.leaders.call_witnesses();
         }
         before = now;
     }

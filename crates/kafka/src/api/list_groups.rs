@@ -16,8 +16,8 @@ use crate::response_budget::COPY_PATIENCE;
 const CLASSIC: &str = "classic";
 
 pub async fn serve(call: &RequestContext<'_>, request: ListGroupsRequest) -> ListGroupsResponse {
-    let _turn = call.door.answers.turn_to_copy(usize::MAX).await;
-    let groups = timeout(COPY_PATIENCE, list(call.door)).await.ok().and_then(Result::ok);
+    let _turn = call.broker.answers.turn_to_copy(usize::MAX).await;
+    let groups = timeout(COPY_PATIENCE, list(call.broker)).await.ok().and_then(Result::ok);
     let groups = groups.ok_or(CoordinatorLoadInProgress);
     let code = code_of(&groups);
     // The filter can be as long as the client likes, so it is not searched for each group.
@@ -38,11 +38,11 @@ pub async fn serve(call: &RequestContext<'_>, request: ListGroupsRequest) -> Lis
     ListGroupsResponse::default().with_error_code(code).with_groups(listed.collect())
 }
 
-async fn list(door: &Broker) -> Result<Vec<(String, GroupView)>, ResponseError> {
+async fn list(broker: &Broker) -> Result<Vec<(String, GroupView)>, ResponseError> {
     let mut groups = Vec::new();
-    for shard in door.catalog().data_shards() {
-        if door.leads(shard) {
-            let seat = door.seats.of_shard(shard)?;
+    for shard in broker.catalog().data_shards() {
+        if broker.leads(shard) {
+            let seat = broker.coordinators.of_shard(shard)?;
             groups.extend(seat.surely(|coordinator, _| coordinator.list()).await?);
         }
     }

@@ -39,11 +39,11 @@ pub async fn serve(call: &RequestContext<'_>, request: ListOffsetsRequest) -> Li
         }
     }
     let infos =
-        describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
+        describe(call.broker, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
     // A search is large, so each is made only when its turn comes.
     let searches = questions.into_iter().map(|(tag, timestamp)| {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        async move { find(call.door, info?, timestamp).await }
+        async move { find(call.broker, info?, timestamp).await }
     });
     let found = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut found = found.collect::<Vec<_>>().await.into_iter();
@@ -64,9 +64,9 @@ pub async fn serve(call: &RequestContext<'_>, request: ListOffsetsRequest) -> Li
 
 /// The state of those tags whose shards answer. One of a deleted stream is left out, since the
 /// client may mean a new stream of that name, which this node has yet to hear of.
-pub async fn describe(door: &Broker, tags: BTreeSet<Tag>) -> BTreeMap<Tag, TagInfo> {
-    let survey = |_, lot: Vec<Tag>| async move { door.host.client.survey(&lot).await };
-    let answers = ask_in_lots(Vec::from_iter(tags), |&tag| door.home(tag), survey);
+pub async fn describe(broker: &Broker, tags: BTreeSet<Tag>) -> BTreeMap<Tag, TagInfo> {
+    let survey = |_, lot: Vec<Tag>| async move { broker.host.client.survey(&lot).await };
+    let answers = ask_in_lots(Vec::from_iter(tags), |&tag| broker.home(tag), survey);
     let infos = answers.await.into_iter().flatten().flatten();
     infos.filter(|info| !is_retired(info)).map(|info| (info.tag, info)).collect()
 }
@@ -77,48 +77,52 @@ pub fn is_retired(info: &TagInfo) -> bool {
 }
 
 /// An offset, and its record's timestamp if that was the question.
-async fn find(door: &Broker, info: &TagInfo, timestamp: i64) -> Result<(i64, i64), ResponseError> {
-    let client = &door.host.client;
+async fn find(
+    broker: &Broker,
+    info: &TagInfo,
+    timestamp: i64,
+) -> Result<(i64, i64), ResponseError> {
+    let client = &broker.host.client;
     let found = match timestamp {
         LATEST => Some((info.end_offset(), UNKNOWN)),
         EARLIEST | EARLIEST_LOCAL => Some((log_start(client, info).await?, UNKNOWN)),
-        MAX_TIMESTAMP => newest(door, info).await?,
+        MAX_TIMESTAMP => newest(broker, info).await?,
         LATEST_TIERED | EARLIEST_PENDING_UPLOAD => None,
-        0.. => search(door, info, timestamp).await?,
+        0.. => search(broker, info, timestamp).await?,
         _ => return Err(InvalidRequest),
     };
     Ok(found.map_or((UNKNOWN, UNKNOWN), |(offset, time)| (offset as i64, time)))
 }
 
 async fn search(
-    door: &Broker,
+    broker: &Broker,
     info: &TagInfo,
     time_ms: i64,
 ) -> Result<Option<(u64, i64)>, ResponseError> {
-    let client = &door.host.client;
-    match door
+    let client = &broker.host.client;
+    match broker
         .survivors
         .first_at_or_after(client, info, time_ms)
         .await
         .or(Err(NotLeaderOrFollower))?
     {
-        None => door.time_search.first_at_or_after(client, info, time_ms).await,
+        None => broker.time_search.first_at_or_after(client, info, time_ms).await,
         found => Ok(found),
     }
 }
 
 /// The log knows the greatest timestamp so far. Only if that record is gone must the others be read.
-async fn newest(door: &Broker, info: &TagInfo) -> Result<Option<(u64, i64)>, ResponseError> {
-    let client = &door.host.client;
-    if let Some(found) = search(door, info, info.last.unwrap_or_default().peak_ms as i64).await? {
+async fn newest(broker: &Broker, info: &TagInfo) -> Result<Option<(u64, i64)>, ResponseError> {
+    let client = &broker.host.client;
+    if let Some(found) = search(broker, info, info.last.unwrap_or_default().peak_ms as i64).await? {
         return Ok(Some(found));
     }
     let compacted =
-        door.survivors.max_timestamp_ms(client, info).await.or(Err(NotLeaderOrFollower))?;
+        broker.survivors.max_timestamp_ms(client, info).await.or(Err(NotLeaderOrFollower))?;
     let mut slices = Log::read(client, info.tag, info.trimmed, info.last.unwrap_or_default().stamp);
     let mut max_ms = compacted.unwrap_or(0);
     while let Some(slice) = slices.try_next().await.or(Err(NotLeaderOrFollower))? {
         max_ms = max_ms.max(Batch::parse(&slice.data).map_or(0, Batch::max_timestamp_ms));
     }
-    search(door, info, max_ms).await
+    search(broker, info, max_ms).await
 }

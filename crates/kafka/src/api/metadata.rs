@@ -31,7 +31,7 @@ pub async fn serve(
     call: &RequestContext<'_>,
     request: MetadataRequest,
 ) -> Result<MetadataResponse, CloseReason> {
-    let RequestContext { door, caller, .. } = *call;
+    let RequestContext { broker, caller, .. } = *call;
     let mut unknown_ids = BTreeSet::new();
     let name_of = |topic: MetadataRequestTopic| {
         if topic.topic_id.is_nil() {
@@ -47,12 +47,12 @@ pub async fn serve(
             topics.into_iter().filter_map(name_of).collect()
         }
         _ => {
-            let catalog = door.catalog();
+            let catalog = broker.catalog();
             let visible = catalog.streams.keys().filter(|name| caller.may_see(name));
             visible.map(|name| TopicName(name.clone().into())).collect()
         }
     };
-    let mut may_create = request.allow_auto_topic_creation && door.catalog().settings.auto_create;
+    let mut may_create = request.allow_auto_topic_creation && broker.catalog().settings.auto_create;
     let mut streams = Vec::new();
     for name in &names {
         streams.push(match caller.visible_stream(name) {
@@ -65,27 +65,28 @@ pub async fn serve(
         may_create &= !matches!(streams.last(), Some(Err(LeaderNotAvailable)));
     }
 
-    let catalog = door.catalog();
+    let catalog = broker.catalog();
     let tags = streams.iter().flatten().flat_map(|stream| stream.tags());
     let mut shards: BTreeSet<_> = tags.map(|tag| catalog.home(tag)).collect();
     let is_any_unknown = streams.iter().any(Result::is_err) || !unknown_ids.is_empty();
     shards.extend(is_any_unknown.then_some(ShardId::CONTROL));
     let shards = Vec::from_iter(shards);
 
-    let is_alive = |&node: &NodeId| node == door.host.node || door.scout.seems_alive(node);
+    let is_alive = |&node: &NodeId| node == broker.host.node || broker.leaders.seems_alive(node);
     let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
     let leaders = tokio::select! {
         biased;
-        leaders = door.scout.leaders(&shards, leader_cache::WAIT) => leaders,
-        () = door.scout.cut_off() => return Err(CloseReason::CutOff),
+        leaders = broker.leaders.leaders(&shards, leader_cache::WAIT) => leaders,
+        () = broker.leaders.cut_off() => return Err(CloseReason::CutOff),
     };
     // A node that should lead and does not may have frozen just now. Clients give up the requests
     // that they have there as soon as it is left out, and otherwise only when those time out.
     let displaced = leaders.iter().filter_map(|(shard, leader)| {
         let preferred = *catalog.shards.get(shard)?.replicas.first()?;
-        (![leader.node, door.host.node].contains(&preferred)).then_some(preferred)
+        (![leader.node, broker.host.node].contains(&preferred)).then_some(preferred)
     });
-    let silent = door.scout.silent(displaced.filter(|node| alive.contains(node)).collect()).await;
+    let silent =
+        broker.leaders.silent(displaced.filter(|node| alive.contains(node)).collect()).await;
     alive.retain(|node| !silent.contains(node));
     alive.extend(leaders.values().map(|leader| leader.node));
     // A node that reaches few others may be the one that is lost. It must not make clients forget
@@ -101,7 +102,7 @@ pub async fn serve(
     // By default librdkafka's producers allow topics to be created, and its consumers do not.
     let is_at_work =
         request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
-    let stand_in = (is_librdkafka && !is_at_work).then_some(&door.host.node);
+    let stand_in = (is_librdkafka && !is_at_work).then_some(&broker.host.node);
     let holds_a_shard = |id| catalog.shards.values().any(|it| it.holders().any(|it| it == id));
     let brokers = catalog.nodes.iter().filter(|&(&id, _)| {
         is_outnumbered || alive.contains(&id) || is_librdkafka && holds_a_shard(id)
@@ -110,8 +111,8 @@ pub async fn serve(
     let leader_of = |shard| leaders.get(&shard).map(|leader| &leader.node).or(stand_in);
     let led_home = |&shard| (shard, home(&catalog, shard, leader_of(shard), &alive));
     let homes: BTreeMap<_, _> = shards.iter().map(led_home).collect();
-    let mut strays = caller.strays.lock();
-    strays.forget_the_gone(Instant::now());
+    let mut misrouted = caller.misrouted.lock();
+    misrouted.forget_the_gone(Instant::now());
     // Out of touch with the control shard, this node cannot know that there is no such topic.
     let is_in_touch = leaders.contains_key(&ShardId::CONTROL);
     let if_sure = |error| if is_in_touch { error } else { LeaderNotAvailable };
@@ -120,7 +121,7 @@ pub async fn serve(
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
         let partitions = partitions.map(|(tag, index)| {
             let shard = catalog.home(tag);
-            let told = if strays.take(&name, index) {
+            let told = if misrouted.take(&name, index) {
                 home(&catalog, shard, None, &alive)
             } else {
                 let epoch = epoch_of(tag, shard).unwrap_or(NO_EPOCH);
@@ -131,7 +132,7 @@ pub async fn serve(
         MetadataResponseTopic::default()
             .with_partitions(partitions.collect())
             .with_error_code(code_of(&stream))
-            .with_topic_id(stream.as_ref().map(|it| door.topic_id(it)).unwrap_or_default())
+            .with_topic_id(stream.as_ref().map(|it| broker.topic_id(it)).unwrap_or_default())
             .with_topic_authorized_operations(match request.include_topic_authorized_operations {
                 true => acls::operations_on_topic(caller, &name),
                 false => acls::NOT_ASKED,
@@ -149,10 +150,10 @@ pub async fn serve(
             true => acls::operations_on_cluster(caller),
             false => acls::NOT_ASKED,
         })
-        .with_cluster_id(Some(door.host.client.cluster().id.to_string().into()))
+        .with_cluster_id(Some(broker.host.client.cluster().id.to_string().into()))
         // Every node passes changes on to the controller.
-        .with_controller_id(broker_id(door.host.node))
-        .with_brokers(brokers.map(|(&id, node)| broker(id, node)).collect())
+        .with_controller_id(broker_id(broker.host.node))
+        .with_brokers(brokers.map(|(&id, node)| describe_broker(id, node)).collect())
         .with_topics(topics.chain(unknown).collect()))
 }
 
@@ -186,7 +187,7 @@ fn home(
 }
 
 /// A node as Kafka clients are told of it.
-pub fn broker(id: NodeId, node: &Node) -> MetadataResponseBroker {
+pub fn describe_broker(id: NodeId, node: &Node) -> MetadataResponseBroker {
     let (host, port) = node.kafka_address.rsplit_once(':').unwrap_or((&node.kafka_address, ""));
     MetadataResponseBroker::default()
         .with_node_id(broker_id(id))

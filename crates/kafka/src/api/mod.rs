@@ -78,9 +78,9 @@ const FIELD_BYTES: usize = 64;
 
 /// The client at the other end of a connection.
 pub struct ClientContext<'a> {
-    door: &'a Broker,
+    broker: &'a Broker,
     address: IpAddr,
-    /// None only if the door is not secured.
+    /// None only if the broker is not secured.
     login: Option<Login>,
     /// What it has said that it is built on.
     library: Mutex<Library>,
@@ -94,7 +94,7 @@ pub struct ClientContext<'a> {
     codecs: Mutex<FxHashMap<u32, tagline_batch::Compression>>,
     /// Each of its produce requests holds a clone until it is answered.
     producing: Arc<()>,
-    strays: Mutex<crate::compat::misrouted_clients::MisroutedPartitions>,
+    misrouted: Mutex<crate::compat::misrouted_clients::MisroutedPartitions>,
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
@@ -110,11 +110,16 @@ pub struct ClientContext<'a> {
 }
 
 impl<'a> ClientContext<'a> {
-    pub fn new(door: &'a Broker, address: IpAddr, login: Option<Login>, library: Library) -> Self {
-        let (moves_records, feeds_job, producing, strays, news, fetch_session, widths, setbacks) =
+    pub fn new(
+        broker: &'a Broker,
+        address: IpAddr,
+        login: Option<Login>,
+        library: Library,
+    ) -> Self {
+        let (moves_records, feeds_job, producing, misrouted, news, fetch_session, widths, setbacks) =
             Default::default();
         Self {
-            door,
+            broker,
             address,
             login,
             library: library.into(),
@@ -125,7 +130,7 @@ impl<'a> ClientContext<'a> {
             feeds_job,
             codecs: Mutex::default(),
             producing,
-            strays,
+            misrouted,
             news,
             fetch_session,
             widths,
@@ -155,7 +160,7 @@ impl<'a> ClientContext<'a> {
 
 /// One request, apart from its body.
 struct RequestContext<'a> {
-    door: &'a Broker,
+    broker: &'a Broker,
     caller: &'a ClientContext<'a>,
     header: RequestHeader,
 }
@@ -237,7 +242,7 @@ pub async fn start<'a>(
     // A request keeps the buffer that it came in, and all but a Produce also copies of its strings.
     caller.request_bytes.store(if key == PRODUCE { len } else { 4 * len }, Ordering::Relaxed);
     let header = caller.decode(&mut frame, api.request_header_version(version))?;
-    let call = RequestContext { door: caller.door, caller, header };
+    let call = RequestContext { broker: caller.broker, caller, header };
     match api {
         ApiKey::Produce => {
             let request: ProduceRequest = call.decode(frame)?;

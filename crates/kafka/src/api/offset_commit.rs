@@ -86,7 +86,7 @@ async fn commit(
     let mut unchecked = BTreeSet::from_iter(tags().filter(|tag| doubted.contains(&tag.space())));
     seat.surely(|coordinator, now| {
         // If the topic has been deleted since the check, its successor may have an offset by now.
-        let catalog = call.door.catalog();
+        let catalog = call.broker.catalog();
         let tags = offsets.values().map(|&(tag, _)| tag);
         unchecked.extend(tags.filter(|tag| catalog.is_dead_space(tag.space())));
         let checked = offsets.into_iter().filter(|(_, (tag, _))| !unchecked.contains(tag));

@@ -83,7 +83,7 @@ async fn offsets<'a>(
             named(coordinator.ledger(), group, wanted).map(|(_, it)| it.metadata.len()).sum()
         }
     })?;
-    let turn = call.door.answers.turn_to_copy(bytes).await;
+    let turn = call.broker.answers.turn_to_copy(bytes).await;
     let mut offsets = seat.hastily(|coordinator, _| match wanted {
         None => coordinator.ledger().offsets(group).cloned().unwrap_or_default(),
         Some(wanted) => named(coordinator.ledger(), group, wanted)
@@ -96,7 +96,7 @@ async fn offsets<'a>(
         }
         None => seat.confirm().await?,
     }
-    let catalog = call.door.catalog();
+    let catalog = call.broker.catalog();
     offsets.retain(|(topic, _), committed| {
         call.caller.may_see(topic) && !catalog.is_dead_space(committed.space)
     });
@@ -113,7 +113,7 @@ fn spaces_to_check(
     group: &str,
     wanted: Option<&Wanted>,
 ) -> Result<BTreeSet<u32>, ResponseError> {
-    let catalog = call.door.catalog();
+    let catalog = call.broker.catalog();
     let mut spaces: BTreeSet<_> = seat.hastily(|coordinator, _| {
         let ledger = coordinator.ledger();
         let space_of = |((topic, _), it): (&Partition, &Committed)| {

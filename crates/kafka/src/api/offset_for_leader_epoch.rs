@@ -76,7 +76,7 @@ pub async fn serve(
         }));
     }
     let infos =
-        describe(call.door, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
+        describe(call.broker, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
     // A search is large, so each is made only when its turn comes.
     let searches = questions.into_iter().map(|(tag, question)| {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
@@ -109,7 +109,7 @@ async fn answer(
     if may_move && checks.lock().served.contains(&info.tag) {
         return Ok(info.end_offset());
     }
-    let end = end_of_epoch(&call.door.host.client, info, question.batch_epoch).await?;
+    let end = end_of_epoch(&call.broker.host.client, info, question.batch_epoch).await?;
     if may_move
         && end < info.end_offset()
         && !checks.lock().has_stood_still(info.tag, question, Instant::now())

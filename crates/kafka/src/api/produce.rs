@@ -65,25 +65,25 @@ pub async fn start(
     caller: &ClientContext<'_>,
     request: ProduceRequest,
 ) -> impl Future<Output = Result<Option<ProduceResponse>, CloseReason>> + use<> {
-    let (door, mut response) = (caller.door, ProduceResponse::default());
+    let (broker, mut response) = (caller.broker, ProduceResponse::default());
     caller.moves_records.store(true, Ordering::Relaxed);
     let producing = Arc::clone(&caller.producing);
     let (mut parcels, numbers) = pack(caller, &request, &mut response).await;
     if !caller.feeds_job.load(Ordering::Relaxed) {
-        door.yield_to_urgent_input(caller.request_bytes()).await;
+        broker.yield_to_urgent_input(caller.request_bytes()).await;
     }
     hand_over(caller, &mut parcels);
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
     let (now, wants_answer) = (tokio::time::Instant::now(), request.acks != 0);
     let (deadline, patience) = (now + patience, wants_answer.then_some(patience));
     let send = |(shard, ShardBatches { submission, places })| {
-        (places, door.accumulator.submit(now, shard, Submission { patience, ..submission }))
+        (places, broker.accumulator.submit(now, shard, Submission { patience, ..submission }))
     };
     let sent: Vec<_> = parcels.into_iter().map(send).collect();
-    let (leading, moves) = (door.host.leading.clone(), door.host.catalog.borrow().moves_made());
+    let (leading, moves) = (broker.host.leading.clone(), broker.host.catalog.borrow().moves_made());
     let library = *caller.library.lock();
     let (to_next, from_this) = oneshot::channel();
-    let (settled, nodes) = (caller.settled.clone(), door.host.catalog.borrow().nodes.len());
+    let (settled, nodes) = (caller.settled.clone(), broker.host.catalog.borrow().nodes.len());
     let from_last = caller.setbacks.lock().replace(from_this);
 
     async move {
@@ -140,7 +140,7 @@ async fn pack(
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     for (topic_index, topic) in request.topic_data.iter().enumerate() {
         let stream = caller.stream(Right::Write, &topic.name);
-        let input_priority = route(caller.door, &stream, &topic.partition_data, &mut routes);
+        let input_priority = route(caller.broker, &stream, &topic.partition_data, &mut routes);
         let (priority, is_input) =
             (input_priority.unwrap_or(Priority::Urgent), input_priority.is_some());
         caller.most_urgent.fetch_min(priority as u8, Ordering::Relaxed);
@@ -194,7 +194,11 @@ async fn pack(
                 Err(complaint) => {
                     numbers.push(None);
                     if complaint.0 == NotLeaderOrFollower {
-                        caller.strays.lock().refuse(&topic.name, partition.index, Instant::now());
+                        caller.misrouted.lock().refuse(
+                            &topic.name,
+                            partition.index,
+                            Instant::now(),
+                        );
                     }
                     report(&mut answer, Err(complaint));
                 }

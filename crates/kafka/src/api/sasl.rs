@@ -1,4 +1,4 @@
-//! SaslHandshake and SaslAuthenticate: all that a secured door serves, besides ApiVersions, until
+//! SaslHandshake and SaslAuthenticate: all that a secured broker serves, besides ApiVersions, until
 //! the client has logged in. That takes a few small requests, and there is one attempt.
 
 use bytes::{BufMut, Bytes, BytesMut};

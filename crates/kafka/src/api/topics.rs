@@ -19,17 +19,17 @@ pub async fn edit(
     if !caller.may(Right::Admin, edit.stream().unwrap_or_default()) {
         return Err(TopicAuthorizationFailed.into());
     }
-    let door = caller.door;
+    let broker = caller.broker;
     if only_judge {
-        return door.catalog().judge(&edit).map(drop).map_err(rejected);
+        return broker.catalog().judge(&edit).map(drop).map_err(rejected);
     }
     let verdict = match &caller.login {
-        Some(login) => door.host.admin.edit_by(login.account().clone(), edit).await,
-        None => door.host.admin.edit(edit).await,
+        Some(login) => broker.host.admin.edit_by(login.account().clone(), edit).await,
+        None => broker.host.admin.edit(edit).await,
     };
     match verdict {
         Ok(version) => {
-            door.await_catalog(version).await;
+            broker.await_catalog(version).await;
             Ok(())
         }
         Err(AdminError::Rejected(rejection)) => Err(rejected(rejection)),

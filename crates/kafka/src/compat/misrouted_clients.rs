@@ -52,12 +52,12 @@ mod tests {
     use super::*;
 
     fn is_stuck(refused_at_ms: &[u64], asks_at_ms: u64) -> bool {
-        let (mut strays, start) = (MisroutedPartitions::default(), Instant::now());
+        let (mut misrouted, start) = (MisroutedPartitions::default(), Instant::now());
         for &ms in refused_at_ms {
-            strays.refuse("clicks", 0, start + Duration::from_millis(ms));
+            misrouted.refuse("clicks", 0, start + Duration::from_millis(ms));
         }
-        strays.forget_the_gone(start + Duration::from_millis(asks_at_ms));
-        strays.take("clicks", 0)
+        misrouted.forget_the_gone(start + Duration::from_millis(asks_at_ms));
+        misrouted.take("clicks", 0)
     }
 
     #[test]

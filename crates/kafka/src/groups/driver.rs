@@ -34,7 +34,7 @@ type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
 #[derive(Clone)]
 pub struct Coordinators {
     host: Host,
-    seats: Arc<Mutex<BTreeMap<ShardId, Arc<CoordinatorHandle>>>>,
+    coordinators: Arc<Mutex<BTreeMap<ShardId, Arc<CoordinatorHandle>>>>,
 }
 
 /// One coordinator, for as long as it lasts.
@@ -53,7 +53,7 @@ struct CoordinatorState {
 
 impl Coordinators {
     pub fn start(host: Host) -> Self {
-        let seats = Self { host, seats: Arc::default() };
+        let seats = Self { host, coordinators: Arc::default() };
         tokio::spawn(seats.clone().follow_leadership());
         seats
     }
@@ -69,7 +69,7 @@ impl Coordinators {
         if !self.host.leading.borrow().contains_key(&shard) {
             return Err(NotCoordinator);
         }
-        self.seats.lock().get(&shard).cloned().ok_or(CoordinatorLoadInProgress)
+        self.coordinators.lock().get(&shard).cloned().ok_or(CoordinatorLoadInProgress)
     }
 
     async fn follow_leadership(mut self) {
@@ -121,7 +121,7 @@ impl Coordinators {
             has_waiters: Notify::new(),
             epoch: Instant::now(),
         });
-        self.seats.lock().insert(shard, seat.clone());
+        self.coordinators.lock().insert(shard, seat.clone());
         let (mut next_tick, mut seen) = (Duration::ZERO, self.host.catalog.borrow().clone());
         let mut next_ageing = AGEING_INTERVAL;
         // The catalog's version when the offsets in deleted streams were last forgotten.
@@ -171,7 +171,7 @@ impl Coordinators {
     }
 
     fn vacate(&self, shard: ShardId) {
-        if let Some(seat) = self.seats.lock().remove(&shard) {
+        if let Some(seat) = self.coordinators.lock().remove(&shard) {
             *seat.desk.lock() = None;
         }
     }

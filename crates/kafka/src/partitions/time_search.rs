@@ -2,7 +2,7 @@
 //!
 //! The log knows only the greatest timestamp so far, which may be that of a trimmed record. So the
 //! slice that it names is only where to start, and the answer may lie any distance further on.
-//! Records are therefore unpacked off the door's thread, and a node's searches take turns at it.
+//! Records are therefore unpacked off the broker's thread, and a node's searches take turns at it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

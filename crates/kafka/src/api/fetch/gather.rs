@@ -46,14 +46,14 @@ impl Budget {
 }
 
 /// History goes first. A tail that gets no turn becomes history, so nothing starves.
-pub async fn records(door: &Broker, session: &mut Session, max_bytes: usize) {
+pub async fn records(broker: &Broker, session: &mut Session, max_bytes: usize) {
     let mut budget =
-        Budget { bytes: door.answers.fetch_bytes(max_bytes).await, is_untouched: true };
-    take_history(door, session, &mut budget).await;
-    take_tails(door, &mut session.wants, &mut budget);
+        Budget { bytes: broker.answers.fetch_bytes(max_bytes).await, is_untouched: true };
+    take_history(broker, session, &mut budget).await;
+    take_tails(broker, &mut session.wants, &mut budget);
 }
 
-async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget) {
+async fn take_history(broker: &Broker, session: &mut Session, budget: &mut Budget) {
     let (wants, mut reads) = (&mut session.wants, Vec::new());
     let first = session.turn.min(wants.len());
     for index in (first..wants.len()).chain(0..first) {
@@ -73,24 +73,24 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
     let is_little = lacking_bytes <= LITTLE_BYTES;
     let mut backlog_bytes = usize::MAX;
     if !is_little {
-        door.yield_to_urgent_input(BACKGROUND_BYTES).await;
-        backlog_bytes = door.headroom.lock().turn_bytes(Instant::now());
+        broker.yield_to_urgent_input(BACKGROUND_BYTES).await;
+        backlog_bytes = broker.headroom.lock().turn_bytes(Instant::now());
     }
     // A batch is read whole, however little the client asks for.
     let most_bytes = budget.bytes.max(reads.len().min(CONCURRENT_READS) * MAX_BATCH_BYTES);
     let turn_bytes = lacking_bytes.min(most_bytes as u64);
-    let places = reads.iter().map(|&(_, tag, offset, ..)| (door.home(tag), (tag, offset)));
+    let places = reads.iter().map(|&(_, tag, offset, ..)| (broker.home(tag), (tag, offset)));
     let places = BTreeMap::from_iter(places);
     let mut homes = BTreeSet::from_iter(places.keys().copied());
-    let answers = |home| answers(door, home, places[&home]);
-    let _turn = door.answers.turn_to_read_from(&mut homes, turn_bytes, answers).await;
-    for (index, ..) in reads.extract_if(.., |(_, tag, ..)| !homes.contains(&door.home(*tag))) {
+    let answers = |home| answers(broker, home, places[&home]);
+    let _turn = broker.answers.turn_to_read_from(&mut homes, turn_bytes, answers).await;
+    for (index, ..) in reads.extract_if(.., |(_, tag, ..)| !homes.contains(&broker.home(*tag))) {
         wants[index].tag = Err(NotLeaderOrFollower);
     }
     if reads.is_empty() {
         return;
     }
-    budget.bytes = door.answers.fetch_bytes(budget.bytes).await;
+    budget.bytes = broker.answers.fetch_bytes(budget.bytes).await;
     reads
         .iter_mut()
         .for_each(|(.., max_bytes)| *max_bytes = budget.bytes.min(backlog_bytes).min(*max_bytes));
@@ -102,9 +102,9 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
         *max_bytes = (*max_bytes).min((2 * it.likely_bytes_from(*offset) + SLACK_BYTES) as usize);
     }
     let read = move |(index, tag, offset, standing, max_bytes)| async move {
-        let (client, survivors) = (&door.host.client, &door.survivors);
+        let (client, survivors) = (&broker.host.client, &broker.survivors);
         let read = async {
-            match read_from((client, &door.cursors), tag, offset, standing, max_bytes).await {
+            match read_from((client, &broker.cursors), tag, offset, standing, max_bytes).await {
                 Err(OffsetOutOfRange) => Box::pin(survivors.fetch(client, tag, offset, max_bytes))
                     .await
                     .map(History::Batches),
@@ -115,7 +115,7 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
         tokio::select! {
             biased;
             read = read => (index, read),
-            () = door.lead_lost(door.home(tag)) => (index, Err(NotLeaderOrFollower)),
+            () = broker.lead_lost(broker.home(tag)) => (index, Err(NotLeaderOrFollower)),
         }
     };
     let start = Instant::now();
@@ -125,7 +125,7 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
     while let Some((index, read)) = reads.next().await {
         let want = &mut wants[index];
         if let (Ok(tag), Err(NotLeaderOrFollower)) = (want.tag, &read) {
-            door.answers.doubt(door.home(tag));
+            broker.answers.doubt(broker.home(tag));
         }
         let Ok(history) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
         if history.is_empty() {
@@ -135,7 +135,7 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
         let taken = want.records.len();
         if !is_little {
             // The next fetch waits for this.
-            door.headroom.lock().reserve(Instant::now(), taken.saturating_sub(BACKGROUND_BYTES));
+            broker.headroom.lock().reserve(Instant::now(), taken.saturating_sub(BACKGROUND_BYTES));
             backlog_bytes = backlog_bytes.saturating_sub(taken.max(want.max_bytes));
         }
         budget.spend(taken);
@@ -147,16 +147,16 @@ async fn take_history(door: &Broker, session: &mut Session, budget: &mut Budget)
 }
 
 /// Asks a shard a question that takes no memory: where an offset of one of its partitions is.
-async fn answers(door: &Broker, home: ShardId, (tag, offset): (Tag, u64)) -> bool {
+async fn answers(broker: &Broker, home: ShardId, (tag, offset): (Tag, u64)) -> bool {
     tokio::select! {
         biased;
-        found = door.host.client.seek(tag.anchor(), tag, Seek::Offset(offset)) => found.is_ok(),
-        () = door.lead_lost(home) => false,
+        found = broker.host.client.seek(tag.anchor(), tag, Seek::Offset(offset)) => found.is_ok(),
+        () = broker.lead_lost(home) => false,
     }
 }
 
-fn take_tails(door: &Broker, wants: &mut [Want], budget: &mut Budget) {
-    let tails = door.tails.view();
+fn take_tails(broker: &Broker, wants: &mut [Want], budget: &mut Budget) {
+    let tails = broker.tails.view();
     for want in wants {
         let allowance = budget.allowance(want);
         if let (Ok(tag), Some(OffsetStatus { end, ready_bytes: Some(1..), .. })) =

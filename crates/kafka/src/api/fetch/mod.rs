@@ -68,7 +68,7 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<R
     // It may be large, and the wait may be long.
     drop(request);
     wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
-    gather::records(call.door, &mut session, max_bytes).await;
+    gather::records(call.broker, &mut session, max_bytes).await;
     let served = session.wants.iter().filter(|want| !want.records.is_empty());
     call.caller.epoch_checks.lock().note_served(served.filter_map(|want| want.tag.ok()));
 
@@ -78,7 +78,7 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<R
         if want.tag == Err(ResponseError::NotLeaderOrFollower)
             && let Ok(stream) = want.topic.find(call.caller)
         {
-            call.caller.strays.lock().refuse(&stream.name, want.partition, Instant::now());
+            call.caller.misrouted.lock().refuse(&stream.name, want.partition, Instant::now());
         }
         let Some(news) = want.take_news() else { continue };
         records.push(std::mem::take(&mut want.records));

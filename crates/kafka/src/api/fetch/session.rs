@@ -57,7 +57,7 @@ impl Session {
         if names.any(|name| name.len() > MAX_NAME_BYTES) {
             return Err(InvalidRequest);
         }
-        let catalog_version = caller.door.host.catalog.borrow().version;
+        let catalog_version = caller.broker.host.catalog.borrow().version;
         let count: usize = request.topics.iter().map(|topic| topic.partitions.len()).sum();
         let mut session = match request.session_epoch {
             OPENING if count <= MAX_PARTITIONS => Self { next_epoch: Some(1), ..Self::default() },

@@ -22,14 +22,14 @@ pub async fn until_ready(
     min_bytes: usize,
     max_wait: Duration,
 ) {
-    let (door, news) = (call.door, &call.caller.news);
-    let mut leading = door.host.leading.clone();
+    let (broker, news) = (call.broker, &call.caller.news);
+    let mut leading = broker.host.leading.clone();
     let mut time_up = std::pin::pin!(sleep(max_wait));
     let mut is_time_up = min_bytes == 0;
     loop {
         {
-            let (led, mut tails) = (leading.borrow_and_update(), door.tails.view());
-            let catalog = door.host.catalog.borrow();
+            let (led, mut tails) = (leading.borrow_and_update(), broker.tails.view());
+            let catalog = broker.host.catalog.borrow();
             for want in wants.iter_mut() {
                 match want.tag {
                     Ok(tag) if led.contains_key(&catalog.home(tag)) => {
@@ -47,7 +47,7 @@ pub async fn until_ready(
             // A node that has lost its lead may be cut off, and would wait in vain.
             tokio::select! {
                 biased;
-                () = confirm(door, wants, is_in_doubt) => {}
+                () = confirm(broker, wants, is_in_doubt) => {}
                 Ok(()) = leading.changed() => {}
             }
             continue;
@@ -68,20 +68,20 @@ pub async fn until_ready(
                 // What was confirmed before the wait is old news by now.
                 wants.iter_mut().for_each(|want| want.confirmed_end = None);
             }
-            () = confirm(door, wants, |want| want.confirmed_end.is_none()), if is_time_up => {}
+            () = confirm(broker, wants, |want| want.confirmed_end.is_none()), if is_time_up => {}
         }
     }
 }
 
 /// Asks each shard's leader where the chosen partitions end.
-async fn confirm(door: &Broker, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
+async fn confirm(broker: &Broker, wants: &mut [Want], is_chosen: impl Fn(&Want) -> bool) {
     let chosen = wants.iter_mut().filter(|want| is_chosen(want));
     let tagged = Vec::from_iter(chosen.filter_map(|want| Some((want.tag.ok()?, want))));
-    ask_in_lots(tagged, |it| door.home(it.0), |shard, lot| confirm_on(door, shard, lot)).await;
+    ask_in_lots(tagged, |it| broker.home(it.0), |shard, lot| confirm_on(broker, shard, lot)).await;
 }
 
-async fn confirm_on(door: &Broker, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
-    let ends = door.tails.confirm(shard, wants.iter().map(|(tag, _)| *tag).collect()).await;
+async fn confirm_on(broker: &Broker, shard: ShardId, wants: Vec<(Tag, &mut Want)>) {
+    let ends = broker.tails.confirm(shard, wants.iter().map(|(tag, _)| *tag).collect()).await;
     let mut ends = ends.into_iter().flatten();
     for (_, want) in wants {
         want.confirmed_end = ends.next().flatten();
