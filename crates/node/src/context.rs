@@ -49,6 +49,8 @@ pub(crate) struct Context {
     pub unflushed_entry_bytes: u64,
     pub(super) now: Now,
     pub(super) running_time: Duration,
+    /// The latest logged time of any of this node's shards, as of the last tick.
+    pub(super) latest_logged_ms: u64,
     pub(super) outputs: VecDeque<Output>,
     pub(super) errands: FxHashMap<StoreReadId, (ShardId, ReadPurpose)>,
     /// How many of the errands are each connection's queries.
@@ -202,8 +204,9 @@ impl Context {
     /// clock can neither hold the log's time back nor drag it ahead.
     ///
     /// When the clocks that were heard are evenly split, the shard's last logged time decides:
-    /// the slower half is right unless it is behind even that.
+    /// the slower half is right unless it is behind even that. A new shard goes by the node's others.
     pub fn trusted_time_ns(&self, shard: ShardId, logged_ms: u64) -> u64 {
+        let logged_ms = if logged_ms == 0 { self.latest_logged_ms } else { logged_ms };
         let (own, since_zero) = (self.now.wall_ns, self.running_time.as_nanos() as u64);
         let peers = self.placement(shard).holders().filter_map(|node| self.peers.get(&node));
         let mut clocks: Vec<_> =

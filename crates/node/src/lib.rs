@@ -133,6 +133,7 @@ impl Node {
             unflushed_entry_bytes: 0,
             now,
             running_time: Duration::ZERO,
+            latest_logged_ms: 0,
             outputs: Default::default(),
             errands: Default::default(),
             queries: Default::default(),
@@ -257,6 +258,7 @@ impl Node {
             cx.redirect_hung_queries(|shard| self.replicas[&shard].leading_term().is_some());
         }
         cx.send_probes();
+        cx.latest_logged_ms = self.replicas.values().map(Replica::logged_ms).max().unwrap_or(0);
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
         let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
         for (shard, mut replica) in Vec::from_iter(diverged) {

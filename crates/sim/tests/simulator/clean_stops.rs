@@ -11,7 +11,7 @@ const WITNESS: NodeId = NODES[0];
 const STOPPED: NodeId = NODES[1];
 const THIRD: NodeId = NODES[2];
 
-fn stop_cleanly(stage: &mut Stage, node: NodeId) {
+pub fn stop_cleanly(stage: &mut Stage, node: NodeId) {
     stage.step_down(node);
     stage.wait_for("another to lead", |it| it.leader(HOME).is_some_and(|leader| leader != node));
     stage.run_for(ms(200));

@@ -3,6 +3,8 @@
 use tagline_log::{Answer, ClockSkew, Query, ReadSpec, Slice, Stamp};
 use tagline_sim::{Fate, Stop, ms};
 
+use crate::clean_stops::stop_cleanly;
+use crate::disk_ids::add_shard;
 use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 const DAY_MS: i64 = 86_400_000;
@@ -302,4 +304,28 @@ fn known_issue_producers_are_refused_after_an_outage_of_over_a_day() {
     stage.reboot_all(2 * DAY_MS);
     stage.run_for(ms(13_000));
     assert!(stage.produce().is_some(), "producers wait for an operator");
+}
+
+#[test]
+fn a_new_shard_does_not_take_its_time_from_one_slow_clock_while_a_founder_is_down() {
+    for slow in &NODES[..2] {
+        let (mut stage, absent) = (Stage::group(3), NODES[2]);
+        stage.stop(absent, Stop::PowerCut);
+        // After a restart, the others no longer remember the absent node's clock.
+        for &node in &NODES[..2] {
+            stop_cleanly(&mut stage, node);
+            stage.start(node).unwrap();
+            stage.run_for(ms(3000));
+        }
+        stage.set_clock(*slow, -DAY_MS);
+        stage.wait_for("a leader", |it| it.leader(HOME).is_some());
+        let shard = add_shard(&mut stage, &NODES[..3], &NODES[..2]);
+        stage.wait_for("the new shard's leader", |it| it.leader(shard).is_some());
+        stage.run_for(ms(1000));
+
+        stage.start(absent).unwrap();
+        stage.run_for(ms(15_000));
+        let leader = stage.leader(shard).unwrap();
+        assert_eq!(stage.replica(leader, shard).unwrap().clock_skew, None);
+    }
 }

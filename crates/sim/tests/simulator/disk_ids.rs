@@ -10,7 +10,7 @@ use crate::harness::{HOME, NODES, ORDERS, Stage};
 const WITH_SPARES: Shape = Shape { nodes: 5, shards: 1, replicas: 3 };
 
 /// Adds a shard, and tells the founders that are `running`.
-fn add_shard(stage: &mut Stage, founders: &[NodeId], running: &[NodeId]) -> ShardId {
+pub fn add_shard(stage: &mut Stage, founders: &[NodeId], running: &[NodeId]) -> ShardId {
     running.iter().for_each(|&node| stage.tell_of_unmade_shards(node));
     stage.run_for(ms(10));
     let mut topology = stage.topology().clone();
