@@ -7,6 +7,7 @@ A model that wrote none of this code read it, and tried it with librdkafka, the 
 | what happened | now | test |
 | --- | --- | --- |
 | A partition moved, and its new shard was recovered from a replica that had not heard of that. The move was made again, with a pointer to survivors that the old shard had let go. Nobody could read the partition from its start, and it was never compacted again. | The cleaner drops that pointer, and logs a warning. | `compacted-topic-outlives-a-loss` |
+| In that scene the survivors were lost, however old they were, and the plan did not say so. | The old shard keeps its copy and its slices until every voter of the new one has synced theirs (`Query::OnEveryReplica`). If the best log is empty or old, the plan names the partition. | the same |
 | A tombstone with the key `"a"`, as a JSON serializer writes it, left the row `a` in the table, and nothing said so. | A key that is a JSON string is unquoted. A number is a time, as in a field. | `a_key_column_comes_from_the_value_or_else_from_the_key` |
 | A tombstone whose key was in Kafka Connect's envelope deleted nothing, and the field `userId` did not fill the column `userid`. Neither gave an error. | The envelope is taken off, any other object that lacks the key's field does not fit, and case is ignored where no name is exact. | `connects_envelope_is_taken_off_keys_and_values`, and the two beside it |
 | A sink's error quoted the value that did not fit, and a user without any right can see that error. | Values are cut out of Postgres's reason. | `test_a_reason_quotes_no_value_since_any_user_may_see_a_status` |
@@ -23,7 +24,6 @@ A real holder is released only once its job is removed, and never returns. Each 
 
 ## Left
 
-- In the first scene the survivors are gone, however old they were. An ordinary stream would have kept those records on the old shard.
 - Records that were given up never expire from a compacted stream. By the code, new jobs and sinks therefore stop there for good. That was not run.
 - A new job gets the deleted records of a batch that stays.
 - Nothing shows a p99 under 150 ms from click to row. The [only run](../postgres-sink.md) was on a debug build and an overloaded machine.

@@ -345,6 +345,8 @@ pub enum Query {
     LastThrough(Tag, Stamp),
     /// Gives [`Answer::Clocks`].
     Clocks,
+    /// Gives [`Answer::OnEveryReplica`].
+    OnEveryReplica,
 }
 
 /// Anything that a shard can be asked.
@@ -403,6 +405,9 @@ pub enum Answer {
     Ticked(Ticked),
     /// How far the shard's stamps have come.
     Reached(Stamp),
+    /// Whether every voter has synced all that was committed before the question. The leader waits a
+    /// moment for those that lag. What they all have, no recovery from a current disk can undo.
+    OnEveryReplica(bool),
 }
 
 /// A shard's leader, and the Raft term in which it leads.

@@ -93,7 +93,11 @@ impl Authorizer {
             Operation::Query(Query::Last(tag)) => self.may_read(*tag),
             Operation::Query(Query::Leader | Query::Time | Query::Clocks) => true,
             Operation::Query(
-                Query::List | Query::Uptime | Query::OlderThan(_) | Query::LastThrough(..),
+                Query::List
+                | Query::Uptime
+                | Query::OlderThan(_)
+                | Query::LastThrough(..)
+                | Query::OnEveryReplica,
             )
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {

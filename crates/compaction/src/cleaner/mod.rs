@@ -87,6 +87,8 @@ struct Round<'a, L> {
     token: &'a mut u64,
     /// For each age that was asked about, in milliseconds, the stamp through which records have it.
     ages: BTreeMap<u64, Stamp>,
+    /// Those that were found to have a replica that lags.
+    lagging_shards: Vec<ShardId>,
     /// How long the next round can wait if nothing changes.
     pause: Duration,
 }
@@ -111,7 +113,16 @@ impl Cleaner {
             return Ok(());
         }
         let (tuning, token, ages) = (self.tuning, &mut self.token, BTreeMap::new());
-        let mut round = Round { log, catalog, shard, tuning, token, ages, pause: LONGEST_PAUSE };
+        let mut round = Round {
+            log,
+            catalog,
+            shard,
+            tuning,
+            token,
+            ages,
+            lagging_shards: Vec::new(),
+            pause: LONGEST_PAUSE,
+        };
         self.partitions.retain(|tag, _| catalog.stream_in(tag.space()).is_some());
         let streams = catalog.streams.values().filter(|it| it.cleanup.was_ever_compacted);
         let partitions = streams.flat_map(|stream| stream.tags().map(move |tag| (stream, tag)));
@@ -169,11 +180,14 @@ impl<L: Log> Round<'_, L> {
             true => &survey(self.log, here.tag).await?,
             false => here,
         };
+        if has_left {
+            self.pause = self.pause.min(REMNANT_PAUSE);
+            if !self.is_copy_safe(whole).await? {
+                return Ok(());
+            }
+        }
         for (copy, last) in copies {
             let is_in_use = whole.survivors.as_ref().is_some_and(|it| it.tag == copy.tag);
-            if has_left {
-                self.pause = self.pause.min(REMNANT_PAUSE);
-            }
             // A partition never returns, so nothing here can come into use again.
             if has_left && !is_in_use {
                 self.call(Command::Release(vec![(Survivors::HOLDER, copy.tag)])).await?;
@@ -189,6 +203,17 @@ impl<L: Log> Round<'_, L> {
             self.pass(stream, whole, plan).await?;
         }
         Ok(())
+    }
+
+    /// Whether a partition that has left can do without this shard's copy. A recovery may take its next home
+    /// back to what any one replica has, and it would then need this one again.
+    async fn is_copy_safe(&mut self, whole: &TagInfo) -> Result<bool, Failure> {
+        let Some(home) = whole.live_survivors().map(|it| it.tag.anchor()) else { return Ok(true) };
+        if home != self.shard && !self.lagging_shards.contains(&home) {
+            let answer = self.log.call(home, Query::OnEveryReplica.into()).await?;
+            self.lagging_shards.extend((answer != Answer::OnEveryReplica(true)).then_some(home));
+        }
+        Ok(!self.lagging_shards.contains(&home))
     }
 
     async fn call(&self, command: Command) -> Result<Answer, Failure> {

@@ -1,6 +1,6 @@
 //! One look at one shard: what each of its partitions has too much of, by age or by size.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -197,7 +197,16 @@ impl<C: Cluster> Round<'_, C> {
         let wholes = self.cluster.survey(&left).await.unwrap_or_default();
         let here = |tag| tags.binary_search_by_key(&tag, |it| it.tag).map(|at| tags[at].trimmed);
         let overtaken = wholes.iter().filter(|it| here(it.tag).is_ok_and(|here| here < it.trimmed));
-        overtaken.map(|it| (it.tag, it.trimmed, 0)).collect()
+        let mut overtaken = Vec::from_iter(overtaken);
+        // Compacted slices are needed again if a recovery goes on from a replica that lacks their copy.
+        let copy_home = |whole: &TagInfo| whole.live_survivors().map(|it| it.tag.anchor());
+        for home in BTreeSet::from_iter(overtaken.iter().filter_map(|it| copy_home(it))) {
+            let answer = self.cluster.call(home, Query::OnEveryReplica.into()).await;
+            if answer != Ok(Answer::OnEveryReplica(true)) {
+                overtaken.retain(|it| copy_home(it) != Some(home));
+            }
+        }
+        overtaken.into_iter().map(|it| (it.tag, it.trimmed, 0)).collect()
     }
 
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {

@@ -10,7 +10,9 @@ use super::{
     KnownMoves, LogSurvey, LostMoves, Order, PlanId, Recovery, Survey, Survivor, is_stopped,
 };
 use crate::position::LogEnd;
-use crate::{DiskId, NodeId, Placement, ReplicaStatus, Role, ShardId, SliceRange, Topology};
+use crate::{
+    DiskId, NodeId, Placement, ReplicaStatus, Role, ShardId, SliceRange, Stamp, Tag, Topology,
+};
 
 /// How far a recovery moves the term beyond every one that is known. The lost replicas may have held
 /// more elections, and Kafka clients ignore a leader whose term is below one that they have seen.
@@ -53,6 +55,9 @@ pub struct ShardPlan {
     /// About when the best log's last entry was written, in Unix time.
     #[serde(skip)]
     pub end_ms: u64,
+    /// See [`LogSurvey::compacted_arrivals`].
+    #[serde(skip)]
+    pub compacted_arrivals: BTreeMap<Tag, Stamp>,
     #[serde(skip)]
     highest_term: u64,
 }
@@ -221,6 +226,7 @@ impl ShardPlan {
             undecodable: best.undecodable.clone(),
             is_damaged: status.damaged > 0,
             end_ms: best.end_ms,
+            compacted_arrivals: best.compacted_arrivals.iter().copied().collect(),
             highest_term: answers
                 .iter()
                 .map(|it| it.status.term)

@@ -220,6 +220,14 @@ impl ShardState {
         hops
     }
 
+    /// The tags that were moved here and have their survivors here, each with the last stamp that those stand for.
+    pub fn compacted_arrivals(&self) -> Vec<(Tag, Stamp)> {
+        let arrivals = self.tags.stays.0.iter().filter(|(_, it)| it.from.is_some());
+        let copies = arrivals.filter_map(|(&tag, _)| Some((tag, self.tags.survivors(tag)?)));
+        let own = copies.filter(|(_, copy)| copy.tag.anchor() == self.shard);
+        own.map(|(tag, copy)| (tag, copy.through)).collect()
+    }
+
     pub(super) fn make_up_for(&mut self, LostMoves { departures, lossy_shards }: LostMoves) {
         departures.into_iter().for_each(|it| self.note_departure(it));
         let is_doubtful = |it: &MoveRecord| {

@@ -29,6 +29,7 @@ pub(crate) fn answer(
             Err(refusal) => return cx.answer(asker, Err(refusal.into())),
         },
         Query::Leader => Answer::Leader(Leader { node: cx.me, term }),
+        Query::OnEveryReplica => unreachable!("the leadership answers it"),
         Query::Time => Answer::Time(state.clock.logged_ms()),
         Query::Uptime => Answer::Uptime(state.clock.uptime_ms()),
         Query::Clocks => Answer::Clocks(ShardClocks {

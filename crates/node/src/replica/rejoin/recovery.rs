@@ -99,6 +99,7 @@ impl Replica {
             end_ms: last_stamp.0 / 1_000_000,
             logged_ms: self.logged_ms(),
             hops: if self.has_diverged() { Vec::new() } else { hops },
+            compacted_arrivals: self.state.compacted_arrivals(),
         }
     }
 

@@ -1,11 +1,12 @@
 //! What a replica does only while it leads: it connects its [`Proposer`] to Raft and to its clients.
 
 use raft::StateRole;
-use tagline_log::{Answer, NodeId, Operation, Refusal, Stamp};
+use tagline_log::{Answer, NodeId, Operation, Query, Refusal, Stamp};
 use tagline_store::DiskSpace;
 
 use super::follower_lag::FollowerLag;
 use super::proposals::Proposer;
+use super::replication_waits::ReplicationWaits;
 use crate::context::Context;
 use crate::interface::ClientRequest;
 use crate::peer::message::Message;
@@ -23,6 +24,7 @@ pub(crate) struct Leadership {
     is_announced: bool,
     proposer: Proposer,
     follower_lag: FollowerLag,
+    replication_waits: ReplicationWaits,
     pub steering: Reconciler,
     pub unanswered_ticks: UnansweredTicks,
     pub stalls: Stalls,
@@ -36,6 +38,7 @@ impl Leadership {
             is_announced: false,
             proposer,
             follower_lag,
+            replication_waits: ReplicationWaits::default(),
             steering,
             unanswered_ticks,
             stalls,
@@ -102,11 +105,19 @@ impl Replica {
     }
 
     pub(crate) fn tick_leadership(&mut self, cx: &mut Context) {
-        let Some(Leadership { proposer, follower_lag, .. }) = &mut self.leadership else { return };
+        let Some(Leadership { proposer, follower_lag, replication_waits, .. }) =
+            &mut self.leadership
+        else {
+            return;
+        };
         proposer.handle_tick(&self.state, cx);
         let committed = self.raft.raft.raft_log.committed;
         let matched = self.raft.raft.prs().iter().map(|(&id, it)| (id, it.matched));
         follower_lag.update(matched, committed, cx.time());
+        let voters = self.state.members.groups().iter().flatten();
+        let progress = voters.map(|node| self.raft.raft.prs().get(node.0.into()));
+        let replicated = progress.map(|it| it.map_or(0, |it| it.matched)).min();
+        replication_waits.handle_tick(replicated.unwrap_or(0), cx);
         if cx.ticks.is_multiple_of(REMINDER_TICKS) {
             let overdue = follower_lag.overdue(cx.time()).map(|id| NodeId(id as u32));
             for node in Vec::from_iter(overdue.filter(|&node| node != cx.me)) {
@@ -144,7 +155,14 @@ impl Replica {
         for (asker, query) in
             leadership.proposer.handle_applied(self.applied.index, outcomes, &self.state, cx)
         {
-            queries::answer(self.shard, &self.state, self.applied.term, asker, query, cx);
+            match query {
+                Query::OnEveryReplica => {
+                    leadership.replication_waits.add(asker, self.applied.index, cx)
+                }
+                query => {
+                    queries::answer(self.shard, &self.state, self.applied.term, asker, query, cx)
+                }
+            }
         }
     }
 
@@ -191,6 +209,7 @@ impl Replica {
         let next_leader =
             self.leader().filter(|&it| it != cx.me).or(leadership.steering.transfer_target());
         leadership.proposer.close(next_leader, cx);
+        leadership.replication_waits.close(cx);
         self.feed.end_all(next_leader, |leader_only| leader_only, cx);
     }
 }

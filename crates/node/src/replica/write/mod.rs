@@ -8,4 +8,5 @@ pub(crate) mod leader;
 mod proposals;
 pub(crate) mod raft_log;
 mod ready;
+mod replication_waits;
 pub(crate) mod sync_queue;

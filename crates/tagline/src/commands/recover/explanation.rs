@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use tagline_log::recovery::{Obstacle, Plan, Recovery, ShardPlan, UnplannedShard};
-use tagline_log::{NodeId, ShardId, SliceRange};
+use tagline_log::{NodeId, ShardId, SliceRange, Tag};
 
 use super::Findings;
 use crate::output::{list, time};
@@ -79,6 +79,13 @@ fn stopped_shard(plan: &ShardPlan, findings: &Findings) -> String {
             source.node
         ));
     }
+    let partitions = lost_survivors(*shard, findings);
+    if !partitions.is_empty() {
+        losses.push(format!(
+            "THE COMPACTED RECORDS, however old, that these partitions had before they moved here: {}",
+            partitions.join(" and ")
+        ));
+    }
     if losses.is_empty() {
         losses.push("nothing, unless one of the new voters runs on an old copy of its disk".into());
     }
@@ -141,11 +148,19 @@ fn consequences(plan: &Plan) -> String {
     text
 }
 
+fn lost_survivors(shard: ShardId, findings: &Findings) -> Vec<String> {
+    let here = findings.lost_survivors.iter().filter(|it| it.0 == shard);
+    here.map(|&(_, tag)| partition_name(tag, findings)).collect()
+}
+
+fn partition_name(tag: Tag, findings: &Findings) -> String {
+    let stream = findings.catalog.as_ref().and_then(|it| it.stream_in(tag.space()));
+    let place = stream.and_then(|it| Some((it, it.tags().position(|it| it == tag)?)));
+    place.map_or(tag.to_string(), |(it, nth)| format!("{}, partition {nth}", it.name))
+}
+
 fn lost_range(range: &SliceRange, findings: &Findings) -> String {
-    let stream = findings.catalog.as_ref().and_then(|it| it.stream_in(range.tag.space()));
-    let place = stream.and_then(|it| Some((it, it.tags().position(|tag| tag == range.tag)?)));
-    let name =
-        place.map_or(range.tag.to_string(), |(it, nth)| format!("{}, partition {nth}", it.name));
+    let name = partition_name(range.tag, findings);
     let [from, to] = [range.after, range.through].map(|stamp| time((stamp.0 / 1_000_000) as i64));
     format!("{name}: those written between {from} and {to}")
 }
@@ -188,6 +203,7 @@ pub(super) fn as_json(findings: &Findings) -> Value {
             },
             "voters": voters(it),
             "may_lose_records": it.may_lose_records(),
+            "may_lose_compacted": lost_survivors(it.shard, findings),
         })
     };
     let recovery = |it: &Recovery| {

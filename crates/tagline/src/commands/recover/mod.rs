@@ -6,6 +6,7 @@
 
 mod explanation;
 mod lost_moves;
+mod lost_survivors;
 
 use std::collections::BTreeSet;
 use std::io::{IsTerminal, Write};
@@ -17,7 +18,7 @@ use tagline_log::protocol::{NodeQuery, Reply};
 use tagline_log::recovery::{
     KnownMoves, Order, Plan, PlanId, Progress, Recovery, ShardPlan, Survey,
 };
-use tagline_log::{Client, Command, NodeId};
+use tagline_log::{Client, Command, NodeId, ShardId, Tag};
 use tagline_metadata::{Admin, Catalog};
 use tagline_security::ClusterArg;
 use tokio::time::{sleep, timeout};
@@ -60,6 +61,8 @@ struct Findings {
     past: Vec<Recovery>,
     /// None if no node has one.
     catalog: Option<Catalog>,
+    /// See [`lost_survivors::find`].
+    lost_survivors: BTreeSet<(ShardId, Tag)>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -156,7 +159,11 @@ async fn examine(admin: &Admin) -> anyhow::Result<Findings> {
     let mut past = Vec::from_iter(surveys.into_iter().flat_map(|it| it.recoveries));
     past.sort_by_key(|it| (it.at_ms, it.plan, it.shard));
     past.dedup();
-    Ok(Findings { plan, silent, past, catalog })
+    let lost_survivors = match &catalog {
+        Some(catalog) => lost_survivors::find(&client, &plan, catalog).await,
+        None => BTreeSet::new(),
+    };
+    Ok(Findings { plan, silent, past, catalog, lost_survivors })
 }
 
 /// Asks every node that any node knows of. Returns the answers, and the nodes that gave none.
