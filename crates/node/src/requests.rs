@@ -139,7 +139,7 @@ impl Node {
             NodeQuery::Milestones(milestones) => {
                 for (shard, milestone) in milestones {
                     if let Some(replica) = self.replicas.get_mut(&shard) {
-                        replica.milestone = Some(milestone);
+                        replica.set_commit_point(milestone);
                     }
                 }
                 Reply::Status(self.status())

@@ -9,21 +9,18 @@ use crate::peer::message::{Message, PeerMessage, RaftMessage};
 
 impl Replica {
     pub fn handle_letter(&mut self, from: NodeId, letter: PeerMessage, cx: &mut Context) {
-        if self.lives.insert(from, letter.from) != Some(letter.from) {
+        if self.rejoin.note_incarnation(from, letter.from, cx.time()) {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
             self.wholeness.forget(from);
-            self.continuity.witness().note_life(from, letter.from, cx.time());
             self.elections.note_restart(from, cx.me);
             self.comparison.note_change();
         }
         match letter.message {
             _ if !letter.message.is_in_range() || !self.check_counts(from, &letter, cx) => {}
-            _ if self.recovery.is_held() => {}
-            _ if self.continuity.is_stopping() && letter.to != Some(self.life) => {}
-            _ if self.continuity.is_stopping() => {
-                self.handle_while_stopping(from, &letter.message, cx)
-            }
+            _ if self.rejoin.is_held() => {}
+            _ if self.rejoin.is_stopping() && letter.to != Some(self.rejoin.incarnation()) => {}
+            _ if self.rejoin.is_stopping() => self.handle_while_stopping(from, &letter.message, cx),
             Message::Poll { outline, .. }
                 if self.is_in_conflict(from) || self.conflicts_with(&outline) =>
             {
@@ -34,7 +31,9 @@ impl Replica {
                 self.answer_poll(from, round, least_term, cx)
             }
             Message::Introduce => {}
-            _ if letter.to != Some(self.life) => self.send(from, Message::Introduce, cx),
+            _ if letter.to != Some(self.rejoin.incarnation()) => {
+                self.send(from, Message::Introduce, cx)
+            }
             _ if self.is_in_conflict(from) => {}
             Message::Conflict => self.note_conflict(from),
             Message::Report { report, .. } if self.conflicts_with(&report.outline) => {
@@ -47,7 +46,7 @@ impl Replica {
                 // The disk may have been exchanged for one that the witness is too far behind to tell.
                 report.stop.take_if(|stop| self.conflicts_with(&stop.outline));
                 let request = report.disks.request_for(cx.me, self.disk);
-                self.standing.handle_report(from, round, *report);
+                self.rejoin.handle_report(from, round, *report);
                 self.conclude_poll(cx);
                 if !self.is_enrolled() {
                     self.send(from, Message::Enrol(request), cx);
@@ -63,18 +62,16 @@ impl Replica {
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             Message::Lacks { id, through } => self.copier.handle_lack(from, id, through),
             Message::WhichLife(node) => {
-                self.send(from, Message::LifeOf(node, self.lives.get(&node).copied()), cx)
+                self.send(from, Message::LifeOf(node, self.rejoin.incarnation_of(node)), cx)
             }
-            Message::LifeOf(node, life) => {
-                self.continuity.witness().note_third(node, life, cx.time())
-            }
+            Message::LifeOf(node, life) => self.rejoin.witness().note_third(node, life, cx.time()),
             Message::WantTrims { past } if !self.confirms_past(from, past, cx) => {}
             Message::WantTrims { .. } => self.serve_trims(from, cx),
             Message::RuledOut(entry) => self.handle_ruled_out(entry, cx),
             Message::Trims { applied, trims, retired } => {
                 self.handle_trims(applied, trims, &retired, cx)
             }
-            _ if !self.standing.is_cleared() => {}
+            _ if !self.rejoin.is_cleared() => {}
             Message::Stopping { record, token } => self.record_stop(from, record, token, cx),
             Message::StopToken(_) | Message::StopRecorded => {}
             Message::Receiving => {
@@ -110,7 +107,7 @@ impl Replica {
                 {
                     self.drop_backlog_if_full(&mut message, cx);
                     if message.msg_type == MessageType::MsgHeartbeatResponse {
-                        self.deferred_sends.note_heartbeat_answer(from, cx);
+                        self.writes.note_heartbeat_answer(from, cx);
                     }
                     if matches!(
                         message.msg_type,
@@ -148,8 +145,8 @@ impl Replica {
 
     pub(super) fn letter(&self, to: NodeId, message: Message) -> PeerMessage {
         PeerMessage {
-            from: self.life,
-            to: self.lives.get(&to).copied(),
+            from: self.rejoin.incarnation(),
+            to: self.rejoin.incarnation_of(to),
             count: 0,
             echo: 0,
             message,

@@ -16,14 +16,10 @@ pub(crate) mod rejoin;
 mod repair;
 mod write;
 
-use std::collections::BTreeMap;
-
 use raft::{RawNode, StateRole};
 use rand::RngExt;
 use tagline_log::shard::ShardState;
-use tagline_log::{
-    CommitPoint, DiskId, Halt, LogEnd, NodeId, ReplicaStatus, Role, ShardId, StoredSnapshot,
-};
+use tagline_log::{DiskId, Halt, LogEnd, NodeId, ReplicaStatus, Role, ShardId, StoredSnapshot};
 use tagline_store::{DurableRaftState, RecoveredShard, WriteSeq};
 
 use crate::context::Context;
@@ -32,43 +28,27 @@ use disk_full::admission::DiskAdmission;
 use disk_full::incomplete_replicas::IncompleteReplicas;
 use leadership::Elections;
 use read::subscriptions::Subscriptions;
-use rejoin::Continuity;
-use rejoin::enrolment::DiskStanding;
-use rejoin::poll::RejoinState;
-use rejoin::recovery::RecoveryState;
+use rejoin::Rejoin;
 use repair::catch_up::ReplicaFetcher;
 use repair::consistency_check::ConsistencyCheck;
 use repair::halt::Halted;
-use write::deferred_sends::DeferredSends;
+use write::Writes;
 use write::leader::Leadership;
 use write::raft_log::RaftStorage;
-use write::sync_queue::SyncQueue;
 
 pub(crate) struct Replica {
     shard: ShardId,
     disk: DiskId,
-    life: Incarnation,
-    /// The life in which each peer was last heard.
-    lives: BTreeMap<NodeId, Incarnation>,
-    continuity: Continuity,
-    /// An entry that the node's owner knows the shard to have committed.
-    pub milestone: Option<CommitPoint>,
-    standing: RejoinState,
-    recovery: RecoveryState,
+    rejoin: Rejoin,
     raft: RawNode<RaftStorage>,
     elections: Elections,
-    unsynced: SyncQueue,
-    /// Committed entries between [`Self::replicate`] and the flush that follows it.
-    committed: Vec<raft::eraftpb::Entry>,
-    deferred_sends: DeferredSends,
+    writes: Writes,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (DurableRaftState, WriteSeq),
     state: ShardState,
     applied: LogEnd,
-    /// The term in which a leader last found it [overdue](write::follower_lag), and that leader's commit.
-    behind: LogEnd,
     leadership: Option<Leadership>,
-    feed: Subscriptions,
+    subscriptions: Subscriptions,
     copier: ReplicaFetcher,
     room: DiskAdmission,
     wholeness: IncompleteReplicas,
@@ -76,8 +56,6 @@ pub(crate) struct Replica {
     halted: Option<Halted>,
     /// How often it has halted and been mended since the node started.
     mends: u64,
-    /// The last entry with a command that it has applied since the node started.
-    changed_index: u64,
 }
 
 impl Replica {
@@ -124,30 +102,21 @@ impl Replica {
         let mut replica = Self {
             shard,
             disk: cx.store.disk_id(),
-            life,
-            lives: BTreeMap::new(),
-            continuity: Continuity::new(ballot.committed, is_original),
-            milestone: None,
-            standing: RejoinState::new(cx.me, disk.lost_through),
-            recovery: RecoveryState::new(cx.ticks),
+            rejoin: Rejoin::new(life, ballot.committed, disk.lost_through, is_original, cx),
             raft,
             elections: Elections::new(cx),
-            unsynced: SyncQueue::default(),
-            committed: Vec::new(),
-            deferred_sends: DeferredSends::default(),
+            writes: Writes::default(),
             ballot: (ballot, WriteSeq::default()),
             state,
             applied,
-            behind: LogEnd::default(),
             leadership: None,
-            feed: Subscriptions::new(shard),
+            subscriptions: Subscriptions::new(shard),
             copier: ReplicaFetcher::new(life),
             room: DiskAdmission::default(),
             wholeness: IncompleteReplicas::default(),
             comparison: ConsistencyCheck::new(cx),
             halted: None,
             mends: 0,
-            changed_index: 0,
         };
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);
@@ -162,11 +131,6 @@ impl Replica {
         replica
     }
 
-    /// Says that the shard is younger than this process, which has had no replica of it before.
-    pub fn note_first_life(&mut self) {
-        self.standing.is_first_life = true;
-    }
-
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.release_held(None, cx);
         let committed = self.raft.raft.raft_log.committed;
@@ -175,7 +139,7 @@ impl Replica {
         self.tick_witness(cx);
         self.tick_hold(cx);
         self.tick_standing(cx);
-        if self.standing.is_cleared() {
+        if self.rejoin.is_cleared() {
             self.tick_quiescence(cx);
             if self.is_quiescent() {
                 self.elections.handle_quiescent_tick(self.raft.raft.term);
@@ -200,11 +164,6 @@ impl Replica {
         self.tick_wholeness(cx);
     }
 
-    /// Whether [`Self::replicate`] has left entries to apply.
-    pub fn has_committed(&self) -> bool {
-        !self.committed.is_empty()
-    }
-
     /// Does all that the input so far has made possible.
     pub fn flush(&mut self, cx: &mut Context) {
         if !self.has_committed() {
@@ -223,7 +182,7 @@ impl Replica {
     /// Lets go of everyone who waits on this replica, before it is deleted.
     pub fn close(&mut self, cx: &mut Context) {
         self.end_leadership(cx);
-        self.feed.end_all(None, |_| true, cx);
+        self.subscriptions.end_all(None, |_| true, cx);
     }
 
     /// Gives the store a checkpoint, unless the state is not worth keeping.
@@ -251,23 +210,6 @@ impl Replica {
         self.leadership.as_ref().map(|it| it.term).filter(|&term| term == self.applied.term)
     }
 
-    /// How far its log may have reached before it was damaged, until that is made up for.
-    pub fn lost(&self) -> Option<LogEnd> {
-        self.standing.lost
-    }
-
-    /// Whether its node may have acknowledged entries that this disk lacks, through damage or because
-    /// another disk was in its place.
-    fn has_lost(&self) -> bool {
-        self.lost().is_some()
-            || matches!(self.standing.disk, DiskStanding::Replacing | DiskStanding::Stranded)
-    }
-
-    /// Whether its disk is the one that counts for its node.
-    pub fn is_enrolled(&self) -> bool {
-        matches!(self.standing.disk, DiskStanding::Enrolled(_))
-    }
-
     pub fn logged_ms(&self) -> u64 {
         self.state.clock.logged_ms()
     }
@@ -280,9 +222,9 @@ impl Replica {
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let members = &self.state.members;
         let role = match self.raft.raft.state {
-            _ if self.standing.disk == DiskStanding::Stranded => Role::Stranded,
+            _ if self.rejoin.is_stranded() => Role::Stranded,
             _ if self.awaits_recovery(cx) || self.awaits_leader_in_vain(cx) => Role::Stranded,
-            _ if !self.standing.is_cleared() => Role::Returning,
+            _ if !self.rejoin.is_cleared() => Role::Returning,
             _ if self.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,
             _ if self.is_stranded() => Role::Stranded,
@@ -299,12 +241,12 @@ impl Replica {
             voter_groups: members.groups().to_vec(),
             learners: members.learners.clone(),
             applied: self.applied.index,
-            changed_index: self.changed_index,
+            changed_index: self.writes.changed_index(),
             waiting_for: self.waiting_for(cx),
             damaged: self.copier.damaged() + usize::from(cx.store.has_pending_imports(self.shard)),
             producer_table_percent: self.state.producer_table_percent(),
             halt: self.halted.as_ref().map(|halted| halted.reason),
-            may_have_applied_more: !self.standing.is_cleared() || self.applied < self.needed(),
+            may_have_applied_more: !self.rejoin.is_cleared() || self.applied < self.needed(),
             mends: self.mends,
             agreed_index: self.comparison.agreed_index(),
             differs_from: self.comparison.differing().to_vec(),
@@ -313,7 +255,7 @@ impl Replica {
             lagging: self.lagging(cx),
             clock_notice: self.state.clock.notice(),
             last_applied: self.state.lineage.name(self.applied),
-            milestone: self.milestone,
+            milestone: self.rejoin.commit_point(),
             is_rolled_back: self.is_rolled_back(),
             is_disk_hung: self.is_disk_hung(cx),
             lost: self.lost_slices(cx),
@@ -343,12 +285,12 @@ impl Replica {
 
     /// Whether its state and its slices agree, and are no older than it may once have shown.
     fn is_caught_up(&self) -> bool {
-        self.standing.is_cleared() && self.halted.is_none() && self.applied >= self.needed()
+        self.rejoin.is_cleared() && self.halted.is_none() && self.applied >= self.needed()
     }
 
     /// What it must have applied to be caught up.
     fn needed(&self) -> LogEnd {
-        self.standing.floor().max(self.copier.trusted_from())
+        self.rejoin.floor().max(self.copier.trusted_from())
     }
 }
 

@@ -25,7 +25,7 @@ impl Replica {
         if (cx.store.is_stuck() || self.is_copy_out_of_room(cx))
             && let Some(leader) = self.leader().filter(|&leader| leader != cx.me)
         {
-            self.send(leader, Message::WantTrims { past: self.continuity.past() }, cx);
+            self.send(leader, Message::WantTrims { past: self.rejoin.past() }, cx);
         }
     }
 

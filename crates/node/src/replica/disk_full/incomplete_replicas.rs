@@ -76,7 +76,7 @@ impl Replica {
     fn report_while_halted(&self, leader: NodeId, cx: &mut Context) {
         let log = &self.raft.raft.raft_log;
         let members = self.members_through(log.committed.min(log.persisted));
-        if members.joint.is_some() && self.standing.is_cleared() && cx.store.is_whole(self.shard) {
+        if members.joint.is_some() && self.rejoin.is_cleared() && cx.store.is_whole(self.shard) {
             self.send(leader, Message::Whole(members.changes), cx);
         }
     }

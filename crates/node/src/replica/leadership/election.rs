@@ -55,7 +55,7 @@ fn senders_term(message: &RaftMessage) -> u64 {
 impl Replica {
     /// Gives a message to Raft, unless this replica must not act on it.
     pub(crate) fn step(&mut self, message: RaftMessage, cx: &mut Context) {
-        if self.continuity.is_stopping() {
+        if self.rejoin.is_stopping() {
             return;
         }
         if message.msg_type != MessageType::MsgHeartbeatResponse {
@@ -70,14 +70,14 @@ impl Replica {
             if message.from == self.raft.raft.leader_id && message.term > self.raft.raft.term {
                 self.raft.raft.leader_id = raft::INVALID_ID;
             }
-            if message.term <= self.standing.abstain_through && self.leader().is_none() {
+            if message.term <= self.rejoin.abstain_through() && self.leader().is_none() {
                 return self.turn_away(&message);
             }
         }
         let term = self.raft.raft.term;
         let end = LogEnd { term: message.log_term, index: message.index };
         let is_backable =
-            end >= self.standing.floor() && message.term > self.standing.abstain_through;
+            end >= self.rejoin.floor() && message.term > self.rejoin.abstain_through();
         let is_allowed = match message.msg_type {
             // Raft refuses a shorter log itself, and its refusal says what has committed, which may
             // be a change of members that the candidate needs to know of.
@@ -86,13 +86,13 @@ impl Replica {
             }
             MessageType::MsgRequestPreVoteResponse => message.reject || message.term == term + 1,
             // An heir that must sit out the next term ends this one, or it could never take over.
-            MessageType::MsgTimeoutNow if term < self.standing.abstain_through => {
-                return self.rise_to(self.standing.abstain_through);
+            MessageType::MsgTimeoutNow if term < self.rejoin.abstain_through() => {
+                return self.rise_to(self.rejoin.abstain_through());
             }
             MessageType::MsgTimeoutNow => self.may_campaign() && self.halted.is_none(),
             // A disk that hangs must not make the queue in front of it grow without end.
             MessageType::MsgAppend => {
-                self.unsynced.bytes() < cx.tuning.backlog_bytes && !self.is_backlog_full(cx)
+                self.writes.unsynced_bytes() < cx.tuning.backlog_bytes && !self.is_backlog_full(cx)
             }
             MessageType::MsgHeartbeat => {
                 message.term < term || message.commit <= self.log_end().index
@@ -115,7 +115,7 @@ impl Replica {
 
     /// Tells a candidate that its term is one that this replica sits out, so it tries a later one.
     fn turn_away(&mut self, request: &RaftMessage) {
-        self.rise_to(self.standing.abstain_through);
+        self.rise_to(self.rejoin.abstain_through());
         let (msg_type, term) = (MessageType::MsgRequestPreVoteResponse, self.raft.raft.term);
         let (from, to) = (request.to, request.from);
         let refusal = RaftMessage { msg_type, from, to, term, reject: true, ..Default::default() };
@@ -130,7 +130,7 @@ impl Replica {
 
     /// Whether its log has every committed entry that it may ever have acknowledged.
     pub(crate) fn is_sound(&self) -> bool {
-        self.standing.is_cleared() && self.log_end() >= self.standing.floor()
+        self.rejoin.is_cleared() && self.log_end() >= self.rejoin.floor()
     }
 
     fn may_campaign(&self) -> bool {
@@ -184,7 +184,7 @@ impl Replica {
         (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);
         self.elections.campaign_ticks = draw_timeout(cx);
         if self.may_campaign() && self.may_lead(cx) {
-            self.rise_to(self.standing.abstain_through);
+            self.rise_to(self.rejoin.abstain_through());
             match self.halted {
                 None => self.raft.campaign().expect("campaigning cannot fail"),
                 // Raft would wait for a change of members to be applied that follows the entry.
@@ -198,7 +198,7 @@ impl Replica {
     /// pre-vote fails and nothing is disturbed.
     pub fn handle_peer_lost(&mut self, peer: NodeId, cx: &Context) {
         self.raft.report_unreachable(peer.0.into());
-        self.continuity.witness().note_closed(peer, cx.time());
+        self.rejoin.witness().note_closed(peer, cx.time());
         if self.leader().is_some_and(|leader| leader == peer || leader == cx.me)
             && self.state.members.voters.contains(&peer)
         {

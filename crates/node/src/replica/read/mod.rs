@@ -29,20 +29,20 @@ impl Replica {
             // Its guests and its next home are forgotten, and the reader would miss what they have.
             cx.end_subscription(asker, EndReason::Trimmed(tag));
         } else {
-            self.feed.subscribe(asker, wish, &self.state);
+            self.subscriptions.subscribe(asker, wish, &self.state);
         }
     }
 
     pub fn unsubscribe(&mut self, asker: ClientRequest) {
-        self.feed.unsubscribe(asker);
+        self.subscriptions.unsubscribe(asker);
     }
 
     pub fn credit(&mut self, asker: ClientRequest, bytes: u32) {
-        self.feed.credit(asker, bytes);
+        self.subscriptions.credit(asker, bytes);
     }
 
     pub fn nudge(&mut self, asker: ClientRequest, stamp: Stamp, cx: &Context) {
-        self.feed.nudge(asker, stamp);
+        self.subscriptions.nudge(asker, stamp);
         if stamp > self.frontier() {
             self.promise(stamp, cx);
         }
@@ -59,9 +59,9 @@ impl Replica {
 
     pub(crate) fn serve_readers(&mut self, cx: &mut Context) {
         if self.is_caught_up() && self.is_in_touch(cx) {
-            self.feed.flush(self.frontier(), &self.state, cx);
+            self.subscriptions.flush(self.frontier(), &self.state, cx);
         } else {
-            self.feed.end_all(self.leader(), |_| true, cx);
+            self.subscriptions.end_all(self.leader(), |_| true, cx);
         }
     }
 
@@ -95,7 +95,7 @@ impl Replica {
             return self.send(peer, lack, cx);
         }
         // A new leader serves before it has caught up: its first commit may wait for this copy.
-        let is_trusted = self.standing.is_cleared() && !self.has_diverged() && self.has_past();
+        let is_trusted = self.rejoin.is_cleared() && !self.has_diverged() && self.has_past();
         let has_all = is_trusted && self.state.last_stamp >= through;
         // A store that has lost track may have lost its ballot too. It then has a new id.
         let is_named = self.logged_disks().upcoming.counts(cx.me, self.disk);
@@ -143,7 +143,7 @@ impl Replica {
         match (errand, event) {
             (ReadPurpose::Page(asker), Event::Read { result, .. }) => {
                 let result = result.and_then(|page| self.refuse_holes(page, cx));
-                self.feed.handle_page(asker, ticket, result, cx);
+                self.subscriptions.handle_page(asker, ticket, result, cx);
             }
             (ReadPurpose::Copy(peer, id), Event::Read { result, .. }) => {
                 let page = result.and_then(|page| self.refuse_holes(page, cx)).ok().map(|page| {

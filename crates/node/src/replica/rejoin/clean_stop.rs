@@ -126,8 +126,8 @@ impl Witness {
 impl Replica {
     /// Leaves Raft, if that can make its return easier.
     pub fn prepare_to_stop(&mut self, cx: &mut Context) {
-        if self.continuity.stopping.is_none() {
-            self.continuity.stop_deferred_until = Some(cx.ticks + STOP_TICKS);
+        if self.rejoin.continuity.stopping.is_none() {
+            self.rejoin.continuity.stop_deferred_until = Some(cx.ticks + STOP_TICKS);
             self.stop_unless_deferred(cx);
         }
     }
@@ -139,7 +139,7 @@ impl Replica {
         if is_changing && self.is_sound() {
             return;
         }
-        self.continuity.stop_deferred_until = None;
+        self.rejoin.continuity.stop_deferred_until = None;
         if !self.is_sound_in_steady_trio(cx.me) {
             return;
         }
@@ -147,28 +147,39 @@ impl Replica {
         let witness = peers.min_by_key(|&it| (Some(it) != self.leader(), cx.silence_ticks(it)));
         let witness = witness.expect("a group of three has two peers");
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-        self.standing.withdraw();
+        self.rejoin.standing.withdraw();
         self.wake();
-        self.continuity.stopping =
+        self.rejoin.continuity.stopping =
             Some(Stopping { witness, token: None, is_recorded: false, since_tick: cx.ticks });
     }
 
     pub(crate) fn tick_stopping(&mut self, cx: &mut Context) {
-        self.continuity.stop_deferred_until.take_if(|until| cx.ticks >= *until);
-        if self.continuity.stop_deferred_until.is_some() {
+        self.rejoin.continuity.stop_deferred_until.take_if(|until| cx.ticks >= *until);
+        if self.rejoin.continuity.stop_deferred_until.is_some() {
             self.stop_unless_deferred(cx);
         }
-        if self.continuity.stopping.take_if(|it| cx.ticks >= it.since_tick + STOP_TICKS).is_some() {
-            (self.life, self.standing) =
+        if self
+            .rejoin
+            .continuity
+            .stopping
+            .take_if(|it| cx.ticks >= it.since_tick + STOP_TICKS)
+            .is_some()
+        {
+            (self.rejoin.incarnation, self.rejoin.standing) =
                 (Incarnation(cx.rng.random()), RejoinState::new(cx.me, None));
         }
         self.send_stop_record(cx);
     }
 
     pub(crate) fn tick_witness(&mut self, cx: &mut Context) {
-        self.continuity.witness.drop_doubtful(cx.time());
-        self.continuity.witness.stops.values_mut().for_each(|stop| stop.ticked_at = cx.time());
-        for (&peer, stop) in &self.continuity.witness.stops {
+        self.rejoin.continuity.witness.drop_doubtful(cx.time());
+        self.rejoin
+            .continuity
+            .witness
+            .stops
+            .values_mut()
+            .for_each(|stop| stop.ticked_at = cx.time());
+        for (&peer, stop) in &self.rejoin.continuity.witness.stops {
             let is_current = self.state.members.generation == stop.record.generation;
             if stop.successor.is_none() && is_current && cx.ticks.is_multiple_of(WATCH_TICKS) {
                 self.send(stop.third, Message::WhichLife(peer), cx);
@@ -177,13 +188,14 @@ impl Replica {
     }
 
     fn send_stop_record(&mut self, cx: &mut Context) {
-        let Some(Stopping { witness, token, is_recorded: false, .. }) = self.continuity.stopping
+        let Some(Stopping { witness, token, is_recorded: false, .. }) =
+            self.rejoin.continuity.stopping
         else {
             return;
         };
         // The next life will back no log that ends before the record's, so its own disk must not.
-        if self.unsynced.is_empty() && !self.raft.has_ready() {
-            let term = self.raft.raft.term.max(self.standing.abstain_through);
+        if self.writes.is_synced() && !self.raft.has_ready() {
+            let term = self.raft.raft.term.max(self.rejoin.standing.abstain_through);
             let (end, generation) = (self.log_end(), self.state.members.generation);
             let record = StopRecord { term, end, generation, outline: self.outline() };
             self.send(witness, Message::Stopping { record, token }, cx);
@@ -197,7 +209,8 @@ impl Replica {
         message: &Message,
         cx: &mut Context,
     ) {
-        let Some(stopping) = self.continuity.stopping.as_mut().filter(|it| it.witness == from)
+        let Some(stopping) =
+            self.rejoin.continuity.stopping.as_mut().filter(|it| it.witness == from)
         else {
             return;
         };
@@ -218,21 +231,21 @@ impl Replica {
         token: Option<u64>,
         cx: &mut Context,
     ) {
-        if token != Some(self.continuity.witness.token) {
-            self.send(peer, Message::StopToken(self.continuity.witness.token), cx);
+        if token != Some(self.rejoin.continuity.witness.token) {
+            self.send(peer, Message::StopToken(self.rejoin.continuity.witness.token), cx);
         } else if self.is_current(record, cx.me) {
             let mut voters = self.state.members.old_group().iter().copied();
             let third = voters.find(|&it| it != peer && it != cx.me).expect("there are three");
             let stop = Stop {
                 record,
-                life: self.lives[&peer],
+                life: self.rejoin.peer_incarnations[&peer],
                 successor: None,
                 third,
                 answered_at: cx.time(),
                 is_third_running: false,
                 ticked_at: cx.time(),
             };
-            self.continuity.witness.stops.insert(peer, stop);
+            self.rejoin.continuity.witness.stops.insert(peer, stop);
             self.send(third, Message::WhichLife(peer), cx);
             self.send(peer, Message::StopRecorded, cx);
         }
@@ -240,8 +253,8 @@ impl Replica {
 
     /// How the peer's last life ended, if this replica can be sure that there was none since.
     pub(crate) fn stop_record_for(&self, peer: NodeId, me: NodeId) -> Option<StopRecord> {
-        let stop = self.continuity.witness.stops.get(&peer)?;
-        let is_for_it = stop.successor == Some(self.lives[&peer]);
+        let stop = self.rejoin.continuity.witness.stops.get(&peer)?;
+        let is_for_it = stop.successor == Some(self.rejoin.peer_incarnations[&peer]);
         Some(stop.record).filter(|&record| is_for_it && self.is_current(record, me))
     }
 

@@ -21,12 +21,12 @@ impl Replica {
         let unapplied = tail.end().index.saturating_sub(self.applied.index);
         let is_blank = self.state.last_stamp == Stamp::ZERO
             && unapplied <= tail.term_starts_after(self.applied.term).count() as u64;
-        !(self.continuity.is_warm || self.continuity.is_original && is_blank)
+        !(self.rejoin.continuity.is_warm || self.rejoin.continuity.is_original && is_blank)
     }
 
     /// Notes whether a living leader has got past the proposal that it would have marked.
     pub(crate) fn note_warmth(&mut self) {
-        self.continuity.is_warm |= self.leader().is_some()
+        self.rejoin.continuity.is_warm |= self.leader().is_some()
             && self.applied.term == self.raft.raft.term
             && self.state.has_proposal_in_term;
     }

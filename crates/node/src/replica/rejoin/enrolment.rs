@@ -96,20 +96,21 @@ impl Replica {
     /// them. False if the poll must stay open, because its own does not count.
     pub(crate) fn judge_disks(&mut self, me: NodeId) -> bool {
         let (disk, own) = (self.disk, self.logged_disks());
-        let logs = self.standing.reports().map(|(_, it)| &it.disks).chain([&own]);
+        let logs = self.rejoin.standing.reports().map(|(_, it)| &it.disks).chain([&own]);
         let best = logs.clone().max_by_key(|it| it.end).unwrap_or(&own).upcoming.clone();
         // Its own log has its enrolment only if an earlier life knew that it had committed.
         let mut proofs = logs.map(|it| &it.committed).chain([&own.upcoming]);
         let since = best.counts_since(me, disk).filter(move |&since| {
             since.index == 0 || proofs.any(|it| it.counts_since(me, disk) == Some(since))
         });
-        self.standing.discount_reports(|node, report| !best.counts(node, report.disk));
-        if self.standing.is_cleared() {
+        self.rejoin.standing.discount_reports(|node, report| !best.counts(node, report.disk));
+        if self.rejoin.standing.is_cleared() {
             return true;
         }
-        let members = self.standing.newest(&self.state.members);
-        let has_lost = |node| self.standing.reports().any(|(of, it)| of == node && it.has_lost);
-        self.standing.disk = match since {
+        let members = self.rejoin.standing.newest(&self.state.members);
+        let has_lost =
+            |node| self.rejoin.standing.reports().any(|(of, it)| of == node && it.has_lost);
+        self.rejoin.standing.disk = match since {
             Some(since) => DiskStanding::Enrolled(since.index),
             None if !members.voters.contains(&me) => DiskStanding::Joining,
             None if members.is_quorum(|it| it != me && !has_lost(it)) => DiskStanding::Replacing,
@@ -123,19 +124,22 @@ impl Replica {
     pub(crate) fn may_have_left(&self, cx: &Context) -> bool {
         self.is_empty()
             && cx.placement(self.shard).may_have_left(cx.me)
-            && !self.recovery.is_first(self.life)
-            && !self.standing.reports().any(|(_, it)| it.is_leader)
+            && !self.rejoin.recovery.is_first(self.rejoin.incarnation)
+            && !self.rejoin.standing.reports().any(|(_, it)| it.is_leader)
     }
 
     /// Whether it waits for a leader for that reason, and all have answered, but too few with a log.
     pub(crate) fn awaits_leader_in_vain(&self, cx: &Context) -> bool {
-        let members = self.standing.newest(&self.state.members);
+        let members = self.rejoin.standing.newest(&self.state.members);
         let has_log = |node| {
-            self.standing.reports().any(|(of, it)| of == node && it.end.index > 0 && !it.has_lost)
+            self.rejoin
+                .standing
+                .reports()
+                .any(|(of, it)| of == node && it.end.index > 0 && !it.has_lost)
         };
-        self.standing.is_polling()
+        self.rejoin.standing.is_polling()
             && self.may_have_left(cx)
-            && self.standing.waiting_for(members, cx.placement(self.shard)).is_empty()
+            && self.rejoin.standing.waiting_for(members, cx.placement(self.shard)).is_empty()
             && !members.is_quorum(has_log)
     }
 
@@ -218,7 +222,7 @@ impl Replica {
     /// the enrolment was still on its way, or if the peers were on the wrong disks too.
     pub(crate) fn leave_if_superseded(&mut self, at: LogEnd, cx: &mut Context) -> bool {
         let is_superseded =
-            matches!(self.standing.disk, DiskStanding::Enrolled(own) if own < at.index);
+            matches!(self.rejoin.standing.disk, DiskStanding::Enrolled(own) if own < at.index);
         if is_superseded {
             tracing::warn!(shard = %self.shard, "another disk has been enrolled for this node; polling again");
             self.copier.drop_offer();

@@ -34,10 +34,10 @@ impl Replica {
         let unstable = &mut raft.raft_log.unstable;
         let last = unstable.entries.last_mut().filter(|last| is_leader && last.term == term);
         let Some(first) = last.filter(|last| last.data.is_empty()) else { return };
-        first.data = entry::encode(&Payload::Begin(self.life.0 as u32), 0).into();
+        first.data = entry::encode(&Payload::Begin(self.rejoin.incarnation.0 as u32), 0).into();
         unstable.entries_size += first.data.len();
         let first = first.clone();
-        self.continuity.last_led_term = term;
+        self.rejoin.continuity.last_led_term = term;
         let sent = raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
         sent.filter(|copy| copy.term == term).for_each(|copy| *copy = first.clone());
     }
@@ -78,7 +78,7 @@ impl Replica {
     }
 
     pub fn remember_applied(&mut self, cx: &mut Context) {
-        if self.continuity.past.is_none() {
+        if self.rejoin.continuity.past.is_none() {
             self.remember(self.state.lineage.name(self.applied), cx);
         }
     }
@@ -99,7 +99,7 @@ impl Replica {
     /// Whether its log has the entries whose slices an earlier life kept. If not, those slices may
     /// be of another history.
     pub(crate) fn has_past(&self) -> bool {
-        self.continuity.past.is_none_or(|past| self.has_entry(past))
+        self.rejoin.continuity.past.is_none_or(|past| self.has_entry(past))
     }
 
     pub(crate) fn has_entry(&self, entry: CommitPoint) -> bool {
@@ -122,24 +122,24 @@ impl Replica {
     }
 
     pub(crate) fn handle_ruled_out(&mut self, entry: CommitPoint, cx: &mut Context) {
-        if self.continuity.past == Some(entry) {
+        if self.rejoin.continuity.past == Some(entry) {
             self.halt(Halt::Diverged { index: entry.end.index }, cx);
         }
     }
 
     /// Halts if the entries that it has applied are not those whose slices an earlier life kept.
     pub(crate) fn check_past(&mut self, cx: &mut Context) {
-        let Some(past) = self.continuity.past else { return };
+        let Some(past) = self.rejoin.continuity.past else { return };
         if self.state.lineage.rules_out(self.applied, past) {
             self.halt(Halt::Diverged { index: past.end.index }, cx);
         } else if self.applied >= past.end {
-            self.continuity.past = None;
+            self.rejoin.continuity.past = None;
         }
     }
 
     /// Gives up entries that its log lacks.
     pub(crate) fn forget_past(&mut self, cx: &mut Context) {
-        (self.continuity.past, self.ballot.0.committed) = (None, None);
+        (self.rejoin.continuity.past, self.ballot.0.committed) = (None, None);
         self.ballot.0.losses += 1;
         cx.store.set_ballot(self.shard, self.ballot.0);
     }
@@ -161,26 +161,34 @@ impl Replica {
     /// Its milestone, unless that is from before a recovery whose operator accepted a loss.
     pub(crate) fn commit_point(&self) -> Option<CommitPoint> {
         let mut recoveries = self.state.recoveries.iter();
-        self.milestone
+        self.rejoin
+            .commit_point
             .filter(|entry| !recoveries.any(|it| it.accepts_loss && entry.end.term < it.term))
     }
 
     pub(crate) fn note_conflict(&mut self, peer: NodeId) {
-        if self.continuity.conflicts.insert(peer, self.lives[&peer]) != Some(self.lives[&peer]) {
+        if self.rejoin.continuity.conflicts.insert(peer, self.rejoin.peer_incarnations[&peer])
+            != Some(self.rejoin.peer_incarnations[&peer])
+        {
             tracing::error!(shard = %self.shard, %peer, "the peer's log is of another history than this one, so neither heeds the other");
         }
-        self.standing.forget_report(peer);
+        self.rejoin.standing.forget_report(peer);
     }
 
     /// Whether the present life of `peer` is of another history.
     pub(crate) fn is_in_conflict(&self, peer: NodeId) -> bool {
-        self.continuity.conflicts.get(&peer).is_some_and(|life| self.lives.get(&peer) == Some(life))
+        self.rejoin
+            .continuity
+            .conflicts
+            .get(&peer)
+            .is_some_and(|life| self.rejoin.peer_incarnations.get(&peer) == Some(life))
     }
 
     /// The peers of another history that are still running.
     pub(crate) fn peers_in_conflict(&self, cx: &Context) -> Vec<NodeId> {
         let is_there = |&peer: &NodeId| cx.silence_ticks(peer) <= PRESENCE_TICKS;
-        self.continuity
+        self.rejoin
+            .continuity
             .conflicts
             .keys()
             .copied()

@@ -13,19 +13,20 @@ const POLL_TICKS: u64 = 5;
 
 impl Replica {
     pub(crate) fn tick_standing(&mut self, cx: &mut Context) {
-        self.standing.handle_tick(self.log_end());
+        self.rejoin.standing.handle_tick(self.log_end());
         self.conclude_poll(cx);
         if cx.ticks.is_multiple_of(POLL_TICKS) {
             self.send_polls(cx);
         }
-        if self.standing.lost.take_if(|lost| self.applied >= *lost).is_some() {
+        if self.rejoin.standing.lost.take_if(|lost| self.applied >= *lost).is_some() {
             cx.store.forget_loss(self.shard);
         }
     }
 
     pub(crate) fn send_polls(&self, cx: &mut Context) {
-        let (round, least_term) = (self.standing.poll().round, self.standing.poll().least_term);
-        for peer in self.standing.addressees(&self.state.members, cx.placement(self.shard)) {
+        let (round, least_term) =
+            (self.rejoin.standing.poll().round, self.rejoin.standing.poll().least_term);
+        for peer in self.rejoin.standing.addressees(&self.state.members, cx.placement(self.shard)) {
             self.send(peer, Message::Poll { round, least_term, outline: self.outline() }, cx);
         }
     }
@@ -49,7 +50,7 @@ impl Replica {
             let can_campaign = self.raft.raft.promotable() && !self.has_diverged();
             let end = if can_campaign { self.log_end() } else { self.applied };
             let is_sound = self.is_sound();
-            let has_lost = self.standing.lost.is_some();
+            let has_lost = self.rejoin.standing.lost.is_some();
             let topology_version = cx.topology.version;
             let stop = self.stop_record_for(to, cx.me);
             let report = RejoinReply {
@@ -71,7 +72,7 @@ impl Replica {
     }
 
     pub(crate) fn conclude_poll(&mut self, cx: &mut Context) {
-        if !self.standing.is_polling()
+        if !self.rejoin.standing.is_polling()
             || !self.judge_disks(cx.me)
             || self.may_have_left(cx)
             || self.is_kept_out_by_recovery(cx)
@@ -80,29 +81,32 @@ impl Replica {
         }
         let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
         let (own, members) = (self.log_end(), &self.state.members);
-        let concluded = match self.recovery.is_first(self.life) && !self.standing.is_cleared() {
-            true => Some(self.standing.conclude_after_recovery()),
-            false => self.standing.conclude(own, members, &upcoming, placement),
+        let concluded = match self.rejoin.recovery.is_first(self.rejoin.incarnation)
+            && !self.rejoin.standing.is_cleared()
+        {
+            true => Some(self.rejoin.standing.conclude_after_recovery()),
+            false => self.rejoin.standing.conclude(own, members, &upcoming, placement),
         };
         let Some(term) = concluded else { return };
         tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
         self.rise_to(term);
-        self.standing.abstain_through = self.standing.abstain_through.max(self.raft.raft.term);
+        self.rejoin.standing.abstain_through =
+            self.rejoin.standing.abstain_through.max(self.raft.raft.term);
         self.campaign_soon_if_preferred(cx);
     }
 
     /// Leaves Raft and returns in a new life, since another process may have acted in its name.
     pub fn poll_afresh(&mut self, cx: &mut Context) {
-        self.standing.is_first_life = false;
+        self.rejoin.standing.is_first_life = false;
         // A recovery may have left it no peer that could answer, and the lost nodes name its old processes.
-        let is_lone_survivor =
-            self.recovery.is_first(self.life) && self.state.members.voters == [cx.me];
+        let is_lone_survivor = self.rejoin.recovery.is_first(self.rejoin.incarnation)
+            && self.state.members.voters == [cx.me];
         if self.peers(cx).is_empty() || is_lone_survivor {
             return;
         }
         // A witness shows its record to one life only, so one that is still polling goes on.
-        if !self.standing.is_cleared() && self.continuity.stopping.is_none() {
-            return self.standing.forget_reports();
+        if !self.rejoin.standing.is_cleared() && self.rejoin.continuity.stopping.is_none() {
+            return self.rejoin.standing.forget_reports();
         }
         tracing::info!(shard = %self.shard, "peers name another process of this node; polling again");
         self.begin_life(Incarnation(cx.rng.random()), cx);
@@ -110,24 +114,24 @@ impl Replica {
 
     pub(crate) fn begin_life(&mut self, life: Incarnation, cx: &mut Context) {
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-        (self.life, self.continuity.stopping) = (life, None);
-        self.standing = RejoinState::new(cx.me, self.lost());
-        self.continuity.witness.forget_stops();
+        (self.rejoin.incarnation, self.rejoin.continuity.stopping) = (life, None);
+        self.rejoin.standing = RejoinState::new(cx.me, self.lost());
+        self.rejoin.continuity.witness.forget_stops();
         self.wake();
         self.send_polls(cx);
     }
 
     /// The peers whose answer it needs, to take part again or to stop.
     pub(crate) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
-        match &self.continuity.stopping {
+        match &self.rejoin.continuity.stopping {
             Some(stopping) => stopping.waiting_for().into_iter().collect(),
-            None if self.continuity.stop_deferred_until.is_some() => self.peers(cx),
-            None => self.standing.waiting_for(&self.state.members, cx.placement(self.shard)),
+            None if self.rejoin.continuity.stop_deferred_until.is_some() => self.peers(cx),
+            None => self.rejoin.standing.waiting_for(&self.state.members, cx.placement(self.shard)),
         }
     }
 
     /// Whether its loss is one that no peer can make up for.
     pub(crate) fn is_stranded(&self) -> bool {
-        self.standing.is_stranded() && self.leader().is_none()
+        self.rejoin.standing.is_stranded() && self.leader().is_none()
     }
 }

@@ -51,7 +51,12 @@ impl RecoveryState {
 
 impl Replica {
     fn as_survivor(&self, cx: &Context) -> Survivor {
-        Survivor { node: cx.me, disk: self.disk, incarnation: self.life.0, end: self.log_end() }
+        Survivor {
+            node: cx.me,
+            disk: self.disk,
+            incarnation: self.rejoin.incarnation.0,
+            end: self.log_end(),
+        }
     }
 
     pub fn survey(&self, cx: &Context) -> LogSurvey {
@@ -86,7 +91,7 @@ impl Replica {
         }
         let commit_point = self.commit_point();
         let known = [self.ballot.0.committed, commit_point].into_iter().flatten().map(|it| it.end);
-        let floor = Some(self.standing.floor()).filter(|&it| it != LogEnd::MAX);
+        let floor = Some(self.rejoin.standing.floor()).filter(|&it| it != LogEnd::MAX);
         LogSurvey {
             shard: self.shard,
             survivor: self.as_survivor(cx),
@@ -110,23 +115,23 @@ impl Replica {
         }
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
         self.follow_role(cx);
-        self.standing.withdraw();
+        self.rejoin.standing.withdraw();
         self.copier.drop_offer();
-        self.continuity.stopping = None;
-        self.recovery.hold = Some(Hold::UntilTick(cx.ticks + HOLD_TICKS));
+        self.rejoin.continuity.stopping = None;
+        self.rejoin.recovery.hold = Some(Hold::UntilTick(cx.ticks + HOLD_TICKS));
         Progress::Done
     }
 
     pub(crate) fn tick_hold(&mut self, cx: &mut Context) {
         let is_over = |it: &mut Hold| matches!(*it, Hold::UntilTick(end) if cx.ticks >= end);
-        if self.recovery.hold.take_if(is_over).is_some() {
+        if self.rejoin.recovery.hold.take_if(is_over).is_some() {
             self.begin_life(Incarnation(cx.rng.random()), cx);
         }
     }
 
     /// See [`Order::Rewrite`](tagline_log::recovery::Order::Rewrite).
     pub fn rewrite(&mut self, recovery: Recovery, moves: LostMoves, cx: &mut Context) -> Progress {
-        match self.recovery.hold {
+        match self.rejoin.recovery.hold {
             Some(Hold::UntilSaved(_)) => return Progress::Pending,
             Some(Hold::UntilTick(_)) => {}
             None => return Progress::Outdated,
@@ -135,7 +140,7 @@ impl Replica {
         let is_ahead = recovery.is_sound() && recovery.term > self.raft.raft.term;
         if survivor != recovery.source || !is_usable || !is_ahead {
             return Progress::Outdated;
-        } else if !self.unsynced.is_empty() || self.raft.has_ready() {
+        } else if !self.writes.is_synced() || self.raft.has_ready() {
             return Progress::Pending;
         }
         tracing::warn!(shard = %self.shard, ?recovery, "an operator has confirmed a recovery from this replica's log");
@@ -154,7 +159,7 @@ impl Replica {
             crate::replica::start_raft(self.applied, self.ballot.0, &self.state, Vec::new(), cx);
         // No other replica may campaign, so it must not wait as long as failed elections have taught it to.
         self.elections.reset_timeout();
-        self.recovery.hold = Some(Hold::UntilSaved(cx.store.written()));
+        self.rejoin.recovery.hold = Some(Hold::UntilSaved(cx.store.written()));
         Progress::Pending
     }
 
@@ -177,15 +182,14 @@ impl Replica {
     }
 
     fn forget_loss(&mut self, cx: &mut Context) {
-        if self.standing.lost.take().is_some() {
+        if self.rejoin.standing.lost.take().is_some() {
             cx.store.forget_loss(self.shard);
         }
     }
 
     /// The recoveries in its state, without a rewrite which is not durable yet.
     pub fn saved_recoveries(&self, cx: &Context) -> &[Recovery] {
-        let is_saving =
-            matches!(self.recovery.hold, Some(Hold::UntilSaved(it)) if it > cx.store.synced());
+        let is_saving = matches!(self.rejoin.recovery.hold, Some(Hold::UntilSaved(it)) if it > cx.store.synced());
         &self.state.recoveries[..self.state.recoveries.len() - usize::from(is_saving)]
     }
 
@@ -203,41 +207,46 @@ impl Replica {
     pub fn follow_recovery(&mut self, cx: &mut Context) {
         let Some(recovery) = cx.recoveries.of(self.shard) else { return };
         let is_behind = self.lacks(recovery);
-        let was_held = self.recovery.is_held()
-            && recovery.survivors().any(|it| (it.node, it.incarnation) == (cx.me, self.life.0));
-        let is_saving = matches!(self.recovery.hold, Some(Hold::UntilSaved(_)));
+        let was_held = self.rejoin.recovery.is_held()
+            && recovery
+                .survivors()
+                .any(|it| (it.node, it.incarnation) == (cx.me, self.rejoin.incarnation.0));
+        let is_saving = matches!(self.rejoin.recovery.hold, Some(Hold::UntilSaved(_)));
         let is_saved = is_saving && self.state.recoveries.last() == Some(recovery);
         if !is_behind && !is_saved {
             return;
         }
         let life = Incarnation(cx.rng.random());
-        self.recovery = RecoveryState::new(cx.ticks);
+        self.rejoin.recovery = RecoveryState::new(cx.ticks);
         if was_held {
-            self.recovery.first_incarnation = Some(life);
+            self.rejoin.recovery.first_incarnation = Some(life);
             self.forget_loss(cx);
         }
         // It may have copied slices of entries that the recovery has given up.
         self.copier.drop_offer();
-        self.continuity.past = self.ballot.0.committed;
+        self.rejoin.continuity.past = self.ballot.0.committed;
         self.begin_life(life, cx);
         self.conclude_poll(cx);
     }
 
     /// The end of the shard's last recovery, unless this replica or a peer in its poll has come as far.
     fn missing_recovery(&self, cx: &Context) -> Option<LogEnd> {
-        let best = self.standing.reports().map(|(_, it)| it.end).fold(self.log_end(), LogEnd::max);
+        let best =
+            self.rejoin.standing.reports().map(|(_, it)| it.end).fold(self.log_end(), LogEnd::max);
         cx.recoveries.of(self.shard).map(Recovery::end).filter(|&end| best < end)
     }
 
     /// Whether it waits for a recovery that has not come, or whose snapshot none of its peers has.
     pub(crate) fn awaits_recovery(&self, cx: &Context) -> bool {
-        let has_searched = cx.ticks >= self.recovery.since_tick + SEARCH_TICKS;
-        self.recovery.is_held()
-            || has_searched && self.standing.is_polling() && self.missing_recovery(cx).is_some()
+        let has_searched = cx.ticks >= self.rejoin.recovery.since_tick + SEARCH_TICKS;
+        self.rejoin.recovery.is_held()
+            || has_searched
+                && self.rejoin.standing.is_polling()
+                && self.missing_recovery(cx).is_some()
     }
 
     /// Whether its poll must stay open, lest it back a log from before a recovery.
     pub(crate) fn is_kept_out_by_recovery(&self, cx: &Context) -> bool {
-        self.recovery.is_held() || self.missing_recovery(cx).is_some()
+        self.rejoin.recovery.is_held() || self.missing_recovery(cx).is_some()
     }
 }

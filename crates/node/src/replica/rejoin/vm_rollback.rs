@@ -52,7 +52,9 @@ impl Count {
 impl Replica {
     /// Puts the counts in a letter that is about to leave.
     pub(crate) fn fill_counts(&self, to: NodeId, letter: &mut PeerMessage) {
-        let Some(Count { own, heard, .. }) = self.continuity.counts.0.get(&to) else { return };
+        let Some(Count { own, heard, .. }) = self.rejoin.continuity.counts.0.get(&to) else {
+            return;
+        };
         let echo = heard.iter().rfind(|&&(life, _)| Some(life) == letter.to);
         (letter.count, letter.echo) = (*own, echo.map_or(0, |&(_, count)| count));
     }
@@ -65,8 +67,8 @@ impl Replica {
         letter: &PeerMessage,
         cx: &mut Context,
     ) -> bool {
-        let count = self.continuity.counts.0.entry(from).or_default();
-        let is_echoed = letter.to == Some(self.life) && letter.echo == count.own;
+        let count = self.rejoin.continuity.counts.0.entry(from).or_default();
+        let is_echoed = letter.to == Some(self.rejoin.incarnation) && letter.echo == count.own;
         if is_echoed && cx.ticks >= count.rose_at_tick + RISE_TICKS {
             (count.own, count.rose_at_tick) = (count.own + 1, cx.ticks);
         }
@@ -79,8 +81,8 @@ impl Replica {
 
     /// Whether `letter` echoes a count that this replica does not remember sending.
     pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage) -> bool {
-        let own = self.continuity.counts.0.get(&from).map_or(0, |count| count.own);
-        letter.to == Some(self.life) && letter.echo > own
+        let own = self.rejoin.continuity.counts.0.get(&from).map_or(0, |count| count.own);
+        letter.to == Some(self.rejoin.incarnation) && letter.echo > own
     }
 
     /// Returns like a replica on an old disk. A leader may also have written entries in place of those
@@ -89,7 +91,7 @@ impl Replica {
         let (end, committed) = (self.log_end(), self.raft.raft.raft_log.committed);
         if self.peers(cx).is_empty() {
             return;
-        } else if end.term == self.continuity.last_led_term && end.index > committed {
+        } else if end.term == self.rejoin.continuity.last_led_term && end.index > committed {
             self.halt(Halt::Diverged { index: committed + 1 }, cx);
         }
         // The random generator has gone back too.

@@ -363,7 +363,7 @@ impl Replica {
         let (tags, through) = (want.tags.clone(), want.through);
         self.send(
             peer,
-            Message::Copy { id, tags, through, past: self.continuity.past(), doublings },
+            Message::Copy { id, tags, through, past: self.rejoin.past(), doublings },
             cx,
         );
         self.copier.requests.begin(peer, cx);
@@ -407,7 +407,7 @@ impl Replica {
     /// Replaces the state with the offer that Raft has accepted.
     pub(crate) fn install_snapshot(&mut self, cx: &mut Context) {
         let offer = self.copier.offer.take().expect("Raft has only the snapshots that we show it");
-        self.feed.end_all(self.leader(), |_| true, cx);
+        self.subscriptions.end_all(self.leader(), |_| true, cx);
         (self.state, self.applied) = (offer.state, offer.checkpoint.end);
         self.raft.mut_store().reset(self.applied);
         cx.store.reset(self.shard, offer.checkpoint);

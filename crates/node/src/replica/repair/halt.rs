@@ -195,9 +195,7 @@ impl Replica {
 
     /// Whether a peer's state can take the place of this replica's, with the slices that are here.
     pub(crate) fn may_adopt(&mut self, state: &ShardState, end: LogEnd, cx: &mut Context) -> bool {
-        if let Some(past) =
-            self.continuity.past().filter(|&past| state.lineage.rules_out(end, past))
-        {
+        if let Some(past) = self.rejoin.past().filter(|&past| state.lineage.rules_out(end, past)) {
             self.halt(Halt::Diverged { index: past.end.index }, cx);
         }
         let is_news = |index: &&u64| !self.state.skipped.contains(index);

@@ -210,6 +210,6 @@ impl Replica {
             self.leader().filter(|&it| it != cx.me).or(leadership.steering.transfer_target());
         leadership.proposer.close(next_leader, cx);
         leadership.replication_waits.close(cx);
-        self.feed.end_all(next_leader, |leader_only| leader_only, cx);
+        self.subscriptions.end_all(next_leader, |leader_only| leader_only, cx);
     }
 }

@@ -17,7 +17,7 @@ impl Replica {
     /// The first part of a flush: the writes and messages that commits wait for. A flush must follow
     /// before any more input, so no rule meets entries that are handed out and not applied.
     pub fn replicate(&mut self, cx: &mut Context) {
-        assert!(self.committed.is_empty(), "a flush has applied what had committed");
+        assert!(self.writes.committed.is_empty(), "a flush has applied what had committed");
         self.release_synced(cx);
         self.accept_offer(cx);
         loop {
@@ -30,6 +30,11 @@ impl Replica {
         }
     }
 
+    /// Whether [`Self::replicate`] has left entries to apply.
+    pub fn has_committed(&self) -> bool {
+        !self.writes.committed.is_empty()
+    }
+
     /// Does all of one round of Raft's output at once.
     pub(crate) fn handle_ready(&mut self, cx: &mut Context) {
         self.write_and_send(cx);
@@ -38,7 +43,7 @@ impl Replica {
 
     fn write_and_send(&mut self, cx: &mut Context) {
         let mut ready = self.raft.ready();
-        let mut mark = self.unsynced.last_mark();
+        let mut mark = self.writes.unsynced.last_mark();
 
         let ballot = DurableRaftState {
             term: self.raft.raft.term,
@@ -79,7 +84,7 @@ impl Replica {
                 self.fit_append(&mut message, cx);
             }
             if message.msg_type == MessageType::MsgHeartbeat {
-                self.deferred_sends.note_heartbeat(NodeId(message.to as u32), cx);
+                self.writes.deferred_sends.note_heartbeat(NodeId(message.to as u32), cx);
             }
             match self.address(message) {
                 Some((to, message)) if is_free && has_ballot && is_append => {
@@ -89,7 +94,7 @@ impl Replica {
                 addressed => messages.extend(addressed),
             }
         }
-        self.unsynced.push(Unsynced {
+        self.writes.unsynced.push(Unsynced {
             mark,
             number: ready.number(),
             bytes,
@@ -97,12 +102,12 @@ impl Replica {
             messages,
         });
 
-        self.committed.append(&mut ready.take_committed_entries());
+        self.writes.committed.append(&mut ready.take_committed_entries());
         self.raft.advance_append_async(ready);
         // Entries wait only while nothing but clients and readers depends on them.
         let is_steady = self.is_caught_up()
             && self.raft.raft.term == self.applied.term
-            && self.committed.iter().all(entry::is_proposal);
+            && self.writes.committed.iter().all(entry::is_proposal);
         if !is_steady {
             self.apply_waiting(cx);
         }
@@ -112,10 +117,10 @@ impl Replica {
 
     /// Applies what has committed. True if there was anything.
     pub(crate) fn apply_waiting(&mut self, cx: &mut Context) -> bool {
-        if self.committed.is_empty() {
+        if self.writes.committed.is_empty() {
             return false;
         }
-        let committed = std::mem::take(&mut self.committed);
+        let committed = std::mem::take(&mut self.writes.committed);
         self.apply_committed(committed, cx);
         self.follow_role(cx);
         self.release_synced(cx);
@@ -124,8 +129,13 @@ impl Replica {
 
     /// Sends a follower entries, now or at the next tick.
     fn post_entries(&mut self, follower: NodeId, message: PeerMessage, cx: &mut Context) {
-        if self.deferred_sends.can_spare(follower, self.raft.raft.prs(), &self.state.members, cx) {
-            return self.deferred_sends.hold(follower, message);
+        if self.writes.deferred_sends.can_spare(
+            follower,
+            self.raft.raft.prs(),
+            &self.state.members,
+            cx,
+        ) {
+            return self.writes.deferred_sends.hold(follower, message);
         }
         self.release_held(Some(follower), cx);
         self.post(follower, message, cx);
@@ -133,29 +143,30 @@ impl Replica {
 
     /// Sends what was held back for one follower, or for all.
     pub(crate) fn release_held(&mut self, follower: Option<NodeId>, cx: &mut Context) {
-        while let Some((to, message)) = self.deferred_sends.release(follower) {
+        while let Some((to, message)) = self.writes.deferred_sends.release(follower) {
             self.post(to, message, cx);
         }
     }
 
     pub(crate) fn handle_behind(&mut self, sender: NodeId, committed: u64) {
         if self.leader() == Some(sender) {
-            self.behind = LogEnd { term: self.raft.raft.term, index: committed };
+            self.writes.behind = LogEnd { term: self.raft.raft.term, index: committed };
         }
     }
 
     /// Whether its leader has found it overdue, and it has yet to apply what was committed then.
     pub(crate) fn is_behind(&self) -> bool {
-        self.behind.term == self.raft.raft.term && self.applied.index < self.behind.index
+        self.writes.behind.term == self.raft.raft.term
+            && self.applied.index < self.writes.behind.index
     }
 
     /// Whether its disk keeps it from applying entries or from reading, although it answers its peers.
     pub(crate) fn is_disk_hung(&self, cx: &Context) -> bool {
-        cx.health.vitals.has_hung_read || self.unsynced.is_hung(cx.time())
+        cx.health.vitals.has_hung_read || self.writes.unsynced.is_hung(cx.time())
     }
 
     pub(crate) fn release_synced(&mut self, cx: &mut Context) {
-        while let Some(done) = self.unsynced.pop_synced(cx.store.synced()) {
+        while let Some(done) = self.writes.unsynced.pop_synced(cx.store.synced()) {
             if done.bytes > 0 && self.raft.raft.promotable() && self.is_caught_up() {
                 cx.copy_pacer.note_latency(cx.time() - done.written_at);
             }
@@ -221,15 +232,15 @@ impl Replica {
         // Ticks never stop, and must not keep an idle shard busy with what follows a change.
         if proposal.commands.iter().any(|command| !matches!(command, Command::Tick(_))) {
             self.comparison.note_change();
-            self.changed_index = entry.index;
+            self.writes.changed_index = entry.index;
         }
-        let Self { shard, state, feed, .. } = self;
+        let Self { shard, state, subscriptions, .. } = self;
         let locate = |&Stored { mark, data, .. }: &Stored| {
             let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
             (start..start + data.len(), mark)
         };
         let (outcomes, effects) = state.apply(proposal, |batch_start, slices| {
-            feed.push(batch_start, slices, &entry.data);
+            subscriptions.push(batch_start, slices, &entry.data);
             cx.store.index(*shard, entry.index, slices[0].tag, slices.iter().map(locate));
         });
         let mut has_trimmed = false;
@@ -238,12 +249,12 @@ impl Replica {
             match effect {
                 Effect::Trimmed(tag, through) => cx.store.trim(*shard, tag, through),
                 Effect::Retired(spaces) => {
-                    feed.retire(&spaces, cx);
+                    subscriptions.retire(&spaces, cx);
                     cx.store.retire(*shard, &spaces);
                 }
-                Effect::Admitted(tag, guest) => feed.introduce(tag, guest),
-                Effect::OffsetsSkipped => feed.tell_gaps(state),
-                Effect::Moved(moved) => feed.forward(moved),
+                Effect::Admitted(tag, guest) => subscriptions.introduce(tag, guest),
+                Effect::OffsetsSkipped => subscriptions.tell_gaps(state),
+                Effect::Moved(moved) => subscriptions.forward(moved),
             }
         }
         // The store may keep a trim without a cut, and another history may never have made it.

@@ -123,7 +123,7 @@ impl Replica {
     pub(in crate::replica) fn confirm_snapshot(&self, cx: &mut Context) {
         if let Some(PendingSnapshot { sender, term: Some(term), .. }) = self.copier.offer
             && cx.ticks.is_multiple_of(CONFIRM_TICKS)
-            && self.standing.is_cleared()
+            && self.rejoin.is_cleared()
         {
             self.send(sender, Message::HasSnapshot(term), cx);
         }
