@@ -137,13 +137,14 @@ But nothing waits for the further stream's watermark, since that stream needs no
 
 ## Sessions of a window's late rows
 
-This bug is open.
-
 **How it showed.** In the same review. Sessions took a tumbling window's rows with `already_partitioned`, and were then merged or connected with another stream. After a backlog the job gave other sessions.
 The smallest such job gave the same rows if no event was late, or if the merge was left out. The last release has this bug too.
 
 **Cause.** By reading, the other stream reaches a sink without a window, so the group of the window's panes is left unsorted (`Graph::complete_groups`). Timing then decides at which watermark the sessions see a further row.
 
-**Fix.** None was tried.
+A second window in the sessions' place had the same fault.
 
-**Test.** `known_issue_sessions_of_a_windows_late_rows_that_are_merged_with_other_events`, in `outages/partly_sorted.rs`, is expected to fail.
+**Fix.** Such a further row keeps its late event's stamp, by which the sessions then hold it back like any late event. The stamp is packed into the number under which the row waits (`operators/row_watermarks.rs`).
+Sorting the panes, or adding the table of stamps, would have changed the shape of jobs that run today, and refusing them would have stopped them. A row that already waits at an upgrade has no stamp, and is taken as before.
+
+**Tests.** The last three in `outages/partly_sorted.rs`.

@@ -1,13 +1,13 @@
 # A model's review of the answers, after the engine and the produce path were rewritten for speed
 
-The rewrite changed no answer that the review could find. Two older bugs let an outage change a job's rows, and one of them is fixed. Billing has neither.
+The rewrite changed no answer that the review could find. Two older bugs let an outage change a job's rows, and both are fixed. Billing has neither.
 
 ## What was found
 
 | Finding | State |
 | --- | --- |
 | Timers behind a window and a stream [depended on timing](../bugs/outage-changes-what-timers-do.md#timers-whose-rows-are-merged-with-a-slower-stream) if their rows were merged with a slower stream. | Fixed. |
-| [Sessions of a window's late rows](../bugs/outage-changes-what-timers-do.md#sessions-of-a-windows-late-rows) depend on timing if they meet another stream. | Open, with a test that is expected to fail. |
+| [Sessions of a window's late rows](../bugs/outage-changes-what-timers-do.md#sessions-of-a-windows-late-rows) depend on timing if they meet another stream. | Fixed. |
 | The audit's run 702 twice waited over 90 s for the cluster to heal, on an overloaded machine. No answer was wrong. | Not settled. See below. |
 | Three of 209 generated jobs give other rows than the last release, even with no grace. Each merges two streams. Both builds give the same rows under every timing. | Not explained. The difference is older than the rewrite. |
 

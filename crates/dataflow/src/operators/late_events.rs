@@ -5,6 +5,7 @@
 //! has passed its [stamp](OperatorContext::stamp), and so leaves at the watermark that its own partition had.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use siphasher::sip::SipHasher13;
@@ -43,17 +44,26 @@ impl<K: Key, A: Data + Default> LateEvents<K, A> {
         put(&mut encoded, &partial);
         let digest = SipHasher13::new().hash(&encoded);
         let mut place = (key, step.time, digest, 0);
-        // The numbers that are taken run from zero without a gap.
-        let mut candidates = 0..agenda.len();
-        while !candidates.is_empty() {
-            place.3 = candidates.start.midpoint(candidates.end);
-            match agenda.contains(due, &place) {
-                true => candidates.start = place.3 + 1,
-                false => candidates.end = place.3,
-            }
-        }
-        place.3 = candidates.start;
+        place.3 = first_free(0..agenda.len(), |number| {
+            place.3 = number;
+            agenda.contains(due, &place)
+        });
         *agenda.entry(due, &place) = partial;
         step.may_have_due = true;
     }
+}
+
+/// The first of these numbers that is free, or else their end. Those that are taken come first, without a gap.
+pub(super) fn first_free(
+    mut numbers: Range<usize>,
+    mut is_taken: impl FnMut(usize) -> bool,
+) -> usize {
+    while !numbers.is_empty() {
+        let middle = numbers.start.midpoint(numbers.end);
+        match is_taken(middle) {
+            true => numbers.start = middle + 1,
+            false => numbers.end = middle,
+        }
+    }
+    numbers.start
 }

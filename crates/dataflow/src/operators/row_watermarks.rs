@@ -3,6 +3,13 @@
 //! A row has no partition, so a later window or join judges it by the watermark at which it comes. After a
 //! merge that can depend on timing. So there a row brings a [stamp](OperatorContext::stamp), as the events do. A further
 //! row has that of its late event, and what a timer makes has the watermark of its own process.
+//!
+//! A further row also needs its stamp if its panes are left unsorted, because of a merge further on. Such a job
+//! has no table for that, and a new one would change its shape. So there the stamp is part of the row's number:
+//!
+//! ```text
+//! number = 01, milliseconds from the row's time to its stamp: 41 bits, serial number: 21 bits
+//! ```
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -12,6 +19,12 @@ use tagline_state::{Key, Table, Time};
 use crate::api::Stream;
 use crate::graph::{Graph, OperatorContext};
 use crate::watermark::Watermark;
+
+/// Set in the number of a row if that holds its stamp.
+const HOLDS_STAMP: usize = 1 << 62;
+const SERIAL_BITS: u32 = 21;
+/// About 69 years. The serial number has room to overflow into what is left.
+const MAX_DELAY_MS: u64 = (1 << 41) - (1 << 20);
 
 /// A further row's event time, its number and its key.
 type Place<K> = (Time, usize, K);
@@ -43,6 +56,13 @@ impl<K: Key> RowWatermarks<K> {
         }));
     }
 
+    /// The first number for the rows with this time and stamp, if their numbers must hold that stamp.
+    pub fn first_number(&self, panes: &Watermark, time: Time, stamp: Time) -> Option<usize> {
+        let is_needed = self.0.borrow().is_none() && panes.lacks_order() && !panes.needs_order();
+        let delay_ms = stamp.abs_diff(time).min(MAX_DELAY_MS) as usize;
+        (is_needed && panes.wants_order()).then_some(HOLDS_STAMP | delay_ms << SERIAL_BITS)
+    }
+
     pub fn insert(&self, (time, number, key): (Time, usize, &K), stamp: Time) {
         if let Some(table) = &mut *self.0.borrow_mut() {
             table.insert(&(time, number, key.clone()), stamp);
@@ -51,6 +71,9 @@ impl<K: Key> RowWatermarks<K> {
 
     /// Gives `Time::MIN` if the row has no stamp.
     pub fn take(&self, (time, number, key): (Time, usize, &K)) -> Time {
+        if number & HOLDS_STAMP != 0 {
+            return time.saturating_add(((number - HOLDS_STAMP) >> SERIAL_BITS) as Time);
+        }
         let mut table = self.0.borrow_mut();
         table.as_mut().and_then(|it| it.remove(&(time, number, key.clone()))).unwrap_or(Time::MIN)
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_state::{Data, Key, Time, TimeQueue};
 
-use super::late_events::LateEvents;
+use super::late_events::{LateEvents, first_free};
 use super::pane_aggregator::PaneAggregator;
 use super::row_watermarks::RowWatermarks;
 use crate::api::{Keyed, Stream};
@@ -198,7 +198,8 @@ impl<K: Key, T: 'static> Windowed<K, T> {
                     continue;
                 };
                 let mut further = further.borrow_mut();
-                let (number, row) = new_row(&mut further, end, &key);
+                let first = stamps.first_number(&clock, end - 1, stamp);
+                let (number, row) = new_row(&mut further, end, &key, first);
                 stamps.insert((end - 1, number, &key), stamp);
                 merge(row, &pane);
             }
@@ -220,12 +221,17 @@ impl<K: Key, T: 'static> Windowed<K, T> {
 /// The rows of late events that wait for their windows to close, each under its key and some number.
 type LateFirings<K, A> = TimeQueue<(K, usize), Option<A>>;
 
+/// Adds a row. If it is given a `first` number, it takes the lowest free one from there on.
 fn new_row<'a, K: Key, A: Data + Default>(
     rows: &'a mut LateFirings<K, A>,
     end: Time,
     key: &K,
+    first: Option<usize>,
 ) -> (usize, &'a mut A) {
     let mut name = (key.clone(), rows.len());
+    if let Some(first) = first {
+        name.1 = first_free(first..first + rows.len(), |it| rows.contains(end, &(key.clone(), it)));
+    }
     while rows.entry(end, &name).is_some() {
         name.1 += 1;
     }

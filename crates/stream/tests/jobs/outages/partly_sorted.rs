@@ -63,13 +63,33 @@ fn timers_behind_a_window_and_a_stream_whose_rows_are_merged_with_a_slower_strea
     });
 }
 
+fn sessions_of_counts(events: Stream<Event>) -> Stream<Event> {
+    let rows = by_key(counts(events)).already_partitioned();
+    let sessions = rows.sessions(Duration::from_millis(80)).count("sessions");
+    sessions.map(|row| (row.key, row.start + row.value as Time))
+}
+
 #[test]
-#[should_panic(expected = "the rows are not those of a live run")]
-fn known_issue_sessions_of_a_windows_late_rows_that_are_merged_with_other_events() {
+fn sessions_of_a_windows_late_rows_that_are_merged_with_other_events() {
     assert_timeless(|job| {
+        sessions_of_counts(read(job, "left")).merge(read(job, "right")).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn sessions_of_a_windows_late_rows_that_are_merged_with_their_own_events() {
+    assert_timeless_in(&LAYOUTS[..2], 150, |job| {
+        let (events, again) = merged(job).branch(Event::clone);
+        sessions_of_counts(events).merge(again).write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn windows_of_a_windows_late_rows_that_are_merged_with_other_events() {
+    assert_timeless_in(&LAYOUTS[..2], 150, |job| {
         let rows = by_key(counts(read(job, "left"))).already_partitioned();
-        let sessions = rows.sessions(Duration::from_millis(80)).count("sessions");
-        let sessions = sessions.map(|row| (row.key, row.start + row.value as Time));
-        sessions.merge(read(job, "right")).write(Sink::json("out"));
+        let rows = rows.tumbling(Duration::from_millis(100)).count("rows");
+        let rows = rows.map(|row| (row.key, row.start + row.value as Time));
+        rows.merge(read(job, "right")).write(Sink::json("out"));
     });
 }
