@@ -4,8 +4,6 @@
 //! [`Node::flush`], and carries out [`Node::poll_output`]. `Server` does that with
 //! sockets and threads; the simulator does it with a seed.
 
-#![allow(missing_docs, reason = "much is public only for the crates above")]
-
 mod backup;
 mod catch_up_throttle;
 mod context;
@@ -218,7 +216,7 @@ impl Node {
                 let create = || Replica::new(shard, &placement.founders, Default::default(), cx);
                 let replica = self.replicas.entry(shard).or_insert_with(create);
                 if unmade.is_some_and(|it| shard >= it) && placement.founders.contains(&cx.me) {
-                    replica.note_first_life();
+                    replica.note_first_incarnation();
                 }
             } else if let Some(mut replica) = self.replicas.remove(&shard) {
                 tracing::info!(%shard, "the shard has moved away; deleting its replica");
@@ -231,7 +229,7 @@ impl Node {
     /// bug, to show that its scenarios do need the poll.
     #[doc(hidden)]
     pub fn plant_trust_in_disk(&mut self) {
-        self.replicas.values_mut().for_each(Replica::note_first_life);
+        self.replicas.values_mut().for_each(Replica::note_first_incarnation);
     }
 
     /// Tells the node the time. Call it before handing in anything else that has just happened.

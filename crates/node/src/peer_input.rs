@@ -55,7 +55,7 @@ impl Node {
                     self.was_rewound = true;
                 }
                 if let Some(replica) = self.replicas.get_mut(&shard) {
-                    replica.handle_letter(from, letter, cx);
+                    replica.handle_peer_message(from, letter, cx);
                 }
             }
         }
@@ -68,6 +68,7 @@ impl Node {
         self.replicas.values_mut().for_each(|replica| replica.poll_afresh(&mut self.context));
     }
 
+    /// Tells a peer that its bulk connection works, since nothing else may answer there.
     pub fn send_receipt(&mut self, peer: NodeId) {
         self.context.send_contents(peer, Route::Bulk, Contents::Receipt);
     }

@@ -59,7 +59,7 @@ pub(crate) struct Channels {
 pub(crate) struct Driver {
     node: Node,
     wiring: Channels,
-    door: Arc<PortListener>,
+    port: Arc<PortListener>,
     arrivals: mpsc::Receiver<DriverEvent>,
     done: mpsc::UnboundedReceiver<IoResult>,
     io: IoThreads,
@@ -125,7 +125,7 @@ impl Driver {
             processes: PeerProcesses::new(wiring.identity.node, process).into(),
             dialler: Default::default(),
         });
-        let door = Arc::new(PortListener {
+        let port = Arc::new(PortListener {
             callers: Arc::clone(&callers),
             identity: wiring.identity.clone(),
             topology: wiring.topology.subscribe(),
@@ -134,7 +134,7 @@ impl Driver {
             arrivals: arrivals_in.clone(),
         });
         let connections = Connections::new(wiring.guard.is_some());
-        tokio::spawn(Arc::clone(&door).accept(listener, Arc::clone(&connections)));
+        tokio::spawn(Arc::clone(&port).accept(listener, Arc::clone(&connections)));
         tokio::spawn(async move {
             while let Some(client) = local.recv().await {
                 drop(arrivals_in.send(DriverEvent::LocalClient(client)).await);
@@ -142,10 +142,10 @@ impl Driver {
         });
         Ok(Self {
             node,
-            peers: Peers::new(callers, door.arrivals.clone()),
+            peers: Peers::new(callers, port.arrivals.clone()),
             link_monitor: LinkMonitor::new(connections),
             wiring,
-            door,
+            port,
             arrivals,
             done,
             io: IoThreads::start(&done_in, uses_io_uring)?,
@@ -237,7 +237,7 @@ impl Driver {
             }
             DriverEvent::PeerLinked(peer, endpoints) => self.link_monitor.watch(peer, endpoints),
             DriverEvent::Envelopes(peer, route, envelopes) => {
-                if self.door.callers.processes.lock().take_news_of_self() {
+                if self.port.callers.processes.lock().take_news_of_self() {
                     self.node.handle_other_process();
                 }
                 self.link_monitor.note_frame(peer);
@@ -283,16 +283,16 @@ impl Driver {
     ) {
         self.last_connection += 1;
         let is_visitor = pass.is_some();
-        let (connection, door, name) =
-            (ConnectionId(self.last_connection), Arc::clone(&self.door), from.clone());
+        let (connection, port, name) =
+            (ConnectionId(self.last_connection), Arc::clone(&self.port), from.clone());
         let link = FrameSender::spawn(|backlog| async move {
             let error = tokio::select! {
                 biased;
                 error = backlog.drain_into(output) => error,
-                error = door.listen_to_client(connection, input, pass) => error,
+                error = port.listen_to_client(connection, input, pass) => error,
             };
             report(&name, &error);
-            drop(door.arrivals.send(DriverEvent::Disconnected(connection)).await);
+            drop(port.arrivals.send(DriverEvent::Disconnected(connection)).await);
         });
         self.add_client(connection, Link::Socket(link), from, is_visitor);
     }
@@ -300,7 +300,7 @@ impl Driver {
     fn welcome_local(&mut self, (link, mut input): LocalClient) {
         self.last_connection += 1;
         let (connection, arrivals) =
-            (ConnectionId(self.last_connection), self.door.arrivals.clone());
+            (ConnectionId(self.last_connection), self.port.arrivals.clone());
         tokio::spawn(async move {
             while let Some(requests) = input.recv().await {
                 if requests.iter().map(Request::backlog_bytes).sum::<usize>() >= HUGE_BYTES {
@@ -423,7 +423,7 @@ impl Driver {
         {
             return self.respond(connection, Response::Reply(id, Reply::Owner(None)));
         }
-        let arrivals = self.door.arrivals.clone();
+        let arrivals = self.port.arrivals.clone();
         client.questions.spawn(async move {
             let response = Response::Reply(id, Reply::Owner(answer.await.ok()));
             drop(arrivals.send(DriverEvent::OwnerResponse(connection, response)).await);

@@ -56,9 +56,9 @@ impl PortListener {
                 tracing::debug!(%from, "closed a connection: its host has too many not let in");
                 continue;
             };
-            let door = Arc::clone(&self);
+            let port = Arc::clone(&self);
             tokio::spawn(async move {
-                let admitted = slot.unless_evicted(door.admit(socket, from, slot.clone())).await;
+                let admitted = slot.unless_evicted(port.admit(socket, from, slot.clone())).await;
                 if let Some(Err(error)) = admitted {
                     report(&from, &error);
                 }

@@ -41,6 +41,7 @@ pub(crate) enum Contents {
 }
 
 impl Envelope {
+    /// Whether it only says that the bulk connection works.
     pub fn is_receipt(&self) -> bool {
         matches!(self.contents, Contents::Receipt)
     }
@@ -50,6 +51,7 @@ impl Envelope {
         Self { losses: 0, contents: Contents::Sightings(sightings), ..*self }
     }
 
+    /// The processes that its sender has found at nodes' addresses, if it tells of those.
     pub fn sightings(&self) -> Option<&[VerifiedProcess]> {
         match &self.contents {
             Contents::Sightings(sightings) => Some(sightings),

@@ -13,13 +13,13 @@ use tagline_store::Entry;
 
 use crate::replica::rejoin::enrolment::{EnrolmentRequest, LoggedDisks};
 
-/// One life of a replica, from its start to its end. Drawn at random, because a counter kept on a
+/// One incarnation of a replica, from its start to its end. Drawn at random, because a counter kept on a
 /// disk would go back with the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Incarnation(pub u64);
 
-/// A message with the lives that it goes between. What a leader tells a follower rests on what that
-/// life acknowledged, so no other life may act on it.
+/// A message with the incarnations that it goes between. What a leader tells a follower rests on what that
+/// incarnation acknowledged, so no other incarnation may act on it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PeerMessage {
     pub from: Incarnation,
@@ -63,7 +63,7 @@ pub(crate) enum Message {
         id: u64,
         page: Option<CopiedPage>,
     },
-    /// Tells the sender's life to a peer that addressed another.
+    /// Tells the sender's incarnation to a peer that addressed another.
     Introduce,
     /// From a replica whose disk is too full to take the entries that would trim it.
     WantTrims {
@@ -110,9 +110,9 @@ pub(crate) enum Message {
     /// In place of a report, to a replica whose log is of another [history](crate::replica::rejoin::history_check).
     Conflict,
     /// From the witness of this node's clean stop, to the third replica.
-    WhichLife(NodeId),
-    /// The life in which the third replica last heard that node.
-    LifeOf(NodeId, Option<Incarnation>),
+    WhichIncarnation(NodeId),
+    /// The incarnation in which the third replica last heard that node.
+    IncarnationOf(NodeId, Option<Incarnation>),
     /// To a follower that is short of [room](crate::replica::disk_full::admission): commits wait for it to catch up.
     Needed,
     /// To a replica that asked for slices or trims: the shard has gone on without this entry.
@@ -154,7 +154,7 @@ impl PeerMessage {
                     | Message::Digest { .. }
                     | Message::Conflict
                     | Message::Enrol(..)
-                    | Message::LifeOf(..)
+                    | Message::IncarnationOf(..)
             ),
         }
     }
@@ -204,7 +204,7 @@ pub(crate) struct RejoinReply {
     pub end: LogEnd,
     pub members: Members,
     pub topology_version: u64,
-    /// Set if the sender witnessed the clean stop of the asker's last life.
+    /// Set if the sender witnessed the clean stop of the asker's last incarnation.
     pub stop: Option<StopRecord>,
     pub outline: TermSummary,
     /// Those who have a vote by an entry that the sender has stored, and not applied.

@@ -1,4 +1,4 @@
-//! A replica's letters, in and out. Nothing that one life of a peer said is credited to another.
+//! A replica's messages, in and out. Those that were sent before either side restarted are ignored.
 
 use raft::eraftpb::{self, MessageType};
 use tagline_log::NodeId;
@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::peer::message::{Message, PeerMessage, RaftMessage};
 
 impl Replica {
-    pub fn handle_letter(&mut self, from: NodeId, letter: PeerMessage, cx: &mut Context) {
+    pub fn handle_peer_message(&mut self, from: NodeId, letter: PeerMessage, cx: &mut Context) {
         if self.rejoin.note_incarnation(from, letter.from, cx.time()) {
             self.forget_progress(from);
             self.copier.forget_lacks_of(from);
@@ -61,10 +61,12 @@ impl Replica {
             }
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
             Message::Lacks { id, through } => self.copier.handle_lack(from, id, through),
-            Message::WhichLife(node) => {
-                self.send(from, Message::LifeOf(node, self.rejoin.incarnation_of(node)), cx)
+            Message::WhichIncarnation(node) => {
+                self.send(from, Message::IncarnationOf(node, self.rejoin.incarnation_of(node)), cx)
             }
-            Message::LifeOf(node, life) => self.rejoin.witness().note_third(node, life, cx.time()),
+            Message::IncarnationOf(node, incarnation) => {
+                self.rejoin.witness().note_third(node, incarnation, cx.time())
+            }
             Message::WantTrims { past } if !self.confirms_past(from, past, cx) => {}
             Message::WantTrims { .. } => self.serve_trims(from, cx),
             Message::RuledOut(entry) => self.handle_ruled_out(entry, cx),
@@ -153,7 +155,7 @@ impl Replica {
         }
     }
 
-    /// Addresses one of Raft's messages to the life that Raft had in mind.
+    /// Addresses one of Raft's messages to the incarnation that Raft had in mind.
     pub(super) fn address(&self, message: eraftpb::Message) -> Option<(NodeId, PeerMessage)> {
         let to = NodeId(message.to as u32);
         let message = match message.msg_type {

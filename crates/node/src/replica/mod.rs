@@ -98,11 +98,11 @@ impl Replica {
         let entries = disk.entries.into_iter().map(crate::peer::message::from_stored).collect();
         let raft = start_raft(applied, ballot, &state, entries, cx);
 
-        let life = Incarnation(cx.rng.random());
+        let incarnation = Incarnation(cx.rng.random());
         let mut replica = Self {
             shard,
             disk: cx.store.disk_id(),
-            rejoin: Rejoin::new(life, ballot.committed, disk.lost_through, is_original, cx),
+            rejoin: Rejoin::new(incarnation, ballot.committed, disk.lost_through, is_original, cx),
             raft,
             elections: Elections::new(cx),
             writes: Writes::default(),
@@ -111,7 +111,7 @@ impl Replica {
             applied,
             leadership: None,
             subscriptions: Subscriptions::new(shard),
-            copier: ReplicaFetcher::new(life),
+            copier: ReplicaFetcher::new(incarnation),
             room: DiskAdmission::default(),
             wholeness: IncompleteReplicas::default(),
             comparison: ConsistencyCheck::new(cx),

@@ -85,7 +85,7 @@ impl Replica {
                 is_backable || end < self.log_end()
             }
             MessageType::MsgRequestPreVoteResponse => message.reject || message.term == term + 1,
-            // An heir that must sit out the next term ends this one, or it could never take over.
+            // A transfer target that must sit out the next term ends this one, or it could never take over.
             MessageType::MsgTimeoutNow if term < self.rejoin.abstain_through() => {
                 return self.rise_to(self.rejoin.abstain_through());
             }

@@ -92,7 +92,7 @@ impl Replica {
         self.applied == self.log_end()
             && self.shard != ShardId::CONTROL
             && raft.prs().iter().all(|(_, progress)| progress.matched == self.applied.index)
-            && leadership.steering.heir.is_none()
+            && leadership.steering.transfer_target.is_none()
             && cx.ticks >= cx.shuns_lead_until
             && !cx.health.is_sick()
             && !self.has_deferred_copy()

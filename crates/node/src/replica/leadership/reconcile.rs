@@ -37,9 +37,9 @@ pub(crate) struct Reconciler {
     /// For how many periods in a row each peer has had all that was committed a period before.
     streaks: BTreeMap<NodeId, u32>,
     /// Who is being handed the lead. No proposals are made meanwhile.
-    pub(super) heir: Option<NodeId>,
+    pub(super) transfer_target: Option<NodeId>,
     handover_deadline: u64,
-    /// When the heir takes over although proposals are in flight.
+    /// When the transfer target takes over although proposals are in flight.
     drain_deadline: Option<u64>,
     sick_retry_tick: u64,
     /// Until when each follower is taken to have a snapshot, and so is not sent another.
@@ -50,7 +50,7 @@ pub(crate) struct Reconciler {
 impl Reconciler {
     /// The replica to which leadership is being transferred.
     pub fn transfer_target(&self) -> Option<NodeId> {
-        self.heir
+        self.transfer_target
     }
 
     /// Whether `follower` has lately said that it is copying a snapshot's slices.
@@ -64,7 +64,9 @@ impl Replica {
         self.follow_role(cx);
         self.judge_takeover(cx);
         let Some(leadership) = &mut self.leadership else { return };
-        if leadership.steering.heir.is_some() && cx.ticks >= leadership.steering.handover_deadline {
+        if leadership.steering.transfer_target.is_some()
+            && cx.ticks >= leadership.steering.handover_deadline
+        {
             self.raft.raft.abort_leader_transfer();
             let sick_retry_tick = cx.ticks + SICK_RETRY_TICKS;
             leadership.steering = Reconciler { sick_retry_tick, ..Reconciler::default() };
@@ -76,11 +78,13 @@ impl Replica {
                 self.raft.report_snapshot(peer.0.into(), SnapshotStatus::Failure);
             }
         }
-        if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.steering.heir.is_none() {
+        if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.steering.transfer_target.is_none() {
             self.take_stock(cx);
             self.note_standstills();
             match self.choose_heir(cx).or_else(|| self.choose_successor(cx)) {
-                Some(heir) => self.begin_handover(heir, cx.health.is_sick(), cx),
+                Some(transfer_target) => {
+                    self.begin_handover(transfer_target, cx.health.is_sick(), cx)
+                }
                 None if self.leave_if_cut_off(cx) => {}
                 None => self.change_members(cx),
             }
@@ -95,7 +99,7 @@ impl Replica {
         }
     }
 
-    /// An heir may reach its leader and too few others. It is then not handed the lead again at once.
+    /// A transfer target may reach its leader and too few others. It is then not handed the lead again at once.
     fn judge_takeover(&mut self, cx: &mut Context) {
         let (term, leader) = (self.raft.raft.term, self.leader());
         let ended =
@@ -157,22 +161,27 @@ impl Replica {
                 && (must_leave || is_sick || !self.wholeness.is_deferring(node, cx))
                 && (must_leave || is_sick || is_lacking || suits(cx.space_of(node)))
         });
-        let heir = able.min_by_key(|&node| cx.fitness(node));
-        heir.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())
+        let transfer_target = able.min_by_key(|&node| cx.fitness(node));
+        transfer_target.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())
     }
 
-    /// A leader whose vote is about to end hands over at once, and its heir ends it.
+    /// A leader whose vote is about to end hands over at once, and its transfer target ends it.
     fn choose_successor(&self, cx: &Context) -> Option<NodeId> {
         let new = self.state.members.new_group();
         let able = new.iter().copied().filter(|&node| self.streak(node) > 0);
-        let heir = able.min_by_key(|&node| cx.fitness(node));
-        heir.filter(|_| !new.contains(&cx.me) && !self.raft.raft.has_pending_conf())
+        let transfer_target = able.min_by_key(|&node| cx.fitness(node));
+        transfer_target.filter(|_| !new.contains(&cx.me) && !self.raft.raft.has_pending_conf())
     }
 
     /// If commits may be stuck, it does not wait long for them.
-    pub(crate) fn begin_handover(&mut self, heir: NodeId, may_be_stuck: bool, cx: &Context) {
-        tracing::info!(shard = %self.shard, %heir, "handing over");
-        self.steering().heir = Some(heir);
+    pub(crate) fn begin_handover(
+        &mut self,
+        transfer_target: NodeId,
+        may_be_stuck: bool,
+        cx: &Context,
+    ) {
+        tracing::info!(shard = %self.shard, heir = %transfer_target, "handing over");
+        self.steering().transfer_target = Some(transfer_target);
         let drain_ticks = if cx.health.is_stalled() { 0 } else { SICK_DRAIN_TICKS };
         let drain_deadline = may_be_stuck.then_some(cx.ticks + drain_ticks);
         self.steering().drain_deadline = drain_deadline;
@@ -182,11 +191,11 @@ impl Replica {
     /// Completes a handover once no client would be left in doubt, if the disk allows that.
     pub(crate) fn hand_over(&mut self, cx: &Context) {
         if let Some(leadership) = &self.leadership
-            && let Some(heir) = leadership.steering.heir
+            && let Some(transfer_target) = leadership.steering.transfer_target
             && (leadership.is_quiet()
                 || leadership.steering.drain_deadline.is_some_and(|at| cx.ticks >= at))
         {
-            self.raft.transfer_leader(heir.0.into());
+            self.raft.transfer_leader(transfer_target.0.into());
         }
     }
 

@@ -1,7 +1,7 @@
 //! A leader whose only majority has a full or hung disk in it, because the other voters do not answer.
 //!
 //! They may be dead, or cut off from this leader alone, and it cannot tell which. So it lets a follower
-//! with room try, and goes on [probation](crate::health). An heir that fares no better does the same,
+//! with room try, and goes on [probation](crate::health). A transfer target that fares no better does the same,
 //! but nobody on probation is handed the lead, so it is passed around less and less often.
 
 use std::collections::BTreeMap;
@@ -39,9 +39,9 @@ impl Replica {
 
     /// Says whether a handover has begun.
     pub(crate) fn leave_if_cut_off(&mut self, cx: &mut Context) -> bool {
-        let Some(heir) = self.heir_of_cut_off_leader(cx) else { return false };
+        let Some(transfer_target) = self.heir_of_cut_off_leader(cx) else { return false };
         cx.health.note_lost_lead(cx.ticks);
-        self.begin_handover(heir, true, cx);
+        self.begin_handover(transfer_target, true, cx);
         true
     }
 

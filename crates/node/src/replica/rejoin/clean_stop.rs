@@ -3,15 +3,15 @@
 //! A returning replica must learn what it may have acknowledged and voted for, and normally only
 //! both peers together can tell it. One that is about to stop can simply say: it leaves Raft for
 //! good, and gives its last term and the end of its log to *one* peer, the witness. The witness
-//! keeps that record in memory, and shows it only to the next life that it hears from.
+//! keeps that record in memory, and shows it only to the next incarnation that it hears from.
 //!
-//! No life can take part without the witness's answer, whether it relies on the record or on both
-//! peers. So the record is current for the life that gets it, and nothing is assumed of the disk.
+//! No incarnation can take part without the witness's answer, whether it relies on the record or on both
+//! peers. So the record is current for the incarnation that gets it, and nothing is assumed of the disk.
 //! That holds only while the group stays the same, so the record is void once the witness has stored
 //! an entry that replaces the group. Until then, neither a learner nor a joint group lets anything
 //! be decided without two of the three.
 //!
-//! A recovery lets a life in without the witness, though, and a witness that is still running halts only
+//! A recovery lets an incarnation in without the witness, though, and a witness that is still running halts only
 //! once it hears of that. So it also watches the third replica, and gives the record up whenever the
 //! other two may have been together out of its sight: see [`Stop::may_have_missed_a_life`].
 
@@ -26,9 +26,9 @@ use crate::context::Context;
 use crate::peer::message::{Incarnation, Message, StopRecord};
 use crate::replica::Replica;
 
-/// If the process is still running after so long, the replica comes back as a new life.
+/// If the process is still running after so long, the replica comes back as a new incarnation.
 const STOP_TICKS: u64 = 500;
-/// How often a witness asks the third replica whether it has heard of another life.
+/// How often a witness asks the third replica whether it has heard of another incarnation.
 const WATCH_TICKS: u64 = 10;
 /// No node is started, vouched for, stopped and restored from a backup within this time.
 const LONGEST_LAPSE: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ const PROMPT_CLOSE: Duration = Duration::from_millis(500);
 
 /// The state of a replica that has left Raft, and is about to stop.
 pub(crate) struct Stopping {
-    /// It is never changed. Of two witnesses, one might miss the next life.
+    /// It is never changed. Of two witnesses, one might miss the next incarnation.
     witness: NodeId,
     token: Option<u64>,
     is_recorded: bool,
@@ -48,16 +48,16 @@ pub(crate) struct Stopping {
 /// The records that this replica keeps for its peers.
 #[derive(Default)]
 pub(crate) struct Witness {
-    /// Rises whenever a peer is heard in another life. A record must quote it, so one that was
-    /// delayed until after its sender's next life began is refused.
+    /// Rises whenever a peer is heard in another incarnation. A record must quote it, so one that was
+    /// delayed until after its sender's next incarnation began is refused.
     token: u64,
     stops: BTreeMap<NodeId, Stop>,
 }
 
 struct Stop {
     record: StopRecord,
-    life: Incarnation,
-    /// The first other life of that peer that was heard afterwards.
+    incarnation: Incarnation,
+    /// The first other incarnation of that peer that was heard afterwards.
     successor: Option<Incarnation>,
     third: NodeId,
     /// When the third replica last answered, or else when the record was made.
@@ -70,7 +70,7 @@ struct Stop {
 
 impl Stop {
     /// Whether the witness has been frozen, or has lost touch with a third replica that was running.
-    fn may_have_missed_a_life(&self, now: Duration) -> bool {
+    fn may_have_missed_a_incarnation(&self, now: Duration) -> bool {
         let since = if self.is_third_running { self.answered_at } else { self.ticked_at };
         self.successor.is_none() && now.saturating_sub(since) > LONGEST_LAPSE
     }
@@ -84,21 +84,21 @@ impl Stopping {
 }
 
 impl Witness {
-    pub fn note_life(&mut self, peer: NodeId, life: Incarnation, now: Duration) {
+    pub fn note_incarnation(&mut self, peer: NodeId, incarnation: Incarnation, now: Duration) {
         self.token += 1;
-        self.bind(peer, life, now);
+        self.bind(peer, incarnation, now);
     }
 
     /// Takes in the third replica's answer about `peer`.
-    pub fn note_third(&mut self, peer: NodeId, life: Option<Incarnation>, now: Duration) {
+    pub fn note_third(&mut self, peer: NodeId, incarnation: Option<Incarnation>, now: Duration) {
         if let Some(stop) = self.stops.get_mut(&peer) {
             // If it was away for long, nobody knows what it has done meanwhile.
             stop.is_third_running = true;
-            if !stop.may_have_missed_a_life(now) {
+            if !stop.may_have_missed_a_incarnation(now) {
                 stop.answered_at = now;
             }
         }
-        life.into_iter().for_each(|life| self.bind(peer, life, now));
+        incarnation.into_iter().for_each(|incarnation| self.bind(peer, incarnation, now));
     }
 
     pub fn note_closed(&mut self, peer: NodeId, now: Duration) {
@@ -112,13 +112,14 @@ impl Witness {
     }
 
     fn drop_doubtful(&mut self, now: Duration) {
-        self.stops.retain(|_, stop| !stop.may_have_missed_a_life(now));
+        self.stops.retain(|_, stop| !stop.may_have_missed_a_incarnation(now));
     }
 
-    fn bind(&mut self, peer: NodeId, life: Incarnation, now: Duration) {
+    fn bind(&mut self, peer: NodeId, incarnation: Incarnation, now: Duration) {
         self.drop_doubtful(now);
-        if let Some(stop) = self.stops.get_mut(&peer).filter(|stop| stop.life != life) {
-            stop.successor.get_or_insert(life);
+        if let Some(stop) = self.stops.get_mut(&peer).filter(|stop| stop.incarnation != incarnation)
+        {
+            stop.successor.get_or_insert(incarnation);
         }
     }
 }
@@ -182,7 +183,7 @@ impl Replica {
         for (&peer, stop) in &self.rejoin.continuity.witness.stops {
             let is_current = self.state.members.generation == stop.record.generation;
             if stop.successor.is_none() && is_current && cx.ticks.is_multiple_of(WATCH_TICKS) {
-                self.send(stop.third, Message::WhichLife(peer), cx);
+                self.send(stop.third, Message::WhichIncarnation(peer), cx);
             }
         }
     }
@@ -193,7 +194,7 @@ impl Replica {
         else {
             return;
         };
-        // The next life will back no log that ends before the record's, so its own disk must not.
+        // The next incarnation will back no log that ends before the record's, so its own disk must not.
         if self.writes.is_synced() && !self.raft.has_ready() {
             let term = self.raft.raft.term.max(self.rejoin.standing.abstain_through);
             let (end, generation) = (self.log_end(), self.state.members.generation);
@@ -238,7 +239,7 @@ impl Replica {
             let third = voters.find(|&it| it != peer && it != cx.me).expect("there are three");
             let stop = Stop {
                 record,
-                life: self.rejoin.peer_incarnations[&peer],
+                incarnation: self.rejoin.peer_incarnations[&peer],
                 successor: None,
                 third,
                 answered_at: cx.time(),
@@ -246,12 +247,12 @@ impl Replica {
                 ticked_at: cx.time(),
             };
             self.rejoin.continuity.witness.stops.insert(peer, stop);
-            self.send(third, Message::WhichLife(peer), cx);
+            self.send(third, Message::WhichIncarnation(peer), cx);
             self.send(peer, Message::StopRecorded, cx);
         }
     }
 
-    /// How the peer's last life ended, if this replica can be sure that there was none since.
+    /// How the peer's last incarnation ended, if this replica can be sure that there was none since.
     pub(crate) fn stop_record_for(&self, peer: NodeId, me: NodeId) -> Option<StopRecord> {
         let stop = self.rejoin.continuity.witness.stops.get(&peer)?;
         let is_for_it = stop.successor == Some(self.rejoin.peer_incarnations[&peer]);

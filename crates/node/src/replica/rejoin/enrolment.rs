@@ -98,7 +98,7 @@ impl Replica {
         let (disk, own) = (self.disk, self.logged_disks());
         let logs = self.rejoin.standing.reports().map(|(_, it)| &it.disks).chain([&own]);
         let best = logs.clone().max_by_key(|it| it.end).unwrap_or(&own).upcoming.clone();
-        // Its own log has its enrolment only if an earlier life knew that it had committed.
+        // Its own log has its enrolment only if an earlier incarnation knew that it had committed.
         let mut proofs = logs.map(|it| &it.committed).chain([&own.upcoming]);
         let since = best.counts_since(me, disk).filter(move |&since| {
             since.index == 0 || proofs.any(|it| it.counts_since(me, disk) == Some(since))
@@ -226,7 +226,7 @@ impl Replica {
         if is_superseded {
             tracing::warn!(shard = %self.shard, "another disk has been enrolled for this node; polling again");
             self.copier.drop_offer();
-            self.begin_life(Incarnation(cx.rng.random()), cx);
+            self.begin_incarnation(Incarnation(cx.rng.random()), cx);
         }
         is_superseded
     }

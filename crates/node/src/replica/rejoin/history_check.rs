@@ -1,18 +1,18 @@
 //! Keeping replicas of different histories apart, such as one whose disk a restore has undone.
 //!
-//! Every life of a replica begins with a [poll](super::poll), in which both sides check the
+//! Every incarnation of a replica begins with a [poll](super::poll), in which both sides check the
 //! other's log against their own [`TermHistory`]. If the two conflict, each treats the other as dead for
-//! the rest of that life. Neither copies from the other, because it may be the majority that was
+//! the rest of that incarnation. Neither copies from the other, because it may be the majority that was
 //! rolled back, and the minority that has the only copy of acknowledged records.
 //!
 //! A disk can also hold slices and trims that its log does not account for, as in the middle of a
-//! copy. So the ballot names the last entry behind those, and the next life serves nothing until it
+//! copy. So the ballot names the last entry behind those, and the next incarnation serves nothing until it
 //! has applied that very entry. If the shard turns out to have another, the replica has diverged.
 //! Until then it takes slices and trims only from a peer whose log has the entry, so that a later
 //! name always includes the one that it replaces.
 //!
 //! If all of a shard's replicas are rolled back, none can tell. Their nodes' owner may, though. It keeps
-//! a *milestone* for each shard, and a leader whose log lacks that entry serves no call.
+//! a *commit point* for each shard, and a leader whose log lacks that entry serves no call.
 
 use raft::StateRole;
 use tagline_log::shard::{TermHistory, TermSummary};
@@ -96,7 +96,7 @@ impl Replica {
         named.unwrap_or_else(|| self.state.lineage.name(self.applied))
     }
 
-    /// Whether its log has the entries whose slices an earlier life kept. If not, those slices may
+    /// Whether its log has the entries whose slices an earlier incarnation kept. If not, those slices may
     /// be of another history.
     pub(crate) fn has_past(&self) -> bool {
         self.rejoin.continuity.past.is_none_or(|past| self.has_entry(past))
@@ -107,7 +107,7 @@ impl Replica {
         end.index >= entry.end.index && !self.lineage().0.rules_out(end, entry)
     }
 
-    /// Whether its log has the entry that `peer`'s earlier life named. Tells it if it never will.
+    /// Whether its log has the entry that `peer`'s earlier incarnation named. Tells it if it never will.
     pub(crate) fn confirms_past(
         &self,
         peer: NodeId,
@@ -127,7 +127,7 @@ impl Replica {
         }
     }
 
-    /// Halts if the entries that it has applied are not those whose slices an earlier life kept.
+    /// Halts if the entries that it has applied are not those whose slices an earlier incarnation kept.
     pub(crate) fn check_past(&mut self, cx: &mut Context) {
         let Some(past) = self.rejoin.continuity.past else { return };
         if self.state.lineage.rules_out(self.applied, past) {
@@ -144,21 +144,21 @@ impl Replica {
         cx.store.set_ballot(self.shard, self.ballot.0);
     }
 
-    /// Whether it leads a shard that has lost its milestone, and no operator has accepted that.
+    /// Whether it leads a shard that has lost its commit point, and no operator has accepted that.
     pub(crate) fn is_rolled_back(&self) -> bool {
-        self.leading_term().is_some() && self.lacks_milestone()
+        self.leading_term().is_some() && self.lacks_commit_point()
     }
 
-    /// Whether it must take no call. A new leader may only have yet to apply its milestone, but a call
+    /// Whether it must take no call. A new leader may only have yet to apply its commit point, but a call
     /// that it queued meanwhile would be carried out either way.
-    pub(crate) fn lacks_milestone(&self) -> bool {
+    pub(crate) fn lacks_commit_point(&self) -> bool {
         let is_lacking = |milestone: CommitPoint| {
             self.applied < milestone.end || self.state.lineage.rules_out(self.applied, milestone)
         };
         self.commit_point().is_some_and(is_lacking)
     }
 
-    /// Its milestone, unless that is from before a recovery whose operator accepted a loss.
+    /// Its commit point, unless that is from before a recovery whose operator accepted a loss.
     pub(crate) fn commit_point(&self) -> Option<CommitPoint> {
         let mut recoveries = self.state.recoveries.iter();
         self.rejoin
@@ -175,13 +175,11 @@ impl Replica {
         self.rejoin.standing.forget_report(peer);
     }
 
-    /// Whether the present life of `peer` is of another history.
+    /// Whether the present incarnation of `peer` is of another history.
     pub(crate) fn is_in_conflict(&self, peer: NodeId) -> bool {
-        self.rejoin
-            .continuity
-            .conflicts
-            .get(&peer)
-            .is_some_and(|life| self.rejoin.peer_incarnations.get(&peer) == Some(life))
+        self.rejoin.continuity.conflicts.get(&peer).is_some_and(|incarnation| {
+            self.rejoin.peer_incarnations.get(&peer) == Some(incarnation)
+        })
     }
 
     /// The peers of another history that are still running.

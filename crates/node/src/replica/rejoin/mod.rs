@@ -85,7 +85,7 @@ impl Rejoin {
     pub fn note_incarnation(&mut self, peer: NodeId, heard: Incarnation, now: Duration) -> bool {
         let is_new = self.peer_incarnations.insert(peer, heard) != Some(heard);
         if is_new {
-            self.continuity.witness.note_life(peer, heard, now);
+            self.continuity.witness.note_incarnation(peer, heard, now);
         }
         is_new
     }
@@ -139,8 +139,8 @@ impl Rejoin {
 
 impl Replica {
     /// Says that the shard is younger than this process, which has had no replica of it before.
-    pub fn note_first_life(&mut self) {
-        self.rejoin.standing.is_first_life = true;
+    pub fn note_first_incarnation(&mut self) {
+        self.rejoin.standing.is_first_incarnation = true;
     }
 
     /// Names an entry that the node's owner knows the shard to have committed.

@@ -34,15 +34,15 @@ pub(crate) struct RejoinState {
     poll: Poll,
     /// Whether the first poll is over.
     is_cleared: bool,
-    /// Whether the shard was made while this process ran, so that no earlier life has done anything.
-    pub is_first_life: bool,
+    /// Whether the shard was made while this process ran, so that no earlier incarnation has done anything.
+    pub is_first_incarnation: bool,
     pub disk: DiskStanding,
     /// The best log reported.
     reported: LogEnd,
     /// The newest entry known to have been lost to damage on this disk. It is
     /// [`LogEnd::MAX`] if that could be any.
     pub lost: Option<LogEnd>,
-    /// The last term in which an earlier life may have voted.
+    /// The last term in which an earlier incarnation may have voted.
     pub abstain_through: u64,
 }
 
@@ -61,7 +61,7 @@ impl RejoinState {
             me,
             poll: Poll { is_open: true, ..Poll::default() },
             is_cleared: false,
-            is_first_life: false,
+            is_first_incarnation: false,
             disk: DiskStanding::Joining,
             reported: LogEnd::default(),
             lost,
@@ -164,7 +164,7 @@ impl RejoinState {
         let reports = self.poll.reports.values();
         let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
         // It has forgotten nothing, and waits only in case a peer turns out to be of another history.
-        let has_forgotten_nothing = self.is_first_life && self.lost.is_none();
+        let has_forgotten_nothing = self.is_first_incarnation && self.lost.is_none();
         let is_new =
             has_forgotten_nothing && !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
         let heard_leader = reports.clone().any(|it| it.is_leader && it.term == term);
@@ -178,7 +178,7 @@ impl RejoinState {
             if !lacks_no_voter && !self.has_enough(members, placement, heard_leader) {
                 return self.conclude_by_witness(term);
             }
-            // A leader that has not answered may still be counting an earlier life's
+            // A leader that has not answered may still be counting an earlier incarnation's
             // acknowledgement towards an entry that none of the others had. So end its term.
             if !(self.is_cleared || is_unanimous || heard_leader || self.poll.least_term > 0) {
                 if self.poll.age_ticks >= LEADER_TICKS {
@@ -205,7 +205,7 @@ impl RejoinState {
         })
     }
 
-    /// Clears the replica if a peer knows how its last life ended. Later polls need everyone: only
+    /// Clears the replica if a peer knows how its last incarnation ended. Later polls need everyone: only
     /// they can show that an end which nobody reaches was never committed.
     fn conclude_by_witness(&mut self, reported_term: u64) -> Option<u64> {
         let reports = self.poll.reports.values();
@@ -230,7 +230,7 @@ impl RejoinState {
         self.abstain_through
     }
 
-    /// Takes the replica out of Raft for the rest of this life.
+    /// Takes the replica out of Raft for the rest of this incarnation.
     pub fn withdraw(&mut self) {
         (self.is_cleared, self.poll.is_open) = (false, false);
     }

@@ -95,26 +95,26 @@ impl Replica {
         self.campaign_soon_if_preferred(cx);
     }
 
-    /// Leaves Raft and returns in a new life, since another process may have acted in its name.
+    /// Leaves Raft and returns in a new incarnation, since another process may have acted in its name.
     pub fn poll_afresh(&mut self, cx: &mut Context) {
-        self.rejoin.standing.is_first_life = false;
+        self.rejoin.standing.is_first_incarnation = false;
         // A recovery may have left it no peer that could answer, and the lost nodes name its old processes.
         let is_lone_survivor = self.rejoin.recovery.is_first(self.rejoin.incarnation)
             && self.state.members.voters == [cx.me];
         if self.peers(cx).is_empty() || is_lone_survivor {
             return;
         }
-        // A witness shows its record to one life only, so one that is still polling goes on.
+        // A witness shows its record to one incarnation only, so one that is still polling goes on.
         if !self.rejoin.standing.is_cleared() && self.rejoin.continuity.stopping.is_none() {
             return self.rejoin.standing.forget_reports();
         }
         tracing::info!(shard = %self.shard, "peers name another process of this node; polling again");
-        self.begin_life(Incarnation(cx.rng.random()), cx);
+        self.begin_incarnation(Incarnation(cx.rng.random()), cx);
     }
 
-    pub(crate) fn begin_life(&mut self, life: Incarnation, cx: &mut Context) {
+    pub(crate) fn begin_incarnation(&mut self, incarnation: Incarnation, cx: &mut Context) {
         self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-        (self.rejoin.incarnation, self.rejoin.continuity.stopping) = (life, None);
+        (self.rejoin.incarnation, self.rejoin.continuity.stopping) = (incarnation, None);
         self.rejoin.standing = RejoinState::new(cx.me, self.lost());
         self.rejoin.continuity.witness.forget_stops();
         self.wake();

@@ -125,7 +125,7 @@ impl Replica {
     pub(crate) fn tick_hold(&mut self, cx: &mut Context) {
         let is_over = |it: &mut Hold| matches!(*it, Hold::UntilTick(end) if cx.ticks >= end);
         if self.rejoin.recovery.hold.take_if(is_over).is_some() {
-            self.begin_life(Incarnation(cx.rng.random()), cx);
+            self.begin_incarnation(Incarnation(cx.rng.random()), cx);
         }
     }
 
@@ -216,16 +216,16 @@ impl Replica {
         if !is_behind && !is_saved {
             return;
         }
-        let life = Incarnation(cx.rng.random());
+        let incarnation = Incarnation(cx.rng.random());
         self.rejoin.recovery = RecoveryState::new(cx.ticks);
         if was_held {
-            self.rejoin.recovery.first_incarnation = Some(life);
+            self.rejoin.recovery.first_incarnation = Some(incarnation);
             self.forget_loss(cx);
         }
         // It may have copied slices of entries that the recovery has given up.
         self.copier.drop_offer();
         self.rejoin.continuity.past = self.ballot.0.committed;
-        self.begin_life(life, cx);
+        self.begin_incarnation(incarnation, cx);
         self.conclude_poll(cx);
     }
 

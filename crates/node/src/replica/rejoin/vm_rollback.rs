@@ -1,10 +1,10 @@
 //! Noticing that this process has gone back in time, as when a virtual machine is restored with its
 //! memory. It has then forgotten votes and acknowledgements, without the restart that makes it poll.
 //!
-//! Each letter carries a count, and echoes the highest count that its sender has heard from the
+//! Each message carries a count, and echoes the highest count that its sender has heard from the
 //! receiver. A replica raises its count for a peer only after that peer has echoed it. So a restored
 //! replica cannot catch up with the counts that it has forgotten, however long it runs. The peer
-//! ignores its letters, and the first echo tells it what has happened.
+//! ignores its messages, and the first echo tells it what has happened.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -25,21 +25,21 @@ pub(crate) struct Counts(BTreeMap<NodeId, Count>);
 
 #[derive(Default)]
 struct Count {
-    /// What this replica sends. It never falls, not even when a new life begins.
+    /// What this replica sends. It never falls, not even when a new incarnation begins.
     own: u64,
     rose_at_tick: u64,
-    /// The highest that has come from each life of the peer, with the last one heard at the back.
+    /// The highest that has come from each incarnation of the peer, with the last one heard at the back.
     heard: VecDeque<(Incarnation, u64)>,
 }
 
 impl Count {
-    /// Whether `letter` is about as recent as any from its life. Bulk messages travel apart from the
+    /// Whether `message` is about as recent as any from its incarnation. Bulk messages travel apart from the
     /// others, so either may overtake the other by far, and they carry only what has committed.
     fn hear(&mut self, letter: &PeerMessage) -> bool {
         if letter.message.route() == Route::Bulk {
             return true;
         }
-        let known = self.heard.iter().rposition(|&(life, _)| life == letter.from);
+        let known = self.heard.iter().rposition(|&(incarnation, _)| incarnation == letter.from);
         let earlier = known.and_then(|at| self.heard.remove(at)).map_or(0, |(_, count)| count);
         if self.heard.len() >= KEPT_LIVES {
             self.heard.pop_front();
@@ -50,16 +50,16 @@ impl Count {
 }
 
 impl Replica {
-    /// Puts the counts in a letter that is about to leave.
+    /// Puts the counts in a message that is about to leave.
     pub(crate) fn fill_counts(&self, to: NodeId, letter: &mut PeerMessage) {
         let Some(Count { own, heard, .. }) = self.rejoin.continuity.counts.0.get(&to) else {
             return;
         };
-        let echo = heard.iter().rfind(|&&(life, _)| Some(life) == letter.to);
+        let echo = heard.iter().rfind(|&&(incarnation, _)| Some(incarnation) == letter.to);
         (letter.count, letter.echo) = (*own, echo.map_or(0, |&(_, count)| count));
     }
 
-    /// Takes in a letter's counts. False if the peer has sent much later ones, so that it is either
+    /// Takes in a message's counts. False if the peer has sent much later ones, so that it is either
     /// long delayed or from a process that has gone back in time.
     pub(crate) fn check_counts(
         &mut self,
@@ -79,7 +79,7 @@ impl Replica {
         is_current
     }
 
-    /// Whether `letter` echoes a count that this replica does not remember sending.
+    /// Whether `message` echoes a count that this replica does not remember sending.
     pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage) -> bool {
         let own = self.rejoin.continuity.counts.0.get(&from).map_or(0, |count| count.own);
         letter.to == Some(self.rejoin.incarnation) && letter.echo > own
@@ -95,7 +95,7 @@ impl Replica {
             self.halt(Halt::Diverged { index: committed + 1 }, cx);
         }
         // The random generator has gone back too.
-        self.begin_life(Incarnation(cx.rng.random::<u64>() ^ cx.wall_ns()), cx);
+        self.begin_incarnation(Incarnation(cx.rng.random::<u64>() ^ cx.wall_ns()), cx);
     }
 }
 

@@ -98,8 +98,8 @@ struct PendingSnapshot {
 }
 
 impl ReplicaFetcher {
-    pub fn new(life: Incarnation) -> Self {
-        Self { requests: PageRequests::new(life), ..Self::default() }
+    pub fn new(incarnation: Incarnation) -> Self {
+        Self { requests: PageRequests::new(incarnation), ..Self::default() }
     }
 
     /// What the replica must have applied before its state and its slices agree.

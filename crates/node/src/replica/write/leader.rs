@@ -61,9 +61,9 @@ impl Replica {
         cx: &mut Context,
     ) {
         let leader = self.leader().filter(|&leader| leader != cx.me);
-        let (lacks_milestone, space) = (self.lacks_milestone(), self.group_space(cx));
+        let (lacks_commit_point, space) = (self.lacks_commit_point(), self.group_space(cx));
         let is_unproven = self.is_unproven_loss(&operation, cx);
-        let queued = match self.leadership.as_mut().filter(|_| !lacks_milestone) {
+        let queued = match self.leadership.as_mut().filter(|_| !lacks_commit_point) {
             None => Err(Refusal::NotLeader(leader)),
             Some(_) if is_unproven => Err(Refusal::Busy),
             Some(it) => it.proposer.enqueue(asker, (operation, run_bytes), &self.state, space, cx),

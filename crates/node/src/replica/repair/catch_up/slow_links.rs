@@ -46,8 +46,8 @@ struct PageRequest {
 impl PageRequests {
     /// A peer addresses a page to whichever incarnation it knows when the read ends, so requests are
     /// numbered on from the incarnation: an earlier one's page must not pass for this one's.
-    pub fn new(life: Incarnation) -> Self {
-        Self { last_id: life.0 / 2, ..Self::default() }
+    pub fn new(incarnation: Incarnation) -> Self {
+        Self { last_id: incarnation.0 / 2, ..Self::default() }
     }
 
     pub fn count(&self) -> usize {
