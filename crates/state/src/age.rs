@@ -31,15 +31,18 @@ impl Default for Grace {
 }
 
 impl Grace {
+    /// A grace of so many milliseconds.
     pub fn of(ms: Time) -> Self {
         Self(Rc::new(Cell::new(ms)))
     }
 
+    /// Its length in milliseconds.
     #[inline]
     pub fn get(&self) -> Time {
         self.0.get()
     }
 
+    /// Changes it for all clones.
     pub fn set(&self, ms: Time) {
         self.0.set(ms);
     }

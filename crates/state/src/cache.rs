@@ -33,6 +33,7 @@ pub struct UnnamedFile {
 }
 
 impl UnnamedFile {
+    /// One that is to be made in this directory.
     pub fn new(folder: PathBuf) -> Self {
         Self { folder, file: None }
     }

@@ -36,6 +36,7 @@ pub struct Expiring<K, V> {
 }
 
 impl<K: Data, V: Data> Expiring<K, V> {
+    /// A map that keeps its entries in `arena`. `moment` tells it what is being handled.
     pub fn new(
         arena: Rc<RefCell<BlockStore>>,
         floor: Option<Rc<RefCell<Floor>>>,
@@ -67,6 +68,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self
     }
 
+    /// What shows the entries of such a map to an inspection.
     pub fn view(arena: Rc<RefCell<BlockStore>>) -> View {
         let codec = arena.borrow().codec.clone();
         Box::new(move |viewer| {

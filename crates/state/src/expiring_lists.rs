@@ -14,6 +14,7 @@ use crate::expiring::Expiring;
 use crate::progress::ProgressCounter;
 use crate::queues::Queues;
 
+/// A list for each key, whose items expire.
 pub struct ExpiringLists<K, V> {
     /// For reading, since it also sees the entries that have no expiry.
     queues: Queues<K, V>,
@@ -22,6 +23,7 @@ pub struct ExpiringLists<K, V> {
 }
 
 impl<K: Data + Clone, V: Data> ExpiringLists<K, V> {
+    /// Lists in these queues. Their items are held for `lifetime` and the grace.
     pub fn new(
         queues: Queues<K, V>,
         grace: &Grace,

@@ -21,6 +21,7 @@ const PERIODS: Time = 64;
 /// The last age of a period, and whether the offer is below its entry's expiry.
 pub type OfferKey = (Time, bool);
 
+/// How far the entries of one period may raise the floor.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Offer {
     expiry: Time,
@@ -28,8 +29,10 @@ pub struct Offer {
     excess: u64,
 }
 
+/// Raises the floor of one store as its entries' offers fall due.
 pub struct Floor {
     arena: Rc<RefCell<BlockStore>>,
+    /// The offers that have not been taken.
     pub offers: Table<OfferKey, Offer>,
     /// No offer becomes old enough until the cutoff's birth is above this.
     next_born: Time,
@@ -42,6 +45,7 @@ pub struct Floor {
 }
 
 impl Floor {
+    /// One with no offers yet.
     pub fn new(arena: Rc<RefCell<BlockStore>>) -> Self {
         Self {
             arena,

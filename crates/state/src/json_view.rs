@@ -15,10 +15,12 @@ pub type Shown = (Box<RawValue>, Option<Time>, Box<RawValue>);
 pub struct Viewer<'a> {
     /// The key as JSON. A string may also go without its quotes.
     pub key: Option<&'a str>,
+    /// What it has collected.
     pub entries: Vec<Shown>,
 }
 
 impl Viewer<'_> {
+    /// Collects an entry, if it is wanted.
     pub fn show(&mut self, key: &impl Serialize, until: Option<Time>, value: &impl Serialize) {
         let key = json(key);
         let spells =

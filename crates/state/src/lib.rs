@@ -5,18 +5,12 @@
 //! is the snapshot. The [`Changelog`] keeps that stretch short by having the oldest entries
 //! written again, a few with each marker.
 
-#![allow(
-    clippy::len_without_is_empty,
-    clippy::new_without_default,
-    reason = "much is public only for the crates above"
-)]
-#![allow(missing_docs, reason = "much is public only for the crates above")]
-
 mod age;
 mod block_store;
 mod borrowed_key;
 mod cache;
 mod changed;
+#[allow(missing_docs, reason = "much is public only for the crates above")]
 mod changelog;
 mod cpu;
 mod digest;
@@ -36,6 +30,7 @@ mod packed;
 pub mod progress;
 mod queues;
 pub mod round_trip;
+#[allow(missing_docs, reason = "much is public only for the crates above")]
 pub mod schema;
 mod slots;
 mod spill;

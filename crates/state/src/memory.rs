@@ -27,10 +27,12 @@ impl Budget {
         Arc::new(Self { allowed_bytes: allowed_bytes.into(), resident_bytes, users })
     }
 
+    /// Sets how many bytes may be in memory.
     pub fn allow(&self, bytes: usize) {
         self.allowed_bytes.store(bytes, Relaxed);
     }
 
+    /// How many bytes are in memory.
     pub fn resident_bytes(&self) -> usize {
         self.resident_bytes.load(Relaxed)
     }
@@ -123,12 +125,16 @@ impl Memory {
 /// turn instead. Nothing of that turn is committed, and the task is restored from the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unavailable {
+    /// A key was used that had not been announced, and its entry is only in the log.
     #[error("state was needed that `Process::prefetch` had not announced")]
     NotFetched,
+    /// More fell due behind an event that waited than fits in one commit.
     #[error("timers that repeat made too much output while events waited for their state")]
     TooMuchDeferred,
+    /// State has to be moved between partitions, which takes all of it.
     #[error("all state is needed, to move entries to their keys' own partitions")]
     Moving,
+    /// A block could not be read back from the local cache.
     #[error("the worker's cache lost or changed some state; check the disk that has its --dir")]
     CacheDamaged,
 }

@@ -16,10 +16,16 @@ use crate::table::Table;
 pub struct Queues<K, V> {
     /// The numbers of the items of each queue that has some.
     pub spans: Table<K, Range<u64>>,
+    /// Each item under its key and its number.
     pub items: Table<(K, u64), V>,
 }
 
 impl<K: Data + Clone, V: Data> Queues<K, V> {
+    /// Queues that are all empty.
+    #[expect(
+        clippy::new_without_default,
+        reason = "a process that derived one would not have it saved"
+    )]
     pub fn new() -> Self {
         Self { spans: Table::new(), items: Table::new() }
     }

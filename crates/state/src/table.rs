@@ -36,6 +36,11 @@ pub type Warmer = Box<dyn Fn([Option<&[u8]>; 2])>;
 pub struct Hint(u32);
 
 impl<K: Data, V: Data> Table<K, V> {
+    /// An empty table that keeps all of its entries in memory.
+    #[expect(
+        clippy::new_without_default,
+        reason = "a process that derived one would not have it saved"
+    )]
     pub fn new() -> Self {
         Self::of(Rc::new(RefCell::new(Slots::new())), None)
     }
@@ -141,6 +146,7 @@ impl<K: Data, V: Data> Table<K, V> {
         self.overflow.clone().expect("a job's table has one")
     }
 
+    /// What a changelog needs to save and restore it.
     pub fn store(&self) -> SharedStore {
         self.slots.clone()
     }
@@ -150,6 +156,7 @@ impl<K: Data, V: Data> Table<K, V> {
         Self::of(self.slots.clone(), self.overflow.clone())
     }
 
+    /// What shows its entries to an inspection.
     pub fn view(&self) -> View {
         let table = self.share();
         Box::new(move |viewer| table.for_each(|key, value| viewer.show(&key, None, value)))

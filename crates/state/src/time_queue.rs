@@ -35,7 +35,14 @@ pub struct TimeQueue<K, V> {
     keys: PhantomData<K>,
 }
 
+impl<K: Data, V: Data + Default> Default for TimeQueue<K, V> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<K: Data, V: Data + Default> TimeQueue<K, V> {
+    /// An empty queue.
     pub fn new() -> Self {
         Self {
             slots: Slots::new(),
@@ -48,6 +55,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         }
     }
 
+    /// What shows its entries to an inspection.
     pub fn view(agenda: Rc<RefCell<Self>>) -> View {
         Box::new(move |viewer| {
             let slots = &RefCell::borrow(&agenda).slots;
@@ -58,10 +66,17 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         })
     }
 
+    /// How many entries it has.
     pub fn len(&self) -> usize {
         self.len
     }
 
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The value for this due time and key, to be changed. It starts as the default.
     #[inline]
     pub fn entry(&mut self, due: Time, key: &K) -> &mut V {
         let mut bytes = std::mem::take(&mut self.key);
@@ -73,6 +88,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         self.slots.value_mut(slot)
     }
 
+    /// Whether it has a value for this due time and key.
     pub fn contains(&mut self, due: Time, key: &K) -> bool {
         self.key.clear();
         put(&mut self.key, &(due, key));

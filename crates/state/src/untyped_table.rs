@@ -31,6 +31,7 @@ impl UntypedTable {
         [self.0.store(), self.0.overflow()]
     }
 
+    /// The value of an encoded key.
     pub fn get(&mut self, key: &[u8]) -> Option<UntypedValue> {
         self.0.get(key).map(|value| value.clone())
     }

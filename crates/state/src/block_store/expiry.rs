@@ -52,11 +52,13 @@ impl Reviews {
 }
 
 impl BlockStore {
+    /// The expiry and the birth that decide which entries are still held.
     #[inline]
     pub fn cutoff(&self) -> Cutoff {
         self.clocks.cutoff
     }
 
+    /// The watermark that it was last given.
     #[inline]
     pub fn watermark(&self) -> Time {
         self.clocks.watermark

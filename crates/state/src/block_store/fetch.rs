@@ -80,10 +80,12 @@ impl BlockStore {
         }
     }
 
+    /// The next stretch of the changelog that it wants read.
     pub fn poll_fetch(&mut self) -> Option<Span> {
         self.fetches.unsent.pop_front()
     }
 
+    /// Whether it waits for any stretch of the changelog.
     pub fn is_fetching(&self) -> bool {
         !self.fetches.awaited.is_empty()
     }

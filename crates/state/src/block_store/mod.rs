@@ -49,6 +49,7 @@ pub use cutoff::ExpireBy;
 pub(crate) use entry::Entry;
 pub(crate) use fetch::Span;
 
+/// A map of bytes whose entries are appended to blocks, which need not stay in memory.
 pub struct BlockStore {
     ring: Blocks,
     index: Fingerprints,
@@ -88,7 +89,14 @@ struct Lookup {
     offset: Option<usize>,
 }
 
+impl Default for BlockStore {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl BlockStore {
+    /// An empty store, with no limit on its memory until it is [attached](BlockStore::attach).
     pub fn new() -> Self {
         let memory = Memory::unlimited();
         Self {
@@ -124,10 +132,12 @@ impl BlockStore {
         self.clocks = Clocks::new(grace, lifetime, expire_by);
     }
 
+    /// The sizes that its worker has set.
     pub fn sizes(&self) -> Sizes {
         self.ring.memory.sizes()
     }
 
+    /// Whether it has no live block.
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.ring.live().is_empty()
