@@ -13,6 +13,7 @@ A model that wrote none of this code read it, and tried it with librdkafka, the 
 | A sink's error quoted the value that did not fit, and a user without any right can see that error. | Values are cut out of Postgres's reason. | `test_a_reason_quotes_no_value_since_any_user_may_see_a_status` |
 | With `/ads&password=X`, `?user=ann;password=X` or `ann%3AX@`, the password passed for part of a name, and reached the error and the logs. | Such a URL is refused. | `a_password_after_a_wrong_separator_is_not_taken_for_a_name` |
 | After DeleteRecords at 3, a fetch at 1 got that record, a search by time gave 0, and `stream read` printed all. | All three keep to the first offset. | `records_are_deleted_up_to_any_offset_unless_a_job_has_yet_to_read_them` |
+| A new job got the deleted records of a batch that DeleteRecords had cut. | A task asks for a partition's first offset when its first slice comes, and starts there. That costs one round trip, once. | `a_new_job_does_not_get_the_deleted_records_of_a_batch_that_stays` |
 | `retention.topic.bytes` was taken and reported for a compacted topic, and never enforced. | The two are refused together. Enforcing it would need the survivors' sizes in the budgets that the shards share. | `the_older_call_resets_what_it_does_not_name_and_no_limit_is_taken_that_would_be_ignored`, which also shows AlterConfigs succeed |
 | Once the first survivors were given up, `stream read` failed for good. | It passes over them, as over any loss. | `compacted-topic-outlives-a-loss` |
 | An administrator who is no member could not give up damaged survivors. | They count as the stream's records. | `only_an_administrator_gives_up_lost_records_and_only_those_of_streams` |
@@ -25,7 +26,6 @@ A real holder is released only once its job is removed, and never returns. Each 
 ## Left
 
 - Records that were given up never expire from a compacted stream. By the code, new jobs and sinks therefore stop there for good. That was not run.
-- A new job gets the deleted records of a batch that stays.
 - Nothing shows a p99 under 150 ms from click to row. The [only run](../postgres-sink.md) was on a debug build and an overloaded machine.
 - A topic is within three times its live size once it has settled, and [not at its peak](../compaction.md#measurements).
 - Row-level security stops a sink that appends, and a field for a `GENERATED ALWAYS` identity that is not the key stops one that upserts. Both show Postgres's reason.

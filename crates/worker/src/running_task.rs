@@ -215,13 +215,14 @@ impl RunningTask {
             } else if let Some(tag) = reading.gap_check.lost() {
                 return Err(TaskError::Lost(tag));
             } else if let Some(start) = reading.late_start.take() {
-                task.offer(reading.feed, start.finish(task)?);
+                let slices = start.finish(task)?;
+                task.offer(reading.feed, slices);
                 continue;
             }
             reading.due = Duration::ZERO;
             let Some(slices) = reading.take(link, task)? else { continue };
             self.urgency.note_taken(&slices);
-            let firsts = task.late_starts(&slices);
+            let firsts = task.first_slices(&slices);
             if firsts.is_empty() {
                 task.offer(reading.feed, slices);
             } else {

@@ -1,4 +1,6 @@
-//! Finding out why the first slice that a task gets of a partition is not at offset 0.
+//! Finding out where a task starts a partition, once it has the first slice.
+//!
+//! Records are deleted up to any offset, but only whole slices are trimmed, so the start can be inside that slice.
 //!
 //! Earlier records may have expired before the job started, which is in order. If an operator has
 //! given them up instead, the task must stop, as at any other gap. Offsets do not tell the two apart,
@@ -13,6 +15,8 @@ use super::task_session::TaskSession;
 pub(super) struct StartOffsetCheck {
     slices: Vec<Slice>,
     questions: Vec<Question>,
+    /// The first offsets of the partitions whose last homes have answered.
+    starts: Vec<(Tag, u64)>,
     /// A partition whose first slice follows records that were given up.
     broken: Option<Tag>,
 }
@@ -25,6 +29,7 @@ struct Question {
     first: Stamp,
     /// What the earlier homes have said.
     first_lost: Option<Stamp>,
+    expired_below: u64,
 }
 
 impl StartOffsetCheck {
@@ -32,9 +37,14 @@ impl StartOffsetCheck {
     pub fn ask(link: &mut TaskSession<'_>, firsts: Vec<(Tag, Stamp)>, slices: Vec<Slice>) -> Self {
         let ask = |(tag, first): (Tag, Stamp)| {
             let call = link.query(tag.anchor(), Query::Describe(vec![tag]));
-            Question { call, tag, home: tag.anchor(), first, first_lost: None }
+            Question { call, tag, home: tag.anchor(), first, first_lost: None, expired_below: 0 }
         };
-        Self { slices, questions: firsts.into_iter().map(ask).collect(), broken: None }
+        Self {
+            slices,
+            questions: firsts.into_iter().map(ask).collect(),
+            starts: Vec::new(),
+            broken: None,
+        }
     }
 
     pub fn handle_answer(
@@ -49,10 +59,12 @@ impl StartOffsetCheck {
             && let [info] = &infos[..]
         {
             question.first_lost = info.first_lost_since(question.first_lost);
+            question.expired_below = question.expired_below.max(info.expired_below);
             let Some(next) = info.moved_to else {
                 if question.first_lost.is_some_and(|lost| lost < question.first) {
                     self.broken = Some(question.tag);
                 }
+                self.starts.push((question.tag, question.expired_below));
                 self.questions.swap_remove(at);
                 return;
             };
@@ -66,7 +78,8 @@ impl StartOffsetCheck {
     }
 
     /// The slices, unless taking them would skip records that have not expired.
-    pub fn finish(self, task: &Task) -> Result<Vec<Slice>, TaskError> {
+    pub fn finish(self, task: &mut Task) -> Result<Vec<Slice>, TaskError> {
+        self.starts.into_iter().for_each(|(tag, offset)| task.note_first_offset(tag, offset));
         self.broken.map_or(Ok(self.slices), |tag| Err(TaskError::GivenUp(task.name_of(tag))))
     }
 

@@ -74,6 +74,8 @@ pub(super) struct Inputs {
     pub is_rewound: bool,
     /// The skipped offsets of the partitions that have any. Every read tells of them afresh.
     pub gaps: BTreeMap<Tag, OffsetGaps>,
+    /// For the partitions that this instance has started: records below this offset had been deleted.
+    pub first_offsets: BTreeMap<Tag, u64>,
 }
 
 impl Inputs {
@@ -88,6 +90,7 @@ impl Inputs {
             backlogs: Table::new(),
             is_rewound: false,
             gaps,
+            first_offsets: BTreeMap::new(),
         }
     }
 

@@ -74,16 +74,21 @@ impl Task {
         news.iter().for_each(|(tag, gaps)| self.inputs.gaps.entry(*tag).or_default().merge(gaps));
     }
 
-    /// The partitions that these slices would have it start after offset 0, with their first stamps.
-    pub fn late_starts(&mut self, slices: &[Slice]) -> Vec<(Tag, Stamp)> {
+    /// The partitions that these slices would have it start, with their first stamps.
+    pub fn first_slices(&mut self, slices: &[Slice]) -> Vec<(Tag, Stamp)> {
         let mut firsts = BTreeMap::new();
         for slice in slices.iter().filter(|it| !it.tag.is_shared()) {
             if self.inputs.reached.get(&(slice.tag, slice.shard)).is_none() {
                 firsts.entry(slice.tag).or_insert(slice.mark);
             }
         }
-        firsts.retain(|&tag, mark| mark.offset > 0 && self.inputs.furthest(tag).is_none());
+        firsts.retain(|&tag, _| self.inputs.furthest(tag).is_none());
         firsts.into_iter().map(|(tag, mark)| (tag, mark.stamp)).collect()
+    }
+
+    /// Learns where a partition that it has yet to start begins, which can be inside a slice.
+    pub fn note_first_offset(&mut self, partition: Tag, offset: u64) {
+        self.inputs.first_offsets.insert(partition, offset);
     }
 
     /// The first offset of a partition that it has not processed, if it has processed any.

@@ -134,7 +134,9 @@ impl Task {
             }
             Some(_) => return Err(self.diverged(tag, shard)),
             // A stream may have been trimmed before the job started. Nothing else may lack records.
-            None if is_source => mark.offset,
+            None if is_source => {
+                mark.offset.max(*self.inputs.first_offsets.get(&tag).unwrap_or(&0))
+            }
             None => self.inputs.skip_gap(tag, 0),
         };
         if start >= mark.end_offset() {

@@ -120,6 +120,18 @@ fn records_are_deleted_up_to_any_offset_unless_a_job_has_yet_to_read_them() {
 }
 
 #[test]
+fn a_new_job_does_not_get_the_deleted_records_of_a_batch_that_stays() {
+    let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
+    let mut wire = cluster.leader();
+    write(&mut wire, &["a=1", "b=1", "c=1"]);
+    assert_eq!(delete(&mut wire, 2), Ok(2));
+    cluster.cli().run(&["job", "start", "billing"]).unwrap();
+    let rejects = || cluster.cli().run(&["stream", "read", "rejects"]).unwrap();
+    until(|| Ok(rejects().contains(r#""offset":2"#)));
+    assert_eq!(rejects().lines().count(), 1);
+}
+
+#[test]
 fn log_append_time_replaces_a_producers_timestamps_and_a_retry_is_still_stored_once() {
     let cluster = Cluster::start(&[]);
     let mut wire = cluster.leader();
