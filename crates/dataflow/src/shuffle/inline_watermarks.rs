@@ -37,8 +37,8 @@ impl Graph {
     }
 
     /// Whether a shuffle's events pass those of its group that wait to be sorted. They may if they need no
-    /// order, and come from other inputs than those. If they waited, their watermark would stay behind
-    /// until the others' rose, and so would every window that follows both.
+    /// order, and are panes or come from other inputs than those. If they waited, their watermark would stay
+    /// behind until the others' rose, and so would every window that follows both.
     pub fn bypasses_sorter(&self, shuffle: usize) -> bool {
         let it = &self.shuffles[shuffle];
         let members = |needs_order| {
@@ -46,9 +46,10 @@ impl Graph {
             group.filter(move |other| other.received.needs_order() == needs_order)
         };
         let feeds = |source, needs_order| members(needs_order).any(|it| it.sent.follows(source));
+        let feeds_both = |source| feeds(source, true) && feeds(source, false);
         !(it.is_serial || it.received.needs_order())
             && members(true).next().is_some()
-            && !self.source_clocks.iter().any(|source| feeds(source, true) && feeds(source, false))
+            && (it.feed == InputGroup::Bulk || !self.source_clocks.iter().any(feeds_both))
     }
 
     /// Has sources that asked to read ahead keep the log's order, if timing could otherwise decide what a

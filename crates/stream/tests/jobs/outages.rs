@@ -2,6 +2,7 @@
 //! backlog and across takeovers, and must give the same output.
 
 mod end_of_time;
+mod generated;
 mod late_events;
 mod one_side;
 mod partly_sorted;
@@ -122,6 +123,17 @@ const TIMINGS: [Timing; 4] = [Timing::Live, Timing::Backlog, Timing::Takeovers, 
 
 /// The job's rows, sorted. Events are up to `disorder_ms` behind the latest.
 fn play(job: Rehearsal, widths: [u32; 2], disorder_ms: Time, timing: Timing) -> Vec<Vec<u8>> {
+    play_until(job, widths, disorder_ms, timing, &[100_000])
+}
+
+/// The same, ending with an event of key 1,000 in every partition at each of these times.
+fn play_until(
+    job: Rehearsal,
+    widths: [u32; 2],
+    disorder_ms: Time,
+    timing: Timing,
+    ends: &[Time],
+) -> Vec<Vec<u8>> {
     let (mut cluster, mut faults) = (Scheduler::new(job, 7, 20), SmallRng::seed_from_u64(6));
     let mut input = SmallRng::seed_from_u64(5);
     let mut send = |stream, partition, event: Event| {
@@ -144,8 +156,10 @@ fn play(job: Rehearsal, widths: [u32; 2], disorder_ms: Time, timing: Timing) -> 
         let partition = input.random_range(0..2 * partitions).saturating_sub(partitions);
         send(stream, partition, (input.random_range(0..30), time));
     }
-    for (stream, partitions) in STREAMS.into_iter().zip(widths) {
-        (0..partitions).for_each(|partition| send(stream, partition, (1_000, 100_000)));
+    for &end in ends {
+        for (stream, partitions) in STREAMS.into_iter().zip(widths) {
+            (0..partitions).for_each(|partition| send(stream, partition, (1_000, end)));
+        }
     }
     let rows = cluster.drained().take_records("out");
     let mut rows = Vec::from_iter(rows.into_iter().map(|it| it.value));

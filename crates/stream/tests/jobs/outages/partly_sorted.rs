@@ -93,3 +93,13 @@ fn windows_of_a_windows_late_rows_that_are_merged_with_other_events() {
         rows.merge(read(job, "right")).write(Sink::json("out"));
     });
 }
+
+#[test]
+fn windows_that_are_merged_with_sessions_of_the_same_stream() {
+    assert_timeless(|job| {
+        let (events, again) = merged(job).branch(Event::clone);
+        let sessions = by_key(events).sessions(Duration::from_millis(50)).count("sessions");
+        let sessions = sessions.map(|row| (row.key, row.start));
+        sessions.merge(counts(again)).write(Sink::json("out"));
+    });
+}

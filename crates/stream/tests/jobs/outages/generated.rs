@@ -1,0 +1,125 @@
+//! The same for jobs that are drawn from a seed: trees of timers, windows, sessions, joins and merges.
+
+use std::cell::RefCell;
+
+use super::*;
+
+#[derive(Clone, Debug)]
+enum Tree {
+    /// The number of a stream.
+    Read(usize),
+    Shuffle(Box<Tree>),
+    /// Its events are also written out, which keeps earlier shuffles from being sorted for a window.
+    Copy(Box<Tree>),
+    Timers(Box<Tree>),
+    Windows(Box<Tree>),
+    Sessions(Box<Tree>),
+    Merge(Box<Tree>, Box<Tree>),
+    Connect(Box<Tree>, Box<Tree>),
+    Join(Box<Tree>, Box<Tree>),
+}
+
+impl Tree {
+    fn draw(random: &mut SmallRng, depth: u32) -> Self {
+        let kind = if depth == 0 { 0 } else { random.random_range(0..12) };
+        let mut child = || Box::new(Self::draw(random, depth.saturating_sub(1)));
+        match kind {
+            0 | 1 => Self::Read(random.random_range(0..2)),
+            2 => Self::Shuffle(child()),
+            3 => Self::Copy(child()),
+            4 | 5 => Self::Timers(child()),
+            6 => Self::Windows(child()),
+            7 => Self::Sessions(child()),
+            8 | 9 => Self::Merge(child(), child()),
+            10 => Self::Connect(child(), child()),
+            _ => Self::Join(child(), child()),
+        }
+    }
+}
+
+struct Builder {
+    sources: [Option<Stream<Event>>; 2],
+    names: u32,
+}
+
+impl Builder {
+    fn keyed(&mut self, tree: &Tree) -> Keyed<u32, Event> {
+        by_key(self.build(tree))
+    }
+
+    fn build(&mut self, tree: &Tree) -> Stream<Event> {
+        const SPAN: Duration = Duration::from_millis(50);
+        self.names += 1;
+        let name = &format!("n{}", self.names);
+        match tree {
+            Tree::Read(side) => {
+                let (events, rest) = self.sources[*side].take().unwrap().branch(Event::clone);
+                self.sources[*side] = Some(rest);
+                events
+            }
+            Tree::Shuffle(input) => self.keyed(input).shuffled(),
+            Tree::Copy(input) => {
+                let (events, copy) = self.build(input).branch(Event::clone);
+                copy.write(Sink::json(name));
+                events
+            }
+            Tree::Timers(input) => self.keyed(input).process(Witness::new),
+            Tree::Windows(input) => {
+                let rows = self.keyed(input).tumbling(SPAN).count(name);
+                rows.map(|row| (row.key, row.start * 1_000 + row.value as Time))
+            }
+            Tree::Sessions(input) => {
+                let rows = self.keyed(input).sessions(SPAN).count(name);
+                rows.map(|row| (row.key, row.start * 1_000 + row.value as Time))
+            }
+            Tree::Merge(left, right) => self.build(left).merge(self.build(right)),
+            Tree::Connect(left, right) => {
+                self.keyed(left).connect(self.keyed(right)).process(Witness::new)
+            }
+            Tree::Join(left, right) => {
+                let pairs = self.keyed(left).interval_join(name, self.keyed(right), -30..=60);
+                pairs.map(|(left, right)| {
+                    (left.0, left.1.wrapping_mul(10_000).wrapping_add(right.1))
+                })
+            }
+        }
+    }
+}
+
+thread_local!(static TREE: RefCell<Tree> = const { RefCell::new(Tree::Read(0)) });
+
+/// None if the planner refuses the job.
+fn rows(
+    tree: &Tree,
+    (partitions, tasks): (u32, u32),
+    disorder: Time,
+    timing: Timing,
+) -> Option<Vec<Vec<u8>>> {
+    TREE.set(tree.clone());
+    let definition = Definition::new("test", |job| {
+        job.grace(Duration::ZERO);
+        let mut builder = Builder { sources: STREAMS.map(|it| Some(read(job, it))), names: 0 };
+        TREE.with_borrow(|tree| builder.build(tree)).write(Sink::json("out"));
+    });
+    let spec = JobSpec { partitions: Some(partitions), tasks: Some(tasks), ..JobSpec::default() };
+    let job = Rehearsal::with(definition, &spec).ok()?;
+    // In each stage, the last rows may wait to be sorted until the watermark rises once more.
+    let ends = [100_000, 200_000, 300_000, 400_000];
+    let mut rows = play_until(job, [partitions; 2], disorder, timing, &ends);
+    rows.retain(|row| !row.starts_with(b"[1000,"));
+    Some(rows)
+}
+
+#[test]
+fn generated_jobs() {
+    let layouts = [(1, 1), (1, 6), (3, 1), (3, 9), (2, 9)].into_iter().cycle();
+    let mut planned = 0;
+    for (seed, layout) in (0..25).zip(layouts) {
+        let tree = Tree::draw(&mut SmallRng::seed_from_u64(seed), 3);
+        let [live, backlog] =
+            [Timing::Live, Timing::Backlog].map(|it| rows(&tree, layout, 150, it));
+        assert!(live == backlog, "the rows are not those of a live run: {tree:?} in {layout:?}");
+        planned += u32::from(live.is_some_and(|rows| rows.len() > 100));
+    }
+    assert!(planned > 15, "only {planned} jobs gave rows");
+}
