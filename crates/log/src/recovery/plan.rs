@@ -17,6 +17,8 @@ use crate::{
 /// How far a recovery moves the term beyond every one that is known. The lost replicas may have held
 /// more elections, and Kafka clients ignore a leader whose term is below one that they have seen.
 const TERM_JUMP: u64 = 1000;
+/// The nodes' clocks may be this far ahead of the operator's.
+const MAX_CLOCK_LEAD_MS: u64 = 60_000;
 
 /// What it would take to have every shard serve again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -30,8 +32,12 @@ pub struct Plan {
     /// The moves that the replicas know of. The caller adds those of the catalog.
     #[serde(skip)]
     pub moves: KnownMoves,
+    /// What most of the nodes' clocks have reached.
     #[serde(skip)]
-    at_ms: u64,
+    wall_ms: u64,
+    /// Just after all that the nodes have logged, and their earlier recoveries.
+    #[serde(skip)]
+    after_history_ms: u64,
 }
 
 /// How one stopped shard would go on.
@@ -106,8 +112,9 @@ impl Plan {
             }
         }
 
-        let mut plan =
-            Self { at_ms: time_ms(surveys), moves: KnownMoves::of(surveys), ..Self::default() };
+        let (wall_ms, after_history_ms) = times_ms(surveys);
+        let moves = KnownMoves::of(surveys);
+        let mut plan = Self { wall_ms, after_history_ms, moves, ..Self::default() };
         let mut stopped = Vec::new();
         for (&shard, placement) in &topology.shards {
             let mut answers = by_shard.remove(&shard).unwrap_or_default();
@@ -179,6 +186,13 @@ impl Plan {
             || !self.lost_slices.is_empty()
     }
 
+    /// How far the nodes' clocks are ahead of the operator's and of their own logs, if that forbids the plan.
+    /// Offsets would jump by those clocks, and a later restore would give out lower ones.
+    pub fn clocks_ahead_ms(&self, now_ms: u64) -> Option<u64> {
+        let lead_ms = self.wall_ms.saturating_sub(now_ms.max(self.after_history_ms));
+        (lead_ms > MAX_CLOCK_LEAD_MS && !self.shards.is_empty()).then_some(lead_ms)
+    }
+
     /// The steps that restart the shards. Each must wait until its shard's [holds](ShardPlan::holds)
     /// are done.
     pub fn rewrites(&self) -> impl Iterator<Item = (NodeId, Order)> {
@@ -187,7 +201,8 @@ impl Plan {
             let recovery = Recovery {
                 shard: shard.shard,
                 plan,
-                at_ms: self.at_ms,
+                // Offsets jump by this, so it must rise even if a power cut has set every clock back.
+                at_ms: self.wall_ms.max(self.after_history_ms),
                 term: shard.highest_term.saturating_add(TERM_JUMP),
                 source: shard.source,
                 others: shard.others.clone(),
@@ -262,17 +277,13 @@ fn newest_topology(surveys: &[Survey]) -> Option<&Topology> {
     all.clone().max_by_key(|it| (backers(it), it.version))
 }
 
-/// Offsets jump by this time, so it must rise even if a power cut has set every clock back. It goes
-/// by a clock that is ahead only if most are, or a later restore would give out lower offsets.
-fn time_ms(surveys: &[Survey]) -> u64 {
+/// The time that most clocks have reached, and one just after all that was logged or recovered.
+fn times_ms(surveys: &[Survey]) -> (u64, u64) {
     let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.wall_ms));
     clocks.sort_unstable();
     let earlier = surveys.iter().flat_map(|it| &it.recoveries).map(|it| it.at_ms);
     let logged = surveys.iter().flat_map(|it| &it.logs).map(|it| it.logged_ms);
-    earlier
-        .chain(logged)
-        .map(|ms| ms.saturating_add(1))
-        .fold(clocks[(clocks.len() - 1) / 2], u64::max)
+    (clocks[(clocks.len() - 1) / 2], earlier.chain(logged).max().unwrap_or(0).saturating_add(1))
 }
 
 fn lost_slices(answers: &[Answer]) -> Option<Vec<SliceRange>> {

@@ -49,6 +49,11 @@ impl World {
     /// Confirms `plan`, and lets time pass until the command has ended. False if it has failed.
     #[must_use]
     pub fn confirm(&mut self, plan: &Plan) -> bool {
+        if plan.clocks_ahead_ms((super::EPOCH + self.now).as_millis() as u64).is_some() {
+            // The command refuses, and the operator does as it says.
+            Vec::from_iter(self.nodes()).into_iter().for_each(|node| self.set_clock(node, 0));
+            return false;
+        }
         let (mut command, deadline) = (RecoverCommand::confirmed(plan), self.now + ms(8000));
         loop {
             match command.advance(self) {

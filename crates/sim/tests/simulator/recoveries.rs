@@ -191,6 +191,21 @@ fn offsets_do_not_jump_by_a_clock_that_only_one_of_two_survivors_has_ahead() {
     assert!(stage.recoveries()[0].at_ms <= stage.node(KEEPER).unwrap().survey().wall_ms);
 }
 
+#[test]
+fn a_recovery_is_refused_while_most_survivors_clocks_are_ahead_of_the_operators() {
+    let mut stage = Stage::group(3);
+    save_once(&mut stage);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    NODES[..2].iter().for_each(|&node| stage.set_clock(node, 8 * 3_600_000));
+    start(&mut stage, &NODES[..2]);
+    let plan = stage.plan_recovery();
+    assert!(!plan.is_empty() && !stage.confirm(&plan));
+    assert_eq!(stage.recoveries(), []);
+    NODES[..2].iter().for_each(|&node| stage.set_clock(node, 0));
+    stage.recover();
+    assert!(stage.recoveries()[0].at_ms <= stage.node(KEEPER).unwrap().survey().wall_ms);
+}
+
 /// The laggard is as empty as a replica that had left the shard and was asked back.
 #[test]
 fn a_founder_that_has_received_nothing_needs_no_operator_after_another_has_left() {

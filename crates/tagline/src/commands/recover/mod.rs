@@ -10,7 +10,7 @@ mod lost_survivors;
 
 use std::collections::BTreeSet;
 use std::io::{IsTerminal, Write};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::{join_all, try_join_all};
@@ -74,6 +74,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(json(&explanation::as_json(&findings))?);
     }
     line(explanation::as_text(&findings))?;
+    if let Some(lead_ms) = plan.clocks_ahead_ms(UNIX_EPOCH.elapsed()?.as_millis() as u64) {
+        bail!(
+            "most nodes' clocks are {} ahead of this machine's. Offsets jump by the time, so put \
+             right whichever are wrong, and run this again. Nothing was changed",
+            humantime::format_duration(Duration::from_secs(lead_ms / 1000))
+        );
+    }
     let is_repeat = findings.past.iter().any(|it| Some(it.plan) == args.confirm);
     match args.confirm {
         Some(confirmed) if is_repeat => {
