@@ -43,6 +43,9 @@ const LINGER_TICKS: u32 = 1000;
 const STEPS: u32 = 8;
 /// The pause before a node whose connection broke is tried again.
 const REDIAL_TICKS: u32 = 5;
+/// While nothing waits for that node, each failure adds half to the pause, up to this. Otherwise a
+/// dead rack would have every process of a large cluster dial hundreds of times a second.
+const MAX_BACKOFF_TICKS: u32 = 200;
 
 /// What an open request lets us expect of its node.
 #[derive(Clone, Copy)]
@@ -86,6 +89,8 @@ pub(super) struct NodeKeepalive {
     ping_ticks: Option<u32>,
     /// How long an answer is thought to take at worst.
     slowness_ticks: u32,
+    /// What is added to the pause before it is dialled again.
+    backoff_ticks: u32,
     /// It gets nothing but pings until it answers one.
     pub is_suspect: bool,
     /// For how long it has been suspect without a break.
@@ -125,6 +130,11 @@ impl NodeKeepalive {
             self.silent_ticks = 0;
         }
         self.usual_silence_ticks = self.usual_silence_ticks.min(most);
+    }
+
+    /// Has a node that is suspect dialled again soon, because work may be waiting for it.
+    pub fn hasten_redial(&mut self) {
+        self.backoff_ticks = 0;
     }
 
     pub fn open(&mut self, id: RequestId, debt: Expectation) {
@@ -172,6 +182,8 @@ impl NodeKeepalive {
     /// Notes a broken connection, and says whether the node may have forgotten something of ours.
     pub fn lost(&mut self) -> bool {
         let was_in_use = std::mem::take(&mut self.has_requests) && !self.is_suspect;
+        let longer = self.backoff_ticks + self.backoff_ticks / 2 + 1;
+        self.backoff_ticks = if self.is_suspect { longer.min(MAX_BACKOFF_TICKS) } else { 0 };
         (self.has_pinged, self.usual_silence_ticks) = (false, 0);
         (self.is_suspect, self.has_respite, self.ping_ticks) = (true, false, None);
         self.silent_ticks = PING_TICKS - REDIAL_TICKS;
@@ -215,7 +227,9 @@ impl NodeKeepalive {
     /// For how long it may be silent before it is pinged.
     fn allowance(&self) -> Option<u32> {
         let short = if self.has_respite { RESPITE_TICKS } else { PING_TICKS };
-        if self.is_suspect || self.answers > 0 {
+        if self.is_suspect && self.is_idle() {
+            Some(short + self.backoff_ticks)
+        } else if self.is_suspect || self.answers > 0 {
             Some(short)
         } else if !self.feeds.is_empty() {
             let usual = SILENCE_FACTOR.saturating_mul(self.usual_silence_ticks);
@@ -284,6 +298,17 @@ mod tests {
             ping(&mut keepalive)
         });
         assert_eq!(ticks, [100, 120, 300, 1000]);
+    }
+
+    #[test]
+    fn a_dead_node_is_dialled_ever_less_often_until_work_waits_for_it() {
+        let mut keepalive = NodeKeepalive::default();
+        let next_dial = |it: &mut NodeKeepalive| (1..).find(|_| it.tick().is_some()).unwrap();
+        let pauses = [(); 20].map(|()| (keepalive.lost(), next_dial(&mut keepalive)).1);
+        assert_eq!((pauses[0], pauses[19]), (REDIAL_TICKS, REDIAL_TICKS + MAX_BACKOFF_TICKS));
+        keepalive.lost();
+        keepalive.hasten_redial();
+        assert_eq!(next_dial(&mut keepalive), REDIAL_TICKS);
     }
 
     #[test]

@@ -139,6 +139,7 @@ impl Router {
             self.leaders.insert(shard, leader);
             return true;
         }
+        hint.into_iter().for_each(|hint| self.hasten_redial(hint));
         if self.leaders.get(&shard) == Some(&node) {
             self.try_next(shard, Some(node));
         }
@@ -161,9 +162,14 @@ impl Router {
         let mut nodes: Vec<_> = self.topology.shards.get(&shard)?.holders().collect();
         let tried = nodes.iter().position(|&node| Some(node) == failed).map_or(0, |at| at + 1);
         nodes.rotate_left(tried);
+        nodes.iter().for_each(|&node| self.hasten_redial(node));
         let next = nodes.into_iter().find(|&node| self.is_usable(node))?;
         self.leaders.insert(shard, next);
         Some(next)
+    }
+
+    fn hasten_redial(&mut self, node: NodeId) {
+        self.links.get_mut(&node).into_iter().for_each(NodeKeepalive::hasten_redial);
     }
 
     /// For how many ticks the node has been suspect.
