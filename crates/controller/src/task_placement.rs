@@ -8,6 +8,9 @@
 //! workers there may carry up to half as much again as the mean. Machines that only hold followers
 //! are left out of that mean. They are given the standbys, which can read from them over loopback
 //! and are beside a likely next leader.
+//!
+//! Large tasks that have lost their worker, and have no standby, are an exception. Events wait while
+//! their state is read, so they are spread over all workers, and move to their leader's machine later.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +58,8 @@ pub(super) struct TaskPlacement {
     /// The total of `load`.
     pub weight: u64,
     pub load: TaskLoad,
+    /// Whether it has so much state that a worker should not take over many like it at once.
+    pub is_large: bool,
     pub worker: Option<WorkerId>,
     /// Whether it needs a new claim.
     pub moved: bool,
@@ -201,6 +206,7 @@ impl PlacementInputs<'_> {
                     stage: *stages.entry(stage_name(plan)).or_insert(task),
                     weight: parts,
                 },
+                is_large: now.is_some() && weights.is_large(task),
                 worker: valid.map(|it| it.worker).filter(|&it| !self.is_down(it)),
                 moved: false,
                 is_outdated: now.is_some_and(|it| it.revision != job.revision),
@@ -263,6 +269,7 @@ impl Placer {
     ) {
         // Tasks that have a reason to be somewhere choose first.
         let mut free = Vec::new();
+        let mut heirs = Vec::from_iter(pool.lightest_first()).into_iter().cycle();
         for anywhere in [false, true] {
             free = Vec::from_iter((0..seats.len()).filter(|&at| seats[at].worker.is_none()));
             for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
@@ -274,6 +281,7 @@ impl Placer {
                 let chosen = standbys
                     .min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)))
                     .or_else(|| shunned.and_then(|id| pool.lightest_first().find(|&it| it != id)))
+                    .or_else(|| seat.is_large.then(|| heirs.next())?)
                     .or_else(|| near.best(seat, pool))
                     .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
                 if let Some(worker) = chosen {

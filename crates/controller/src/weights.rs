@@ -8,7 +8,7 @@
 //! So tasks that are near the median of their stage count as equal, and weights stay as they are
 //! until one is well off, by a change in its task's own measurement that has lasted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_metadata::{Catalog, TaskId, TaskPlan, WorkerId};
@@ -65,6 +65,8 @@ pub(crate) struct Weights {
     current: BTreeMap<TaskId, Usage>,
     /// What had been measured when those were set, in terms of the mean task.
     basis: BTreeMap<TaskId, Usage>,
+    /// The tasks that have a significant amount of state, or whose stage's median has.
+    large: BTreeSet<TaskId>,
     /// Since when every review has found some weight off.
     off_since: Option<Duration>,
     reviewed_at: Duration,
@@ -74,6 +76,11 @@ impl Weights {
     pub fn of(&self, task: TaskId, planned: u32) -> Weight {
         let [cpu, memory] = self.current.get(&task).copied().unwrap_or_default();
         Weight([BASE * u64::from(planned.clamp(1, 1 << 12)), cpu, memory].map(|part| part as i64))
+    }
+
+    /// Whether the task has so much state that taking it over keeps a thread busy for a while.
+    pub fn is_large(&self, task: TaskId) -> bool {
+        self.large.contains(&task)
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
@@ -90,7 +97,10 @@ impl Weights {
         self.reviewed_at = now;
         self.measured.extend(words.values().flat_map(|word| word.usage.iter().copied()));
         self.measured.retain(|task, _| catalog.assignments.contains_key(task));
-        let fresh = relative(self.smoothed(catalog));
+        let smoothed = self.smoothed(catalog);
+        let large = smoothed.iter().filter(|(_, [_, bytes])| *bytes >= SIGNIFICANT[1]);
+        self.large = large.map(|(&task, _)| task).collect();
+        let fresh = relative(smoothed);
         let basis = relative(self.measured.clone());
         let is_off = |task: &&TaskId| {
             let (old, new) = (self.current.get(task).copied().unwrap_or_default(), fresh[task]);

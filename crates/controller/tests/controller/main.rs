@@ -4,6 +4,7 @@ mod disconnected_workers;
 mod edits;
 mod hangs;
 mod large;
+mod large_tasks;
 mod policies;
 mod restores;
 mod rollouts;

@@ -11,6 +11,7 @@
 
 mod periodic;
 mod rollback;
+mod stopwatch;
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use tagline_log::{
 use tagline_metadata::{AssignedTask, Job, Phase, TaskReport};
 use tagline_state::{Memory, Unavailable};
 
+use self::stopwatch::Stopwatch;
 use super::changelog_reader::ChangelogReader;
 use super::cpu::TaskCpu;
 use super::fetcher::Fetcher;
@@ -94,6 +96,7 @@ pub(super) struct Runner {
     has_met_gap: bool,
     /// When the task was last made afresh.
     started_at: Duration,
+    stopwatch: Stopwatch,
     /// Whether a connection has broken since then.
     has_lost_connection: bool,
     /// Whether a restore may have undone its claim, so that it needs a new one.
@@ -133,6 +136,7 @@ impl Runner {
             suspect: None,
             has_met_gap: false,
             started_at: Duration::ZERO,
+            stopwatch: Stopwatch::default(),
             has_lost_connection: false,
             is_claim_in_doubt: false,
             asked_at: Duration::ZERO,
@@ -246,6 +250,9 @@ impl Runner {
                 // The first marker ends a takeover, which is news. Later ones wait for a sweep.
                 if self.report.markers == 0 {
                     task.count(now, &mut self.report);
+                    if self.report.instance > 1 {
+                        self.stopwatch.log(now, link.task);
+                    }
                 }
             }
             (&Event::Readable(read), State::Running(live, _)) => {
@@ -268,7 +275,7 @@ impl Runner {
                     None => replay.read(link, Some(last), Source::Follower),
                 }
                 (self.report.instance, self.report.markers) = (fence.instance, 0);
-                self.report.higher_claim = None;
+                (self.report.higher_claim, self.stopwatch.fenced) = (None, now);
                 self.state = State::Restoring(replay, fence.last);
             }
             (Event::Ended { refusal: Refusal::Replaced, higher_claim, .. }, _) => {
@@ -400,7 +407,7 @@ impl Runner {
                 }
                 replay.close(link);
                 task.fetch_indexes();
-                self.state = State::Indexing;
+                (self.state, self.stopwatch.replayed) = (State::Indexing, now);
                 return self.advance(now, link, unpacker);
             }
             State::Indexing => {
@@ -418,7 +425,7 @@ impl Runner {
                     live.join(link, task, self.writer.expect("it has fenced"));
                 }
                 self.state = State::Running(live, now);
-                self.report.phase = Phase::Running;
+                (self.report.phase, self.stopwatch.indexed) = (Phase::Running, now);
             }
             State::Running(live, _) => {
                 self.fetcher.receive(link, task)?;
