@@ -22,6 +22,10 @@ use crate::single_flight::{SingleFlight, SingleFlightMap};
 pub const WAIT: Duration = Duration::from_millis(500);
 /// If the node that led last has not answered after this long, all replicas are asked, this often.
 const HEDGE: Duration = Duration::from_millis(25);
+/// When many shards are sought at once, it is this long for each. The questions themselves take time.
+const HEDGE_PER_SHARD: Duration = Duration::from_micros(500);
+/// How long a survey waits for a node that it has no reason to doubt.
+const NODE_WAIT: Duration = Duration::from_millis(300);
 /// A node is cut off if none of so many others answers a probe.
 const WITNESSES: usize = 5;
 /// How long a node has to answer when there is reason to doubt it, or the way to it.
@@ -66,8 +70,9 @@ impl LeaderCache {
         shards: &[ShardId],
         patience: Duration,
     ) -> BTreeMap<ShardId, Leader> {
-        let start =
-            |&shard| (shard, self.leaders.start(shard, || find_leader(self.host.clone(), shard)));
+        let hedge = (HEDGE_PER_SHARD * shards.len() as u32).clamp(HEDGE, WAIT / 2);
+        let find = |shard| find_leader(self.host.clone(), shard, hedge);
+        let start = |&shard| (shard, self.leaders.start(shard, || find(shard)));
         let mut leaders = BTreeMap::new();
         for (shard, search) in Vec::from_iter(shards.iter().map(start)) {
             let leader = self.leaders.outcome(shard, search, patience).await;
@@ -78,7 +83,20 @@ impl LeaderCache {
 
     /// Whether `node` answered when it was last asked. This never waits.
     pub fn seems_alive(&self, node: NodeId) -> bool {
-        self.nodes.start(node, || any_answers(self.host.client.clone(), vec![node])).is_hopeful()
+        self.call(node).is_hopeful()
+    }
+
+    /// Those of `nodes` that have answered within about the last second, or do so soon.
+    pub async fn answering(&self, nodes: Vec<NodeId>) -> BTreeSet<NodeId> {
+        let mut answering = BTreeSet::new();
+        for (node, call) in Vec::from_iter(nodes.into_iter().map(|it| (it, self.call(it)))) {
+            answering.extend(self.nodes.outcome(node, call, NODE_WAIT).await.map(|()| node));
+        }
+        answering
+    }
+
+    fn call(&self, node: NodeId) -> SingleFlight<()> {
+        self.nodes.start(node, || any_answers(self.host.client.clone(), vec![node]))
     }
 
     /// Those of `nodes` that do not answer now, or have just found that clients cannot reach them.
@@ -111,7 +129,10 @@ impl LeaderCache {
         self.any_witness.start((), || {
             let (catalog, me) = (self.host.catalog.borrow(), self.host.node);
             let others = catalog.nodes.range(me..).skip(1).chain(catalog.nodes.range(..me));
-            let mut witnesses = Vec::from_iter(others.map(|(&id, _)| id).take(WITNESSES));
+            // Nodes with neighbouring ids are often on one rack.
+            let stride = (catalog.nodes.len() / (WITNESSES + 1)).max(1);
+            let spread = others.map(|(&id, _)| id).skip(stride - 1).step_by(stride);
+            let mut witnesses = Vec::from_iter(spread.take(WITNESSES));
             witnesses.extend(witnesses.is_empty().then_some(me));
             any_answers(self.host.client.clone(), witnesses)
         })
@@ -119,15 +140,19 @@ impl LeaderCache {
 }
 
 /// The log's client would wait a third of a second for a silent node before it tried another.
-async fn find_leader(Host { client, catalog, .. }: Host, shard: ShardId) -> Option<Leader> {
+async fn find_leader(
+    Host { client, catalog, .. }: Host,
+    shard: ShardId,
+    hedge: Duration,
+) -> Option<Leader> {
     let keep_asking = async |node| loop {
         match client.leadership(shard, Some(node)).await {
             Ok(leader) => return leader,
-            Err(_) => sleep(HEDGE).await,
+            Err(_) => sleep(hedge).await,
         }
     };
     let ask_all = async {
-        sleep(HEDGE).await;
+        sleep(hedge).await;
         let place = catalog.borrow().shards.get(&shard).cloned().unwrap_or_default();
         FuturesUnordered::from_iter(place.holders().map(keep_asking)).next().await
     };

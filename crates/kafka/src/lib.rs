@@ -11,6 +11,7 @@
 mod accumulator;
 mod api;
 mod broker;
+mod cluster_survey;
 mod compat;
 mod connection;
 mod error;

@@ -5,20 +5,25 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use tagline_log::{ADMISSION_TIME, OtherProtocol};
+use tagline_metadata::SurveyRequest;
 use tagline_security::Login;
+use tokio::sync::mpsc;
 
 use crate::api::{ClientContext, log_in, watch_leads};
 use crate::broker::Broker;
+use crate::cluster_survey;
 use crate::compat::Library;
 use crate::connection;
 use crate::error::CloseReason;
 use crate::host::Host;
 
 impl Broker {
-    /// Starts the broker's background work on the current runtime.
-    pub fn open(host: Host) -> Arc<Self> {
+    /// Starts the broker's background work on the current runtime. That includes the `surveys` that
+    /// other nodes ask for.
+    pub fn open(host: Host, surveys: mpsc::Receiver<SurveyRequest>) -> Arc<Self> {
         let broker = Arc::new(Self::new(host));
         tokio::spawn(watch_leads(Arc::downgrade(&broker), broker.host.leading.clone()));
+        tokio::spawn(cluster_survey::serve_other_nodes(Arc::downgrade(&broker), surveys));
         broker
     }
 

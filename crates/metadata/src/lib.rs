@@ -18,6 +18,7 @@ mod reassignment;
 mod report;
 mod rolling_restart;
 pub mod status;
+mod survey_request;
 pub mod ticker;
 mod worker_session;
 
@@ -30,6 +31,7 @@ pub use entry::Entry;
 pub use input_report::{Incident, Incidents, InputReport, PartitionWatermark};
 pub use partitioning::{KeyPlacement, Partitioner};
 pub use reassignment::Movable;
+pub use survey_request::SurveyRequest;
 pub use worker_session::WorkerSession;
 
 use protocol::{Reply, Request, WorkerHeartbeat};

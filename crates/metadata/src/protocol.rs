@@ -1,12 +1,12 @@
 //! The messages that travel in the log's opaque questions, and their encoding.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagline_log::{CommitPoint, NodeId, ShardId, Symptom, Topology};
+use tagline_log::{CommitPoint, Leader, NodeId, ShardId, Symptom, Topology};
 
 use crate::{
     Account, AssignedTasks, Catalog, Edit, JobId, Node, Rejection, TaskId, TaskReport, Worker,
@@ -66,6 +66,8 @@ pub enum Request {
         /// Its branch. A catalog that has this is one of its own making.
         branch: u64,
     },
+    /// For any node. Gives [`Reply::Survey`], with the leaders of these shards.
+    Survey(Vec<ShardId>),
 }
 
 /// A node's answer to a [`Request`].
@@ -102,6 +104,17 @@ pub enum Reply {
     Unconfirmed(ShardId),
     /// How many bytes the shard may keep of each stream in its report, in order.
     Budgets(Vec<u64>),
+    /// What the node has just found out.
+    Survey(ClusterSurvey),
+}
+
+/// What Kafka clients must be told of the cluster's nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSurvey {
+    /// The leaders that have just shown that they lead.
+    pub leaders: BTreeMap<ShardId, Leader>,
+    /// The nodes that answer.
+    pub alive: BTreeSet<NodeId>,
 }
 
 /// A worker's sign of life.

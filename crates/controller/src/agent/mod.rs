@@ -24,9 +24,9 @@ use std::time::Duration;
 
 use tagline_log::{Client, ClusterIdentity, NodeId, Role, ShardId, Stamp};
 use tagline_metadata::protocol::{NodeHeartbeat, Reply, Request};
-use tagline_metadata::{Admin, Catalog, Node};
+use tagline_metadata::{Admin, Catalog, Node, SurveyRequest};
 use tagline_server::Server;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,11 +47,18 @@ pub struct Agent {
 
 impl Agent {
     /// Takes charge of a node of `cluster`, whose folder is `dir`. The current runtime should be one
-    /// that nothing keeps busy: a slow controller is slow to replace workers.
+    /// that nothing keeps busy: a slow controller is slow to replace workers. Other nodes' wishes for
+    /// surveys are passed on to `surveys`.
     ///
     /// # Panics
     /// If the server's questions have been taken.
-    pub fn start(mut server: Server, cluster: &ClusterIdentity, dir: PathBuf, node: Node) -> Self {
+    pub fn start(
+        mut server: Server,
+        cluster: &ClusterIdentity,
+        dir: PathBuf,
+        node: Node,
+        surveys: mpsc::Sender<SurveyRequest>,
+    ) -> Self {
         let questions = server.take_questions().expect("the agent answers the node's questions");
         let (publisher, catalog) = watch::channel(Catalog::default());
         let (client, leading) = (server.client(), server.leading());
@@ -72,6 +79,7 @@ impl Agent {
             &cluster.name,
             catalogs,
             was_heard.clone(),
+            surveys,
         );
         let mut tasks = JoinSet::new();
         tasks.spawn(file.keep_up(catalog.clone(), saver.clone()));

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse};
 use tagline_log::{Client, Failure, NodeId, ShardId, Traffic};
-use tagline_metadata::Catalog;
 use tagline_metadata::protocol::{
     MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
 };
+use tagline_metadata::{Catalog, SurveyRequest};
 use tagline_node::ConnectionId;
 use tagline_server::{Presence, Question};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -83,6 +83,7 @@ pub(super) struct RequestHandler {
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerHeartbeat)>,
     sizes: Sizes,
+    surveys: mpsc::Sender<SurveyRequest>,
 }
 
 impl RequestHandler {
@@ -92,6 +93,7 @@ impl RequestHandler {
         cluster: &str,
         catalogs: Catalogs,
         was_heard: Arc<AtomicBool>,
+        surveys: mpsc::Sender<SurveyRequest>,
     ) -> Self {
         Self {
             client,
@@ -110,6 +112,7 @@ impl RequestHandler {
             askers: 0,
             sightings: BTreeMap::new(),
             sizes: Sizes::default(),
+            surveys,
         }
     }
 
@@ -201,6 +204,8 @@ impl RequestHandler {
         if let Some(Request::Topology(topology)) = request {
             tokio::spawn(redial::answer(self.client.clone(), topology));
             return drop(reply.send(encode(&Reply::Noted)));
+        } else if let Some(Request::Survey(shards)) = request {
+            return drop(self.surveys.try_send(SurveyRequest { shards, reply }));
         }
         if let Some(Request::Node(beat)) = &request
             && self.office.is_some()
@@ -228,7 +233,7 @@ impl RequestHandler {
         let is_controller = controller.is_some();
         let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
-            (None | Some(Request::Topology(_)), _) => {
+            (None | Some(Request::Topology(_) | Request::Survey(_)), _) => {
                 return Some(Reply::Unreadable);
             }
             (Some(Request::CatalogAfter(known)), _) => {

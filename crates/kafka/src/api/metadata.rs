@@ -19,12 +19,13 @@ use kafka_protocol::messages::metadata_response::{
 };
 use kafka_protocol::messages::{BrokerId, MetadataRequest, MetadataResponse, TopicName};
 use tagline_log::{NodeId, ShardId};
+use tagline_metadata::protocol::ClusterSurvey;
 use tagline_metadata::{Catalog, Edit, Node, Right, check_name};
 
 use super::{ApiError, ClientContext, RequestContext, acls, code_of, topics};
 use crate::broker::Found;
+use crate::cluster_survey;
 use crate::error::CloseReason;
-use crate::leader_cache;
 use crate::leader_epoch::{LeaderTerm, NO_EPOCH, leader_epoch};
 
 pub async fn serve(
@@ -72,23 +73,11 @@ pub async fn serve(
     shards.extend(is_any_unknown.then_some(ShardId::CONTROL));
     let shards = Vec::from_iter(shards);
 
-    let is_alive = |&node: &NodeId| node == broker.host.node || broker.leaders.seems_alive(node);
-    let mut alive: BTreeSet<_> = catalog.nodes.keys().copied().filter(is_alive).collect();
-    let leaders = tokio::select! {
+    let ClusterSurvey { leaders, alive } = tokio::select! {
         biased;
-        leaders = broker.leaders.leaders(&shards, leader_cache::WAIT) => leaders,
+        survey = cluster_survey::obtain(broker, &shards) => survey,
         () = broker.leaders.cut_off() => return Err(CloseReason::CutOff),
     };
-    // A node that should lead and does not may have frozen just now. Clients give up the requests
-    // that they have there as soon as it is left out, and otherwise only when those time out.
-    let displaced = leaders.iter().filter_map(|(shard, leader)| {
-        let preferred = *catalog.shards.get(shard)?.replicas.first()?;
-        (![leader.node, broker.host.node].contains(&preferred)).then_some(preferred)
-    });
-    let silent =
-        broker.leaders.silent(displaced.filter(|node| alive.contains(node)).collect()).await;
-    alive.retain(|node| !silent.contains(node));
-    alive.extend(leaders.values().map(|leader| leader.node));
     // A node that reaches few others may be the one that is lost. It must not make clients forget
     // the rest, and if it has nothing to offer, they should ask one of them.
     let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
@@ -103,9 +92,9 @@ pub async fn serve(
     let is_at_work =
         request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
     let stand_in = (is_librdkafka && !is_at_work).then_some(&broker.host.node);
-    let holds_a_shard = |id| catalog.shards.values().any(|it| it.holders().any(|it| it == id));
+    let holders = BTreeSet::from_iter(catalog.shards.values().flat_map(|it| it.holders()));
     let brokers = catalog.nodes.iter().filter(|&(&id, _)| {
-        is_outnumbered || alive.contains(&id) || is_librdkafka && holds_a_shard(id)
+        is_outnumbered || alive.contains(&id) || is_librdkafka && holders.contains(&id)
     });
 
     let leader_of = |shard| leaders.get(&shard).map(|leader| &leader.node).or(stand_in);

@@ -10,6 +10,7 @@ mod fetch;
 mod fuzz;
 mod harness;
 mod idle;
+mod large_cluster;
 mod leaders;
 mod lost_quorum;
 mod misrouted_clients;

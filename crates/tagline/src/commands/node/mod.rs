@@ -14,7 +14,7 @@ use tagline_controller::startup::Startup;
 use tagline_controller::{Agent, InitialNode, default_shards, genesis};
 use tagline_kafka::{Broker, Host, Threads};
 use tagline_log::{ClusterId, Identity, Membership, NodeId, OtherProtocol, Topology};
-use tagline_metadata::{Admin, AdminError, Edit, Node, WorkerId};
+use tagline_metadata::{Admin, AdminError, Edit, Node, SurveyRequest, WorkerId};
 use tagline_monitor::HttpServer;
 use tagline_node::{NodeConfig, Tuning};
 use tagline_security::{Authenticator, check_exposure};
@@ -24,6 +24,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use startup::{Found, check_address, find_cluster};
+
+/// How many wishes of other nodes for a survey may wait for the Kafka broker.
+const MAX_WAITING_SURVEYS: usize = 1024;
 
 const DEFAULT_NAME: &str = "tagline";
 
@@ -130,7 +133,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
     let lookups = tagline_console::Lookups::start(|| server.client())?;
     let topologies = server.topology();
-    let mut agent = Agent::start(server, &cluster, args.dir, node.clone());
+    let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_SURVEYS);
+    let mut agent = Agent::start(server, &cluster, args.dir, node.clone(), survey_sender);
     let gatekeeper = args.tls.is_some().then(|| Authenticator::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
@@ -161,7 +165,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         gatekeeper,
     };
     let site = HttpServer::start(tagline_console::routes(console))?;
-    kafka.spawn(serve_foreigners(host, site, connections));
+    kafka.spawn(serve_foreigners(host, surveys, site, connections));
 
     let mut terminate = signal(SignalKind::terminate())?;
     let outcome = tokio::select! {
@@ -181,10 +185,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn serve_foreigners(
     host: Host,
+    surveys: mpsc::Receiver<SurveyRequest>,
     site: HttpServer,
     mut connections: mpsc::Receiver<OtherProtocol>,
 ) {
-    let broker = Broker::open(host);
+    let broker = Broker::open(host, surveys);
     while let Some(client) = connections.recv().await {
         match HttpServer::recognises(client.first_byte) {
             true => site.serve(client.from.ip(), Some(client.slot), async { Ok(client.socket) }),
