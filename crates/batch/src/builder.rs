@@ -1,7 +1,7 @@
 //! Making batches, one after another, in buffers that are kept.
 
 use crate::compression::Compressor;
-use crate::header::{MAGIC, at};
+use crate::header::{MAGIC, Summary, at};
 use crate::{Compression, HEADER_BYTES, Header, Producer, Record, varint};
 
 /// Collects records and writes them out as a batch, as often as wanted.
@@ -129,6 +129,11 @@ impl BatchBuilder {
         HEADER_BYTES + self.records.len()
     }
 
+    /// The records, before compression.
+    pub(crate) fn payload(&self) -> &[u8] {
+        &self.records
+    }
+
     /// Drops the records.
     pub fn clear(&mut self) {
         self.records.clear();
@@ -145,22 +150,15 @@ impl BatchBuilder {
         out.resize(start + HEADER_BYTES, 0);
         self.compressor.compress(&self.records, out);
 
-        let batch = &mut out[start..];
-        let length = (batch.len() - at::LEADER_EPOCH) as u32;
-        let producer = producer.unwrap_or(Producer { id: -1, epoch: -1, sequence: -1 });
-        set(batch, at::LENGTH, length.to_be_bytes());
-        set(batch, at::LEADER_EPOCH, (-1_i32).to_be_bytes());
-        set(batch, at::MAGIC, [MAGIC]);
-        set(batch, at::ATTRIBUTES, (self.compression as u16).to_be_bytes());
-        set(batch, at::LAST_OFFSET_DELTA, (self.offsets() - 1).to_be_bytes());
-        set(batch, at::BASE_TIMESTAMP, self.base_timestamp_ms.to_be_bytes());
-        set(batch, at::MAX_TIMESTAMP, self.max_timestamp_ms.to_be_bytes());
-        set(batch, at::PRODUCER_ID, producer.id.to_be_bytes());
-        set(batch, at::PRODUCER_EPOCH, producer.epoch.to_be_bytes());
-        set(batch, at::BASE_SEQUENCE, producer.sequence.to_be_bytes());
-        set(batch, at::COUNT, self.count.to_be_bytes());
-        let crc = crc_fast::crc32_iscsi(&batch[at::ATTRIBUTES..]);
-        set(batch, at::CRC, crc.to_be_bytes());
+        let summary = Summary {
+            attributes: self.compression as u16,
+            count: self.count,
+            offsets: self.offsets(),
+            base_timestamp_ms: self.base_timestamp_ms,
+            max_timestamp_ms: self.max_timestamp_ms,
+            producer,
+        };
+        summary.seal(&mut out[start..]);
         self.clear();
     }
 }

@@ -25,6 +25,8 @@ pub(crate) mod at {
 pub(crate) const MAGIC: u8 = 2;
 
 const CODEC_MASK: u16 = 0b111;
+/// The codec of a batch of columns. That of its records, for a fetch, is in the attributes' upper byte.
+const COLUMNS: u16 = 7;
 const LOG_APPEND_TIME: u16 = 1 << 3;
 const TRANSACTIONAL: u16 = 1 << 4;
 /// Control batches and delete horizons, which only a broker may write.
@@ -92,9 +94,16 @@ impl<'a> Batch<'a> {
         i64::from_be_bytes(self.field(at::MAX_TIMESTAMP))
     }
 
-    /// How the records are compressed.
+    /// How the records are compressed for clients.
     pub fn compression(self) -> Result<Compression, BatchError> {
-        Compression::from_code((self.attributes() & CODEC_MASK) as u8)
+        let shift = if self.is_columnar() { 8 } else { 0 };
+        Compression::from_code((self.attributes() >> shift & CODEC_MASK) as u8)
+    }
+
+    /// Whether it is stored as [columns](crate::Columns), which no client can read.
+    #[inline]
+    pub fn is_columnar(self) -> bool {
+        self.attributes() & CODEC_MASK == COLUMNS
     }
 
     /// Its leader epoch. Brokers set that, so what a producer puts there is only a habit of its library.
@@ -123,6 +132,8 @@ impl<'a> Batch<'a> {
         let last_offset_delta = i32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA));
         if crc != crc_fast::crc32_iscsi(&self.bytes[at::ATTRIBUTES..]) {
             Err(BatchError::Checksum)
+        } else if self.is_columnar() {
+            Err(BatchError::UnknownCompression(COLUMNS as u8))
         } else if self.attributes() & BROKER_ONLY != 0 {
             Err(BatchError::Malformed("it has attributes that only a broker may set"))
         } else if self.attributes() & TRANSACTIONAL != 0 {
@@ -157,6 +168,44 @@ impl<'a> Batch<'a> {
     #[inline]
     fn field<const N: usize>(self, start: usize) -> [u8; N] {
         *self.header[start..].first_chunk().expect("fields lie inside the header")
+    }
+}
+
+pub(crate) fn columnar_attributes(compression: Compression) -> u16 {
+    (compression as u16) << 8 | COLUMNS
+}
+
+/// What the header of a new batch says.
+pub(crate) struct Summary {
+    pub attributes: u16,
+    pub count: u32,
+    pub offsets: u32,
+    pub base_timestamp_ms: i64,
+    pub max_timestamp_ms: i64,
+    pub producer: Option<Producer>,
+}
+
+impl Summary {
+    /// Fills in the header of a batch whose payload is complete.
+    pub fn seal(self, batch: &mut [u8]) {
+        fn set<const N: usize>(batch: &mut [u8], start: usize, field: [u8; N]) {
+            batch[start..start + N].copy_from_slice(&field);
+        }
+        let length = (batch.len() - at::LEADER_EPOCH) as u32;
+        let producer = self.producer.unwrap_or(Producer { id: -1, epoch: -1, sequence: -1 });
+        set(batch, at::LENGTH, length.to_be_bytes());
+        set(batch, at::LEADER_EPOCH, (-1_i32).to_be_bytes());
+        set(batch, at::MAGIC, [MAGIC]);
+        set(batch, at::ATTRIBUTES, self.attributes.to_be_bytes());
+        set(batch, at::LAST_OFFSET_DELTA, (self.offsets - 1).to_be_bytes());
+        set(batch, at::BASE_TIMESTAMP, self.base_timestamp_ms.to_be_bytes());
+        set(batch, at::MAX_TIMESTAMP, self.max_timestamp_ms.to_be_bytes());
+        set(batch, at::PRODUCER_ID, producer.id.to_be_bytes());
+        set(batch, at::PRODUCER_EPOCH, producer.epoch.to_be_bytes());
+        set(batch, at::BASE_SEQUENCE, producer.sequence.to_be_bytes());
+        set(batch, at::COUNT, self.count.to_be_bytes());
+        let crc = crc_fast::crc32_iscsi(&batch[at::ATTRIBUTES..]);
+        set(batch, at::CRC, crc.to_be_bytes());
     }
 }
 

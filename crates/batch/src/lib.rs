@@ -3,6 +3,7 @@
 //! [`Batch`] views a batch's header, an [`Unpacker`] validates batches and reads their records,
 //! and a [`BatchBuilder`] makes new ones. The last two keep their buffers, so plain, lz4 and snappy
 //! batches cost no allocation. What [`Unpacker::validate`] accepts, any Kafka client can read.
+//! A [`ColumnBuilder`] makes a smaller form of our own, which an unpacker reads as well.
 //!
 //! ```
 //! use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
@@ -22,6 +23,7 @@
 //! ```
 
 mod builder;
+mod columns;
 mod compression;
 mod error;
 mod header;
@@ -31,6 +33,9 @@ mod unpacker;
 mod varint;
 
 pub use builder::{BatchBuilder, empty_batch};
+pub use columns::{
+    ColumnBuilder, Columns, Field, FieldId, FieldKind, MAX_TEMPLATES, Row, Template,
+};
 pub use compression::Compression;
 pub use error::BatchError;
 pub use header::{

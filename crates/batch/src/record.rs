@@ -80,7 +80,7 @@ impl<'a> Record<'a> {
 
 /// The headers of one record.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Headers<'a>(&'a [u8]);
+pub struct Headers<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Iterator for Headers<'a> {
     type Item = Header<'a>;

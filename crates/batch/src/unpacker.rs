@@ -1,7 +1,8 @@
 //! Opening batches: decompression into one reused buffer, and full validation.
 
+use crate::columns::Decoded;
 use crate::compression::{Decompressor, Trust};
-use crate::{Batch, BatchError, Compression, Record, Records, lz4};
+use crate::{Batch, BatchBuilder, BatchError, Columns, Compression, Record, Records, lz4};
 
 /// The most that one batch's records may take once decompressed.
 pub const MAX_UNPACKED_BYTES: usize = 32 << 20;
@@ -11,6 +12,10 @@ pub const MAX_UNPACKED_BYTES: usize = 32 << 20;
 #[derive(Default)]
 pub struct Unpacker {
     decompressor: Decompressor,
+    decoded: Decoded,
+    /// For rebuilding records from columns, by codec.
+    builders: [Option<Box<BatchBuilder>>; Compression::ALL.len()],
+    value: Vec<u8>,
 }
 
 /// What validation learned from a batch's records.
@@ -30,12 +35,44 @@ impl Unpacker {
 
     /// The records of a batch that has been validated. Its CRC and lz4's checksum are not checked again.
     pub fn records<'a>(&'a mut self, batch: Batch<'a>) -> Result<Records<'a>, BatchError> {
+        if batch.is_columnar() {
+            return Ok(Records::new(batch, self.rebuild(batch, Compression::None)?.payload()));
+        }
         let payload = self.decompressor.decompress(
             batch.compression()?,
             batch.payload(),
             Trust::Validated,
         )?;
         Ok(Records::new(batch, payload))
+    }
+
+    /// The fields of a batch that is stored as columns. That costs far less than its records do.
+    #[inline]
+    pub fn columns<'a>(&'a mut self, batch: Batch<'a>) -> Result<Option<Columns<'a>>, BatchError> {
+        batch.is_columnar().then(|| self.decoded.read(batch)).transpose()
+    }
+
+    /// The batch as clients can read it, if it is stored as columns.
+    pub fn restore(&mut self, batch: Batch<'_>) -> Result<Option<Vec<u8>>, BatchError> {
+        if !batch.is_columnar() {
+            return Ok(None);
+        }
+        let mut restored = Vec::new();
+        self.rebuild(batch, batch.compression()?)?.finish(batch.producer(), &mut restored);
+        restored.shrink_to_fit();
+        Ok(Some(restored))
+    }
+
+    fn rebuild(
+        &mut self,
+        batch: Batch<'_>,
+        codec: Compression,
+    ) -> Result<&mut BatchBuilder, BatchError> {
+        let builder =
+            self.builders[codec as usize].get_or_insert_with(|| BatchBuilder::new(codec).into());
+        builder.clear();
+        self.decoded.read(batch)?.rebuild(&mut self.value, builder)?;
+        Ok(builder)
     }
 
     /// Checks everything that any reader relies on.
