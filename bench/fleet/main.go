@@ -25,6 +25,7 @@ type options struct {
 	seconds, warmup                         int
 	linger, clickLinger, lateness           time.Duration
 	attribution, grace, skew                time.Duration
+	encodeAhead                             time.Duration
 	misplace                                bool
 	separateClicks, separateBids, keyedBids bool
 	seed                                    uint64
@@ -43,6 +44,7 @@ func parseOptions() *options {
 	o := &options{shares: 1}
 	flag.StringVar(&o.brokers, "brokers", "127.0.0.1:9092", "host:port, or several with commas between")
 	flag.StringVar(&o.sender, "sender", "", "a `command` that sends the events in place of franz-go: see clients/build")
+	flag.DurationVar(&o.encodeAhead, "encode-ahead", 0, "encode the batches up to this long before they are due, and send them without franz-go")
 	flag.Int64Var(&o.rate, "rate", 2_000_000, "events a second, in all")
 	flag.Int64Var(&o.producers, "producers", 6, "producers, each of which writes to every partition")
 	flag.IntVar(&o.seconds, "seconds", 150, "length of the load, with its warm-up")
@@ -82,7 +84,8 @@ func parseOptions() *options {
 	require(o.rate >= 1000, "--rate must be 1000 or more")
 	require(0 <= o.warmup && o.warmup < o.seconds, "--warmup must be less than --seconds")
 	require(0 <= o.share && o.share < o.shares && o.shares <= o.producers, "--share I/N needs I < N <= --producers")
-	require(!o.misplace || o.sender == "", "--misplace works only with franz-go")
+	require(!o.misplace || o.sender == "" && o.encodeAhead == 0, "--misplace works only with franz-go")
+	require(o.encodeAhead == 0 || o.encodeAhead > 0 && o.sender == "", "--encode-ahead must be positive, and takes no --sender")
 	require(o.shares == 1 || o.startMs != 0, "--share needs --start")
 	require(0 <= o.spellFrom && o.spellFrom <= o.spellTo && o.spellTo <= o.seconds, "--spell must lie within --seconds")
 	if o.clickLinger >= 0 {
@@ -105,7 +108,9 @@ func main() {
 	debug.SetGCPercent(200)
 
 	t := &trial{options: o, recipe: newRecipe(o)}
-	if o.sender == "" {
+	if o.encodeAhead > 0 {
+		t.fleet = newEncodedFleet(o, t.recipe, &t.overdue)
+	} else if o.sender == "" {
 		t.fleet = newFranzFleet(o, t.recipe, &t.overdue)
 	} else {
 		t.fleet = newExternalFleet(o, t.recipe)

@@ -97,10 +97,30 @@ type producer struct {
 	streams []stream
 	next    [streamCount]int64
 	onAck   [streamCount]func(*kgo.Record, error)
+	tally
+}
 
+// A tally is one producer's progress.
+type tally struct {
 	acked             [streamCount]atomic.Int64
 	wireBytes         atomic.Int64
 	slowestImpression atomic.Int64
+}
+
+// isOverdue notes how long an event took to be acknowledged, and reports whether the judge must hear of that.
+func (t *tally) isOverdue(o *options, s stream, wait time.Duration) bool {
+	if s == impressions && int64(wait) > t.slowestImpression.Load() {
+		t.slowestImpression.Store(int64(wait))
+	}
+	return s != bids && wait > o.grace && o.grace > 0
+}
+
+func (t *tally) addTo(sum *progress) {
+	for s := range streamCount {
+		sum.acked[s] += t.acked[s].Load()
+	}
+	sum.wireBytes += t.wireBytes.Load()
+	sum.slowestImpression = max(sum.slowestImpression, time.Duration(t.slowestImpression.Load()))
 }
 
 var spareRecords = sync.Pool{New: func() any { return &kgo.Record{Value: make([]byte, 0, 112)} }}
@@ -121,11 +141,7 @@ func newProducer(o *options, r *recipe, late *overdue, kind role, index int64) *
 				log.Fatalf("a record for %s was refused: %v", topics[s], err)
 			}
 			if s != bids {
-				wait := time.Since(record.Timestamp)
-				if s == impressions && int64(wait) > p.slowestImpression.Load() {
-					p.slowestImpression.Store(int64(wait))
-				}
-				if wait > o.grace && o.grace > 0 {
+				if wait := time.Since(record.Timestamp); p.isOverdue(o, s, wait) {
 					late.note(o, r, s, record.Value, wait)
 				}
 			}
@@ -206,11 +222,7 @@ func (f *franzFleet) sendDue(p *producer, elapsed time.Duration) {
 func (f *franzFleet) progress() (sum progress) {
 	for _, group := range f.groups {
 		for _, p := range group {
-			for s := range streamCount {
-				sum.acked[s] += p.acked[s].Load()
-			}
-			sum.wireBytes += p.wireBytes.Load()
-			sum.slowestImpression = max(sum.slowestImpression, time.Duration(p.slowestImpression.Load()))
+			p.addTo(&sum)
 		}
 	}
 	return sum

@@ -136,20 +136,30 @@ func (t *trial) consume(outputs ...string) {
 	}
 }
 
-func (t *trial) countPartitions() {
+func describeTopics(client *kgo.Client) (*kmsg.MetadataResponse, error) {
 	request := kmsg.NewPtrMetadataRequest()
 	for _, topic := range topics {
 		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
 	}
-	response, err := request.RequestWith(context.Background(), t.control)
+	response, err := request.RequestWith(context.Background(), client)
 	if err != nil {
-		log.Fatalf("no broker answers at %s: %v", t.options.brokers, err)
+		return nil, fmt.Errorf("no broker answers: %w", err)
+	}
+	for _, topic := range response.Topics {
+		if len(topic.Partitions) == 0 {
+			return nil, fmt.Errorf("the topic %s does not exist; start the billing job first", *topic.Topic)
+		}
+	}
+	return response, nil
+}
+
+func (t *trial) countPartitions() {
+	response, err := describeTopics(t.control)
+	if err != nil {
+		log.Fatal(err)
 	}
 	t.partitions = map[string]int32{}
 	for _, topic := range response.Topics {
-		if len(topic.Partitions) == 0 {
-			log.Fatalf("the topic %s does not exist; start the billing job first", *topic.Topic)
-		}
 		t.partitions[*topic.Topic] = int32(len(topic.Partitions))
 	}
 }
