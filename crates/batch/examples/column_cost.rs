@@ -72,7 +72,8 @@ fn main() {
     let (mut rng, mut unpacker) = (SmallRng::seed_from_u64(1), Unpacker::new());
     let (mut lz4, mut columns) = (BatchBuilder::new(Compression::Lz4), ColumnBuilder::default());
     for kind in ["bid", "keyed", "uuid", "base62", "nested", "optional"] {
-        for rows in [3, 14, 70, 700] {
+        // Smaller batches with optional fields have too many templates.
+        for rows in [3, 14, 70, 700].into_iter().skip(if kind == "optional" { 2 } else { 0 }) {
             let plain = Vec::from_iter((0..RECORDS / rows).map(|_| {
                 let (mut builder, mut bytes) = (BatchBuilder::default(), Vec::new());
                 for _ in 0..rows {

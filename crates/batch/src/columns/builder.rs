@@ -7,6 +7,9 @@ use crate::header::{Summary, columnar_attributes};
 use crate::varint::put_bytes;
 use crate::{Compression, HEADER_BYTES, Producer, Record};
 
+/// With fewer rows than this for each template but the first, lz4 takes less room.
+const ROWS_PER_TEMPLATE: usize = 8;
+
 /// Collects records and writes them out as a batch of [columns](crate::Columns), as often as wanted.
 #[derive(Default)]
 pub struct ColumnBuilder {
@@ -82,7 +85,7 @@ impl ColumnBuilder {
         self.sections[index].push(flags, value, record).then_some(index)
     }
 
-    /// Adds the batch to `out`, unless a record did not fit or there was none, and starts afresh.
+    /// Adds the batch to `out`, unless a record did not fit or they are too unlike, and starts afresh.
     /// A fetch will get its records with this compression.
     pub fn finish(
         &mut self,
@@ -90,9 +93,10 @@ impl ColumnBuilder {
         producer: Option<Producer>,
         out: &mut Vec<u8>,
     ) -> bool {
-        let fits = !self.has_misfit && !self.section_indexes.is_empty();
+        let rows = self.section_indexes.len();
+        let fits = !self.has_misfit && rows > 0 && self.known <= 1 + rows / ROWS_PER_TEMPLATE;
         if fits {
-            let (start, count) = (out.len(), self.section_indexes.len() as u32);
+            let (start, count) = (out.len(), rows as u32);
             out.resize(start + HEADER_BYTES, 0);
             out.push(self.known as u8);
             if self.known > 1 {

@@ -160,7 +160,7 @@ fn columns_give_back_the_exact_batch_and_the_fields_that_a_parser_finds() {
             );
         }
     }
-    assert!((4000..7000).contains(&fitted), "{fitted}");
+    assert!((3000..7000).contains(&fitted), "{fitted}");
 }
 
 #[test]

@@ -3,11 +3,12 @@
 //! The records keep their keys, values, headers and timestamps. They share one batch header, and
 //! compress far better together. Each producer's sequence numbers go beside the batch, as the
 //! item's parts, so the log still recognises a retry of any one of the original batches.
+//! A job's input that is not urgent becomes [columns](tagline_batch::Columns), if it fits.
 
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
-use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
+use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
 use tagline_log::{
     EpochStart, ProducerBatch, ProducerConnection, ProducerSequence, PublishItem, Tag,
 };
@@ -22,6 +23,10 @@ const OVERHEAD_BYTES: usize = 64;
 const CHECKSUM_BYTES: usize = 5;
 /// The log judges a job's input and a numbered batch by their timestamps, which must not be others'.
 const MAX_SPREAD_MS: u64 = 60_000;
+
+/// A batch of fewer records is not worth a template of its own.
+const MIN_COLUMN_RECORDS: u32 = 3;
+const VALID: &str = "the batch was validated";
 
 /// A batch that has been validated.
 #[derive(Clone, Debug)]
@@ -129,33 +134,76 @@ pub fn mergeable<'a>(
 pub struct Merger {
     /// By codec.
     builders: [Option<BatchBuilder>; Compression::ALL.len()],
+    columns: ColumnBuilder,
     unpacker: Unpacker,
 }
 
 impl Merger {
+    /// The item for a batch that has found no company.
+    pub fn alone(&mut self, batch: &ProducedBatch, as_columns: bool) -> PublishItem {
+        let mut item = batch.to_item();
+        if as_columns
+            && batch.small_bytes().is_some()
+            && batch.count >= MIN_COLUMN_RECORDS
+            && let Some(data) = self.columns_of([batch].into_iter(), batch.compression)
+        {
+            item.data = data.into();
+        }
+        item
+    }
+
+    /// The records as columns, if they fit and take less room than they came in.
+    fn columns_of<'a>(
+        &mut self,
+        batches: impl Iterator<Item = &'a ProducedBatch>,
+        codec: Compression,
+    ) -> Option<Vec<u8>> {
+        let mut bytes = 0;
+        for batch in batches {
+            let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));
+            records.expect(VALID).for_each(|record| self.columns.push(&record.expect(VALID)));
+            bytes += batch.data.len();
+        }
+        let mut data = Vec::with_capacity(bytes);
+        (self.columns.finish(codec, None, &mut data) && data.len() < bytes).then_some(data)
+    }
+
+    fn records_of<'a>(
+        &mut self,
+        batches: impl Iterator<Item = &'a ProducedBatch>,
+        codec: Compression,
+    ) -> Vec<u8> {
+        let builder = self.builders[codec as usize].get_or_insert_with(|| BatchBuilder::new(codec));
+        for batch in batches {
+            let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));
+            records.expect(VALID).for_each(|record| builder.push_record(&record.expect(VALID)));
+        }
+        let mut data = Vec::new();
+        builder.finish(None, &mut data);
+        data
+    }
+
     /// One item for batches that are [`mergeable`]. It is compressed only if all their producers use
     /// the same codec, since the consumers of one may lack another's.
     pub fn merge<'a>(
         &mut self,
         batches: impl Iterator<Item = &'a ProducedBatch> + Clone,
+        as_columns: bool,
     ) -> PublishItem {
-        const VALID: &str = "the batch was validated";
         let &ProducedBatch { tag, compression, .. } =
             batches.clone().next().expect("there is a batch to merge");
         let is_shared = batches.clone().all(|batch| batch.compression == compression);
         let codec = if is_shared { compression } else { Compression::None };
-        let builder = self.builders[codec as usize].get_or_insert_with(|| BatchBuilder::new(codec));
         let mut parts = Vec::with_capacity(batches.size_hint().0);
-        parts.extend(batches.clone().filter_map(ProducedBatch::part));
-        let (mut time_ms, mut is_input) = (0, false);
-        for batch in batches {
-            let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));
-            records.expect(VALID).for_each(|record| builder.push_record(&record.expect(VALID)));
+        let (mut count, mut time_ms, mut is_input) = (0, 0, false);
+        for batch in batches.clone() {
+            parts.extend(batch.part());
+            count += batch.count;
             time_ms = time_ms.max(batch.max_timestamp_ms);
             is_input |= batch.is_input;
         }
-        let (count, mut data) = (builder.count(), Vec::new());
-        builder.finish(None, &mut data);
+        let columns = as_columns.then(|| self.columns_of(batches.clone(), codec)).flatten();
+        let data = columns.unwrap_or_else(|| self.records_of(batches, codec));
         PublishItem {
             tag,
             count,

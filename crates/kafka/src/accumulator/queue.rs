@@ -268,14 +268,15 @@ impl<R> Queue<R> {
             Priority::Urgent => URGENT_MERGE_BATCHES,
             Priority::Normal | Priority::Bulk => 2,
         };
+        let as_columns = self.is_input && self.priority != Priority::Urgent;
         let (mut items, mut lens) = (Vec::new(), Vec::new());
         while let [first, ..] = batches {
             let rest = batches.iter().map(|waiting| &waiting.batch);
             let run =
                 (batches.len() >= least).then(|| mergeable(rest.clone(), self.max_batch_bytes));
             let (item, len) = match run {
-                Some(len) if len >= least => (self.merger.merge(rest.take(len)), len),
-                _ => (first.batch.to_item(), 1),
+                Some(len) if len >= least => (self.merger.merge(rest.take(len), as_columns), len),
+                _ => (self.merger.alone(&first.batch, as_columns), 1),
             };
             items.push(item);
             lens.push(len);

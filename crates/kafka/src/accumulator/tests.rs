@@ -103,6 +103,26 @@ fn a_merged_batch_is_compressed_only_with_a_codec_that_all_its_producers_use() {
 }
 
 #[test]
+fn only_a_jobs_input_that_is_not_urgent_and_is_all_json_becomes_columns() {
+    let is_columnar = |priority, is_input, last: &str| {
+        let batches = [r#"{"n":1}"#; 4].into_iter().chain([last]).map(|value| {
+            let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
+            builder.push(1000, None, Some(value.as_bytes()));
+            builder.finish(None, &mut data);
+            ProducedBatch { data: data.into(), is_input, ..batch(0, 0, 9) }
+        });
+        let mut queue = Queue::default();
+        queue.push(ms(0), submission(priority, batches), 0);
+        Batch::parse(&queue.poll_command(ms(0)).unwrap()[0].data).unwrap().is_columnar()
+    };
+    assert_eq!(
+        [Urgent, Normal, Bulk].map(|it| is_columnar(it, true, r#"{"n":2}"#)),
+        [false, true, true]
+    );
+    assert!(!is_columnar(Normal, false, r#"{"n":2}"#) && !is_columnar(Normal, true, r#"{"n":2"#));
+}
+
+#[test]
 fn large_batches_and_those_without_numbers_are_not_merged_with_others_and_keep_their_places() {
     let mut queue = fleet(Normal, 2);
     let plain = ProducedBatch { serial: None, ..batch(0, 3, 9) };

@@ -13,7 +13,7 @@ use kafka_protocol::ResponseError::{self, *};
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
-use tagline_batch::{Batch, BatchError, Compression, Unpacker, set_append_time};
+use tagline_batch::{Batch, BatchError, ColumnBuilder, Compression, Unpacker, set_append_time};
 use tagline_log::{Failure, ProducerSequence, Refusal, ShardId, ShardLimit, Tag};
 use tagline_metadata::{Priority, Right};
 use tokio::sync::oneshot;
@@ -40,11 +40,17 @@ const PARTITION_FIELDS: usize = 8;
 /// Batches may keep so much else of their request in memory, however small they are.
 const SLACK_BYTES: usize = 4 << 10;
 
+/// A batch of so many records, or bytes, needs no company to be worth storing as columns. It becomes
+/// those while it is validated, so that it is decompressed only once.
+const COLUMN_RECORDS: u32 = 32;
+const COLUMN_BYTES: usize = 2 << 10;
+
 const MIN_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_PATIENCE: Duration = Duration::from_secs(30);
 
 thread_local! {
     static UNPACKER: RefCell<Unpacker> = RefCell::default();
+    static COLUMNS: RefCell<ColumnBuilder> = RefCell::default();
 }
 
 /// The indices of a topic in the request, and of a partition in that.
@@ -151,7 +157,15 @@ async fn pack(
         let mut answers = Vec::with_capacity(topic.partition_data.len());
         for (partition, &route) in topic.partition_data.iter().zip(&routes) {
             let mut answer = PartitionProduceResponse::default().with_index(partition.index);
-            match admit(route, library, request, &stream, partition, &mut work_bytes) {
+            match admit(
+                route,
+                library,
+                request,
+                &stream,
+                partition,
+                priority != Priority::Urgent,
+                &mut work_bytes,
+            ) {
                 Ok((mut batch, shard, objection)) => {
                     if ![Compression::None, codec].contains(&batch.compression) {
                         codec = batch.compression;
@@ -277,6 +291,7 @@ fn admit(
     request: &ProduceRequest,
     stream: &Found,
     partition: &PartitionProduceData,
+    as_columns: bool,
     work_bytes: &mut usize,
 ) -> Result<(ProducedBatch, ShardId, Option<ApiError>), ApiError> {
     let ((tag, home), data) = (route?, partition.records.clone().unwrap_or_default());
@@ -293,7 +308,14 @@ fn admit(
     } else {
         let home = home.ok_or(NotLeaderOrFollower)?;
         let stream = stream.as_ref().map_err(|error| *error)?;
-        let (batch, lacks_key) = validate(tag, data, library, objection.is_some(), work_bytes)?;
+        let (batch, lacks_key) = validate(
+            tag,
+            data,
+            library,
+            objection.is_some(),
+            as_columns && !stream.has_append_time,
+            work_bytes,
+        )?;
         let keyless =
             || ApiError::new(InvalidRecord, "each record of a compacted topic needs a key");
         let objection =
@@ -348,16 +370,26 @@ fn validate(
     data: Bytes,
     library: Library,
     has_objection: bool,
+    as_columns: bool,
     work_bytes: &mut usize,
 ) -> Result<(ProducedBatch, bool), ApiError> {
     let batch = Batch::parse(&data).map_err(invalid)?;
     let mut fingerprint = Fingerprint::new(batch, library, has_objection);
     let mut lacks_key = false;
-    let validated = UNPACKER.with_borrow_mut(|unpacker| {
-        unpacker.validate_with(batch, |it| {
-            lacks_key |= it.key.is_none();
-            fingerprint.add(it)
-        })
+    let as_columns = as_columns
+        && batch.common_timestamp_ms().is_none()
+        && (batch.count() >= COLUMN_RECORDS || data.len() >= COLUMN_BYTES);
+    let (validated, columns) = COLUMNS.with_borrow_mut(|builder| {
+        let validated = UNPACKER.with_borrow_mut(|unpacker| {
+            unpacker.validate_with(batch, |it| {
+                lacks_key |= it.key.is_none();
+                fingerprint.add(it);
+                if as_columns {
+                    builder.push(it);
+                }
+            })
+        });
+        (validated, as_columns.then(|| finish_columns(builder, batch)).flatten())
     });
     *work_bytes += validated.map_or(TURN_BYTES, |it| it.unpacked_bytes);
     let validated = validated.map_err(invalid)?;
@@ -367,6 +399,7 @@ fn validate(
     let is_mergeable = batch.common_timestamp_ms().is_none()
         && validated.max_timestamp_ms >= 0
         && plausible_ms.is_none()
+        && columns.is_none()
         && !fingerprint.begins_epoch;
     let produced = ProducedBatch {
         tag,
@@ -386,9 +419,17 @@ fn validate(
         is_input: false,
         compression: batch.compression().map_err(invalid)?,
         mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),
-        data,
+        data: columns.map_or(data, Bytes::from),
     };
     Ok((produced, lacks_key))
+}
+
+/// The batch as columns, if its records fit and that takes less room.
+fn finish_columns(builder: &mut ColumnBuilder, batch: Batch) -> Option<Vec<u8>> {
+    let mut columns = Vec::with_capacity(batch.as_bytes().len() / 2);
+    let fits =
+        builder.finish(batch.compression().unwrap_or_default(), batch.producer(), &mut columns);
+    (fits && columns.len() < batch.as_bytes().len()).then_some(columns)
 }
 
 fn invalid(error: BatchError) -> ApiError {
@@ -463,7 +504,8 @@ mod tests {
         builder.finish(Some(Producer { id: 1, epoch: 1, sequence: 0 }), &mut data);
         let tag = Tag::local(ShardId(1), 100, 0);
         let library = Library::Librdkafka;
-        let item = validate(tag, data.into(), library, false, &mut 0).ok().unwrap().0.to_item();
+        let item =
+            validate(tag, data.into(), library, false, false, &mut 0).ok().unwrap().0.to_item();
         assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
         [item.opening.unwrap().first_ms, item.plausible_ms.unwrap_or(item.time_ms)]
             .map(|it| it as i64)

@@ -15,7 +15,7 @@ use tagline_batch::{HEADER_BYTES, batches};
 use tagline_log::{ReadError, Reader, Slice, Tag};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{Allowance, label};
+use super::{Allowance, label, restore};
 use crate::host::PATIENCE;
 use crate::rope::Rope;
 
@@ -23,6 +23,9 @@ use crate::rope::Rope;
 const MAX_LASTING: usize = 48;
 /// A parked read is ended after one to two of these.
 const PARKED_TIME: Duration = Duration::from_secs(1);
+
+/// After rebuilding so many records from columns, other connections get a turn.
+const TURN_RECORDS: u32 = 1 << 10;
 
 /// A node's parked reads.
 pub struct Cursors {
@@ -36,6 +39,8 @@ struct Read {
     reader: Reader,
     /// Taken from the reader, and not yet served.
     slices: VecDeque<Slice>,
+    /// Those behind them, as they are stored. Columns take far more room once they are rebuilt.
+    stored: VecDeque<Slice>,
     /// Set if it may be parked.
     permit: Option<OwnedSemaphorePermit>,
 }
@@ -73,7 +78,8 @@ impl Cursors {
         reader: Reader,
         permit: Option<OwnedSemaphorePermit>,
     ) -> Cursor<'_> {
-        let read = Read { position, reader, slices: VecDeque::new(), permit };
+        let (slices, stored) = Default::default();
+        let read = Read { position, reader, slices, stored, permit };
         Cursor { cursors: self, read: Some(read) }
     }
 
@@ -99,14 +105,26 @@ impl Cursor<'_> {
 
     /// Reads until it has `max_bytes`, or has reached the offset `end` or the end of the read.
     pub(super) async fn fill(&mut self, end: u64, max_bytes: usize) -> Result<(), ResponseError> {
-        let Read { reader, slices, permit, .. } = self.read();
+        let Read { reader, slices, stored, permit, .. } = self.read();
         let reading = async {
             let mut bytes: usize = slices.iter().map(|slice| slice.data.len()).sum();
+            let mut rebuilt = 0;
             while slices.back().is_none_or(|last| bytes < max_bytes && last.mark.end_offset() < end)
-                && let Some(batch) = reader.next().await?
             {
-                bytes += batch.slices.iter().map(|slice| slice.data.len()).sum::<usize>();
-                slices.extend(batch.slices);
+                let Some(mut slice) = stored.pop_front() else {
+                    let Some(batch) = reader.next().await? else { break };
+                    stored.extend(batch.slices);
+                    continue;
+                };
+                if let Some(data) = restore(&slice.data) {
+                    (slice.data, rebuilt) = (data.into(), rebuilt + slice.mark.count);
+                }
+                bytes += slice.data.len();
+                slices.push_back(slice);
+                if rebuilt >= TURN_RECORDS {
+                    rebuilt = 0;
+                    tokio::task::yield_now().await;
+                }
             }
             Ok(())
         };

@@ -7,10 +7,11 @@ mod survivors;
 mod tail_cache;
 mod time_search;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use tagline_batch::{set_base_offset, set_leader_epoch};
+use tagline_batch::{Batch, Unpacker, set_base_offset, set_leader_epoch};
 use tagline_log::{ShardId, SliceMeta};
 
 use crate::leader_epoch::batch_epoch;
@@ -23,6 +24,16 @@ pub use time_search::TimeSearch;
 
 /// Far fewer than the log takes in one question.
 const TAGS_PER_QUESTION: usize = 10_000;
+
+thread_local! {
+    static UNPACKER: RefCell<Unpacker> = RefCell::default();
+}
+
+/// A batch as clients read it, if it is stored as columns. One that cannot be read is left to fail in
+/// the client, like any other.
+fn restore(stored: &[u8]) -> Option<Vec<u8>> {
+    UNPACKER.with_borrow_mut(|unpacker| unpacker.restore(Batch::parse(stored).ok()?).ok()?)
+}
 
 /// Fills in what a batch is stored without.
 fn label(batch: &mut [u8], mark: &SliceMeta) {

@@ -1,6 +1,7 @@
 //! The Kafka front door of a cluster of real processes, spoken to request by request.
 //! Real client libraries are tested by `.ci/suites/kafka-clients`.
 
+mod columns;
 mod commands;
 mod compaction;
 mod configs;

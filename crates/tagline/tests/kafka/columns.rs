@@ -1,0 +1,80 @@
+//! A job's bulk input is stored as columns, which no reader may notice.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use kafka_protocol::messages::TopicName;
+use kafka_protocol::records::{Record, RecordBatchDecoder};
+use tagline_batch::{BatchBuilder, Compression, Producer};
+
+use crate::harness::{Cluster, persist};
+use crate::wire::*;
+
+const COUNT: i64 = 200;
+
+fn bids() -> TopicName {
+    TopicName("bids".into())
+}
+
+fn bid(offset: i64, ts: i64) -> String {
+    let id = (offset as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    format!(
+        r#"{{"bid_id":"{id:016x}", "advertiser":"é{offset}","price":7,"ts":{ts},"geo":{{"lat":-1.5}}}}"#
+    )
+}
+
+/// The record at each offset has the time `start_ms` plus that.
+fn batch_at(first: i64, start_ms: i64, producer: Producer) -> Vec<u8> {
+    let (mut builder, mut bytes) = (BatchBuilder::new(Compression::Zstd), Vec::new());
+    for offset in first..first + COUNT {
+        let (key, value) = (offset.to_be_bytes(), bid(offset, start_ms + offset));
+        builder.push_with_headers(
+            start_ms + offset,
+            Some(&key),
+            Some(value.as_bytes()),
+            &[("n", Some(&key))],
+        );
+    }
+    builder.finish(Some(Producer { sequence: first as i32, ..producer }), &mut bytes);
+    // Some producers leave the greatest timestamp unset. A batch that is rebuilt has it.
+    bytes[35..43].fill(0xff);
+    reseal(bytes)
+}
+
+fn decode(mut bytes: Bytes) -> Vec<Record> {
+    let sets = RecordBatchDecoder::decode_all(&mut bytes).unwrap();
+    let records = sets.into_iter().flat_map(|it| it.records);
+    records.map(|it| Record { offset: 0, partition_leader_epoch: 0, ..it }).collect()
+}
+
+#[test]
+fn fetches_searches_by_time_and_the_command_line_get_the_exact_records() {
+    let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
+    cluster.cli().run(&["job", "start", "billing", "--partitions", "1"]).unwrap();
+    let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let producer = cluster.with_leader(Wire::new_producer);
+    let mut wire = cluster.leader();
+    // The first batch is read from the log. That fetch starts a tail, from which the second is read.
+    for first in [0, COUNT] {
+        let sent = batch_at(first, start_ms, producer);
+        let mut request = produce([(0, sent.clone())]);
+        request.topic_data[0].name = bids();
+        for _ in 0..2 {
+            assert_eq!(persist(|| offsets(wire.call(&request).map_err(lost)?)[0]), first);
+        }
+        let mut request = fetch([(0, first + 1)], Duration::from_secs(30));
+        request.topics[0].topic = bids();
+        let answer = wire.call(&request).unwrap().responses.remove(0).partitions.remove(0);
+        let fetched = answer.records.unwrap();
+        assert_eq!(fetched[35..43], (start_ms + first + COUNT - 1).to_be_bytes(), "it was rebuilt");
+        assert_eq!(decode(fetched), decode(sent.into()));
+    }
+    let mut request = list_offsets(start_ms + 250);
+    request.topics[0].name = bids();
+    assert_eq!(wire.call(&request).unwrap().topics[0].partitions[0].offset, 250);
+    let printed = cluster.cli().run(&["stream", "read", "bids"]).unwrap();
+    assert!(
+        (0..2 * COUNT).all(|offset| printed.contains(&bid(offset, start_ms + offset))),
+        "{printed}"
+    );
+}
