@@ -111,7 +111,7 @@ func main() {
 	if o.encodeAhead > 0 {
 		t.fleet = newEncodedFleet(o, t.recipe, &t.overdue)
 	} else if o.sender == "" {
-		t.fleet = newFranzFleet(o, t.recipe, &t.overdue)
+		t.fleet = newFranzFleet(o, t.recipe, &t.overdue, &t.steps)
 	} else {
 		t.fleet = newExternalFleet(o, t.recipe)
 	}

@@ -57,12 +57,14 @@ type spell struct {
 }
 
 type second struct {
-	Second      int     `json:"second"`
-	P50Ms       float64 `json:"p50_ms"`
-	P99Ms       float64 `json:"p99_ms"`
-	Bids        int64   `json:"bids"`
-	Impressions int64   `json:"impressions"`
-	Clicks      int64   `json:"clicks"`
+	Second       int     `json:"second"`
+	P50Ms        float64 `json:"p50_ms"`
+	P99Ms        float64 `json:"p99_ms"`
+	Bids         int64   `json:"bids"`
+	Impressions  int64   `json:"impressions"`
+	Clicks       int64   `json:"clicks"`
+	Sent         waits   `json:"sent"`
+	Acknowledged waits   `json:"acknowledged"`
 }
 
 func summarize(h *histogram) waits {
@@ -107,8 +109,9 @@ func (t *trial) report(samples []progress) report {
 		}
 		if o.timeline {
 			acked := func(s stream) int64 { return t.wholeFleet(samples[at+1].acked[s] - samples[at].acked[s]) }
+			sent, acknowledged := t.steps.summarize(at)
 			r.Timeline = append(r.Timeline,
-				second{at, j.chargeWaits[at].quantileMs(0.5), p99, acked(bids), acked(impressions), acked(clicks)})
+				second{at, j.chargeWaits[at].quantileMs(0.5), p99, acked(bids), acked(impressions), acked(clicks), sent, acknowledged})
 		}
 	}
 	if t.apart != nil {

@@ -125,7 +125,7 @@ func (t *tally) addTo(sum *progress) {
 
 var spareRecords = sync.Pool{New: func() any { return &kgo.Record{Value: make([]byte, 0, 112)} }}
 
-func newProducer(o *options, r *recipe, late *overdue, kind role, index int64) *producer {
+func newProducer(o *options, r *recipe, late *overdue, steps *steps, kind role, index int64) *producer {
 	p := &producer{streams: kind.streams}
 	settings := []kgo.Opt{kgo.ProducerLinger(kind.linger), kgo.WithHooks(p),
 		kgo.MaxBufferedRecords(int(max(10_000, bufferedRecords/o.producers)))}
@@ -145,7 +145,9 @@ func newProducer(o *options, r *recipe, late *overdue, kind role, index int64) *
 					late.note(o, r, s, record.Value, wait)
 				}
 			}
-			p.acked[s].Add(1)
+			if p.acked[s].Add(1)%timedClicks == 0 && s == clicks && o.timeline {
+				steps.noteAcknowledged(record.Timestamp.Sub(r.start), time.Since(record.Timestamp))
+			}
 			spareRecords.Put(record)
 		}
 	}
@@ -163,14 +165,15 @@ type franzFleet struct {
 	options *options
 	recipe  *recipe
 	groups  [][]*producer
+	steps   *steps
 }
 
-func newFranzFleet(o *options, r *recipe, late *overdue) *franzFleet {
-	f := &franzFleet{options: o, recipe: r}
+func newFranzFleet(o *options, r *recipe, late *overdue, steps *steps) *franzFleet {
+	f := &franzFleet{options: o, recipe: r, steps: steps}
 	for _, g := range groups(o) {
 		var producers []*producer
 		for _, index := range g.indexes {
-			producers = append(producers, newProducer(o, r, late, g.role, index))
+			producers = append(producers, newProducer(o, r, late, steps, g.role, index))
 		}
 		f.groups = append(f.groups, producers)
 	}
@@ -191,6 +194,9 @@ func (f *franzFleet) send(group []*producer) {
 	// A sender that is behind catches up in short steps, so that its streams and producers stay level with each other.
 	for sent := time.Duration(0); sent < end; {
 		time.Sleep(time.Until(f.recipe.start.Add(sent + tick)))
+		if f.options.timeline {
+			f.steps.noteSent(sent, time.Since(f.recipe.start)-sent)
+		}
 		sent = min(time.Since(f.recipe.start), sent+4*tick, end)
 		for _, p := range group {
 			f.sendDue(p, sent)

@@ -27,6 +27,7 @@ type trial struct {
 	fleet   fleet
 	judge   *judge
 	overdue overdue
+	steps   steps
 	// The client for budgets and heartbeats, which do not linger.
 	control    *kgo.Client
 	partitions map[string]int32
