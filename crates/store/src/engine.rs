@@ -377,6 +377,7 @@ impl Store {
             return None;
         }
         let limit = self.stream_limit();
+        self.folder.is_full = self.folder.space(0, &self.config) > DiskSpace::Plenty;
         let batch =
             self.cuts.may_write().then(|| self.logs.poll(limit, &mut self.folder)).flatten();
         let work = batch

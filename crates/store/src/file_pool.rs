@@ -39,6 +39,8 @@ pub(super) struct FilePool {
     blank: SpareSegment,
     /// Whether the last segment was started by a log that goes through the page cache.
     pub is_caching: bool,
+    /// Whether producers are refused. No room is then spent on speed.
+    pub is_full: bool,
     /// Files to delete.
     doomed: BTreeSet<FileName>,
 }
@@ -65,6 +67,7 @@ impl FilePool {
             demand: 0.0,
             blank,
             is_caching: false,
+            is_full: false,
             doomed,
         }
     }
@@ -96,8 +99,15 @@ impl FilePool {
     /// Whether space is low, or would be after a little more growth. Freeing takes time, so it
     /// must begin before anybody is refused.
     pub fn is_nearly_full(&self, config: &StoreConfig) -> bool {
-        let margin = config.low_space_bytes.max((self.used_bytes - self.spare_bytes) / 8);
-        self.free_bytes(config) < config.low_space_bytes + margin
+        self.free_bytes(config) < config.low_space_bytes + self.margin_bytes(config)
+    }
+
+    pub fn is_within_half_the_margin(&self, config: &StoreConfig) -> bool {
+        self.free_bytes(config) < config.low_space_bytes + self.margin_bytes(config) / 2
+    }
+
+    fn margin_bytes(&self, config: &StoreConfig) -> u64 {
+        config.low_space_bytes.max((self.used_bytes - self.spare_bytes) / 8)
     }
 
     /// Whether the store could grow to twice its size.
@@ -124,10 +134,17 @@ impl FilePool {
         self.start(file, spare)
     }
 
-    /// The same for a table that will be about `len` bytes long. No spare is much longer than that.
-    pub fn start_table(&mut self, file: FileName, len: u64) -> Option<FileName> {
+    /// The same for a table that will be about `len` bytes long. What it leaves of a longer spare is waste
+    /// that no rewrite looks for, so only a store with room to spare takes one, and none much longer.
+    pub fn start_table(
+        &mut self,
+        file: FileName,
+        len: u64,
+        config: &StoreConfig,
+    ) -> Option<FileName> {
+        let longest = if self.is_roomy(config) { len + len / 4 } else { len };
         let spares = self.spare_tables.iter().chain(self.spares.first()).copied();
-        let fitting = spares.filter(|spare| self.lengths[spare] <= len + len / 4);
+        let fitting = spares.filter(|spare| self.lengths[spare] <= longest);
         let spare = fitting.max_by_key(|spare| self.lengths[spare])?;
         self.withdraw(spare);
         self.start(file, Some(spare))

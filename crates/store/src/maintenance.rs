@@ -191,6 +191,8 @@ impl Store {
             config: &self.config,
             is_roomy: self.folder.is_roomy(&self.config),
             is_nearly_full: self.is_nearly_full(),
+            is_last_chance: self.space() <= DiskSpace::Low
+                && self.folder.is_within_half_the_margin(&self.config),
             is_short_of_space,
             suspects: &self.maintenance.suspects,
             segment_bytes: &segment_bytes,
@@ -276,7 +278,7 @@ impl Store {
         if !rewrite.is_finished {
             if let Some(len) = rewrite.forecast_bytes.take().filter(|_| rewrite.pages_written == 0)
             {
-                rewrite.spare = self.folder.start_table(rewrite.file(), len);
+                rewrite.spare = self.folder.start_table(rewrite.file(), len, &self.config);
             }
             self.maintenance.rewrite = Some(rewrite);
             return;

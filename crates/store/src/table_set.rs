@@ -18,6 +18,8 @@ const SURVEYED_SECTIONS: usize = 512;
 const MERGED_TABLES: usize = 8;
 /// The most tables that one rewrite replaces.
 const MAX_INPUTS: usize = 32;
+/// A store that is about to refuse producers rewrites a table of which one part in this many is trimmed.
+const LAST_RESORT_DIVISOR: u64 = 32;
 
 struct LiveTable {
     table: Arc<Table>,
@@ -51,8 +53,10 @@ pub(super) struct CompactionInputs<'a> {
     pub now: Duration,
     pub config: &'a StoreConfig,
     pub is_roomy: bool,
-    /// Waste is to be freed eagerly. It is set whenever the next is.
+    /// Waste is to be freed eagerly. It is set whenever one of the next two is.
     pub is_nearly_full: bool,
+    /// Even a little is worth freeing, and there is still room to rewrite in.
+    pub is_last_chance: bool,
     pub is_short_of_space: bool,
     pub suspects: &'a BTreeSet<FileName>,
     /// What a segment costs to keep.
@@ -207,7 +211,14 @@ impl TableSet {
             2 * needed < kept || own_waste > if is_old { 1 } else { 3 } * it.live.total()
         };
         let mut tables = Vec::from_iter(self.settled(situation).filter(is_wasteful));
-        if situation.is_nearly_full {
+        if tables.is_empty() && situation.is_last_chance {
+            // Only trims count here. The overhead of pages is as large, and a rewrite does not free it.
+            let is_trimmed = |it: &&LiveTable| {
+                let written = it.table.weights.total();
+                LAST_RESORT_DIVISOR * written.saturating_sub(it.live.total()) > written
+            };
+            tables.extend(self.settled(situation).filter(is_trimmed));
+        } else if situation.is_nearly_full {
             // Coarse shares keep neighbours together, which hold the same segments.
             tables.sort_by_cached_key(|it| {
                 let (kept, needed, own_waste) = bytes_of(it);

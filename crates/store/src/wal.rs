@@ -28,7 +28,7 @@ const WITNESS_DELAY: Duration = Duration::from_millis(50);
 /// A small batch on pages never written before is followed by this many pages of zeros. Syncing
 /// pages that were written before changes no metadata, which is faster on most file systems. A fast
 /// stream does without: its next batch would pass them anyway, and they would add half to what it
-/// writes.
+/// writes. So does a full disk, since each restart begins a segment and leaves the last one's zeros unused.
 const GROWTH_PAGES: u32 = 64;
 
 /// Where a batch starts, or will.
@@ -210,6 +210,7 @@ impl LogWriter {
         if self.pages.start_of(end) > self.prewritten_bytes
             && end - batch.start.page <= GROWTH_PAGES / 8
             && !folder.is_filling_fast()
+            && !folder.is_full
         {
             batch.zero_pages = GROWTH_PAGES.min(self.segment_pages.saturating_sub(end));
         }

@@ -264,8 +264,7 @@ fn a_burst_of_rewrites_does_not_use_up_the_room_of_a_nearly_full_store() {
 }
 
 #[test]
-#[should_panic(expected = "space is low although the live data fits")]
-fn known_issue_waste_of_under_an_eighth_gets_producers_refused() {
+fn waste_of_under_an_eighth_does_not_get_producers_refused() {
     let config = StoreConfig { max_disk_bytes: Some(32 << 20), ..brisk() };
     let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), config);
     assert!(!goes_low(&mut rig, 200, 90_000, tag(2)));
@@ -381,4 +380,24 @@ fn known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_
     rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
     rig.settle();
     assert!(!rig.store.is_stuck(), "the trim has freed nothing");
+}
+
+#[test]
+fn restarts_on_a_full_disk_do_not_use_up_the_reserve() {
+    let disk = MemoryDisk::new(0);
+    disk.set_capacity(300 << 10);
+    let mut rig = Harness::on(&disk);
+    while rig.store.space() < DiskSpace::VeryLow {
+        rig.write(&[(tag(0), 1000)]);
+    }
+    rig.settle();
+    let before = disk.used_bytes();
+    // Each life begins a term, and is too short for a checkpoint.
+    for term in 2..40 {
+        disk.crash();
+        let mut rig = Harness::on(&disk);
+        rig.store.append(SHARD, vec![entry(term, rig.applied + term - 1, "first")]);
+        rig.drain();
+    }
+    assert!(disk.used_bytes() < before + 10_000, "{} more", disk.used_bytes() - before);
 }
