@@ -53,11 +53,12 @@ fn a_follower_whose_disk_hangs_does_not_take_itself_for_ready() {
 
 /// Has a follower miss three seconds of writes to 20,000 tags in turn, which then go on.
 fn catches_up_under_load(page_bytes: usize, sync_ms: u64, slices_each_tick: usize) {
-    catches_up_despite(page_bytes, sync_ms, slices_each_tick, None);
+    catches_up_despite(20_000, page_bytes, sync_ms, slices_each_tick, None);
 }
 
-/// The same, with a `fault` after the copy's first three seconds.
+/// The same with so many tags, and a `fault` after the copy's first three seconds.
 fn catches_up_despite(
+    tag_count: u32,
     page_bytes: usize,
     sync_ms: u64,
     slices_each_tick: usize,
@@ -66,12 +67,14 @@ fn catches_up_despite(
     let mut stage = Stage::around(World::full_size(Shape { nodes: 3, shards: 1, replicas: 3 }, 1));
     stage.retune(Tuning { backlog_bytes: 512 << 10, page_bytes, ..Tuning::default() });
     stage.nodes().for_each(|node| stage.slow_disk(node, ms(sync_ms)));
-    let (writer, mut tags) = (stage.writer(HOME), (0..20_000).cycle());
+    let (writer, mut tags) = (stage.writer(HOME), (0..tag_count).cycle());
     let mut work_for = |stage: &mut Stage, ticks: u32| {
         for _ in 0..ticks {
             let some = tags.by_ref().take(slices_each_tick);
             let slices = Vec::from_iter(some.map(|index| (Tag::local(HOME, 100, index), 1, 40)));
-            stage.client(writer.user).append(writer.instance, &slices);
+            for record in slices.chunks(tag_count as usize) {
+                stage.client(writer.user).append(writer.instance, record);
+            }
             stage.run_for(ms(10));
         }
     };
@@ -107,8 +110,13 @@ fn a_copy_gains_on_a_shard_that_outgrows_its_largest_pages() {
 }
 
 #[test]
+fn a_copy_gains_on_that_shard_although_all_its_writes_go_to_one_tag() {
+    catches_up_despite(1, 256, 30, 80, None);
+}
+
+#[test]
 fn a_copy_with_many_requests_out_turns_to_another_peer_when_its_source_is_cut_off() {
-    catches_up_despite(256, 30, 80, Some(|stage| stage.cut(NODES[1], NODES[2])));
+    catches_up_despite(20_000, 256, 30, 80, Some(|stage| stage.cut(NODES[1], NODES[2])));
 }
 
 /// A group of five whose last node has just been offered a snapshot, and has copied nothing of it.

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::interface::{ClientRequest, ReadPurpose};
 use crate::peer::message::{CopiedPage, Message};
 use crate::replica::Replica;
-use crate::replica::repair::catch_up::MAX_DOUBLINGS;
+use crate::replica::repair::catch_up::max_doublings;
 
 impl Replica {
     pub fn subscribe(&mut self, asker: ClientRequest, wish: Subscription, cx: &mut Context) {
@@ -105,7 +105,7 @@ impl Replica {
         tags.iter_mut()
             .for_each(|(tag, after)| *after = cx.store.trimmed(self.shard, *tag).max(*after));
         tags.retain(|&(_, after)| after < through);
-        let page_bytes = cx.tuning.page_bytes << doublings.min(MAX_DOUBLINGS);
+        let page_bytes = cx.tuning.page_bytes << doublings.min(max_doublings(&cx.tuning));
         let ticket = cx.store.read(self.shard, tags, through, page_bytes);
         cx.await_store(ticket, self.shard, ReadPurpose::Copy(peer, id));
     }

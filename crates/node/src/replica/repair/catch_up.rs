@@ -23,7 +23,7 @@ use tagline_store::WriteSeq;
 
 use self::slow_links::PageRequests;
 use self::window::CopyWindow;
-pub(crate) use self::window::MAX_DOUBLINGS;
+pub(crate) use self::window::max_doublings;
 use super::lost_slices::Search;
 use crate::context::Context;
 use crate::peer::message::{CopiedPage, Incarnation, Message};
@@ -33,7 +33,7 @@ use crate::replica::write::raft_log;
 /// How many tags one request names. Every page opens a block of each, so it names more than the
 /// least only if they fit in a few pages together.
 const TAGS_PER_WANT: RangeInclusive<usize> = 64..=65_536;
-const PAGES_PER_WANT: usize = 1 << MAX_DOUBLINGS;
+const PAGES_PER_WANT: usize = 1 << window::SIZE_DOUBLINGS;
 
 #[derive(Default)]
 pub(crate) struct ReplicaFetcher {
@@ -45,8 +45,8 @@ pub(crate) struct ReplicaFetcher {
     turn: usize,
     /// The peer that was last asked, until a request to it fails.
     source: Option<NodeId>,
-    /// The pages that may not be on disk yet, oldest first. They may fill two windows.
-    imported: VecDeque<WriteSeq>,
+    /// The pages that may not be on disk yet, oldest first, with their weights. They may fill two windows.
+    imported: VecDeque<(WriteSeq, usize)>,
     window: CopyWindow,
     /// The shard's size as of the last page, or of the snapshot.
     shard_bytes: u64,
@@ -273,8 +273,8 @@ impl Replica {
             let has_skipped = offer.state.skipped.contains(&(self.applied.index + 1));
             halted.has_imported |= !has_skipped && page.slices.iter().any(is_later);
         }
+        let bytes: usize = page.slices.iter().map(Slice::weight).sum();
         if !is_repair {
-            let bytes: usize = page.slices.iter().map(Slice::weight).sum();
             let unpaced = bytes.min(copier.unpaced_bytes);
             copier.unpaced_bytes -= unpaced;
             let growth = page.shard_bytes.saturating_sub(copier.shard_bytes);
@@ -291,7 +291,7 @@ impl Replica {
             true => cx.store.import_lacking(self.shard, page.slices),
             false => cx.store.import(page.slices),
         }
-        copier.imported.push_back(cx.store.written());
+        copier.imported.push_back((cx.store.written(), bytes));
 
         let want = &mut copier.wants[at];
         want.lacked_by.clear();
@@ -341,11 +341,13 @@ impl Replica {
 
     fn ask_for_page(&mut self, cx: &mut Context) -> Option<()> {
         let at = self.copier.next_want().filter(|_| !self.copier.is_pausing)?;
-        self.copier.imported.retain(|&mark| mark > cx.store.synced());
+        self.copier.imported.retain(|&(mark, _)| mark > cx.store.synced());
         let (copier, is_repair) = (&self.copier, self.copier.wants[at].damaged_after.is_some());
         // Damage is small, and readers may be waiting for it to be repaired.
         let is_throttled = !is_repair && copier.unpaced_bytes == 0 && !cx.copy_pacer.may_ask();
-        let is_disk_behind = copier.imported.len() >= 2 * copier.window.pages();
+        let is_disk_behind = copier.imported.len() >= 2 * copier.window.pages()
+            || copier.imported.iter().skip(1).map(|it| it.1).sum::<usize>()
+                >= copier.window.bytes(&cx.tuning);
         if is_throttled || is_disk_behind || self.must_wait_for_room(is_repair, cx) {
             return None;
         }
@@ -355,9 +357,10 @@ impl Replica {
         peers.sort_unstable_by_key(|&peer| (Some(peer) == self.leader(), peer));
         peers.dedup();
         let peer = peers[copier.turn.checked_rem(peers.len())?];
-        let doublings = if is_repair { 0 } else { copier.window.page_doublings() };
 
         self.copier.split_want(at);
+        let ReplicaFetcher { window, wants, .. } = &self.copier;
+        let doublings = if is_repair { 0 } else { window.page_doublings(wants.len()) };
         let (id, want) = (self.copier.requests.next_id(), &mut self.copier.wants[at]);
         want.request = Some(id);
         let (tags, through) = (want.tags.clone(), want.through);

@@ -6,8 +6,8 @@
 
 use crate::tuning::Tuning;
 
-/// How often the size of pages may be doubled.
-pub(crate) const MAX_DOUBLINGS: u8 = 3;
+/// How often the size of pages is doubled before their number is.
+pub(super) const SIZE_DOUBLINGS: u8 = 3;
 /// Whether the copy gains on its shard is judged after so many windows.
 const WINDOWS_PER_LAP: usize = 8;
 /// So many pages may always be asked for at once, if fewer are not enough.
@@ -26,14 +26,21 @@ pub(super) struct CopyWindow {
 }
 
 impl CopyWindow {
-    /// How often the usual size of a page is doubled.
-    pub fn page_doublings(&self) -> u8 {
-        self.doublings.min(MAX_DOUBLINGS)
+    /// How often the usual size of a page is doubled, if no more than so many can be asked for at once.
+    /// A tag is copied one page at a time, so a few busy ones need larger pages to fill the window.
+    pub fn page_doublings(&self, requests: usize) -> u8 {
+        let shared_by = requests.clamp(1, self.pages()).next_power_of_two();
+        self.doublings - shared_by.ilog2() as u8
+    }
+
+    /// How much may be asked for at once.
+    pub fn bytes(&self, tuning: &Tuning) -> usize {
+        tuning.page_bytes << self.doublings
     }
 
     /// How many pages may be asked for at once.
     pub fn pages(&self) -> usize {
-        1 << (self.doublings - self.page_doublings())
+        1 << self.doublings.saturating_sub(SIZE_DOUBLINGS)
     }
 
     /// Starts small again, unless this snapshot follows straight on another.
@@ -50,11 +57,14 @@ impl CopyWindow {
         if self.lap_pages >= WINDOWS_PER_LAP * self.pages() {
             // The throttle alone never holds a copy to less than twice the growth.
             let is_too_slow = self.growth_bytes > self.copied_bytes * 2 / 3;
-            // Two windows may wait for the disk. That is then as much as a follower's entries may take.
-            let most_pages = tuning.backlog_bytes / 2 / (tuning.page_bytes << MAX_DOUBLINGS);
-            let may_grow = 2 * self.pages() <= most_pages.max(LEAST_MAX_PAGES);
-            let doublings = self.doublings + u8::from(is_too_slow && may_grow);
+            let doublings = max_doublings(tuning).min(self.doublings + u8::from(is_too_slow));
             *self = Self { doublings, last_page_tick: tick, ..Self::default() };
         }
     }
+}
+
+/// How often the window may be doubled. Two may wait for the disk, and be as much as a follower's entries.
+pub(crate) fn max_doublings(tuning: &Tuning) -> u8 {
+    let most_pages = tuning.backlog_bytes / 2 / (tuning.page_bytes << SIZE_DOUBLINGS);
+    SIZE_DOUBLINGS + most_pages.max(LEAST_MAX_PAGES).ilog2() as u8
 }
