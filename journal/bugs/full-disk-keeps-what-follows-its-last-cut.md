@@ -8,7 +8,9 @@ At `27585ac`, seeds [373](wiped-follower-has-no-room-for-its-copy.md) and [93732
 The test shows this. No seed has been confirmed to fail because of it.
 
 **What was tried.** Two ways to use up the reserve are closed: [unsynced writes](unsynced-writes-not-counted-against-room.md) and [copied pages](pages-of-many-copies-fill-a-follower.md).
-A third is open. In seed 226340694720610 at `c26822c9`, a lone node with a disk of 300 KiB restarts over thirty times. Each restart takes about 4 KiB, until its shards cannot commit the first entry of a term.
+A third was found later. In seed 226340694720610 at `c26822c9`, a lone node with a disk of 300 KiB restarts over thirty times. Each restart takes about 4 KiB, until its shards cannot commit the first entry of a term.
+Each start begins a segment, and wrote 64 pages of zeros ahead in it to make syncs faster. A full disk now does without them, so a restart takes only the pages that it writes:
+128 bytes in place of 4,096 in `restarts_on_a_full_disk_do_not_use_up_the_reserve`.
 With real sizes the simulator came nowhere near the end of the reserve, but another program can take it. Making room on the disk ends the wait.
 A cure would be a cut at the last synced batch, which needs the shards' state as of that batch. It has not been tried.
 

@@ -23,10 +23,9 @@ but **each node called itself full five or six times in the last 200 s**, for ab
 A store with a quota of 32 MiB and 9 MB free, which took no writes, went down to no byte free after a trim. A nearly full store now saves a manifest after each rewrite, before it starts the next.
 `a_burst_of_rewrites_does_not_use_up_the_room_of_a_nearly_full_store` shows it. The cost is one more manifest for each table that such a store rewrites, and up to one in each round of 250 ms. It has not been measured.
 
-**What remains.** Up to an eighth of a file may be waste, and the rate of rewriting is limited, so live data that only just fits can still fill a disk.
-`known_issue_waste_of_under_an_eighth_gets_producers_refused` shows that. So can the output of a rewrite, until its inputs are freed.
+**Small waste stayed.** Up to an eighth of a file could be waste, so live data that only just fitted could still fill a disk.
 
-**A lower threshold was tried, and left out.** It was one part in 32, from when three quarters of the margin were used until space was very low. All figures are from a store with a quota of 32 MiB on a simulated disk.
+**A lower threshold failed at first.** It was one part in 32, from when three quarters of the margin were used until space was very low. All figures are from a store with a quota of 32 MiB on a simulated disk.
 
 | what counted as waste | result |
 | --- | --- |
@@ -35,3 +34,9 @@ A store with a quota of 32 MiB and 9 MB free, which took no writes, went down to
 | The same, with that fix | The expected failure failed again. An idle store that had room still became low for a while, when only every other table had waste. |
 
 The last of the room is too little to rewrite in, since a segment is freed only when every table that shares it has been rewritten. A lower threshold would have to begin earlier, and cost up to 31 bytes for each that it frees. It would narrow the range and not close it.
+
+**What cured it.** Once half of the margin is used, a store that has nothing better to rewrite takes tables of which one part in 32 has been trimmed. That alone still failed the test, by 110 KB, and this time we looked at why.
+A table was written over a spare file of up to a quarter more than its size, and nothing counted that slack as waste. Rewriting 16 MB to free a tenth of it freed about 300 KB.
+A store that could not double in size now takes only spares that are no longer than the table. With both changes `waste_of_under_an_eighth_does_not_get_producers_refused` passes.
+
+**What remains.** One part in 32 may be waste, and so may up to an eighth of a segment whose slices died before they were indexed. The rate of rewriting is limited. The long run was not repeated.

@@ -21,4 +21,7 @@ Random seeds seldom need a second request, so they were also run with four reque
 They now count once, which `a_copy_with_many_requests_out_turns_to_another_peer_when_its_source_is_cut_off` checks.
 
 **Cost, and what remains.** A replica that hardly gains can put 64 MiB in front of its node's commits, where one that gains easily puts 2 MiB. By default that is four pages of 8 MiB in each round trip, so the limit is four times as high, and is not gone.
-One tag is still copied a page at a time.
+
+**One busy partition.** A tag is copied a page at a time, so more requests did nothing for a shard whose growth is in one tag. The window is now shared among as many requests as the tags allow,
+and a single tag gets all of it in one page. `a_copy_gains_on_that_shard_although_all_its_writes_go_to_one_tag` shows it. A first try capped a page at 32 times its usual size, and that test still failed.
+Fetching ranges of one tag side by side was not built: a restart takes a tag's newest slice for how far it is complete.
