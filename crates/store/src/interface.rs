@@ -205,9 +205,13 @@ pub enum OpenError {
     /// A release with another format wrote it.
     #[error(
         "{folder} was written by another build of Tagline, in format {version}, and this one reads \
-         formats {} to {}. The folder is unchanged; use the build that wrote it",
+         formats {} to {}. The folder is unchanged; {}",
         tagline_log::OLDEST_FORMAT,
-        tagline_log::FORMAT
+        tagline_log::FORMAT,
+        match version {
+            14 | 15 => "convert the cluster's folders with `tagline migrate OLD... --to NEW`",
+            _ => "use the build that wrote it",
+        }
     )]
     OtherFormat {
         /// The folder.

@@ -224,6 +224,11 @@ impl Task {
         self.markers.tag()
     }
 
+    /// The graph of its first lane.
+    pub fn graph(&self) -> &crate::graph::Graph {
+        &self.lanes[0].graph
+    }
+
     pub fn state_bytes(&self) -> u64 {
         self.changelog.live_bytes()
     }

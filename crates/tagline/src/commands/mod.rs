@@ -67,6 +67,8 @@ pub enum Command {
     Backup(backup::Args),
     /// Make a new cluster's folders from a backup, or from copies of a stopped cluster's folders
     Restore(restore::Args),
+    /// Convert the folders of a stopped cluster of format 14 or 15
+    Migrate(tagline_migrate::Migration),
     /// Show or change the cluster's settings
     Settings(settings::Args),
     /// Have the log take its nodes' time, after a jump of their clocks or a long outage
@@ -106,6 +108,7 @@ impl Command {
             Self::Wait(args) => wait::run(args).await,
             Self::Backup(args) => backup::run(args).await,
             Self::Restore(args) => restore::run(&args),
+            Self::Migrate(migration) => Ok(crate::output::line(migration.run(&[])?)?),
             Self::Settings(args) => settings::run(args).await,
             Self::Clock(args) => clock::run(args).await,
             Self::Certs(args) => certs::run(&args),

@@ -21,7 +21,7 @@ use crate::harness::PATIENCE;
 use crate::wire::{Outcome, Wire, batch, lost, offset_commit};
 use crate::{is_freezing, path_of, released_formats};
 
-const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
+pub const TAGLINE: &str = env!("CARGO_BIN_EXE_tagline");
 /// A folder has its nodes' addresses in it. No other test uses ports this low.
 const PORT: u16 = 7318;
 const TS: u64 = 1_700_000_000_000;
@@ -30,7 +30,7 @@ const YEAR_S: i64 = 366 * 86_400;
 const PRODUCER: Producer = Producer { id: 7, epoch: 0, sequence: 0 };
 
 /// `tagline up` on a folder. Its processes end with it, as in a crash.
-struct Up {
+pub struct Up {
     process: Child,
     cli: Cli,
     /// Keeps another run of this test off the ports.
@@ -38,7 +38,7 @@ struct Up {
 }
 
 impl Up {
-    fn start(dir: &Path, mut command: Command) -> Self {
+    pub fn start(dir: &Path, mut command: Command) -> Self {
         let reservation =
             eventually("the ports", || TcpListener::bind(("127.0.0.1", PORT - 1)).ok());
         command.args(["up", "--workers", "1", "--shards", "2", "--disk-quota", "256MiB"]);
@@ -47,15 +47,20 @@ impl Up {
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let up = Self {
             process,
-            cli: Cli::new(TAGLINE, format!("127.0.0.1:{PORT}")),
+            cli: Cli::new(command.get_program(), format!("127.0.0.1:{PORT}")),
             _reservation: reservation,
         };
         assert!(lines.next().expect("the cluster starts").unwrap().starts_with("ready"));
         up
     }
 
-    fn run(&self, line: &str) -> String {
+    pub fn run(&self, line: &str) -> String {
         self.cli.run(&Vec::from_iter(line.split(' '))).unwrap()
+    }
+
+    pub fn stop_cleanly(mut self) {
+        succeed(Command::new("sh").args(["-c", &format!("kill {}", self.process.id())]));
+        self.process.wait().unwrap();
     }
 
     /// Everything goes to one partition, whichever a partitioner would choose.
@@ -126,7 +131,7 @@ fn succeed(command: &mut Command) {
 }
 
 /// What the folders hold. Every kept folder was made by this, so it may only ever be added to.
-fn bill_for_a_while(up: &Up) {
+pub fn bill_for_a_while(up: &Up) {
     up.run("job start billing --partitions 2 --tasks 4");
     up.write("budgets", json!({"advertiser": "acme", "budget": 500, "ts": TS}));
     (1..=5).for_each(|number| up.show_impression(number));
@@ -142,7 +147,7 @@ fn bill_for_a_while(up: &Up) {
     assert_eq!(up.rows("charges", 3, &["total"]), json!([[101], [203], [306]]));
 }
 
-fn go_on_billing(up: &Up) {
+pub fn go_on_billing(up: &Up) {
     eventually("the clocks to be accepted", || {
         up.cli.run(&["clock", "accept"]).ok().filter(|said| said.contains("already follows"))
     });
@@ -175,8 +180,8 @@ fn every_kept_folder_opens_and_goes_on_billing_where_it_was() {
         keep_a_folder_of_the_newest_format();
     }
     for format in released_formats() {
-        let (archive, dir) = (path_of(format, "tar.gz"), tempfile::tempdir().unwrap());
-        succeed(Command::new("tar").arg("-xzf").arg(archive).arg("-C").arg(dir.path()));
+        let dir = tempfile::tempdir().unwrap();
+        unpack(format, dir.path());
         go_on_billing(&Up::start(dir.path(), Command::new(TAGLINE)));
     }
 }
@@ -191,9 +196,18 @@ fn keep_a_folder_of_the_newest_format() {
     let mut command = Command::new(TAGLINE);
     command.env("LD_PRELOAD", &library).env("CLOCK_SHIFT_FILE", &shift);
     bill_for_a_while(&Up::start(&dir, command));
+    keep(FORMAT, &dir);
+}
 
+pub fn unpack(format: u32, dir: &Path) {
+    fs::create_dir_all(dir).unwrap();
+    succeed(Command::new("tar").arg("-xzf").arg(path_of(format, "tar.gz")).arg("-C").arg(dir));
+}
+
+pub fn keep(format: u32, dir: &Path) {
+    let archive = path_of(format, "tar.gz");
     let mut tar = Command::new("tar");
     tar.args(["--sparse", "--owner=0", "--group=0", "--numeric-owner", "-czf"]).arg(&archive);
-    succeed(tar.arg("-C").arg(&dir).args(["cluster.json", "node-1", "node-2", "node-3"]));
+    succeed(tar.arg("-C").arg(dir).args(["cluster.json", "node-1", "node-2", "node-3"]));
     println!("kept {}, {} bytes", archive.display(), fs::metadata(&archive).unwrap().len());
 }

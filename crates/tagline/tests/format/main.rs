@@ -6,6 +6,7 @@
 //! `docs/formats.md` says what to do when one of these tests fails.
 
 mod folders;
+mod migration;
 mod shapes;
 #[expect(dead_code, reason = "these tests need few of its requests")]
 #[path = "../kafka/wire.rs"]
