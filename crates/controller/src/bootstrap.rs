@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
-use tagline_log::{NodeId, Placement, ShardId, Topology};
+use tagline_log::{NodeId, Placement, ShardId, Topology, format};
 use tagline_metadata::WorkerId;
 
 /// One of a cluster's first nodes, written `ID=HOST:PORT` or `ID=HOST:PORT@RACK`.
@@ -119,6 +119,7 @@ pub fn genesis(
     Ok(Topology {
         version: 1,
         lineage: Vec::new(),
+        raised_format: Some(format::newest()).filter(|&it| it > format::WIRE_VERSION).unwrap_or(0),
         shards: (0..=shards).map(&mut place).collect(),
         nodes: ring.iter().map(|it| (it.id, it.address.clone())).collect(),
     })

@@ -224,6 +224,15 @@ impl Controller {
         self.scribe.reply_when_saved(asker, Reply::Edited(Err(Rejection::Forbidden)));
     }
 
+    fn judge(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
+        let catalog = self.scribe.ahead();
+        let may_be_up = |id| !matches!(self.liveness.standing(id), liveness::WorkerState::Down(_));
+        catalog.within_format(match edit {
+            Edit::RaiseFormat(format) => catalog.raise_format(*format, may_be_up)?,
+            _ => catalog.judge(edit)?,
+        })
+    }
+
     /// Makes or refuses an edit.
     pub fn handle_edit(&mut self, now: Duration, asker: Asker, token: u64, edit: &Edit) {
         if self.scribe.is_backlogged() {
@@ -232,7 +241,7 @@ impl Controller {
         let verdict = if self.scribe.ahead().has_served(token) {
             Ok(())
         } else {
-            let judged = self.scribe.ahead().judge(edit);
+            let judged = self.judge(edit);
             if let Ok(changes) = &judged
                 && let Some(shard) = self.scribe.ahead().unaware_of_predecessor(changes)
             {

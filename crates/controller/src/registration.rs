@@ -22,10 +22,13 @@ const DISPLACED_AT_ONCE: usize = 100;
 const MAX_WORKERS: usize = 10_000;
 
 impl Controller {
-    /// The worker's id, unless another process is beating under its name or there is no room.
+    /// The worker's id, unless another process is beating under its name, there is no room, or it is outdated.
     pub(super) fn admit(&mut self, now: Duration, worker: &Worker) -> Option<WorkerId> {
         let catalog = self.scribe.ahead();
         let id = match self.names.get(&worker.name) {
+            _ if (tagline_log::WIRE_VERSION..catalog.format()).contains(&worker.newest_format) => {
+                return None;
+            }
             Some(&id) if catalog.workers[&id].incarnation == worker.incarnation => return Some(id),
             Some(&id) if self.liveness.is_beating(now, id) => return None,
             Some(&id) => id,

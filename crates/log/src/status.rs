@@ -60,6 +60,8 @@ pub struct ReplicaStatus {
     pub shard: ShardId,
     /// What the replica is doing.
     pub role: Role,
+    /// The format by whose rules it applies entries, or zero for format 18.
+    pub format: u32,
     /// Its Raft term.
     pub term: u64,
     /// Who it takes for the leader.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::format::Outdated;
 use crate::{DiskId, FieldSince, NodeId, ShardId};
 
 /// The wanted shape of a cluster.
@@ -20,6 +21,9 @@ pub struct Topology {
     pub shards: BTreeMap<ShardId, Placement>,
     /// The latest branches that led here, oldest first.
     pub lineage: Vec<Timeline>,
+    /// What gives [`Topology::format`], or zero. A node never lowers it, whatever the versions.
+    #[serde(with = "FieldSince::<19>")]
+    pub raised_format: u32,
 }
 
 /// A run of versions of the topology. Its owner begins one whenever it may have been restored from a
@@ -35,6 +39,16 @@ pub struct Timeline {
 impl Topology {
     /// How many branches a lineage keeps.
     pub const KEPT_BRANCHES: usize = 256;
+
+    /// The format that the cluster uses. Nothing of a later one may be stored or sent.
+    pub fn format(&self) -> u32 {
+        self.raised_format.max(crate::WIRE_VERSION)
+    }
+
+    /// Fails if the cluster has left behind a process that knows no format after `newest`.
+    pub fn check_format(&self, newest: u32) -> Result<(), Outdated> {
+        if self.format() <= newest { Ok(()) } else { Err(Outdated(self.format())) }
+    }
 
     /// The id after the highest of a shard.
     pub fn next_shard(&self) -> ShardId {

@@ -231,9 +231,17 @@ impl Context {
         let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
         let (space, vitals) = (self.store.space(), self.health.vitals);
         let losses = self.peers.get_mut(&to).map_or(0, |it| std::mem::take(&mut it.untold_losses));
-        let recoveries = self.recoveries.digest();
-        let envelope =
-            Envelope { wall_ns, space, vitals, losses, topology_version, recoveries, contents };
+        let (recoveries, raised_format) = (self.recoveries.digest(), self.topology.raised_format);
+        let envelope = Envelope {
+            wall_ns,
+            space,
+            vitals,
+            losses,
+            topology_version,
+            recoveries,
+            raised_format,
+            contents,
+        };
         self.outputs.push_back(Output::Send { to, route, envelope });
     }
 

@@ -8,6 +8,7 @@ mod backup;
 mod catch_up_throttle;
 mod context;
 mod deferred_answers;
+mod format_switch;
 pub mod health;
 mod interface;
 mod link_probes;
@@ -71,6 +72,9 @@ pub enum StartError {
          and start the node on an empty one; it will copy its shards from its peers"
     )]
     UndecodableTopology,
+    /// Its cluster uses a format that it does not know.
+    #[error(transparent)]
+    Outdated(#[from] tagline_log::format::Outdated),
     /// The operating system refused a thread or a socket.
     #[error("cannot start the node: {0}")]
     Io(#[from] std::io::Error),
@@ -114,8 +118,10 @@ impl Node {
         let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
         let is_related = |it: &Topology| stored.as_ref().is_none_or(|own| !it.conflicts_with(own));
         let known = config.topology.filter(is_related).into_iter().chain(stored);
-        let topology =
-            known.max_by_key(|topology| topology.version).ok_or(StartError::NoTopology)?;
+        let raised_format = known.clone().map(|it| it.raised_format).max().unwrap_or(0);
+        let newest = known.max_by_key(|it| it.version).ok_or(StartError::NoTopology)?;
+        let topology = Topology { raised_format, ..newest };
+        topology.check_format(config.tuning.newest_format)?;
         let mut context = Context {
             me: config.identity.node,
             tuning: config.tuning,
@@ -177,7 +183,11 @@ impl Node {
     /// its version. But the node fails rather than delete a replica for that, since it may be the
     /// owner that was rolled back, and the replica the last one.
     pub fn set_topology(&mut self, topology: Topology) {
+        if !self.take_up_format(topology.raised_format) {
+            return;
+        }
         let cx = &mut self.context;
+        let topology = Topology { raised_format: cx.topology.raised_format, ..topology };
         if topology.conflicts_with(&cx.topology) {
             let is_kept = |shard| {
                 topology.shards.get(shard).is_some_and(|it| it.holders().any(|it| it == cx.me))

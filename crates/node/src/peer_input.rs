@@ -16,6 +16,7 @@ impl Node {
         // Only a node of the same cluster can send one.
         if from == self.context.me
             || !self.context.begin_writing()
+            || !self.take_up_format(envelope.raised_format)
             || !self.agrees_on_recoveries(from, &envelope)
         {
             return;

@@ -35,6 +35,8 @@ pub struct Tuning {
     pub quiesce_after_ticks: u64,
     /// The size of the producer table of each shard that the node founds.
     pub producers: ProducerLimits,
+    /// The newest format that the node can work in.
+    pub newest_format: u32,
 }
 
 impl Default for Tuning {
@@ -52,6 +54,7 @@ impl Default for Tuning {
             comparison_ticks: 1000,
             quiesce_after_ticks: 150,
             producers: ProducerLimits::default(),
+            newest_format: tagline_log::format::newest(),
         }
     }
 }
@@ -72,6 +75,7 @@ impl Tuning {
             comparison_ticks: 100,
             quiesce_after_ticks: 10,
             producers: ProducerLimits::default(),
+            newest_format: tagline_log::format::newest(),
         }
     }
 }

@@ -30,6 +30,9 @@ use super::wal::Boundary;
 use super::wal_frame::SyncProof;
 use super::{Disk, FileName, StoreConfig};
 
+/// The last format that changed the store's own files. What they hold may be of a later one, which the
+/// stored [topology](tagline_log::Topology::format) then names.
+const FILES_FORMAT: u32 = 19;
 const MAGIC: &[u8; 8] = b"TAGLINE\0";
 const HEADER_BYTES: usize = MAGIC.len() + 12;
 /// A copy is padded to a multiple of this many pages, so that it seldom has to grow. At least a
@@ -193,7 +196,11 @@ impl Manifest {
         Some(match format::decode::<Self>(&rest[..len]) {
             Ok(it) if (OLDEST_FORMAT..=FORMAT).contains(&format) => {
                 let disk_id = if format < 19 { DiskId::inherited(sum) } else { it.disk_id };
-                Copy::Valid(Box::new(Self { has_older_format: format < FORMAT, disk_id, ..it }))
+                Copy::Valid(Box::new(Self {
+                    has_older_format: format < FILES_FORMAT,
+                    disk_id,
+                    ..it
+                }))
             }
             _ => Copy::OtherFormat(format),
         })
@@ -210,7 +217,7 @@ impl Manifest {
         let (mut sum, covered) = rest.split_at_mut(4);
         magic.copy_from_slice(MAGIC);
         let mut fields = &mut *covered;
-        fields.put_u32_le(FORMAT);
+        fields.put_u32_le(FILES_FORMAT);
         fields.put_u32_le(body_len);
         sum.put_u32_le(checksum(covered));
         let (needed, step) = (bytes.len(), Self::least_bytes(self.page_bytes));

@@ -195,7 +195,7 @@ mod tests {
             version: 1,
             nodes: [(node, String::new())].into(),
             shards,
-            lineage: Vec::new(),
+            ..Topology::default()
         };
         let visits = [100, 10_000, 1_000_000].map(|records| {
             let mut janitor = LogMaintenance::default();
@@ -216,7 +216,7 @@ mod tests {
             version: 1,
             nodes: [(node, String::new())].into(),
             shards,
-            lineage: Vec::new(),
+            ..Topology::default()
         };
         let (mut session, mut janitor) = (Session::new(topology, 0), LogMaintenance::default());
         let mut visited = BTreeSet::new();

@@ -258,7 +258,7 @@ impl BackupRun {
         };
         let draft = &self.output.draft;
         let manifest = Manifest {
-            log_format: tagline_log::FORMAT,
+            log_format: session.topology().format(),
             cluster: self.cluster.clone(),
             is_secured: self.options.is_secured,
             cut: cut.stamp,

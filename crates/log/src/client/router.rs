@@ -345,6 +345,7 @@ mod tests {
             nodes: nodes.iter().map(|&node| (node, String::new())).collect(),
             shards: [(ShardId::CONTROL, Placement::new(nodes))].into(),
             lineage: vec![Timeline { since: 2, id }],
+            ..Topology::default()
         }
     }
 

@@ -14,20 +14,43 @@ mod since;
 #[cfg(test)]
 mod tests;
 
+use std::sync::LazyLock;
+
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::BufferFlavor;
 
-pub(crate) use since::in_oldest_format;
 pub use since::{FieldSince, VariantSince, in_format};
+pub(crate) use since::{in_oldest_format, in_oldest_format_from};
 
 /// The newest disk format that this build reads and writes.
 pub const FORMAT: u32 = 19;
 /// The oldest disk format that this build reads.
 pub const OLDEST_FORMAT: u32 = 18;
-/// The version of the protocol between Tagline's own processes. Both ends must have the same.
+/// The format of a message between Tagline's own processes, unless it needs a later one and says so. Both
+/// ends must have the same, so no running cluster uses an earlier format.
 pub const WIRE_VERSION: u32 = 19;
+/// If this variable names an earlier format, a process acts as a release that knew no later one. That lets one
+/// build test a rolling upgrade, and has no other use. See `journal/rolling-upgrades.md`.
+pub const NEWEST_VARIABLE: &str = "TAGLINE_NEWEST_FORMAT";
+
+/// The newest format that this process can work in.
+pub fn newest() -> u32 {
+    static NEWEST: LazyLock<u32> = LazyLock::new(|| {
+        let named = std::env::var(NEWEST_VARIABLE).ok().and_then(|it| it.parse::<u32>().ok());
+        named.map_or(FORMAT, |format| format.clamp(WIRE_VERSION, FORMAT))
+    });
+    *NEWEST
+}
+
+/// An upgrade has been finished without this process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the cluster has been upgraded to format {0}, which this build of Tagline does not know, and there \
+     is no way back. Use the newer release"
+)]
+pub struct Outdated(pub u32);
 
 /// The format of a value that has no prefix.
 const PLAIN_FORMAT: u32 = 18;
@@ -54,26 +77,37 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 /// Adds what [`encode`] would give to the end of `bytes`.
 #[inline]
 pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    append_from(PLAIN_FORMAT, value, bytes);
+}
+
+/// The same for a reader that takes a value without a prefix to be of format `plain`.
+#[inline]
+pub(crate) fn append_from(plain: u32, value: &impl Serialize, bytes: &mut Vec<u8>) {
     let start = bytes.len();
-    let ((), format) = in_oldest_format(|format| {
+    let ((), format) = in_oldest_format_from(plain, |format| {
         bytes.truncate(start);
-        if format > PLAIN_FORMAT {
+        if format > plain {
             bytes.extend(prefix(format));
         }
         postcard::serialize_with_flavor(value, BufferFlavor(bytes))
     });
     // Only a value that begins with raw bytes can look as if it had a prefix.
-    if format == PLAIN_FORMAT && split_prefix(&bytes[start..]).is_some() {
+    if format == plain && split_prefix(&bytes[start..]).is_some() {
         bytes.splice(start..start, prefix(format));
     }
 }
 
-/// Adds `value` in this build's own format. That is one pass, however late a new field comes in it.
+/// Adds `value` in a format that can express it. That is one pass, however late a new field comes in it.
 #[inline]
-pub fn append_newest(value: &impl Serialize, bytes: &mut Vec<u8>) {
-    bytes.extend(prefix(FORMAT));
-    in_format(FORMAT, || postcard::serialize_with_flavor(value, BufferFlavor(bytes)))
-        .expect("the newest format expresses every value");
+pub fn append_in(format: u32, value: &impl Serialize, bytes: &mut Vec<u8>) {
+    bytes.extend(prefix(format));
+    in_format(format, || postcard::serialize_with_flavor(value, BufferFlavor(bytes)))
+        .expect("nothing of a format is used before the cluster uses that format");
+}
+
+/// The oldest format that can express `value`.
+pub fn needed_for(value: &impl Serialize) -> u32 {
+    in_oldest_format::<usize>(|_| postcard::serialize_with_flavor(value, Size::default())).1
 }
 
 /// About how many bytes [`encode`] would give.
@@ -91,16 +125,17 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 /// The value at the start of `bytes`, and what follows it.
 #[inline]
 pub fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), DecodeError> {
-    take_up_to(FORMAT, bytes)
+    take_from(PLAIN_FORMAT, FORMAT, bytes)
 }
 
-/// The same for a reader that knows no format after `newest`.
+/// The same, where a value without a prefix is of format `plain`, and none after `newest` is known.
 #[inline]
-fn take_up_to<'a, T: Deserialize<'a>>(
+pub(crate) fn take_from<'a, T: Deserialize<'a>>(
+    plain: u32,
     newest: u32,
     bytes: &'a [u8],
 ) -> Result<(T, &'a [u8]), DecodeError> {
-    let (format, body) = split_prefix(bytes).unwrap_or((PLAIN_FORMAT, bytes));
+    let (format, body) = split_prefix(bytes).unwrap_or((plain, bytes));
     if format > newest {
         return Err(DecodeError::TooNew(format));
     }

@@ -102,8 +102,16 @@ pub fn in_format<T>(format: u32, work: impl FnOnce() -> T) -> T {
 
 /// Has `encode` start again in a later format whenever it meets something that needs one.
 #[inline]
-pub(crate) fn in_oldest_format<T>(mut encode: impl FnMut(u32) -> postcard::Result<T>) -> (T, u32) {
-    let mut format = PLAIN_FORMAT;
+pub(crate) fn in_oldest_format<T>(encode: impl FnMut(u32) -> postcard::Result<T>) -> (T, u32) {
+    in_oldest_format_from(PLAIN_FORMAT, encode)
+}
+
+/// The same, beginning with this format.
+#[inline]
+pub(crate) fn in_oldest_format_from<T>(
+    mut format: u32,
+    mut encode: impl FnMut(u32) -> postcard::Result<T>,
+) -> (T, u32) {
     loop {
         match in_format(format, || encode(format)) {
             Ok(output) => return (output, format),

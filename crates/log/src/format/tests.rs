@@ -53,17 +53,17 @@ fn a_value_is_written_in_the_oldest_format_that_can_express_it() {
         assert_eq!(bytes.len(), 1 + encoded_len(&value));
         bytes.push(9);
         assert_eq!(
-            take_up_to::<Topic18>(format - 1, &bytes[1..]),
+            take_from::<Topic18>(18, format - 1, &bytes[1..]),
             Err(DecodeError::TooNew(format))
         );
-        assert_eq!(take_up_to(format, &bytes[1..]), Ok((value, &[9][..])));
+        assert_eq!(take_from(18, format, &bytes[1..]), Ok((value, &[9][..])));
     }
 }
 
 #[test]
 fn a_later_variant_in_bytes_of_an_earlier_format_is_malformed() {
     let bytes = encode(&Kind20::Sink("x".into()));
-    assert_eq!(take_up_to::<Kind20>(20, &bytes[PREFIX_BYTES..]), Err(DecodeError::Malformed));
+    assert_eq!(take_from::<Kind20>(18, 20, &bytes[PREFIX_BYTES..]), Err(DecodeError::Malformed));
 }
 
 #[test]

@@ -19,8 +19,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::traffic::{RECEIVED, SENT};
 use super::{ConnectionPermit, RequestReader, in_place};
-use crate::format::in_format;
-use crate::{BufferFlavor, FORMAT, WIRE_VERSION};
+use crate::WIRE_VERSION;
+use crate::format::{self, DecodeError, Outdated};
 
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
 pub const MAGIC: [u8; 4] = *b"\xffTGL";
@@ -52,6 +52,9 @@ pub enum WireError {
         "the other side is a build of Tagline with wire version {0}, and this one has {WIRE_VERSION}"
     )]
     Version(u32),
+    /// A message is in a format that this build does not know.
+    #[error(transparent)]
+    Outdated(#[from] Outdated),
     /// A frame is over the limit.
     #[error("a frame of {0} bytes is over the limit")]
     TooLarge(usize),
@@ -102,10 +105,7 @@ impl Encoder {
             self.bytes.extend([0; HEADER_BYTES]);
             (self.bytes.len() - HEADER_BYTES, 0)
         });
-        in_format(FORMAT, || {
-            postcard::serialize_with_flavor(message, BufferFlavor(&mut self.bytes))
-        })
-        .expect("our messages can be serialized");
+        format::append_from(WIRE_VERSION, message, &mut self.bytes);
         self.open = Some((start, messages + 1));
         if self.bytes.len() - start >= FULL_BYTES || messages + 1 == MAX_MESSAGES {
             self.seal();
@@ -195,7 +195,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         self.warn_if_huge(len).await;
         self.fill(len, &mut reported).await?;
         self.warn_if_huge(len).await;
-        let decode = |body: &[u8]| in_format(FORMAT, || decode(body, crc));
+        let decode = |body: &[u8]| decode(body, crc);
         let messages = if len >= in_place::MIN_SHARED_FRAME_BYTES {
             in_place::sharing(self.buffer.split_to(len).freeze(), decode)
         } else {
@@ -249,7 +249,11 @@ fn decode<M: DeserializeOwned>(mut body: &[u8], crc: u32) -> Result<Vec<M>, Wire
     }
     let mut messages = Vec::new();
     while messages.len() < MAX_MESSAGES {
-        let (message, rest) = postcard::take_from_bytes(body).map_err(|_| WireError::Malformed)?;
+        let (message, rest) = match format::take_from(WIRE_VERSION, format::newest(), body) {
+            Ok(taken) => taken,
+            Err(DecodeError::TooNew(format)) => return Err(Outdated(format).into()),
+            Err(DecodeError::Malformed) => return Err(WireError::Malformed),
+        };
         messages.push(message);
         body = rest;
         if body.is_empty() {

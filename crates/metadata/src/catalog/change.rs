@@ -70,6 +70,9 @@ pub enum Change {
     Branch(u64),
     /// Sets one of [`Catalog::milestones`].
     Milestone(ShardId, CommitPoint),
+    /// Raises [`Catalog::format`].
+    #[serde(with = "tagline_log::VariantSince::<19>")]
+    Format(u32),
 }
 
 impl Catalog {
@@ -101,6 +104,10 @@ impl Catalog {
                 self.topology_version += 1;
             }
             Change::Milestone(shard, entry) => _ = self.milestones.insert(shard, entry),
+            Change::Format(format) => {
+                self.raised_format = format;
+                self.topology_version += 1;
+            }
             Change::Branch(id) => {
                 self.topology_version += 1;
                 self.lineage.push_back(Timeline { since: self.topology_version, id });

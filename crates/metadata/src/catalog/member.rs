@@ -25,6 +25,9 @@ pub struct Node {
     /// The id of its last folder that all of its shards had enrolled. New shards are created on it.
     #[serde(with = "FieldSince::<19>")]
     pub disk: Option<DiskId>,
+    /// The newest format that its build can work in.
+    #[serde(with = "FieldSince::<19>")]
+    pub newest_format: u32,
 }
 
 impl Node {
@@ -70,4 +73,7 @@ pub struct Worker {
     pub codes: Vec<CodeVersion>,
     /// When the certificate that it runs with expires, in seconds since 1970.
     pub certificate_expiry_s: Option<u64>,
+    /// The newest format that its build can work in.
+    #[serde(with = "FieldSince::<19>")]
+    pub newest_format: u32,
 }

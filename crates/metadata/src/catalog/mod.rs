@@ -92,6 +92,9 @@ pub struct Catalog {
     pub removed_nodes: OrdSet<NodeId>,
     #[serde(with = "tagline_log::FieldSince::<19>")]
     origin: restored::Origin,
+    /// See [`Topology::raised_format`].
+    #[serde(with = "tagline_log::FieldSince::<19>")]
+    raised_format: u32,
 }
 
 impl Catalog {
@@ -108,6 +111,7 @@ impl Catalog {
             nodes: topology.nodes.iter().map(node).collect(),
             shards: topology.shards.clone().into_iter().collect(),
             topology_version: topology.version,
+            raised_format: topology.raised_format,
             lineage: topology.lineage.iter().copied().collect(),
             ..Self::default()
         }
@@ -120,7 +124,13 @@ impl Catalog {
             nodes: self.nodes.iter().map(|(&id, node)| (id, node.address.clone())).collect(),
             shards: self.shards.clone().into_iter().collect(),
             lineage: self.lineage.iter().copied().collect(),
+            raised_format: self.raised_format,
         }
+    }
+
+    /// The format that the cluster uses. Nothing of a later one may be stored or sent.
+    pub fn format(&self) -> u32 {
+        self.raised_format.max(tagline_log::WIRE_VERSION)
     }
 
     /// Whether the topology has a branch with this id.

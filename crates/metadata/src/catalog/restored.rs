@@ -38,6 +38,7 @@ impl Catalog {
             shards: new.shards,
             topology_version: new.topology_version,
             lineage: new.lineage,
+            raised_format: new.raised_format,
             workers: new.workers,
             assignments: new.assignments,
             arrivals: new.arrivals,

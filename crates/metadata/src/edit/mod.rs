@@ -8,6 +8,7 @@
 
 mod additions;
 mod evolution;
+mod formats;
 mod jobs;
 mod nodes;
 mod streams;
@@ -116,6 +117,8 @@ pub enum Edit {
         /// What the release adds to the job's plan.
         additions: Vec<Addition>,
     },
+    /// Has the cluster use this format from now on, which ends the way back to older builds.
+    RaiseFormat(u32),
 }
 
 impl Edit {
@@ -159,6 +162,7 @@ impl Edit {
                 | Self::Drain(..)
                 | Self::Forget(_)
                 | Self::AddShard(_)
+                | Self::RaiseFormat(_)
         )
     }
 }
@@ -249,6 +253,15 @@ pub enum Rejection {
          if it is or ever was compacted; lift that limit, and limit the size of each partition"
     )]
     SizeOfCompacted(String),
+    /// These processes run builds that do not know the format that is asked for.
+    #[error(
+        "format {0} is not known to {1}. Restart each with the new release, or `tagline remove` one that \
+         is gone for good"
+    )]
+    OldBuilds(u32, String),
+    /// The edit cannot be expressed in the format that the cluster uses.
+    #[error("this needs format {0}; run `tagline upgrade finish` first")]
+    NeedsFormat(u32),
 }
 
 impl Catalog {
@@ -285,6 +298,7 @@ impl Catalog {
                 let is_repeat = self.jobs[&job.id].revision == job.revision;
                 return self.extend_plan(job, if is_repeat { &[] } else { additions });
             }
+            Edit::RaiseFormat(format) => return self.raise_format(*format, |_| true),
             Edit::Forget(id) => self.forget(*id)?,
             Edit::AddShard(nodes) => self.add_shard(nodes)?,
             Edit::Move(what, to) => self.start_move(what, *to)?,

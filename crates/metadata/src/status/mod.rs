@@ -25,6 +25,8 @@ pub struct Status {
     pub cluster: String,
     /// The id that it was given when it was created.
     pub cluster_id: String,
+    /// The format that it uses.
+    pub format: u32,
     /// The node that acts as the controller.
     pub controller: Option<NodeId>,
     /// Whether it may yet move tasks or replicas, although nothing more happens.
@@ -74,6 +76,8 @@ pub struct NodeStatus {
     pub up: bool,
     /// Whether it is to hold nothing.
     pub draining: bool,
+    /// The newest format that its build can work in, as it last said.
+    pub newest_format: u32,
     /// The jobs that a worker can run.
     pub codes: Vec<String>,
     /// What a log node's files take.
@@ -98,6 +102,8 @@ pub struct ShardStatus {
     pub in_sync: Vec<NodeId>,
     /// The nodes that it should be on, its preferred leader first.
     pub wanted: Vec<NodeId>,
+    /// The format that its leader has switched to.
+    pub format: Option<u32>,
     /// The highest Raft term that a replica reported.
     pub term: u64,
     /// The records that it has saved in its life.

@@ -20,6 +20,9 @@ pub struct Envelope {
     pub(crate) topology_version: u64,
     /// The digest of the recoveries that the sender knows of.
     pub(crate) recoveries: u64,
+    /// The sender's [`Topology::raised_format`]. The receiver takes that up before the contents.
+    #[serde(with = "tagline_log::FieldSince::<20>")]
+    pub(crate) raised_format: u32,
     pub(crate) contents: Contents,
 }
 

@@ -235,6 +235,7 @@ impl Replica {
         ReplicaStatus {
             shard: self.shard,
             role,
+            format: self.state.format,
             term: self.raft.raft.term,
             leader: self.leader(),
             voters: members.voters.clone(),

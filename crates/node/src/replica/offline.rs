@@ -2,7 +2,7 @@
 //! committed all of it. It must change a shard's state just as [`ready`](super::write::ready) does.
 
 use tagline_log::shard::{ShardState, Stored};
-use tagline_log::{FORMAT, LogEnd, Placement, ShardId, StoredSnapshot};
+use tagline_log::{LogEnd, Placement, ShardId, StoredSnapshot};
 use tagline_store::{RecoveredShard, Store};
 
 use super::write::entry::{self, Decoded, Payload};
@@ -61,7 +61,9 @@ fn apply(
             state.start_cold();
             state.apply(proposal, |_, slices| index(slices));
         }
-        Payload::Format(format) => state.format = Some(format).filter(|&it| it <= FORMAT)?,
+        Payload::Format(format) => {
+            state.format = Some(format).filter(|&it| it <= tagline_log::format::newest())?
+        }
         Payload::Begin(_) | Payload::Compare | Payload::Skip(_) => {}
         Payload::Enrol((node, disk)) => state.disks.enrol(node, disk, at),
     }

@@ -92,7 +92,7 @@ fn run(
     let (nodes, shards) =
         (ids.map(|id| (id, String::new())), [(SHARD, Placement::new(ids.into()))]);
     let topology =
-        Topology { version: 1, nodes: nodes.into(), shards: shards.into(), lineage: Vec::new() };
+        Topology { version: 1, nodes: nodes.into(), shards: shards.into(), ..Topology::default() };
     for seed in 0..seeds {
         let (mut rng, disks) = (SmallRng::seed_from_u64(seed), ids.map(|_| MemoryDisk::new(seed)));
         let now = |tick: u32| Now { monotonic: TICK * tick, wall_ns: WALL_NS };

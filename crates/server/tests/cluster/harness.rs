@@ -36,8 +36,12 @@ impl Cluster {
             (shard, Placement::new(replicas))
         };
         let nodes = ids.into_iter().zip(addresses.map(|it| front(it.to_string()))).collect();
-        let topology =
-            Topology { version: 1, nodes, shards: SHARDS.map(placed).into(), lineage: Vec::new() };
+        let topology = Topology {
+            version: 1,
+            nodes,
+            shards: SHARDS.map(placed).into(),
+            ..Topology::default()
+        };
         let start = |(id, listener)| {
             let dir = TempDir::new().unwrap();
             let server = Server::start(config(&dir, id, listener, &topology)).unwrap();

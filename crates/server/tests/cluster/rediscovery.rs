@@ -21,6 +21,7 @@ fn generation(node: u32, version: u64) -> Generation {
     let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (node, address) = (NodeId(node), listener.local_addr().unwrap().to_string());
     let topology = Topology {
+        raised_format: 0,
         version,
         nodes: [(node, address.clone())].into(),
         shards: [(ShardId::CONTROL, Placement::new(vec![node]))].into(),

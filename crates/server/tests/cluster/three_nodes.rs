@@ -64,7 +64,7 @@ impl Trio {
             version: 1,
             nodes: nodes.into(),
             shards: shards.into(),
-            lineage: Vec::new(),
+            ..Topology::default()
         });
         let (store, tuning) = (StoreConfig::tiny(), Tuning::tiny());
         let config = NodeConfig { identity: identity(node), topology, store, tuning };

@@ -30,8 +30,8 @@ fn the_same_writes_give_the_same_files_until_the_format_rises() {
     let files = contents(&used_disk());
     assert!(files.keys().any(|it| matches!(it, FileName::Table(_))));
     let checksum = crc_fast::crc32_iscsi(&files.into_values().flatten().collect::<Vec<_>>());
-    let advice = "if this format was released, raise FORMAT, and go on reading the old files";
-    assert_eq!((FORMAT, checksum), (19, 4_261_161_816), "{advice}");
+    let advice = "if this format was released, raise FILES_FORMAT, and go on reading the old files";
+    assert_eq!(checksum, 4_261_161_816, "{advice}");
 }
 
 #[test]
@@ -63,6 +63,6 @@ fn an_older_folder_names_this_format_before_anything_new_is_written_to_it() {
     }
     Store::open(Arc::new(disk.clone()), &identity(), StoreConfig::tiny()).unwrap();
     for file in manifests {
-        assert_eq!(contents(&disk)[&file][12..16], FORMAT.to_le_bytes());
+        assert_eq!(contents(&disk)[&file][12..16], 19_u32.to_le_bytes());
     }
 }

@@ -24,7 +24,7 @@ fn cluster(shards: u16, streams: &[(&str, u32)]) -> Catalog {
         shards,
         nodes: [(NodeId(1), String::new())].into(),
         version: 1,
-        lineage: Vec::new(),
+        ..Topology::default()
     };
     let mut catalog = Catalog::founded("test", &topology, Settings::default());
     for &(name, partitions) in streams {

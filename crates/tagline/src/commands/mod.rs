@@ -20,6 +20,7 @@ mod skip;
 mod status;
 mod stream;
 mod up;
+mod upgrade;
 mod user;
 mod wait;
 mod worker;
@@ -67,6 +68,8 @@ pub enum Command {
     Backup(backup::Args),
     /// Make a new cluster's folders from a backup, or from copies of a stopped cluster's folders
     Restore(restore::Args),
+    /// Follow a rolling upgrade of Tagline itself, and finish it
+    Upgrade(upgrade::Args),
     /// Convert the folders of a stopped cluster of format 14 or 15
     Migrate(tagline_migrate::Migration),
     /// Show or change the cluster's settings
@@ -108,6 +111,7 @@ impl Command {
             Self::Wait(args) => wait::run(args).await,
             Self::Backup(args) => backup::run(args).await,
             Self::Restore(args) => restore::run(&args),
+            Self::Upgrade(args) => upgrade::run(args).await,
             Self::Migrate(migration) => Ok(crate::output::line(migration.run(&[])?)?),
             Self::Settings(args) => settings::run(args).await,
             Self::Clock(args) => clock::run(args).await,

@@ -26,7 +26,7 @@ struct Report<'a> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let status = args.cluster.connect().await?.status().await;
-    let report = Report { status: &status, advice: Vec::from_iter(single_replicas(&status)) };
+    let report = Report { status: &status, advice: Vec::from_iter(advice(&status)) };
     Ok(if args.json { output::json(&report) } else { print(&status) }?)
 }
 
@@ -82,12 +82,17 @@ fn print(status: &Status) -> std::io::Result<()> {
         let mut notes = job.inputs.iter().filter_map(|input| input.forwarding_note());
         notes.try_for_each(|note| line(format_args!("\nnote: job {} {note}", job.name)))?;
     }
+    super::upgrade::next_step(status).map_or(Ok(()), |it| line(format_args!("\nnote: {it}")))?;
     let failures = status.tasks.iter().filter_map(|task| {
         Some(format!("task {} of {} failed: {}", task.name, task.job, task.report.error.as_ref()?))
     });
     let mut warnings =
         status.warnings.iter().cloned().chain(failures).chain(single_replicas(status));
     warnings.try_for_each(|warning| line(format_args!("\nwarning: {warning}")))
+}
+
+fn advice(status: &Status) -> impl Iterator<Item = String> {
+    single_replicas(status).into_iter().chain(super::upgrade::next_step(status))
 }
 
 /// This is a choice and not a fault, so it is not among the warnings by which scripts judge a cluster's health.

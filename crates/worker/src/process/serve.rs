@@ -101,6 +101,7 @@ impl WorkerArgs {
         let worker = tagline_metadata::Worker {
             name: self.name.unwrap_or_else(|| format!("{host}-{}", std::process::id())),
             incarnation: rand::random(),
+            newest_format: tagline_log::format::newest(),
             rack: self.rack.unwrap_or_else(|| host.clone()),
             address: listening.map_or_else(|| host.clone(), |it| it.to_string()),
             host,

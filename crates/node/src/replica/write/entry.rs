@@ -82,8 +82,17 @@ pub(crate) enum Decoded<'a> {
 
 /// `size_hint` is about how many bytes the payload takes.
 pub(crate) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u8> {
+    encode_in(format::WIRE_VERSION, payload, size_hint)
+}
+
+/// The same in the format that a shard has switched to.
+pub(crate) fn encode_in(
+    shard_format: u32,
+    payload: &Payload<bytes::Bytes>,
+    size_hint: usize,
+) -> Vec<u8> {
     let mut data = Vec::with_capacity(size_hint + 80);
-    format::append_newest(payload, &mut data);
+    format::append_in(shard_format.max(format::WIRE_VERSION), payload, &mut data);
     let checksum = crc_fast::crc32_iscsi(&data);
     data.extend_from_slice(&checksum.to_le_bytes());
     // The log's memory is limited by the length of its entries, and queries add nothing to that.

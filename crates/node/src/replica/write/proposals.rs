@@ -31,8 +31,9 @@ pub(super) struct Proposer {
     shard: ShardId,
     /// Whether its next proposal must be a [cold start](crate::replica::rejoin::cold_start).
     owes_cold_start: bool,
-    /// Whether its first proposal must follow a switch to this build's format.
-    owes_format_switch: bool,
+    /// The last format that the shard has switched to, or is about to. Once the cluster's is later, the
+    /// next proposal follows another switch.
+    proposed_format: u32,
     /// Each with its [`weight`].
     queue: VecDeque<(ClientRequest, Operation, usize, LeftOut)>,
     queued_bytes: usize,
@@ -64,7 +65,7 @@ impl Proposer {
         Self {
             shard,
             owes_cold_start,
-            owes_format_switch: state.format < FORMAT,
+            proposed_format: state.format,
             queue: VecDeque::new(),
             queued_bytes: 0,
             in_flight: VecDeque::new(),
@@ -140,7 +141,7 @@ impl Proposer {
     ) -> Result<(), Refusal> {
         if space >= DiskSpace::Low && state.backups.prolongs_deferral(&operation) {
             return Err(Refusal::DiskFull);
-        } else if self.queued_bytes > cx.tuning.backlog_bytes {
+        } else if self.queued_bytes > cx.tuning.backlog_bytes || is_premature(&operation, state) {
             return Err(Refusal::Busy);
         }
         let left_out = self.admit(&mut operation, state, space, cx).ok_or(Refusal::DiskFull)?;
@@ -177,8 +178,9 @@ impl Proposer {
     ) -> Option<Vec<u8>> {
         if !self.has_work() || !self.has_room(&cx.tuning) {
             return None;
-        } else if std::mem::take(&mut self.owes_format_switch) {
-            return Some(entry::encode(&Payload::Format(FORMAT), 0));
+        } else if self.proposed_format < cx.topology.format() {
+            self.proposed_format = cx.topology.format();
+            return Some(entry::encode(&Payload::Format(self.proposed_format), 0));
         }
         let (mut askers, mut commands, mut queries) = (Vec::new(), Vec::new(), Vec::new());
         let (mut bytes, key) = (0, self.next_value_log_key(&cx.tuning));
@@ -219,7 +221,7 @@ impl Proposer {
             None => Payload::Proposal(proposal),
         };
         let is_in_value_log = matches!(payload, Payload::Values(..));
-        let data = entry::encode(&payload, bytes);
+        let data = entry::encode_in(state.format, &payload, bytes);
         self.in_flight.push_back(InFlight {
             index,
             proposed_at: cx.time(),
@@ -285,6 +287,12 @@ impl Proposer {
         }
         self.queue.into_iter().for_each(|(asker, ..)| cx.answer(asker, not_leader.clone()));
     }
+}
+
+/// Whether an operation must wait until the shard has switched to a later format.
+fn is_premature(operation: &Operation, state: &ShardState) -> bool {
+    let in_use = state.format.max(tagline_log::WIRE_VERSION);
+    in_use < FORMAT && tagline_log::format::needed_for(operation) > in_use
 }
 
 /// Producers are refused first and markers next, so that there is room for what leads to trimming.

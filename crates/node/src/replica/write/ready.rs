@@ -3,7 +3,7 @@
 
 use raft::eraftpb::{Entry, MessageType};
 use tagline_log::shard::{Effect, Proposal, Stored};
-use tagline_log::{Command, FORMAT, Halt, LogEnd, NodeId};
+use tagline_log::{Command, Halt, LogEnd, NodeId};
 use tagline_store::DurableRaftState;
 
 use super::entry::{self, Decoded, Payload};
@@ -190,12 +190,16 @@ impl Replica {
         let Some(decoded) = entry::decode(entry) else { return false };
         match &decoded {
             Decoded::Payload(Payload::Begin(_)) if entry.term == self.applied.term => return false,
-            Decoded::Payload(Payload::Format(format)) if *format > FORMAT => return false,
+            Decoded::Payload(Payload::Format(format)) if *format > cx.topology.format() => {
+                return false;
+            }
             _ => self.advance_to(entry),
         }
         match decoded {
             Decoded::Payload(Payload::Begin(_)) => {}
-            Decoded::Payload(Payload::Format(format)) => self.state.format = format,
+            Decoded::Payload(Payload::Format(format)) => {
+                self.state.format = self.state.format.max(format)
+            }
             Decoded::Payload(Payload::Enrol((node, disk))) => {
                 self.state.disks.enrol(node, disk, self.applied)
             }

@@ -246,6 +246,7 @@ impl Args {
             pid: std::process::id(),
             dir: std::path::absolute(&self.dir)?.display().to_string(),
             disk: None,
+            newest_format: tagline_log::format::newest(),
         })
     }
 

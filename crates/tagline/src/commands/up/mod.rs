@@ -242,6 +242,7 @@ mod tests {
 
     fn nodes(full: u32) -> [NodeStatus; 3] {
         [1, 2, 3].map(|id| NodeStatus {
+            newest_format: tagline_log::FORMAT,
             name: None,
             id,
             role: Role::Log,
@@ -262,6 +263,7 @@ mod tests {
     fn a_replica_that_is_behind_is_waited_for_unless_its_disk_is_full() {
         let replicas = [1, 2, 3].map(NodeId).to_vec();
         let shard = ShardStatus {
+            format: None,
             id: ShardId(1),
             leader: Some(NodeId(1)),
             in_sync: replicas[..2].to_vec(),
