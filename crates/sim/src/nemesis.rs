@@ -5,6 +5,7 @@
 //! spared: a majority of each group keeps what it has synced.
 
 mod identity_faults;
+mod upgrader;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -140,6 +141,9 @@ impl Nemesis {
                 fault(self, world, node);
             }
         }
+        if world.has_upgrader {
+            self.upgrade(world);
+        }
         self.relieve(world, world.now());
     }
 
@@ -167,6 +171,9 @@ impl Nemesis {
         mut tend: impl FnMut(&mut Self, &mut World),
     ) -> Result<(), Breach> {
         let (mut recover_from, mut content_from) = (world.now() + RECOVER_AFTER, world.now());
+        if world.has_upgrader {
+            self.complete_upgrade(world);
+        }
         // One bad clock must never need an operator.
         if self.bad_clock.is_none() {
             world.accept_clocks_from_now_on();
@@ -245,6 +252,9 @@ impl Nemesis {
             Ok(()) => {}
             Err(StartError::Store(OpenError::Io { .. })) if self.reliefs.iter().any(is_full) => {
                 world.mark(node, "too full to start", "");
+            }
+            Err(StartError::Outdated(_)) if world.is_upgrade_finished() => {
+                world.mark(node, "too old to start", "");
             }
             Err(error) => panic!("node {node} does not start: {error}"),
         }

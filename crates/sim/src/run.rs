@@ -60,6 +60,8 @@ pub enum Subject {
     Backup,
     /// The log, after the loss of any number of disks. Its operator recovers it, and may be wrong.
     Recovery,
+    /// The log or a growing job, while nodes change releases back and forth, and the format is raised.
+    Upgrade,
 }
 
 /// A run that has yet to be made.
@@ -112,6 +114,7 @@ impl SeededRun {
                     | Subject::Retention
                     | Subject::Compaction
                     | Subject::Backup
+                    | Subject::Upgrade
             ));
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
         let mut world = match self.subject {
@@ -120,10 +123,13 @@ impl SeededRun {
             _ => World::with_bug(shape, seed, self.bug),
         };
         world.narrate(self.verbosity);
+        world.has_upgrader = self.subject == Subject::Upgrade;
 
         let history = SharedHistory::default();
         let ending = catch_unwind(AssertUnwindSafe(|| match self.subject {
             Subject::Log => play(&mut world, &history, false).map(|()| Vec::new()),
+            Subject::Upgrade if seed % 2 == 0 => jobs::play(&mut world, Subject::Growth),
+            Subject::Upgrade => play(&mut world, &history, false).map(|()| Vec::new()),
             Subject::Deletion => play(&mut world, &history, true).map(|()| Vec::new()),
             Subject::Producers => {
                 producer_eviction::play(&mut world, &history).map(|()| Vec::new())

@@ -112,7 +112,8 @@ impl World {
     pub fn founded(nodes: u32, shards: u16, workers: usize) -> Self {
         let founder = |id: u32| format!("{id}=host:{id}@rack-{}", id % 3).parse().unwrap();
         let founders: Vec<InitialNode> = (1..=nodes).map(founder).collect();
-        let topology = genesis(&founders, shards, 3).unwrap();
+        let topology =
+            tagline_log::Topology { raised_format: 0, ..genesis(&founders, shards, 3).unwrap() };
         let node = |it: InitialNode| {
             (
                 it.id,

@@ -25,7 +25,7 @@ pub use since::{FieldSince, VariantSince, in_format};
 pub(crate) use since::{in_oldest_format, in_oldest_format_from};
 
 /// The newest disk format that this build reads and writes.
-pub const FORMAT: u32 = 19;
+pub const FORMAT: u32 = 20;
 /// The oldest disk format that this build reads.
 pub const OLDEST_FORMAT: u32 = 18;
 /// The format of a message between Tagline's own processes, unless it needs a later one and says so. Both
@@ -115,6 +115,12 @@ pub fn encoded_len(value: &impl Serialize) -> usize {
     let (len, format): (usize, _) =
         in_oldest_format(|_| postcard::serialize_with_flavor(value, Size::default()));
     len + if format > PLAIN_FORMAT { PREFIX_BYTES } else { 0 }
+}
+
+/// The format of the value at the start of `bytes`.
+#[inline]
+pub fn of(bytes: &[u8]) -> u32 {
+    split_prefix(bytes).map_or(PLAIN_FORMAT, |(format, _)| format)
 }
 
 /// The value at the start of `bytes`.

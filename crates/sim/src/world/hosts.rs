@@ -129,7 +129,10 @@ impl World {
             },
             topology,
             store: StoreConfig { disk_id, ..store },
-            tuning: self.tuning.clone(),
+            tuning: tagline_node::Tuning {
+                newest_format: self.installed_format(node_on(id)),
+                ..self.tuning.clone()
+            },
         };
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
@@ -398,6 +401,7 @@ impl World {
                     self.hosts.get_mut(&id).expect("the node exists").is_given_up = is_given_up;
                     let reason = match why.contains("another history") {
                         _ if is_given_up => "exited because a recovery gave up its disk",
+                        _ if why.contains("upgraded") => "exited because its build is outdated",
                         true => "exited because its folder is of another history",
                         false => "exited because its disk failed",
                     };

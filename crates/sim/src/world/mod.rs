@@ -3,6 +3,7 @@
 //! The world has no opinion on what should go wrong or when: it offers the faults as methods. All
 //! chance comes from its seed, so the same calls give the same run.
 
+mod builds;
 mod clients;
 mod clock_operator;
 mod duplicate_nodes;
@@ -107,6 +108,10 @@ pub struct World {
     waking: BTreeSet<Endpoint>,
     /// Every topology that was ever announced, oldest first.
     topologies: Vec<Topology>,
+    /// The newest format of each node that has been given another release.
+    installed: BTreeMap<NodeId, u32>,
+    /// Whether the nemesis also upgrades the cluster.
+    pub(crate) has_upgrader: bool,
     saboteur: BugInjector,
     wiretap: FenceLog,
     recoveries: Vec<tagline_log::recovery::Recovery>,
@@ -176,6 +181,8 @@ impl World {
             paused: BTreeSet::new(),
             waking: BTreeSet::new(),
             topologies: vec![topology],
+            installed: BTreeMap::new(),
+            has_upgrader: false,
             saboteur: BugInjector::new(bug),
             wiretap: FenceLog::default(),
             recoveries: Vec::new(),
@@ -384,6 +391,7 @@ impl Shape {
             nodes,
             shards: (0..self.shards).map(place).collect(),
             lineage: Vec::new(),
+            raised_format: tagline_log::FORMAT,
         }
     }
 }

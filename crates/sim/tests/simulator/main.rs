@@ -44,4 +44,5 @@ mod swapped_disks;
 mod tasks;
 mod ticks;
 mod unmounted;
+mod upgrades;
 mod vm_rollbacks;

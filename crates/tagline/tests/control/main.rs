@@ -24,5 +24,6 @@ mod stalls;
 mod stuck_output;
 mod undecodable;
 mod up;
+mod upgrades;
 mod waits;
 mod workers;

@@ -29,9 +29,9 @@ fn path_of(format: u32, extension: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format/{format}.{extension}"))
 }
 
-/// Every format before this build's was released, and its own was if it has been frozen.
+/// A format has been released if it has been frozen.
 fn released_formats() -> impl Iterator<Item = u32> {
-    (OLDEST_FORMAT..=FORMAT).filter(|&it| it < FORMAT || path_of(it, "txt").exists())
+    (OLDEST_FORMAT..=FORMAT).filter(|&it| it == OLDEST_FORMAT || path_of(it, "txt").exists())
 }
 
 /// Whether this run is to record the newest format as released.

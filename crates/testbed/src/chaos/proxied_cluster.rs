@@ -2,7 +2,7 @@
 //!
 //! Faults overlap, so every action is harmless when repeated: killing the dead does nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
@@ -20,13 +20,15 @@ use crate::cluster::{Cli, Layout, LocalCluster, Node, Process, Role, Status, fre
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub(crate) struct ProxiedCluster {
-    cli: Cli,
+    pub(super) cli: Cli,
     /// Each member as it first appeared.
     cast: Vec<(Node, Vec<String>)>,
     /// The process that should be alive for each member.
     processes: Mutex<Vec<Option<Process>>>,
     /// Those that were asked to stop.
     terminated: Mutex<BTreeSet<Process>>,
+    /// What starts a member in place of its first program.
+    installed: Mutex<BTreeMap<Member, Vec<String>>>,
     cluster: Mutex<LocalCluster>,
     pub(super) network: Network,
     slow_sync: Option<SlowSync>,
@@ -54,6 +56,7 @@ impl ProxiedCluster {
             cli: Cli::new(tagline, addresses.collect::<Vec<_>>().join(",")),
             processes: Mutex::new(cast.iter().map(|(node, _)| Some(node.process())).collect()),
             terminated: Mutex::default(),
+            installed: Mutex::default(),
             cast,
             cluster: Mutex::new(cluster),
             network,
@@ -168,7 +171,12 @@ impl ProxiedCluster {
     pub(super) fn kill(&self, members: &[Member]) -> Result<()> {
         let mut processes = self.processes.lock();
         let doomed: Vec<_> = members.iter().filter_map(|&it| processes[it].take()).collect();
-        doomed.iter().try_for_each(|process| process.kill())?;
+        for process in &doomed {
+            // One that was asked to stop may have done so.
+            process
+                .kill()
+                .or_else(|it| self.terminated.lock().remove(process).then_some(()).ok_or(it))?;
+        }
         while !doomed.iter().all(|process| process.has_ended()) {
             sleep(Duration::from_millis(1));
         }
@@ -181,6 +189,11 @@ impl ProxiedCluster {
         let living = processes[member].filter(|process| !process.has_ended());
         self.terminated.lock().extend(living);
         living.map(|process| process.terminate().map(|()| process)).transpose()
+    }
+
+    /// Has its next process be started by these words, in place of its program's name.
+    pub(super) fn install(&self, member: Member, program: &[String]) {
+        self.installed.lock().insert(member, program.into());
     }
 
     /// Starts those that are dead, with `arguments` after their own.
@@ -208,7 +221,9 @@ impl ProxiedCluster {
             super::disk::wipe(&node.dir)?;
         }
         let prefix = self.slow_sync.as_ref().map(SlowSync::prefix).unwrap_or_default();
-        let command_line = [&prefix, command_line, arguments].concat();
+        let program = self.installed.lock().get(&member).cloned();
+        let program = program.as_deref().unwrap_or(&command_line[..1]);
+        let command_line = [&prefix, program, &command_line[1..], arguments].concat();
         let mut cluster = self.cluster.lock();
         self.network.start_member(member, || cluster.spawn_into(&command_line, &self.log(member)))
     }

@@ -60,6 +60,12 @@ pub struct Chaos {
     /// Also add shards, and move partitions and tasks between shards, a few times a second
     #[arg(long, conflicts_with = "zombies")]
     grow: bool,
+    /// Start with an older release, restart each process in turn with this one, and finish that upgrade
+    #[arg(long, conflicts_with_all = ["zombies", "healing", "links", "planned", "grow"])]
+    upgrade: bool,
+    /// With --upgrade: the release to start with [default: this one, without its newest format]
+    #[arg(long, value_name = "PROGRAM", requires = "upgrade")]
+    old_release: Option<std::path::PathBuf>,
     /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<std::path::PathBuf>,
@@ -125,7 +131,13 @@ impl Chaos {
             load.rate
         );
 
-        let stage = ProxiedCluster::start(tagline, layout)?;
+        let (stage, releases) = match self.upgrade {
+            true => {
+                ProxiedCluster::start_before_upgrade(self.old_release.as_deref(), tagline, layout)
+                    .map(|(stage, releases)| (stage, Some(releases)))?
+            }
+            false => (ProxiedCluster::start(tagline, layout)?, None),
+        };
         let stage = if self.sick { stage.with_slow_disks()? } else { stage };
         setup.start_billing(stage.cli(), &load)?;
         let output_retention = self.output_retention;
@@ -145,6 +157,13 @@ impl Chaos {
         thread::scope(|scope| {
             if self.grow {
                 scope.spawn(|| run.grow(seed));
+            }
+            if let Some(releases) = &releases {
+                let tell = |what: &str| println!("{:7.2} s  {what}", trial.now().as_secs_f64());
+                let run = &run;
+                scope.spawn(move || {
+                    run.or_object(run.stage.upgrade_all(releases, (seed, duration / 2), tell))
+                });
             }
             run.play(&schedule);
         });

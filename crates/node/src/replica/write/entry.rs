@@ -1,7 +1,7 @@
 //! What a Raft entry holds, and how it is encoded.
 //!
 //! ```text
-//! data = payload as in crate::format, CRC-32C of those bytes: u32
+//! data = payload as in crate::format, [packed items], CRC-32C of those bytes: u32
 //! ```
 //!
 //! The wire and the disk have checksums of their own, but an entry also passes through the memory
@@ -12,8 +12,10 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Entry, EntryType};
 use serde::{Deserialize, Serialize};
 use tagline_log::shard::{Change, ClockReading, Proposal, TermStart};
-use tagline_log::{DiskId, LogEnd, NodeId, PublishItem, Stamp, VariantSince, format};
+use tagline_log::{Command, DiskId, LogEnd, NodeId, PublishItem, Stamp, VariantSince, format};
 use tagline_store::READ_ONCE;
+
+use super::packed_items::{self, SINCE_FORMAT};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Payload<B> {
@@ -22,7 +24,8 @@ pub(crate) enum Payload<B> {
     Compare,
     /// An operator has given up the entry at this index: see [`halt`](crate::replica::repair::halt).
     Skip(u64),
-    /// A proposal that only publishes to this space, and is large enough for a value log.
+    /// A proposal that only publishes to this space, and is large enough for a value log. From format 20
+    /// on, the number is the whole [key](value_log_key).
     Values(u32, Proposal<B>),
     /// A proposal before which every replica may have been restored from a backup: see
     /// [`cold_start`](crate::replica::rejoin::cold_start).
@@ -35,6 +38,15 @@ pub(crate) enum Payload<B> {
     /// From here on, this disk counts for this node: see [`enrolment`](crate::replica::rejoin::enrolment).
     #[serde(with = "VariantSince::<19>")]
     Enrol((NodeId, DiskId)),
+}
+
+impl<B> Payload<B> {
+    fn commands(&mut self) -> &mut [Command<B>] {
+        match self {
+            Self::Proposal(it) | Self::Values(_, it) | Self::ColdStart(it) => &mut it.commands,
+            _ => &mut [],
+        }
+    }
 }
 
 /// The start of a [`Payload`], with the same kinds in the same order.
@@ -55,6 +67,11 @@ type FirstItem<'a> = ((Stamp, Stamp, ClockReading), (usize, u32, usize), Publish
 /// The key under which an entry belongs in a value log, if it does. That affects only its place.
 pub(crate) fn value_log_key(entry: &Entry) -> Option<u32> {
     match (entry.entry_type, format::decode(&entry.data)) {
+        (EntryType::EntryNormal, Ok(Prefix::Values(key)))
+            if format::of(&entry.data) >= SINCE_FORMAT =>
+        {
+            Some(key)
+        }
         (EntryType::EntryNormal, Ok(Prefix::Values(space))) => {
             let start = format::decode::<(Prefix, FirstItem)>(&entry.data);
             Some(if start.is_ok_and(|(_, (.., item))| item.is_input) {
@@ -82,17 +99,36 @@ pub(crate) enum Decoded<'a> {
 
 /// `size_hint` is about how many bytes the payload takes.
 pub(crate) fn encode(payload: &Payload<bytes::Bytes>, size_hint: usize) -> Vec<u8> {
-    encode_in(format::WIRE_VERSION, payload, size_hint)
+    encode_with(format::WIRE_VERSION, payload, &[], size_hint)
 }
 
-/// The same in the format that a shard has switched to.
+/// The same, as tightly as the format allows that the shard has switched to.
 pub(crate) fn encode_in(
     shard_format: u32,
+    mut payload: Payload<bytes::Bytes>,
+    size_hint: usize,
+) -> Vec<u8> {
+    if shard_format < SINCE_FORMAT {
+        return encode(&payload, size_hint);
+    }
+    let items = packed_items::take_out(payload.commands());
+    if let Payload::Values(key, _) = &mut payload
+        && items.iter().flatten().next().is_some_and(|item| item.is_input)
+    {
+        *key |= READ_ONCE;
+    }
+    encode_with(shard_format, &payload, &items, size_hint)
+}
+
+fn encode_with(
+    format: u32,
     payload: &Payload<bytes::Bytes>,
+    items: &[Vec<PublishItem>],
     size_hint: usize,
 ) -> Vec<u8> {
     let mut data = Vec::with_capacity(size_hint + 80);
-    format::append_in(shard_format.max(format::WIRE_VERSION), payload, &mut data);
+    format::append_in(format, payload, &mut data);
+    packed_items::pack(items, &mut data);
     let checksum = crc_fast::crc32_iscsi(&data);
     data.extend_from_slice(&checksum.to_le_bytes());
     // The log's memory is limited by the length of its entries, and queries add nothing to that.
@@ -108,7 +144,10 @@ pub(crate) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
     if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
         return None;
     }
-    let (payload, rest) = format::take(body).ok()?;
+    let (mut payload, mut rest) = format::take::<Payload<&[u8]>>(body).ok()?;
+    if format::of(body) >= SINCE_FORMAT {
+        packed_items::unpack(&mut rest, payload.commands())?;
+    }
     rest.is_empty().then_some(Decoded::Payload(payload))
 }
 
@@ -159,21 +198,26 @@ pub(crate) fn start(entry: &Entry) -> TermStart {
 
 #[cfg(test)]
 mod tests {
-    use tagline_log::{Command, ShardId, Tag};
+    use tagline_log::{ShardId, Tag};
 
     use super::*;
 
     #[test]
     fn only_the_input_of_jobs_bypasses_the_page_cache() {
-        let key = |is_input| {
+        let key = |format, is_input| {
             let item = PublishItem::new(Tag::local(ShardId(1), 70, 0), 1, None, "x".into());
             let commands = vec![Command::Publish(vec![PublishItem { is_input, ..item }])];
             let (floor, ceiling, clock) = (Stamp(1 << 60), Stamp(9), ClockReading::default());
-            let data =
-                encode(&Payload::Values(70, Proposal { floor, ceiling, clock, commands }), 0);
+            let data = encode_in(
+                format,
+                Payload::Values(70, Proposal { floor, ceiling, clock, commands }),
+                0,
+            );
             value_log_key(&Entry { data: data.into(), ..Entry::default() })
         };
-        assert_eq!([false, true].map(key), [Some(70), Some(70 | READ_ONCE)]);
+        for format in [19, 20] {
+            assert_eq!([key(format, false), key(format, true)], [Some(70), Some(70 | READ_ONCE)]);
+        }
     }
 
     #[test]

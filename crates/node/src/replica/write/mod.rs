@@ -5,6 +5,7 @@ pub(crate) mod entry;
 mod expiry_check;
 mod follower_lag;
 pub(crate) mod leader;
+mod packed_items;
 mod proposals;
 pub(crate) mod raft_log;
 mod ready;

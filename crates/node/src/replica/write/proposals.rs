@@ -221,7 +221,7 @@ impl Proposer {
             None => Payload::Proposal(proposal),
         };
         let is_in_value_log = matches!(payload, Payload::Values(..));
-        let data = entry::encode_in(state.format, &payload, bytes);
+        let data = entry::encode_in(state.format, payload, bytes);
         self.in_flight.push_back(InFlight {
             index,
             proposed_at: cx.time(),
