@@ -60,6 +60,7 @@ type second struct {
 	Second       int     `json:"second"`
 	P50Ms        float64 `json:"p50_ms"`
 	P99Ms        float64 `json:"p99_ms"`
+	LongestMs    float64 `json:"longest_ms"`
 	Bids         int64   `json:"bids"`
 	Impressions  int64   `json:"impressions"`
 	Clicks       int64   `json:"clicks"`
@@ -111,7 +112,7 @@ func (t *trial) report(samples []progress) report {
 			acked := func(s stream) int64 { return t.wholeFleet(samples[at+1].acked[s] - samples[at].acked[s]) }
 			sent, acknowledged := t.steps.summarize(at)
 			r.Timeline = append(r.Timeline,
-				second{at, j.chargeWaits[at].quantileMs(0.5), p99, acked(bids), acked(impressions), acked(clicks), sent, acknowledged})
+				second{at, j.chargeWaits[at].quantileMs(0.5), p99, milliseconds(j.chargeWaits[at].longest), acked(bids), acked(impressions), acked(clicks), sent, acknowledged})
 		}
 	}
 	if t.apart != nil {
