@@ -14,6 +14,8 @@ A review names tests as they were then, and some have since been renamed or repl
 - [ordering.md](ordering.md): one order over many shards, without a sequencer; [ordering-model](ordering-model) is the experiment behind it
 - [verdicts-at-apply-time.md](verdicts-at-apply-time.md): commands are judged when they are applied, not by the leader
 - [storage.md](storage.md): one stream of writes, checksummed pages, and tables by tag
+- [migrating-old-folders.md](migrating-old-folders.md): formats 14 and 15 are written again as format 18, offline
+- [rolling-upgrades.md](rolling-upgrades.md): the cluster's format is part of its topology, and an operator raises it
 - [formats.md](formats.md): stored types only grow, and a shard switches rules at an entry
 - [value-logs.md](value-logs.md): input is written once, and nothing is rewritten that is about to die
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
