@@ -25,6 +25,8 @@ pub enum CloseReason {
     Denied(#[from] tagline_security::Denied),
     #[error("its user's account has changed")]
     Revoked,
+    #[error("the node is stopping")]
+    Stopping,
     #[error("a producer that takes no acknowledgements is using old metadata")]
     Misdirected,
     #[error("a request of {0} bytes is too large, or this is not Kafka's plaintext protocol")]

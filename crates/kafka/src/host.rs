@@ -17,6 +17,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
 /// What a broker needs from the node that it is part of.
 #[derive(Clone)]
 pub struct Host {
+    /// How it lets its clients go when it is stopped.
+    pub farewell: std::sync::Arc<crate::Farewell>,
     /// The node, whose id is its Kafka broker id.
     pub node: NodeId,
     /// The node's own link to the log.

@@ -15,6 +15,7 @@ mod cluster_survey;
 mod compat;
 mod connection;
 mod error;
+mod farewell;
 mod groups;
 mod headroom;
 mod host;
@@ -33,6 +34,7 @@ mod topic_id;
 
 pub use api::MAX_BATCH_BYTES;
 pub use broker::Broker;
+pub use farewell::Farewell;
 pub use groups::{GroupLogError, GroupSummary, survey_groups};
 pub use host::Host;
 pub use producer_ids::FIRST_SOURCE;

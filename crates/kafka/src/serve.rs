@@ -62,10 +62,12 @@ impl Broker {
             return Err(CloseReason::CutOff);
         }
         let revoked = OptionFuture::from(login.as_ref().map(Login::revoked));
+        let stopping = self.host.farewell.ending_of(&mut socket);
         let caller = ClientContext::new(self, from.ip(), login, library);
         tokio::select! {
             biased;
             Some(()) = revoked => Err(CloseReason::Revoked),
+            () = stopping => Err(CloseReason::Stopping),
             ending = connection::serve(socket, slot, &caller, self) => ending,
         }
     }

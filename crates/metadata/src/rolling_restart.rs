@@ -18,8 +18,6 @@ use crate::{Admin, Phase};
 const POLL: Duration = Duration::from_millis(20);
 /// A node stops after this long even if nobody has taken the lead from it.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(1);
-/// How long it then goes on telling clients who leads.
-const LINGER: Duration = Duration::from_millis(200);
 /// How long its replicas then have to leave word with a peer.
 const WITNESS_LIMIT: Duration = Duration::from_secs(1);
 /// A replica has caught up if it is no further behind than this.
@@ -27,19 +25,27 @@ const BEHIND: Duration = Duration::from_millis(200);
 
 impl Admin {
     /// Has a log node hand over all that it leads and leave its groups. It should then stop.
-    pub async fn step_down(&self, node: NodeId) {
+    /// In between, `linger` gives its clients time to hear where to go.
+    pub async fn step_down(&self, node: NodeId, linger: impl Future<Output = ()>) {
         let leads = async || match self.client().inquire(node, NodeQuery::StepDown).await {
             Ok(Reply::Status(status)) => status.replicas.iter().any(|it| it.role == Role::Leader),
             _ => false,
         };
-        let farewell = async {
+        let handed_over = async {
             while leads().await {
                 sleep(POLL).await;
             }
-            sleep(LINGER).await;
         };
-        if timeout(HANDOVER_LIMIT + LINGER, farewell).await.is_err() {
-            tracing::warn!("stopping, although not every shard has found another leader");
+        // The request lapses unless it is repeated.
+        let stay_down = async {
+            loop {
+                sleep(POLL).await;
+                leads().await;
+            }
+        };
+        match timeout(HANDOVER_LIMIT, handed_over).await {
+            Ok(()) => tokio::select! { () = linger => (), () = stay_down => () },
+            Err(_) => tracing::warn!("stopping, although not every shard has found another leader"),
         }
         let waits = async || match self.client().inquire(node, NodeQuery::PrepareToStop).await {
             Ok(Reply::Status(status)) => {

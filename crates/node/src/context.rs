@@ -229,7 +229,11 @@ impl Context {
 
     pub(super) fn send_contents(&mut self, to: NodeId, route: Route, contents: Contents) {
         let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
-        let (space, vitals) = (self.store.space(), self.health.vitals);
+        let (space, mut vitals) = (self.store.space(), self.health.vitals);
+        if self.ticks < self.shuns_lead_until {
+            // Otherwise a node that lingers before it stops would be handed the lead again.
+            vitals.fitness = vitals.fitness.max(Fitness::OnProbation);
+        }
         let losses = self.peers.get_mut(&to).map_or(0, |it| std::mem::take(&mut it.untold_losses));
         let (recoveries, raised_format) = (self.recoveries.digest(), self.topology.raised_format);
         let envelope = Envelope {

@@ -37,6 +37,7 @@ pub fn are_wanted_in(call: &RequestContext<'_>, response: &ProduceResponse) -> b
 }
 
 pub async fn add_to_produce(call: &RequestContext<'_>, response: &mut ProduceResponse) {
+    call.broker.host.farewell.note_redirect();
     let mut refused = Vec::new();
     for topic in &mut response.responses {
         for answer in &mut topic.partition_responses {

@@ -1,6 +1,7 @@
 //! An accepted connection, plain or encrypted, that can move to the runtime that will serve it.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::server::TlsStream;
 
 use super::Membership;
@@ -40,11 +42,22 @@ pub(super) enum Layers {
 pub(super) struct Wire {
     bound: Option<TcpStream>,
     loose: Option<std::net::TcpStream>,
+    resets: Option<watch::Receiver<bool>>,
+}
+
+impl Drop for Wire {
+    fn drop(&mut self) {
+        let socket = self.bound.as_ref().map(AsFd::as_fd).or(self.loose.as_ref().map(AsFd::as_fd));
+        if let Some(socket) = socket.filter(|_| self.resets.as_ref().is_some_and(|it| *it.borrow()))
+        {
+            _ = sockopt::set_socket_linger(socket, Some(Duration::ZERO));
+        }
+    }
 }
 
 impl Socket {
     pub fn plain(socket: TcpStream) -> Self {
-        Self(Layers::Plain(Wire { bound: Some(socket), loose: None }))
+        Self(Layers::Plain(Wire { bound: Some(socket), loose: None, resets: None }))
     }
 
     /// Shakes hands, and waits for the first byte inside, which it leaves unread. Also says whether
@@ -53,7 +66,7 @@ impl Socket {
         socket: std::net::TcpStream,
         membership: &Membership,
     ) -> io::Result<(Self, u8, bool)> {
-        let wire = Wire { bound: None, loose: Some(socket) };
+        let wire = Wire { bound: None, loose: Some(socket), resets: None };
         let (mut stream, is_member) = membership.accept(wire).await?;
         let first = *stream.fill_buf().await?.first().ok_or(io::ErrorKind::UnexpectedEof)?;
         Ok((Self(Layers::Tls(Box::new(stream))).let_loose()?, first, is_member))
@@ -64,12 +77,21 @@ impl Socket {
         self.leave_runtime().map(|()| self)
     }
 
-    /// The same in place.
-    pub fn leave_runtime(&mut self) -> io::Result<()> {
-        let wire = match &mut self.0 {
+    /// Has dropping it reset the connection, if `condition` holds then.
+    pub fn reset_on_close_if(&mut self, condition: watch::Receiver<bool>) {
+        self.wire().resets = Some(condition);
+    }
+
+    fn wire(&mut self) -> &mut Wire {
+        match &mut self.0 {
             Layers::Plain(wire) => wire,
             Layers::Tls(stream) => stream.get_mut().0,
-        };
+        }
+    }
+
+    /// As [`Socket::let_loose`], in place.
+    pub fn leave_runtime(&mut self) -> io::Result<()> {
+        let wire = self.wire();
         if let Some(bound) = wire.bound.take() {
             wire.loose = Some(bound.into_std()?);
         }
@@ -87,7 +109,7 @@ impl Wire {
 
     pub fn into_tcp(mut self) -> io::Result<TcpStream> {
         self.bind()?;
-        Ok(self.bound.expect("just bound"))
+        Ok(self.bound.take().expect("just bound"))
     }
 }
 

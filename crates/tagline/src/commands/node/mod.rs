@@ -153,7 +153,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let cleaning = builder.worker_threads(1).thread_name("cleaner").enable_time().build()?;
     let cleaner = cleaning.spawn(cleaner);
     let catalog = agent.routing_catalog();
+    let farewell = std::sync::Arc::new(tagline_kafka::Farewell::default());
     let host = Host {
+        farewell: farewell.clone(),
         node: id,
         client,
         local,
@@ -175,7 +177,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Err(error) = keep_address(&startup, topologies.clone()) => Err(error),
         Err(error) = stay_enrolled(&admin, id, node, topologies) => Err(error),
         _ = terminate.recv() => {
-            admin.step_down(id).await;
+            admin.step_down(id, farewell.see_clients_off()).await;
             Ok(())
         }
     };
