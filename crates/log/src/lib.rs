@@ -21,6 +21,7 @@ mod offset_gaps;
 pub mod packed_slices;
 mod position;
 pub mod protocol;
+pub mod read_index;
 mod record;
 pub mod recovery;
 pub mod shard;

@@ -148,6 +148,8 @@ pub enum NodeQuery {
     },
     /// One step of a recovery that an operator has confirmed. Gets [`Reply::Recovery`].
     Recover(Order),
+    /// Asks the replicas of these shards where these tags [end](crate::read_index). Gets [`Reply::Ends`].
+    Ends(Vec<(ShardId, Vec<Tag>)>),
 }
 
 /// The outcome of an [`NodeQuery`].
@@ -165,6 +167,8 @@ pub enum Reply {
     Survey(Box<Survey>),
     /// What has come of a step of a recovery.
     Recovery(Progress),
+    /// What the replicas say that can vouch for their terms.
+    Ends(Vec<crate::read_index::TermReport>),
 }
 
 /// Which of the two connections to a peer a message takes.

@@ -15,6 +15,7 @@ mod link_probes;
 mod peer;
 mod peer_input;
 mod push_limit;
+mod read_index;
 mod recoveries;
 mod replica;
 mod requests;
@@ -89,6 +90,7 @@ pub struct Node {
     /// No process of this node has had a replica of any shard from this one on.
     first_unmade_shard: Option<ShardId>,
     other_processes: u64,
+    ends_questions: read_index::EndsQuestions,
     /// Whether this process has found that it went back in time.
     was_rewound: bool,
     /// Whether a recovery has given up its disk, so that it is about to be stopped.
@@ -164,6 +166,7 @@ impl Node {
             certificate_expiry_s: None,
             first_unmade_shard: None,
             other_processes: 0,
+            ends_questions: Vec::new(),
             was_rewound: false,
             is_given_up: false,
         };
@@ -327,6 +330,7 @@ impl Node {
                 break;
             }
         }
+        self.answer_ends();
         let cx = &mut self.context;
         cx.unflushed_entry_bytes = 0;
         cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);

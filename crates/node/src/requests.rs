@@ -158,6 +158,9 @@ impl Node {
                 }
                 None => Reply::Backup(tagline_log::backup::BackupPart::Unavailable),
             },
+            NodeQuery::Ends(shards) => {
+                return self.ends_questions.push((ClientRequest { connection, id }, shards));
+            }
             NodeQuery::Owner(question) => {
                 return self.context.outputs.push_back(Output::Question(connection, id, question));
             }

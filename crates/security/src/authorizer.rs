@@ -47,6 +47,7 @@ impl Authorizer {
                 NodeQuery::Survey
                 | NodeQuery::Recover(_)
                 | NodeQuery::StepDown
+                | NodeQuery::Ends(_)
                 | NodeQuery::PrepareToStop
                 | NodeQuery::Skip(..)
                 | NodeQuery::Backup(..)

@@ -3,6 +3,8 @@
 //! A copy is made when its table is first asked about, and dropped when nobody has asked for a while. No
 //! worker is involved. All copies share one thread and one log session, which nothing else uses.
 
+mod budget;
+mod ends;
 mod follower;
 mod rounds;
 
@@ -74,6 +76,7 @@ impl Lookups {
 /// Hands each request to the follower of its table, which is replaced when the job is.
 async fn dispatch(client: Client, mut requests: mpsc::UnboundedReceiver<Request>) {
     let mut followers = BTreeMap::<_, (u32, Keys)>::new();
+    let memory = budget::MemoryShare::default();
     while let Some(Request { job, table, key, reply }) = requests.recv().await {
         let name = (job.id, table);
         if !followers.get(&name).is_some_and(|it| it.0 >= job.revision && !it.1.is_closed()) {
@@ -93,7 +96,7 @@ async fn dispatch(client: Client, mut requests: mpsc::UnboundedReceiver<Request>
                 }
             };
             let (sender, keys) = mpsc::unbounded_channel();
-            spawn_local(follower::run(client.clone(), replica, keys));
+            spawn_local(follower::run(client.clone(), replica, memory.another(), keys));
             followers.insert(name.clone(), (job.revision, sender));
         }
         drop(followers[&name].1.send((key, reply)));

@@ -76,11 +76,11 @@ impl Rounds {
         self.answer();
     }
 
-    /// Takes the changelogs' next slices. Gives how many bytes of them the state now depends on.
-    pub fn apply(&mut self, slices: &[Slice]) -> Result<u64, InspectError> {
+    /// Takes the changelogs' next slices. Gives the copy as it then is.
+    pub fn apply(&mut self, slices: &[Slice]) -> Result<&TableReplica, InspectError> {
         slices.iter().try_for_each(|slice| self.replica.apply(slice))?;
         self.answer();
-        Ok(self.replica.needed_bytes())
+        Ok(&self.replica)
     }
 
     fn answer(&mut self) {

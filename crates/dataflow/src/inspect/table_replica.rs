@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tagline_log::{Position, Slice, Stamp, Tag};
 use tagline_metadata::Job;
 use tagline_state::UntypedTable;
+use tagline_state::encoding::partition_hash;
 use tagline_state::schema::facts::{escaped, states, values_of};
 use tagline_state::schema::shape::Shape;
 use tagline_state::schema::untyped::UntypedValue;
@@ -17,6 +18,8 @@ use super::InspectError;
 use crate::evolution::TablePlaces;
 use crate::plan::PlannedJob;
 use crate::task::StoreReader;
+
+const LIKELY_OWNERS: usize = 1 << 16;
 
 /// The names of a job's tables, which is the state that a [`TableReplica`] can copy.
 pub fn tables(job: &Job) -> Vec<&str> {
@@ -39,6 +42,10 @@ pub struct TableReplica {
     values: Shape,
     first_task: u32,
     tasks: Vec<(StoreReader, Vec<UntypedTable>)>,
+    /// By a hash of its key, the task in which an entry was last found. It spares a search of all of them.
+    likely_owners: Vec<u32>,
+    needed_bytes: u64,
+    memory_bytes: usize,
 }
 
 impl TableReplica {
@@ -70,7 +77,17 @@ impl TableReplica {
             let (changelog, tables) = places.of_task(&planned, index);
             (StoreReader::new(job.changelog(index), changelog), tables)
         });
-        Ok(Self { keys, values, first_task: indexes.start, tasks: tasks.collect() })
+        let (tasks, likely_owners) = (Vec::from_iter(tasks), vec![0; LIKELY_OWNERS]);
+        let memory_bytes = tasks.iter().map(|(_, tables)| memory_of(tables)).sum();
+        Ok(Self {
+            keys,
+            values,
+            first_task: indexes.start,
+            tasks,
+            likely_owners,
+            needed_bytes: 0,
+            memory_bytes,
+        })
     }
 
     /// Each task's changelog. It needs all that is retained of them.
@@ -80,7 +97,13 @@ impl TableReplica {
 
     /// Takes the next slice of one of those. After an error the copy is of no more use.
     pub fn apply(&mut self, slice: &Slice) -> Result<(), InspectError> {
-        Ok(self.tasks[(slice.tag.index() - self.first_task) as usize].0.apply(slice)?)
+        let (reader, tables) = &mut self.tasks[(slice.tag.index() - self.first_task) as usize];
+        self.needed_bytes -= reader.needed_bytes();
+        self.memory_bytes -= memory_of(tables);
+        reader.apply(slice)?;
+        self.needed_bytes += reader.needed_bytes();
+        self.memory_bytes += memory_of(tables);
+        Ok(())
     }
 
     /// Whether it has all of a task's entries, as of the marker with this stamp or a later one.
@@ -91,7 +114,12 @@ impl TableReplica {
 
     /// How much of the changelogs the stage's state depends on. The table is no larger than that.
     pub fn needed_bytes(&self) -> u64 {
-        self.tasks.iter().map(|(reader, _)| reader.needed_bytes()).sum()
+        self.needed_bytes
+    }
+
+    /// About how much memory the copy takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     /// The stored form of a key: a string or a number as it is, or else JSON.
@@ -101,11 +129,13 @@ impl TableReplica {
         self.keys.encode_key(text).ok_or_else(|| InspectError::Unknown(refusal()))
     }
 
-    /// The first task that has an entry for the key, so far.
+    /// A task that has an entry for the key, so far.
     pub fn owner(&mut self, key: &[u8]) -> Option<usize> {
-        self.tasks
-            .iter_mut()
-            .position(|(_, tables)| tables.iter_mut().any(|it| it.get(key).is_some()))
+        let likely = &mut self.likely_owners[partition_hash(key) as usize % LIKELY_OWNERS];
+        let mut candidates = [*likely as usize].into_iter().chain(0..self.tasks.len());
+        let owner =
+            candidates.find(|&task| self.tasks[task].1.iter_mut().any(|it| it.get(key).is_some()));
+        owner.inspect(|&task| *likely = task as u32)
     }
 
     /// That task's entry for the key.
@@ -124,4 +154,8 @@ impl TableReplica {
         let json = String::from_utf8(json).expect("JSON is UTF-8");
         Ok(Some(Found { json, position: reader.position }))
     }
+}
+
+fn memory_of(tables: &[UntypedTable]) -> usize {
+    tables.iter().flat_map(UntypedTable::stores).map(|store| store.borrow().memory_bytes()).sum()
 }

@@ -18,6 +18,7 @@ mod write;
 
 use raft::{RawNode, StateRole};
 use rand::RngExt;
+use tagline_log::read_index::{ClaimedEnds, TermReport};
 use tagline_log::shard::ShardState;
 use tagline_log::{DiskId, Halt, LogEnd, NodeId, ReplicaStatus, Role, ShardId, StoredSnapshot};
 use tagline_store::{DurableRaftState, RecoveredShard, WriteSeq};
@@ -203,6 +204,22 @@ impl Replica {
     fn checkpoint(&self) -> StoredSnapshot {
         let state = tagline_log::format::encode(&self.state);
         StoredSnapshot { end: self.applied, state: state.into() }
+    }
+
+    /// Its part in a [read index](tagline_log::read_index). A replica that has just restarted may have forgotten a term.
+    pub fn report_ends(&self, tags: &[tagline_log::Tag]) -> Option<TermReport> {
+        let (raft, state) = (&self.raft.raft, &self.state);
+        let is_current = self.leading_term() == Some(raft.term)
+            && self.applied.index >= raft.raft_log.committed
+            && !self.lacks_commit_point()
+            && tags
+                .iter()
+                .all(|&tag| state.tags.moved(tag).is_none() && !state.tags.retired().has(tag));
+        let ends = is_current.then(|| ClaimedEnds {
+            stamps: tags.iter().map(|&tag| state.tags.last_stamp(tag)).collect(),
+            voter_groups: state.members.groups().to_vec(),
+        });
+        self.is_caught_up().then_some(TermReport { shard: self.shard, term: raft.term, ends })
     }
 
     /// The term in which this replica leads, once an entry of that term has committed.

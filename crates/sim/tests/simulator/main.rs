@@ -31,6 +31,7 @@ mod planted;
 mod quarantine;
 mod quiescence;
 mod random_restores;
+mod read_index;
 mod recoveries;
 mod restores;
 mod retention;
