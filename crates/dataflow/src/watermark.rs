@@ -114,6 +114,16 @@ impl Watermark {
         self.0.time.as_ref().map_or_else(|| self.least_of_parents(), Cell::get)
     }
 
+    /// Whether it is at or above `time`. Unlike reading it, that seldom takes more than one of several parents.
+    #[inline]
+    pub fn has_reached(&self, time: Time) -> bool {
+        let mut first = self;
+        while let (None, [parent, ..]) = (&first.0.time, &first.0.parents[..]) {
+            first = parent;
+        }
+        first.get() >= time && self.get() >= time
+    }
+
     fn least_of_parents(&self) -> Time {
         self.0.parents.iter().map(Self::get).min().unwrap_or(Time::MAX)
     }

@@ -13,7 +13,7 @@ use crate::encoding::{Time, put};
 /// One entry's due time and key, as a queue stores them.
 #[derive(Clone, Copy)]
 pub struct EncodedKey<'a> {
-    pub(super) due: Time,
+    pub due: Time,
     pub(super) hash: u64,
     pub(super) bytes: &'a [u8],
     /// The slot that it most likely has.
@@ -43,26 +43,24 @@ impl KeyBatch {
         self.items.push(Item { due, bytes: start..self.bytes.len(), hash: 0, guess: None });
     }
 
-    /// Starts to fetch the keys' buckets and then their slots, and gives the keys in order.
+    /// Starts to fetch the keys' buckets and then their slots.
     ///
     /// A key is not hashed as it is pushed, because reading bytes back in other sizes than they were just
     /// written in stalls the processor.
     #[inline]
-    pub(super) fn prefetch<V>(
-        &mut self,
-        slots: &Slots<V>,
-    ) -> impl Iterator<Item = EncodedKey<'_>> + use<'_, V> {
+    pub(super) fn prefetch<V>(&mut self, slots: &Slots<V>) {
         for item in &mut self.items {
             item.hash = hash(&self.bytes[item.bytes.clone()]);
             slots.prefetch_bucket(item.hash);
         }
         self.items.iter_mut().for_each(|item| item.guess = slots.guess(item.hash));
-        self.items.iter().map(|&Item { due, ref bytes, hash, guess }| EncodedKey {
-            due,
-            hash,
-            guess,
-            bytes: &self.bytes[bytes.clone()],
-        })
+    }
+
+    /// The key that was added after so many others.
+    #[inline]
+    pub fn get(&self, number: usize) -> EncodedKey<'_> {
+        let Item { due, ref bytes, hash, guess } = self.items[number];
+        EncodedKey { due, hash, guess, bytes: &self.bytes[bytes.clone()] }
     }
 
     /// Removes all keys.

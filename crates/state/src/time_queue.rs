@@ -95,13 +95,10 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         self.slots.find_hashed(hash(&self.key), &self.key).is_some()
     }
 
-    /// Brings the entries of these keys into the cache, and gives the keys in order.
+    /// Brings the entries of these keys into the cache.
     #[inline]
-    pub fn prefetch<'a>(
-        &self,
-        keys: &'a mut KeyBatch,
-    ) -> impl Iterator<Item = EncodedKey<'a>> + use<'a, K, V> {
-        keys.prefetch(&self.slots)
+    pub fn prefetch(&self, keys: &mut KeyBatch) {
+        keys.prefetch(&self.slots);
     }
 
     /// As [`TimeQueue::entry`]. The key itself is needed only if it is new.

@@ -1,18 +1,20 @@
 //! A source at work in one partition: decoding records, rejecting bad ones, and raising the watermark.
 //!
-//! If its events go straight to a process, a batch of them is decoded first. The process previews them all,
-//! so that the cache misses of its lookups overlap. They are then pushed one by one, as any others are.
+//! Records are decoded into [batches](crate::graph::batch). Only those that follow a jump of the clocks, or that
+//! compaction has thinned out, are pushed one by one.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use tagline_batch::{BatchError, Records};
 use tagline_state::Time;
 
+use crate::graph::batch::{Batch, HeldBatch, Row, RunAhead};
 use crate::graph::input_meter::InputMeter;
-use crate::graph::{Downstream, Intake, OperatorContext};
+use crate::graph::{Downstream, Intake, OperatorContext, Origin};
 use crate::message::{Decoded, LogClocks, Message, WatermarkCap};
-use crate::spare;
 use crate::watermark::Watermark;
 
 /// A decoder's error may quote any amount of its record, and the reject must still fit in a marker.
@@ -46,23 +48,83 @@ pub(super) struct SourceIntake<T> {
     pub meter: Rc<InputMeter>,
     pub events: Downstream<T>,
     pub rejects: Downstream<Reject>,
-    /// Unset once a preview has reached no process that uses it.
-    pub looks_ahead: bool,
-    /// The records that were decoded ahead, if there are any.
-    pub ahead: Option<Box<Ahead<T>>>,
-    /// The offset of the first of them.
-    pub next_offset: u64,
+    pub batch: SourceBatch<T>,
 }
 
-pub(super) struct Ahead<T>(VecDeque<Decoding<T>>);
+/// Consecutive records that are decoded, and not all released.
+pub(super) struct SourceBatch<T> {
+    first_offset: u64,
+    next_offset: u64,
+    /// The time of each record that is not among `singles`.
+    times: Vec<Time>,
+    /// Its events until they have run ahead, and afterwards.
+    rows: Batch<T>,
+    held: Vec<Box<dyn HeldBatch>>,
+    /// The heartbeats and the records that may be rejected, each after its offset.
+    singles: VecDeque<(u64, Decoding<T>)>,
+    /// Whether one of those may have ended the partition.
+    may_have_ended: bool,
+}
 
-impl<T> Default for Ahead<T> {
+impl<T> Default for SourceBatch<T> {
     fn default() -> Self {
-        Self(VecDeque::new())
+        let (times, rows, held, singles) = Default::default();
+        Self { first_offset: 0, next_offset: 0, times, rows, held, singles, may_have_ended: false }
     }
 }
 
+impl<T> SourceBatch<T> {
+    fn end_offset(&self) -> u64 {
+        self.first_offset + self.times.len() as u64
+    }
+
+    /// The times of the records from the next one up to `end`.
+    #[inline]
+    fn times_before(&self, end: u64) -> &[Time] {
+        &self.times
+            [(self.next_offset - self.first_offset) as usize..(end - self.first_offset) as usize]
+    }
+
+    fn restart_at(&mut self, offset: u64) {
+        (self.first_offset, self.next_offset, self.may_have_ended) = (offset, offset, false);
+        self.times.clear();
+        self.rows.clear();
+        self.held.clear();
+        self.singles.clear();
+    }
+
+    /// Releases the events from the next one up to `end` or a pause, and gives the offset after them.
+    #[inline]
+    fn release_held(&mut self, step: &mut OperatorContext, end: u64) -> u64 {
+        if let [only] = &mut self.held[..] {
+            return only.release(step, end);
+        }
+        // The branches may meet again, so each record goes down all of them before the next.
+        for next in self.next_offset + 1..end + 1 {
+            self.held.iter_mut().for_each(|held| _ = held.release(step, next));
+            if step.must_pause() {
+                return next;
+            }
+        }
+        end
+    }
+}
+
+fn origin_of(step: &mut OperatorContext) -> &mut Origin {
+    step.origin.as_mut().expect("a partition is being read")
+}
+
+fn bare_message(origin: &Origin, logged: Time) -> Message<'static> {
+    let (partition, offset) = (origin.tag.index(), origin.offset);
+    Message { key: None, value: None, headers: Default::default(), partition, offset, logged }
+}
+
 impl<T> SourceIntake<T> {
+    /// Whether events are rejected, since no watermark is later, and they could not wait for other partitions'.
+    fn has_ended(&self) -> bool {
+        self.watermark.get() >= Time::MAX - self.lateness && self.watermark.leads_to_sorter()
+    }
+
     #[inline]
     fn watermark_of(&self, decoded: &Decoded<T>, message: &Message<'_>, cap: WatermarkCap) -> Time {
         let is_capped = (self.is_steady && !(self.is_provisional && cap.is_believed))
@@ -71,7 +133,6 @@ impl<T> SourceIntake<T> {
         decoded.watermark(cap, self.lateness)
     }
 
-    #[inline]
     fn admit(
         &mut self,
         step: &mut OperatorContext,
@@ -80,11 +141,7 @@ impl<T> SourceIntake<T> {
         cap: WatermarkCap,
     ) {
         let decoded = match decoded {
-            // It could not wait for other partitions' events, since no watermark is later.
-            Ok(Decoded::Event(..))
-                if self.watermark.get() >= Time::MAX - self.lateness
-                    && self.watermark.leads_to_sorter() =>
-            {
+            Ok(Decoded::Event(..)) if self.has_ended() => {
                 let error = "an event follows the heartbeat of Time::MAX that ended its partition";
                 return self.reject(step, message, error.into());
             }
@@ -97,10 +154,40 @@ impl<T> SourceIntake<T> {
                 .raise(decoded.watermark(WatermarkCap::plain(message.logged), self.lateness));
         }
         if let Decoded::Event(event, time) = decoded {
-            self.meter.note_event(step.now, message, time);
+            self.meter.note_events(step.now, message.offset, message.logged, &[time]);
             self.events.push_at(step, time, event);
         }
         self.watermark.raise(reached);
+    }
+
+    /// Releases events up to offset `end` or a pause. All that see the same watermark go together.
+    #[inline]
+    fn release_events(
+        &mut self,
+        step: &mut OperatorContext,
+        end: u64,
+        logged: Time,
+        shown: &Watermark,
+    ) {
+        let Self { batch, watermark, meter, lateness, .. } = self;
+        let watermark_after = |time: Time| time.min(logged).saturating_sub(*lateness);
+        loop {
+            let (offset, before) = (batch.next_offset, watermark.get());
+            let rise = batch.times_before(end).iter().position(|&it| watermark_after(it) > before);
+            let next = batch.release_held(step, rise.map_or(end, |at| offset + at as u64 + 1));
+            let times = batch.times_before(next);
+            meter.note_events(step.now, offset, logged, times);
+            let latest = times.iter().copied().fold(Time::MIN, Time::max);
+            if latest > logged {
+                self.uncapped.raise(watermark_after(latest));
+            }
+            watermark.raise(watermark_after(latest));
+            step.raise(shown, watermark.get());
+            batch.next_offset = next;
+            if next == end || step.must_pause() {
+                return;
+            }
+        }
     }
 
     #[cold]
@@ -125,38 +212,70 @@ impl<T: 'static> Intake for SourceIntake<T> {
         Some(self.watermark_of(&decoded, message, cap))
     }
 
-    fn looks_ahead(&self) -> bool {
-        self.looks_ahead
-    }
-
-    fn decode_ahead(&mut self, message: &Message<'_>) {
-        let decoded = match (self.decode)(message, WatermarkCap::plain(message.logged).clocks()) {
-            Ok(Decoded::Event(event, time)) => {
-                let (event, is_useful) = self.events.preview(event);
-                self.looks_ahead = is_useful;
-                Ok(Decoded::Event(event, time))
-            }
-            other => other,
-        };
-        assert_eq!(message.offset, self.decoded_end(), "records are decoded in order");
-        self.ahead.get_or_insert_with(spare::take).0.push_back(decoded);
-    }
-
-    fn decoded_end(&self) -> u64 {
-        self.next_offset + self.ahead.as_ref().map_or(0, |it| it.0.len() as u64)
-    }
-
-    fn seek(&mut self, offset: u64) {
-        let before = std::mem::replace(&mut self.next_offset, offset);
-        if let Some(ahead) = self.ahead.as_mut().filter(|_| offset != before) {
-            ahead.0.drain(..offset.wrapping_sub(before).min(ahead.0.len() as u64) as usize);
+    fn seek(&mut self, offset: u64) -> Range<u64> {
+        if offset != self.batch.next_offset {
+            self.batch.restart_at(offset);
         }
+        offset..self.batch.end_offset()
     }
 
-    fn push_decoded(&mut self, step: &mut OperatorContext, message: &Message<'_>) {
-        let decoded = self.ahead.as_mut().and_then(|it| it.0.pop_front()).expect("one is kept");
-        self.ahead.take_if(|it| it.0.is_empty()).into_iter().for_each(spare::give_back);
-        self.next_offset += 1;
-        self.admit(step, decoded, message, WatermarkCap::plain(message.logged));
+    fn decode(
+        &mut self,
+        step: &mut OperatorContext,
+        records: &mut Records<'_>,
+        count: usize,
+        logged: Time,
+    ) -> Result<(), BatchError> {
+        self.batch.may_have_ended |= self.has_ended();
+        let (batch, origin) = (&mut self.batch, origin_of(step));
+        batch.rows.reserve(count);
+        for (offset, record) in (batch.end_offset()..).zip(records.take(count)) {
+            origin.move_to(offset);
+            let record = record?;
+            let (key, value, headers) = (record.key, record.value, record.headers());
+            let message = Message { key, value, headers, ..bare_message(origin, logged) };
+            match (self.decode)(&message, WatermarkCap::plain(logged).clocks()) {
+                Ok(Decoded::Event(event, time)) if !batch.may_have_ended => {
+                    batch.rows.push(Row { offset, time, event });
+                    batch.times.push(time);
+                }
+                other => {
+                    batch.may_have_ended |= matches!(other, Ok(Decoded::Heartbeat(Time::MAX)));
+                    batch.singles.push_back((offset, other));
+                    batch.times.push(Time::MIN);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn run_ahead(&mut self, step: &mut OperatorContext) {
+        let mut run = RunAhead { origin: origin_of(step), held: &mut self.batch.held };
+        self.events.push_batch(&mut run, std::mem::take(&mut self.batch.rows));
+    }
+
+    fn release(
+        &mut self,
+        step: &mut OperatorContext,
+        end: u64,
+        logged: Time,
+        shown: &Watermark,
+    ) -> u64 {
+        let next = self.batch.next_offset;
+        if let Some((offset, decoded)) = self.batch.singles.pop_front_if(|it| it.0 == next) {
+            origin_of(step).move_to(offset);
+            let message = bare_message(origin_of(step), logged);
+            self.admit(step, decoded, &message, WatermarkCap::plain(logged));
+            step.raise(shown, self.watermark.get());
+            self.batch.next_offset += 1;
+        } else {
+            let end = self.batch.singles.front().map_or(end, |it| it.0.min(end));
+            self.release_events(step, end, logged, shown);
+        }
+        let next = self.batch.next_offset;
+        if next == self.batch.end_offset() {
+            self.batch.restart_at(next);
+        }
+        next
     }
 }

@@ -58,8 +58,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
             }
         };
         let sides = Some([left.stream.clock.clone(), right.stream.clock.clone()]);
-        let lefts = left.stream.wrapped(Either::Left, Either::into_left);
-        let stream = lefts.merge_here(right.stream.wrapped(Either::Right, Either::into_right));
+        let lefts = left.stream.map(Either::Left);
+        let stream = lefts.merge_here(right.stream.map(Either::Right));
         let key_of = Rc::new(move |event: &Either<T, U>| match event {
             Either::Left(event) => (left.key_of)(event),
             Either::Right(event) => (right.key_of)(event),

@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use tagline_state::encoding::put;
 use tagline_state::{
     BlockStore, Data, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
     OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer,
@@ -16,6 +17,7 @@ use super::keyed::Keyed;
 use super::stream::Stream;
 use super::timers::{Side, TimerSignals, Timers};
 use super::upkeep::Upkeep;
+use crate::graph::batch::{Row, RunAhead};
 use crate::graph::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use crate::graph::{Downstream, Due, Graph, Operator, OperatorContext};
 use crate::watermark::{Watermark, millis};
@@ -326,6 +328,30 @@ impl<P: Process> Running<P> {
         step.defer(Action::Call(Box::new(move |step| Self::push(&this, step, key, event))));
     }
 
+    /// Starts the cache misses of a batch's lookups. Unless the process announces those, they are taken to be of
+    /// each event's own key.
+    fn prefetch(
+        &mut self,
+        run: &mut RunAhead<'_>,
+        batch: &[Row<P::In>],
+        key_of: &dyn Fn(&P::In) -> P::Key,
+        announces_keys: bool,
+    ) {
+        if !self.is_all_here || batch.len() == 1 {
+            return;
+        }
+        if announces_keys {
+            run.for_each(batch, |row| self.process.prefetch(&key_of(&row.event), &row.event));
+        } else if !self.warmers.is_empty() {
+            let mut key = Vec::new();
+            run.for_each(batch, |row| {
+                key.clear();
+                put(&mut key, &key_of(&row.event));
+                self.warmers.iter().for_each(|warm| warm([None, Some(&key)]));
+            });
+        }
+    }
+
     /// Tells its stores what is about to be handled.
     #[inline]
     fn show_stores(&self, step: &OperatorContext) {
@@ -523,16 +549,12 @@ impl<K: Key, T: Data> Keyed<K, T> {
         };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
-        if running.borrow().arenas.iter().any(|it| it.borrow().is_on_demand) {
-            let (this, key_of) = (running.clone(), key_of.clone());
-            stream.outlet.attach_previewer(move |event| {
-                let running = &mut *this.borrow_mut();
-                if running.is_all_here {
-                    running.process.prefetch(&key_of(&event), &event);
-                }
-                (event, true)
-            });
-        }
+        let (this, batch_key_of) = (running.clone(), key_of.clone());
+        let announces_keys = running.borrow().arenas.iter().any(|it| it.borrow().is_on_demand);
+        stream.outlet.attach_batches(move |run, batch| {
+            this.borrow_mut().prefetch(run, &batch, &*batch_key_of, announces_keys);
+            batch
+        });
         let this = running.clone();
         stream.outlet.attach(move |step, event| Running::push(&this, step, key_of(&event), event));
         (next, running)

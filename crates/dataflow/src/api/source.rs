@@ -8,7 +8,7 @@ use tagline_metadata::Priority;
 use tagline_state::Time;
 
 use super::framing::from_json_quickly;
-use super::intake::{Decoder, Reject, SourceIntake};
+use super::intake::{Decoder, Reject, SourceBatch, SourceIntake};
 use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, InputGroup, SourceNode};
 use crate::json::QuickReader;
@@ -157,9 +157,7 @@ impl<T: 'static> Source<T> {
             meter: meter.clone(),
             events,
             rejects,
-            looks_ahead: true,
-            ahead: None,
-            next_offset: 0,
+            batch: SourceBatch::default(),
         };
         SourceNode {
             stream,

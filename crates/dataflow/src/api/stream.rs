@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tagline_state::{Data, Key, Time};
 
 use super::keyed::Keyed;
+use crate::graph::batch::{Batch, Row};
 use crate::graph::{Downstream, Graph, InputGroup, OperatorContext};
 use crate::watermark::Watermark;
 
@@ -19,20 +20,10 @@ pub enum Either<L, R> {
     Right(R),
 }
 
-impl<L, R> Either<L, R> {
-    pub(super) fn into_left(self) -> Option<L> {
-        if let Self::Left(event) = self { Some(event) } else { None }
-    }
-
-    pub(super) fn into_right(self) -> Option<R> {
-        if let Self::Right(event) = self { Some(event) } else { None }
-    }
-}
-
 /// Events of one type, each with its event time, at one point in a job.
 ///
-/// Events are passed on one at a time, by value, so a type that owns no heap memory goes through
-/// a job without any allocation.
+/// Events are passed on by value, and in batches as far as the first step that has state. So the closures of
+/// the steps before that may be called for some later events before an earlier one has had its effects.
 #[must_use = "events that go nowhere are dropped"]
 pub struct Stream<T> {
     pub(crate) graph: Rc<RefCell<Graph>>,
@@ -82,32 +73,40 @@ impl<T: 'static> Stream<T> {
         next
     }
 
-    /// Turns each event into another.
-    pub fn map<U: 'static>(self, convert: impl Fn(T) -> U + 'static) -> Stream<U> {
-        self.then(move |step, event, next| next.push(step, convert(event)))
-    }
-
-    /// The same where `unwrap` undoes `wrap`, so that events can be [previewed](Downstream::preview) beyond it.
-    pub(super) fn wrapped<U: 'static>(
-        self,
-        wrap: impl Fn(T) -> U + Copy + 'static,
-        unwrap: impl Fn(U) -> Option<T> + 'static,
-    ) -> Stream<U> {
-        let (input, next) = (self.outlet.clone(), self.map(wrap));
+    /// A step that makes at most one event of each, by its time and itself alone.
+    fn convert<U: 'static>(self, convert: impl Fn(Time, T) -> Option<U> + 'static) -> Stream<U> {
+        let (input, convert) = (self.outlet.clone(), Rc::new(convert));
+        let convert_one = convert.clone();
+        let next = self.then(move |step, event, next| {
+            if let Some(event) = convert_one(step.time, event) {
+                next.push(step, event);
+            }
+        });
         let outlet = next.outlet.clone();
-        input.attach_previewer(move |event| {
-            let (event, is_useful) = outlet.preview(wrap(event));
-            (unwrap(event).expect("a preview gives its event back"), is_useful)
+        input.pass_batches(move |run, batch| {
+            let batch = run.filter_map(batch, |row| convert(row.time, row.event));
+            outlet.push_batch(run, batch);
         });
         next
     }
 
-    /// Keeps the events that pass a test.
-    pub fn filter(self, keep: impl Fn(&T) -> bool + 'static) -> Self {
-        self.flat_map(move |event| keep(&event).then_some(event))
+    /// Turns each event into another.
+    pub fn map<U: 'static>(self, convert: impl Fn(T) -> U + 'static) -> Stream<U> {
+        self.convert(move |_, event| Some(convert(event)))
     }
 
-    /// Turns each event into any number of others.
+    /// Keeps the events that pass a test.
+    pub fn filter(self, keep: impl Fn(&T) -> bool + 'static) -> Self {
+        self.convert(move |_, event| keep(&event).then_some(event))
+    }
+
+    /// Turns each event into another, or drops it.
+    pub fn filter_map<U: 'static>(self, convert: impl Fn(T) -> Option<U> + 'static) -> Stream<U> {
+        self.convert(move |_, event| convert(event))
+    }
+
+    /// Turns each event into any number of others. They go on one by one, so where there is at most one,
+    /// [`Stream::filter_map`] is quicker.
     pub fn flat_map<I>(self, expand: impl Fn(T) -> I + 'static) -> Stream<I::Item>
     where
         I: IntoIterator<Item: 'static>,
@@ -119,7 +118,7 @@ impl<T: 'static> Stream<T> {
 
     /// Pairs each event with its event time.
     pub fn timed(self) -> Stream<(Time, T)> {
-        self.then(|step, event, next| next.push(step, (step.time, event)))
+        self.convert(|time, event| Some((time, event)))
     }
 
     /// The same events, and beside them a stream of something taken from each. With
@@ -127,11 +126,18 @@ impl<T: 'static> Stream<T> {
     pub fn branch<U: 'static>(self, derive: impl Fn(&T) -> U + 'static) -> (Self, Stream<U>) {
         let side = self.sibling();
         let (input, outlet) = (self.outlet.clone(), side.outlet.clone());
+        let derive = Rc::new(derive);
+        let derive_one = derive.clone();
         let main = self.then(move |step, event, next| {
-            outlet.push(step, derive(&event));
+            outlet.push(step, derive_one(&event));
             next.push(step, event);
         });
-        input.preview_by(&main.outlet);
+        let (main_outlet, side_outlet) = (main.outlet.clone(), side.outlet.clone());
+        input.pass_batches(move |run, batch| {
+            let derived = run.derive(&batch, &*derive);
+            side_outlet.push_batch(run, derived);
+            main_outlet.push_batch(run, batch);
+        });
         (main, side)
     }
 
@@ -170,7 +176,8 @@ impl<T: 'static> Stream<T> {
         let merged = Stream { clock, inlets, origins, is_spread, ..self.sibling() };
         for part in [self, other] {
             let outlet = merged.outlet.clone();
-            part.outlet.preview_by(&outlet);
+            part.outlet.pass_batches(move |run, batch| outlet.push_batch(run, batch));
+            let outlet = merged.outlet.clone();
             part.outlet.attach(move |step, event| outlet.push(step, event));
         }
         merged
@@ -195,10 +202,23 @@ impl<L: 'static, R: 'static> Stream<Either<L, R>> {
     /// The two kinds, apart. This is how a process gets a side output.
     pub fn split(self) -> (Stream<L>, Stream<R>) {
         let right = self.sibling();
-        let outlet = right.outlet.clone();
+        let (input, outlet) = (self.outlet.clone(), right.outlet.clone());
         let left = self.then(move |step, event, next| match event {
             Either::Left(event) => next.push(step, event),
             Either::Right(event) => outlet.push(step, event),
+        });
+        let (left_outlet, right_outlet) = (left.outlet.clone(), right.outlet.clone());
+        input.pass_batches(move |run, batch| {
+            let mut rights = Batch::new();
+            let lefts = run.filter_map(batch, |Row { offset, time, event }| match event {
+                Either::Left(event) => Some(event),
+                Either::Right(event) => {
+                    rights.push(Row { offset, time, event });
+                    None
+                }
+            });
+            left_outlet.push_batch(run, lefts);
+            right_outlet.push_batch(run, rights);
         });
         (left, right)
     }

@@ -32,6 +32,13 @@ impl Origin {
     pub(crate) fn new(tag: Tag, shard: ShardId, offset: u64) -> Self {
         Self { tag, shard, offset, record: None, stamp: None, birth: None }
     }
+
+    /// Makes it another record of the same partition.
+    #[inline(always)]
+    pub(crate) fn move_to(&mut self, offset: u64) {
+        self.offset = offset;
+        self.record.iter_mut().for_each(|record| record.offset = offset);
+    }
 }
 
 /// One record of a stream that the job reads.

@@ -44,25 +44,29 @@ impl InputMeter {
         }
     }
 
+    /// Notes events with these times, of which the first is at `offset`.
     #[inline]
-    pub fn note_event(&self, now: Duration, message: &Message<'_>, time: Time) {
-        self.events.set(self.events.get() + 1);
-        self.earliest_event.set(self.earliest_event.get().min(time));
-        let delay = message.logged.saturating_sub(time);
-        if delay > self.grace.get() {
-            self.late_events.borrow_mut().note(now, message, delay);
+    pub fn note_events(&self, now: Duration, offset: u64, logged: Time, times: &[Time]) {
+        let earliest = times.iter().copied().fold(Time::MAX, Time::min);
+        self.events.set(self.events.get() + times.len() as u64);
+        self.earliest_event.set(self.earliest_event.get().min(earliest));
+        if logged.saturating_sub(earliest) > self.grace.get() {
+            let delays = (offset..).zip(times.iter().map(|&time| logged.saturating_sub(time)));
+            for (offset, delay) in delays.filter(|it| it.1 > self.grace.get()) {
+                self.late_events.borrow_mut().note(now, offset, delay);
+            }
         }
     }
 
     pub fn note_reject(&self, now: Duration, message: &Message<'_>, error: &str) {
         let error = &error[..error.floor_char_boundary(MAX_DETAIL_BYTES)];
-        self.rejects.borrow_mut().note(now, message, error.into());
+        self.rejects.borrow_mut().note(now, message.offset, error.into());
     }
 }
 
 impl<T> Counter<T> {
-    fn note(&mut self, now: Duration, message: &Message<'_>, detail: T) {
-        *self = Self { count: self.count + 1, read_at: now, offset: message.offset, detail };
+    fn note(&mut self, now: Duration, offset: u64, detail: T) {
+        *self = Self { count: self.count + 1, read_at: now, offset, detail };
     }
 
     fn report(&self, now: Duration, partition: u32, describe: fn(&T) -> String) -> Incidents {

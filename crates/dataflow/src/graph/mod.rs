@@ -4,6 +4,7 @@
 //! builds the whole graph, for each of its partitions, and runs only its own stage of it. So a
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
+pub(crate) mod batch;
 pub(crate) mod blocked_events;
 mod context;
 pub(crate) mod forward;
@@ -16,10 +17,12 @@ pub(crate) mod shuffle;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tagline_batch::{BatchError, Records};
 use tagline_metadata::Priority;
 use tagline_state::schema::conversion::DeclaredConversion;
 use tagline_state::schema::probe::Schema;
@@ -106,21 +109,32 @@ pub trait Intake {
     /// Decodes one record only for the watermark that it brings. A record that would be rejected has none.
     fn peek(&mut self, message: &Message<'_>, cap: WatermarkCap) -> Option<Time>;
 
-    /// Whether [`Intake::decode_ahead`] may be of any use.
-    fn looks_ahead(&self) -> bool;
+    /// The offsets of the records of its batch that are not released yet. If `offset` is not the first of those, it
+    /// first drops the batch, and begins an empty one there.
+    fn seek(&mut self, offset: u64) -> Range<u64>;
 
-    /// Decodes a record that no jump of the clocks affects, has its process preview it, and keeps it.
-    /// It must be the one at [`Intake::decoded_end`].
-    fn decode_ahead(&mut self, message: &Message<'_>);
+    /// Adds so many records to a batch that has not run ahead yet. No jump of the clocks affects them, and they
+    /// were logged at this time. The context's origin must be in their partition, here and below.
+    fn decode(
+        &mut self,
+        step: &mut OperatorContext,
+        records: &mut Records<'_>,
+        count: usize,
+        logged: Time,
+    ) -> Result<(), BatchError>;
 
-    /// The offset after the records that are kept.
-    fn decoded_end(&self) -> u64;
+    /// Lets the batch run ahead: see `graph/batch.rs`.
+    fn run_ahead(&mut self, step: &mut OperatorContext);
 
-    /// Has the records that are kept start at this offset. If it is not among theirs, none are left.
-    fn seek(&mut self, offset: u64);
-
-    /// Pushes on the first record that is kept. The message needs no key or value.
-    fn push_decoded(&mut self, step: &mut OperatorContext, message: &Message<'_>);
+    /// Releases one record or more of those before offset `end`, which were logged at this time. Keeps `shown` at
+    /// its watermark, and gives the next offset.
+    fn release(
+        &mut self,
+        step: &mut OperatorContext,
+        end: u64,
+        logged: Time,
+        shown: &Watermark,
+    ) -> u64;
 }
 
 /// A stream that a stage writes. There is one for each sink.

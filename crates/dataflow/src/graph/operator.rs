@@ -2,28 +2,63 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
+use std::vec::IntoIter;
 
 use tagline_state::Time;
 
+use super::batch::{Batch, HeldBatch, Row, RunAhead};
 use super::context::OperatorContext;
 use crate::watermark::Watermark;
 
-type Consumer<T> = Box<dyn FnMut(&mut OperatorContext, T)>;
+trait Consumer<T> {
+    fn push(&mut self, step: &mut OperatorContext, event: T);
+
+    /// See [`OperatorContext::release`].
+    fn release(&mut self, step: &mut OperatorContext, rows: &mut IntoIter<Row<T>>, end: u64)
+    -> u64;
+}
+
+impl<T, F: FnMut(&mut OperatorContext, T)> Consumer<T> for F {
+    fn push(&mut self, step: &mut OperatorContext, event: T) {
+        self(step, event);
+    }
+
+    fn release(
+        &mut self,
+        step: &mut OperatorContext,
+        rows: &mut IntoIter<Row<T>>,
+        end: u64,
+    ) -> u64 {
+        step.release(rows, end, self)
+    }
+}
 
 /// Where an operator's events go. Its consumer is attached later; without one they are dropped.
 pub(crate) struct Downstream<T>(Rc<Attached<T>>);
 
 struct Attached<T> {
-    consumer: RefCell<Option<Consumer<T>>>,
-    previewer: OnceCell<Previewer<T>>,
+    consumer: RefCell<Option<Box<dyn Consumer<T>>>>,
+    batch_consumer: OnceCell<BatchConsumer<T>>,
 }
 
-/// Is shown an event some time before it is pushed, and gives it back. Says too whether that was of any use.
-type Previewer<T> = Box<dyn Fn(T) -> (T, bool)>;
+/// Takes a batch that runs ahead, and gives back the events that are to be held for the consumer.
+type BatchConsumer<T> = Box<dyn Fn(&mut RunAhead<'_>, Batch<T>) -> Batch<T>>;
+
+struct HeldRows<T> {
+    rows: IntoIter<Row<T>>,
+    outlet: Downstream<T>,
+}
+
+impl<T> HeldBatch for HeldRows<T> {
+    fn release(&mut self, step: &mut OperatorContext, end: u64) -> u64 {
+        let mut consumer = self.outlet.0.consumer.borrow_mut();
+        consumer.as_mut().map_or(end, |it| it.release(step, &mut self.rows, end))
+    }
+}
 
 impl<T> Downstream<T> {
     pub fn new() -> Self {
-        Self(Rc::new(Attached { consumer: RefCell::new(None), previewer: OnceCell::new() }))
+        Self(Rc::new(Attached { consumer: RefCell::new(None), batch_consumer: OnceCell::new() }))
     }
 
     pub fn attach(&self, consumer: impl FnMut(&mut OperatorContext, T) + 'static) {
@@ -34,26 +69,33 @@ impl<T> Downstream<T> {
         self.0.consumer.borrow().is_some()
     }
 
-    pub fn attach_previewer(&self, previewer: impl Fn(T) -> (T, bool) + 'static) {
-        self.0.previewer.get_or_init(|| Box::new(previewer));
+    /// Lets batches run ahead into the operator. It passes on what it can, and gives back the events that are
+    /// to be held for its consumer.
+    pub fn attach_batches(
+        &self,
+        consumer: impl Fn(&mut RunAhead<'_>, Batch<T>) -> Batch<T> + 'static,
+    ) {
+        self.0.batch_consumer.get_or_init(|| Box::new(consumer));
     }
 
-    /// Has `next` preview the events, which all go there unchanged.
-    pub fn preview_by(&self, next: &Self)
+    /// The same for an operator that gives none back.
+    pub fn pass_batches(&self, consumer: impl Fn(&mut RunAhead<'_>, Batch<T>) + 'static) {
+        self.attach_batches(move |run, batch| {
+            consumer(run, batch);
+            Batch::new()
+        });
+    }
+
+    /// Runs a batch ahead as far as it can go.
+    pub fn push_batch(&self, run: &mut RunAhead<'_>, mut batch: Batch<T>)
     where
         T: 'static,
     {
-        let next = next.clone();
-        self.attach_previewer(move |event| next.preview(event));
-    }
-
-    /// Lets the process that this event will reach start the cache misses of its lookups. Says whether there
-    /// is one. It changes no result.
-    #[inline]
-    pub fn preview(&self, event: T) -> (T, bool) {
-        match self.0.previewer.get() {
-            Some(previewer) => previewer(event),
-            None => (event, false),
+        if let Some(consumer) = self.0.batch_consumer.get().filter(|_| !batch.is_empty()) {
+            batch = consumer(run, batch);
+        }
+        if !batch.is_empty() && self.is_attached() {
+            run.held.push(Box::new(HeldRows { rows: batch.into_iter(), outlet: self.clone() }));
         }
     }
 
@@ -62,7 +104,7 @@ impl<T> Downstream<T> {
     pub fn push_at(&self, step: &mut OperatorContext, time: Time, event: T) {
         if let Some(consumer) = &mut *self.0.consumer.borrow_mut() {
             let before = std::mem::replace(&mut step.time, time);
-            consumer(step, event);
+            consumer.push(step, event);
             step.time = before;
         }
     }

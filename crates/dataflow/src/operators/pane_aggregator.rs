@@ -1,16 +1,19 @@
 //! Folding events into their panes a few dozen at a time, so that the lookups of their keys overlap.
 //!
-//! Events wait here only within a turn. The folder is advanced before the operator that closes its
+//! A source's batch is folded as it is released. Events that come singly are gathered first.
+//! They wait here only within a turn. The folder is advanced before the operator that closes its
 //! panes, and so before any watermark passes them or any marker is made.
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::vec::IntoIter;
 
 use tagline_state::{Data, Key, KeyBatch, Time, TimeQueue};
 
 use crate::graph::Origin;
-use crate::graph::{Due, Operator, OperatorContext};
+use crate::graph::batch::{Batch, HeldBatch, Row, RunAhead};
+use crate::graph::{Downstream, Due, Operator, OperatorContext};
 use crate::spare;
 use crate::watermark::{Watermark, floor};
 
@@ -59,17 +62,48 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregat
         Self { panes, width, key_of, add, batch: None, is_prompt, last_pane: 0..0, input, output }
     }
 
+    /// The end of the pane that has this time.
+    #[inline]
+    pub fn pane_end(&mut self, time: Time) -> Time {
+        if self.last_pane.contains(&time) {
+            return self.last_pane.end;
+        }
+        let start = floor(time, self.width);
+        let end = start.saturating_add(self.width);
+        // The first of all may be cut short, and then ends before this says.
+        self.last_pane = if start == Time::MIN { 0..0 } else { start..end };
+        end
+    }
+
+    /// Holds a batch. An event is folded as it is released, unless others wait for their state or `clock` has
+    /// passed its pane. Then it goes to `push`.
+    pub fn hold(
+        this: &Rc<RefCell<Self>>,
+        run: &mut RunAhead<'_>,
+        batch: Batch<T>,
+        clock: &Watermark,
+        push: &Downstream<T>,
+    ) where
+        F: 'static,
+    {
+        let (aggregator, mut keys) = (&mut *this.borrow_mut(), spare::take::<KeyBatch>());
+        run.for_each(&batch, |row| {
+            keys.push(aggregator.pane_end(row.time), &(aggregator.key_of)(&row.event))
+        });
+        aggregator.panes.borrow().prefetch(&mut keys);
+        run.held.push(Box::new(HeldEvents {
+            rows: batch.into_iter(),
+            keys: Some(keys),
+            released: 0,
+            aggregator: this.clone(),
+            clock: clock.clone(),
+            push: push.clone(),
+        }));
+    }
+
     #[inline]
     pub fn push(&mut self, step: &mut OperatorContext, event: T) {
-        if !self.last_pane.contains(&step.time) {
-            let start = floor(step.time, self.width);
-            self.last_pane = start..start.saturating_add(self.width);
-        }
-        let end = self.last_pane.end;
-        if self.last_pane.start == Time::MIN {
-            // It may be cut short, and then ends before this says.
-            self.last_pane = 0..0;
-        }
+        let end = self.pane_end(step.time);
         step.may_have_due |= self.is_prompt && end <= self.input.get();
         let batch = self.batch.get_or_insert_with(spare::take);
         batch.keys.push(end, &(self.key_of)(&event));
@@ -94,14 +128,54 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> Operator
     fn advance(&mut self, step: &mut OperatorContext) {
         let Some(mut batch) = self.batch.take() else { return };
         let (mut panes, current) = (self.panes.borrow_mut(), step.origin);
-        let keys = panes.prefetch(&mut batch.keys);
-        for (key, (event, time, origin)) in keys.zip(batch.events.drain(..)) {
+        panes.prefetch(&mut batch.keys);
+        for (number, (event, time, origin)) in batch.events.drain(..).enumerate() {
             step.origin = origin;
+            let key = batch.keys.get(number);
             (self.add)(panes.encoded_entry(key, || (self.key_of)(&event)), time, event);
         }
         batch.keys.clear();
         spare::give_back(batch);
         step.origin = current;
+    }
+}
+
+/// A source's events, whose panes are on their way to the cache.
+struct HeldEvents<K, T, A, F> {
+    rows: IntoIter<Row<T>>,
+    /// `None` once all are released.
+    keys: Option<Box<KeyBatch>>,
+    released: usize,
+    aggregator: Rc<RefCell<PaneAggregator<K, T, A, F>>>,
+    clock: Watermark,
+    push: Downstream<T>,
+}
+
+impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> HeldBatch
+    for HeldEvents<K, T, A, F>
+{
+    fn release(&mut self, step: &mut OperatorContext, end: u64) -> u64 {
+        let Self { rows, keys: Some(keys), released, aggregator, clock, push } = self else {
+            return end;
+        };
+        let next = step.release(rows, end, |step, event| {
+            let key = keys.get(*released);
+            *released += 1;
+            if step.is_deferring() || clock.has_reached(key.due) {
+                return push.push(step, event);
+            }
+            let aggregator = &mut *aggregator.borrow_mut();
+            if aggregator.batch.is_some() {
+                aggregator.advance(step);
+            }
+            let PaneAggregator { panes, add, key_of, .. } = aggregator;
+            add(panes.borrow_mut().encoded_entry(key, || key_of(&event)), step.time, event);
+        });
+        if let Some(mut keys) = self.keys.take_if(|_| self.rows.len() == 0) {
+            keys.clear();
+            spare::give_back(keys);
+        }
+        next
     }
 }
 

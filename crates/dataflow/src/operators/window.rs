@@ -115,7 +115,13 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         stream.graph.borrow_mut().operators.insert(place, (stream.stage, folder.clone()));
         let (clock, output, late) =
             (stream.clock.clone(), panes.clock.clone(), panes.outlet.clone());
-        stream.outlet.attach_in_order(move |step, event| {
+        let (singly, shared) = (Downstream::new(), (folder.clone(), clock.clone()));
+        let (for_events, for_batches) = (singly.clone(), singly.clone());
+        stream.outlet.attach(move |step, event| for_events.push(step, event));
+        stream.outlet.pass_batches(move |run, batch| {
+            PaneAggregator::hold(&shared.0, run, batch, &shared.1, &for_batches);
+        });
+        singly.attach_in_order(move |step, event| {
             if late_event == LateEvent::Merges || end_of(step.time) > step.stamp(&clock) {
                 return folder.borrow_mut().push(step, event);
             }

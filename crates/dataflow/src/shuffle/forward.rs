@@ -24,6 +24,9 @@ use crate::graph::forward::{Forward, ItemHeader, ItemKind, Route};
 use crate::graph::key_sampler::KeySampler;
 use crate::watermark::Watermark;
 
+/// Room for the text of nearly any key.
+const KEY_BYTES: usize = 64;
+
 impl<K: Key, T: Data> Keyed<K, T> {
     /// Expects producers to have placed each event by the text of its key, with this partitioner. That
     /// saves the shuffle: an event that is in its key's *own partition* is handled at once. Any other is
@@ -95,7 +98,24 @@ impl<T: Data> Stream<T> {
                 Some(stamp) => step.with_row_stamp(stamp, |step| outlet.push(step, event)),
                 None => outlet.push(step, event),
             };
-        self.outlet.preview_by(&next.outlet);
+        let (outlet, shared) =
+            (next.outlet.clone(), (route.clone(), key_of.clone(), sampler.clone()));
+        self.outlet.attach_batches(move |run, mut batch| {
+            let (route, key_of, sampler) = &shared;
+            let Some(&Route { partitions, stamps: None }) = route.get() else { return batch };
+            let (mut key, here) = (Vec::with_capacity(KEY_BYTES), run.partition());
+            let misplaced = Vec::from_iter(batch.extract_if(.., |row| {
+                run.origin.move_to(row.offset);
+                spell(&mut key, &key_of(&row.event));
+                let is_placed = partitioner.partition(&key, partitions) == here;
+                if is_placed {
+                    sampler.borrow_mut().note(&key, partitioner, here, partitions);
+                }
+                !is_placed
+            }));
+            outlet.push_batch(run, batch);
+            misplaced
+        });
         let mut key = Vec::new();
         self.outlet.attach(move |step, event| {
             let Route { partitions, stamps } = route.get().expect("a task sets its routes");

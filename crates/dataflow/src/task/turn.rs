@@ -33,12 +33,7 @@ impl Task {
         while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
-            let mut slices_ahead = 0_usize;
             while self.step.fuel > 0 && !self.is_blocked() {
-                if slices_ahead == 0 {
-                    slices_ahead = self.decode_ahead(feed, unpacker)?;
-                }
-                slices_ahead = slices_ahead.saturating_sub(1);
                 let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
                 else {
                     break;
@@ -179,6 +174,8 @@ impl Task {
                 let source = SourceSlice {
                     inlet,
                     slice,
+                    // All that comes before a suspect record must be committed before that is touched.
+                    upcoming: self.inputs.queues.get(&feed).filter(|_| self.suspect.is_none()),
                     birth: self.aging.birth(),
                     is_disproved: self.probation.is_disproved(slice),
                     is_believed: self.probation.is_believed(slice),
