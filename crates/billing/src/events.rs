@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 pub use tagline_stream::Id;
-use tagline_stream::{Decoded, LogClocks, Message, Time};
+use tagline_stream::{Decoded, LogClocks, Message, Source, Time};
 
-use crate::json::{Field, fields};
+use crate::json::{Field, fields, flat_fields};
 
 const MAX_PRICE: u64 = 1_000_000_000;
 const MAX_BUDGET: u64 = 1_000_000_000_000_000;
@@ -43,32 +43,69 @@ pub struct Budget {
     pub budget: u64,
 }
 
-impl Bid {
-    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
-        let [bid_id, advertiser, price, ts, heartbeat] =
-            fields(message, ["bid_id", "advertiser", "price", "ts", "heartbeat"])?;
-        timed(message, ts, heartbeat, || {
-            bid_id.id()?;
-            price.number(MAX_PRICE)?;
-            Ok(Self { advertiser: advertiser.id()? })
+/// A bid or an impression, which the log may store as columns. Each has three fields of its own.
+pub trait BulkEvent: Sized + 'static {
+    /// Those fields, and then `ts` and `heartbeat`.
+    const FIELDS: [&'static str; 5];
+
+    fn new(own: [Field<'_>; 3], message: &Message<'_>, clocks: LogClocks) -> Result<Self, String>;
+
+    #[inline(always)]
+    fn decode(
+        [own @ .., ts, heartbeat]: [Field<'_>; 5],
+        message: &Message<'_>,
+        clocks: LogClocks,
+    ) -> Decoding<Self> {
+        timed(
+            message,
+            ts,
+            heartbeat,
+            #[inline(always)]
+            || Self::new(own, message, clocks),
+        )
+    }
+
+    fn source(stream: &str) -> Source<Self> {
+        Source::with_clocks(stream, |message, clocks| {
+            Self::decode(fields(message, Self::FIELDS)?, message, clocks)
+        })
+        .with_columns(Self::FIELDS, |values, message, clocks| {
+            Self::decode(flat_fields(Self::FIELDS, values), message, clocks).ok()
         })
     }
 }
 
-impl Impression {
-    pub fn decode(message: &Message<'_>, clocks: LogClocks) -> Decoding<Self> {
-        let [impression_id, advertiser, cpc, ts, heartbeat] =
-            fields(message, ["impression_id", "advertiser", "cpc", "ts", "heartbeat"])?;
-        timed(message, ts, heartbeat, || {
-            let (impression_id, advertiser) = (impression_id.id()?, advertiser.id()?);
-            Ok(Self {
-                impression_id,
-                advertiser,
-                cpc: cpc.number(MAX_PRICE)?,
-                logged: message.logged,
-                steady: clocks.steady,
-                partition: message.partition,
-            })
+impl BulkEvent for Bid {
+    const FIELDS: [&'static str; 5] = ["bid_id", "advertiser", "price", "ts", "heartbeat"];
+
+    #[inline(always)]
+    fn new(
+        [bid_id, advertiser, price]: [Field<'_>; 3],
+        _: &Message<'_>,
+        _: LogClocks,
+    ) -> Result<Self, String> {
+        bid_id.check_id()?;
+        price.number(MAX_PRICE)?;
+        Ok(Self { advertiser: advertiser.id()? })
+    }
+}
+
+impl BulkEvent for Impression {
+    const FIELDS: [&'static str; 5] = ["impression_id", "advertiser", "cpc", "ts", "heartbeat"];
+
+    #[inline(always)]
+    fn new(
+        [impression_id, advertiser, cpc]: [Field<'_>; 3],
+        message: &Message<'_>,
+        clocks: LogClocks,
+    ) -> Result<Self, String> {
+        Ok(Self {
+            impression_id: impression_id.id()?,
+            advertiser: advertiser.id()?,
+            cpc: cpc.number(MAX_PRICE)?,
+            logged: message.logged,
+            steady: clocks.steady,
+            partition: message.partition,
         })
     }
 }

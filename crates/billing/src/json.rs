@@ -40,13 +40,22 @@ pub fn fields<'a, const N: usize>(
     if let Some(text) = message.json_text()
         && let Some(values) = FlatObject::pick(text, names)
     {
-        let mut fields = [Field { name: "", value: None }; N];
-        for at in 0..N {
-            fields[at] = Field { name: names[at], value: values[at].map(Value::Flat) };
-        }
-        return Ok(fields);
+        return Ok(flat_fields(names, values));
     }
     unusual_fields(message, names)
+}
+
+/// The fields with these names and values.
+#[inline(always)]
+pub fn flat_fields<'a, const N: usize>(
+    names: [&'static str; N],
+    values: [Option<FlatValue<'a>>; N],
+) -> [Field<'a>; N] {
+    let mut fields = [Field { name: "", value: None }; N];
+    for at in 0..N {
+        fields[at] = Field { name: names[at], value: values[at].map(Value::Flat) };
+    }
+    fields
 }
 
 #[cold]
@@ -125,6 +134,15 @@ impl<'a> Field<'a> {
                 Ok(Id::new(text))
             }
             _ => self.unusual_id(),
+        }
+    }
+
+    /// The same for an id that is not needed.
+    #[inline(always)]
+    pub fn check_id(self) -> Result<(), String> {
+        match self.value {
+            Some(Value::Flat(Plain(text))) if (1..=MAX_ID_BYTES).contains(&text.len()) => Ok(()),
+            _ => self.unusual_id().map(drop),
         }
     }
 

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use tagline_stream::{Definition, Job, Partitioner, Priority, Sink, Source, Stream};
 
-use events::{Bid, Budget, Click, Impression};
+use events::{Bid, Budget, BulkEvent, Click, Impression};
 use join::{Join, Limits, Unbilled};
 use ledger::{Account, Charge, Cutoff, Entry};
 use spend::{Activity, Counts, Spend};
@@ -60,11 +60,9 @@ pub fn billing_with<T: 'static>(
     DROPPED_STATES.into_iter().for_each(|name| job.drop_state(name));
 
     // Rules 6 and 7: event time, and bad input. No charge waits after a jump of the clocks.
-    let bids =
-        job.read(Source::new("bids", Bid::decode).lateness(lateness).steady_until_believed());
+    let bids = job.read(Bid::source("bids").lateness(lateness).steady_until_believed());
     // Nobody waits for an impression, but its click will need it soon.
-    let impressions =
-        Source::with_clocks("impressions", Impression::decode).priority(Priority::Normal);
+    let impressions = Impression::source("impressions").priority(Priority::Normal);
     let impressions = job.read(impressions.lateness(lateness).steady_until_believed());
     let clicks = Source::with_clocks("clicks", Click::decode);
     let clicks = job.read(clicks.lateness(lateness).steady_until_believed());

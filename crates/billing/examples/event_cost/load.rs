@@ -1,4 +1,5 @@
-//! Seeded input for each job, in small batches compressed with lz4, as producers send it.
+//! Seeded input for each job, in small batches as a broker stores them: as columns if they are not urgent, and
+//! otherwise compressed with lz4.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
-use tagline_batch::{BatchBuilder, Compression};
+use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
 use tagline_stream::Partitioner;
 
 use crate::thread::{START_MS, Thread};
@@ -15,6 +16,8 @@ use crate::thread::{START_MS, Thread};
 const PRODUCERS: u32 = 3;
 /// A click or a payment is for one of this many latest ids of its partition.
 const RECENT_IDS: usize = 10_000;
+
+const COLUMNAR_STREAMS: [&str; 2] = ["bids", "impressions"];
 
 /// Makes an event of a partition for this time, and gives its stream and its JSON.
 pub type Recipe = fn(&mut Load, usize, u64) -> (&'static str, String);
@@ -55,6 +58,9 @@ impl Load {
             for (stream, batch) in self.batches.iter_mut().filter(|(_, it)| !it.is_empty()) {
                 let (count, mut data) = (batch.count(), Vec::new());
                 batch.finish(None, &mut data);
+                if COLUMNAR_STREAMS.contains(stream) {
+                    data = as_columns(&data);
+                }
                 thread.send(
                     now,
                     thread.job.tag(stream, partition).expect("it is read"),
@@ -86,6 +92,14 @@ impl Load {
         let back = self.rng.random_range(1..=RECENT_IDS.min(*used).max(1));
         used.checked_sub(back).map_or(0, |at| ids[at])
     }
+}
+
+fn as_columns(batch: &[u8]) -> Vec<u8> {
+    let (mut columns, mut data) = (ColumnBuilder::default(), Vec::new());
+    let batch = Batch::parse(batch).expect("it was just built");
+    Unpacker::new().validate_with(batch, |record| columns.push(record)).expect("it is sound");
+    assert!(columns.finish(Compression::Lz4, None, &mut data), "its values are JSON objects");
+    data
 }
 
 pub fn billing(load: &mut Load, partition: usize, ts: u64) -> (&'static str, String) {

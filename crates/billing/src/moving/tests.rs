@@ -7,7 +7,7 @@ use tagline_stream::{
     Definition, Job, JobSpec, Partitioner, Rehearsal, Scheduler, Sink, Source, Time,
 };
 
-use crate::events::{Click, Impression};
+use crate::events::{BulkEvent, Click, Impression};
 use crate::join::{Join, Limits};
 
 const PARTITIONS: u32 = 4;
@@ -17,7 +17,7 @@ const HOUR_MS: Time = 3_600_000;
 
 fn join<const CHECKS: bool>(job: &mut Job) {
     job.grace(MINUTE);
-    let impressions = job.read(Source::with_clocks("impressions", Impression::decode));
+    let impressions = job.read(Impression::source("impressions"));
     let impressions = impressions.key_by(|it| it.impression_id.clone());
     let clicks = job
         .read(Source::with_clocks("clicks", Click::decode))

@@ -3,17 +3,18 @@
 //! Records are decoded into [batches](crate::graph::batch). Only those that follow a jump of the clocks, or that
 //! compaction has thinned out, are pushed one by one.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use tagline_batch::{BatchError, Records};
+use tagline_batch::BatchError;
 use tagline_state::Time;
 
-use crate::graph::batch::{Batch, HeldBatch, Row, RunAhead};
+use super::columns::ColumnReader;
+use super::source_batch::{BatchWriter, Decoding, SourceBatch, TimeOf, empty_message};
+use crate::graph::batch::RunAhead;
 use crate::graph::input_meter::InputMeter;
-use crate::graph::{Downstream, Intake, OperatorContext, Origin};
+use crate::graph::{Downstream, Intake, OperatorContext, Origin, Unpacked};
 use crate::message::{Decoded, LogClocks, Message, WatermarkCap};
 use crate::watermark::Watermark;
 
@@ -34,11 +35,12 @@ pub struct Reject {
 }
 
 pub(super) type Decoder<T> = Box<dyn FnMut(&Message<'_>, LogClocks) -> Decoding<T>>;
-type Decoding<T> = Result<Decoded<T>, String>;
 
 pub(super) struct SourceIntake<T> {
     pub stream: String,
     pub decode: Decoder<T>,
+    pub read_columns: Option<ColumnReader<T>>,
+    pub time_of: Option<Box<TimeOf<T>>>,
     pub lateness: Time,
     pub is_steady: bool,
     pub is_provisional: bool,
@@ -51,75 +53,18 @@ pub(super) struct SourceIntake<T> {
     pub batch: SourceBatch<T>,
 }
 
-/// Consecutive records that are decoded, and not all released.
-pub(super) struct SourceBatch<T> {
-    first_offset: u64,
-    next_offset: u64,
-    /// The time of each record that is not among `singles`.
-    times: Vec<Time>,
-    /// Its events until they have run ahead, and afterwards.
-    rows: Batch<T>,
-    held: Vec<Box<dyn HeldBatch>>,
-    /// The heartbeats and the records that may be rejected, each after its offset.
-    singles: VecDeque<(u64, Decoding<T>)>,
-    /// Whether one of those may have ended the partition.
-    may_have_ended: bool,
-}
-
-impl<T> Default for SourceBatch<T> {
-    fn default() -> Self {
-        let (times, rows, held, singles) = Default::default();
-        Self { first_offset: 0, next_offset: 0, times, rows, held, singles, may_have_ended: false }
-    }
-}
-
-impl<T> SourceBatch<T> {
-    fn end_offset(&self) -> u64 {
-        self.first_offset + self.times.len() as u64
-    }
-
-    /// The times of the records from the next one up to `end`.
-    #[inline]
-    fn times_before(&self, end: u64) -> &[Time] {
-        &self.times
-            [(self.next_offset - self.first_offset) as usize..(end - self.first_offset) as usize]
-    }
-
-    fn restart_at(&mut self, offset: u64) {
-        (self.first_offset, self.next_offset, self.may_have_ended) = (offset, offset, false);
-        self.times.clear();
-        self.rows.clear();
-        self.held.clear();
-        self.singles.clear();
-    }
-
-    /// Releases the events from the next one up to `end` or a pause, and gives the offset after them.
-    #[inline]
-    fn release_held(&mut self, step: &mut OperatorContext, end: u64) -> u64 {
-        if let [only] = &mut self.held[..] {
-            return only.release(step, end);
-        }
-        // The branches may meet again, so each record goes down all of them before the next.
-        for next in self.next_offset + 1..end + 1 {
-            self.held.iter_mut().for_each(|held| _ = held.release(step, next));
-            if step.must_pause() {
-                return next;
-            }
-        }
-        end
-    }
-}
-
 fn origin_of(step: &mut OperatorContext) -> &mut Origin {
     step.origin.as_mut().expect("a partition is being read")
 }
 
-fn bare_message(origin: &Origin, logged: Time) -> Message<'static> {
-    let (partition, offset) = (origin.tag.index(), origin.offset);
-    Message { key: None, value: None, headers: Default::default(), partition, offset, logged }
-}
-
 impl<T> SourceIntake<T> {
+    fn timed(&self, mut decoded: Decoded<T>) -> Decoded<T> {
+        if let (Decoded::Event(event, time), Some(time_of)) = (&mut decoded, &self.time_of) {
+            *time = time_of(event);
+        }
+        decoded
+    }
+
     /// Whether events are rejected, since no watermark is later, and they could not wait for other partitions'.
     fn has_ended(&self) -> bool {
         self.watermark.get() >= Time::MAX - self.lateness && self.watermark.leads_to_sorter()
@@ -145,7 +90,7 @@ impl<T> SourceIntake<T> {
                 let error = "an event follows the heartbeat of Time::MAX that ended its partition";
                 return self.reject(step, message, error.into());
             }
-            Ok(decoded) => decoded,
+            Ok(decoded) => self.timed(decoded),
             Err(error) => return self.reject(step, message, error),
         };
         let reached = self.watermark_of(&decoded, message, cap);
@@ -209,7 +154,7 @@ impl<T: 'static> Intake for SourceIntake<T> {
 
     fn peek(&mut self, message: &Message<'_>, cap: WatermarkCap) -> Option<Time> {
         let decoded = (self.decode)(message, cap.clocks()).ok()?;
-        Some(self.watermark_of(&decoded, message, cap))
+        Some(self.watermark_of(&self.timed(decoded), message, cap))
     }
 
     fn seek(&mut self, offset: u64) -> Range<u64> {
@@ -222,27 +167,35 @@ impl<T: 'static> Intake for SourceIntake<T> {
     fn decode(
         &mut self,
         step: &mut OperatorContext,
-        records: &mut Records<'_>,
+        records: &mut Unpacked<'_>,
         count: usize,
         logged: Time,
     ) -> Result<(), BatchError> {
         self.batch.may_have_ended |= self.has_ended();
-        let (batch, origin) = (&mut self.batch, origin_of(step));
-        batch.rows.reserve(count);
-        for (offset, record) in (batch.end_offset()..).zip(records.take(count)) {
-            origin.move_to(offset);
-            let record = record?;
-            let (key, value, headers) = (record.key, record.value, record.headers());
-            let message = Message { key, value, headers, ..bare_message(origin, logged) };
-            match (self.decode)(&message, WatermarkCap::plain(logged).clocks()) {
-                Ok(Decoded::Event(event, time)) if !batch.may_have_ended => {
-                    batch.rows.push(Row { offset, time, event });
-                    batch.times.push(time);
+        self.batch.rows.reserve(count);
+        let Self { batch, decode, read_columns, time_of, .. } = self;
+        let mut batch =
+            BatchWriter { batch, origin: origin_of(step), time_of: time_of.as_deref(), logged };
+        let clocks = WatermarkCap::plain(logged).clocks();
+        match records {
+            Unpacked::Records(records) => {
+                for record in records.take(count) {
+                    let (message, record) = (batch.next_message(), record?);
+                    let (key, value, headers) = (record.key, record.value, record.headers());
+                    batch.add(decode(&Message { key, value, headers, ..message }, clocks));
                 }
-                other => {
-                    batch.may_have_ended |= matches!(other, Ok(Decoded::Heartbeat(Time::MAX)));
-                    batch.singles.push_back((offset, other));
-                    batch.times.push(Time::MIN);
+            }
+            Unpacked::Columns(columns, first) => {
+                let (mut rows, mut json) = (*first..columns.len().min(*first + count), Vec::new());
+                *first = rows.end;
+                loop {
+                    read_columns.iter_mut().for_each(|read| read(*columns, &mut rows, &mut batch));
+                    let Some(row) = rows.next().map(|index| columns.row(index)) else { break };
+                    json.clear();
+                    row.write_value(&mut json);
+                    let (key, value, headers) = (row.key(), Some(&json[..]), row.headers());
+                    let message = Message { key, value, headers, ..batch.next_message() };
+                    batch.add(decode(&message, clocks));
                 }
             }
         }
@@ -264,7 +217,7 @@ impl<T: 'static> Intake for SourceIntake<T> {
         let next = self.batch.next_offset;
         if let Some((offset, decoded)) = self.batch.singles.pop_front_if(|it| it.0 == next) {
             origin_of(step).move_to(offset);
-            let message = bare_message(origin_of(step), logged);
+            let message = empty_message(origin_of(step), logged);
             self.admit(step, decoded, &message, WatermarkCap::plain(logged));
             step.raise(shown, self.watermark.get());
             self.batch.next_offset += 1;

@@ -2,6 +2,7 @@
 
 mod aged_timers;
 mod chores;
+mod columns;
 mod definition;
 mod evolution;
 mod framing;
@@ -13,6 +14,7 @@ mod process;
 mod replay;
 mod sink;
 mod source;
+mod source_batch;
 mod stream;
 mod timers;
 mod upkeep;

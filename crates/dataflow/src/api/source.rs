@@ -7,11 +7,13 @@ use serde::de::DeserializeOwned;
 use tagline_metadata::Priority;
 use tagline_state::Time;
 
+use super::columns::{ColumnReader, field_reader, struct_reader};
 use super::framing::from_json_quickly;
-use super::intake::{Decoder, Reject, SourceBatch, SourceIntake};
+use super::intake::{Decoder, Reject, SourceIntake};
+use super::source_batch::{SourceBatch, TimeOf};
 use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, InputGroup, SourceNode};
-use crate::json::QuickReader;
+use crate::json::{FlatValue, QuickReader};
 use crate::message::{Decoded, LogClocks, Message};
 use crate::watermark::{Watermark, millis};
 
@@ -28,6 +30,8 @@ use crate::watermark::{Watermark, millis};
 pub struct Source<T> {
     stream: String,
     decode: Decoder<T>,
+    read_columns: Option<ColumnReader<T>>,
+    time_of: Option<Box<TimeOf<T>>>,
     lateness: Time,
     feed: InputGroup,
     priority: Option<Priority>,
@@ -55,6 +59,8 @@ impl<T: 'static> Source<T> {
         Self {
             stream: stream.into(),
             decode: Box::new(decode),
+            read_columns: None,
+            time_of: None,
             lateness: 0,
             feed: InputGroup::Ordered,
             priority: None,
@@ -74,21 +80,27 @@ impl<T: 'static> Source<T> {
         let source = Self::new(stream, move |message| {
             Ok(Decoded::Event(from_json_quickly(message, &mut reader)?, message.logged))
         });
-        Self { is_timed_by_log: true, ..source }
+        Self { is_timed_by_log: true, read_columns: Some(struct_reader()), ..source }
+    }
+
+    /// Gives a decoder of JSON objects a shortcut for those that the log stores as columns, which
+    /// [`Source::json`] has already.
+    ///
+    /// `decode` gets what [`FlatObject::pick`](crate::FlatObject::pick) would give for these names, and a message
+    /// without its key, value or headers. It must agree with the source's decoder, or leave the record to that
+    /// by giving `None`.
+    pub fn with_columns<const N: usize>(
+        self,
+        names: [&'static str; N],
+        decode: impl Fn([Option<FlatValue<'_>>; N], &Message<'_>, LogClocks) -> Option<Decoded<T>>
+        + 'static,
+    ) -> Self {
+        Self { read_columns: Some(field_reader(names, decode)), ..self }
     }
 
     /// Takes each event's time from the event.
     pub fn timed_by(self, time_of: impl Fn(&T) -> Time + 'static) -> Self {
-        let mut decode = self.decode;
-        let decode =
-            Box::new(move |message: &Message<'_>, clocks| match decode(message, clocks)? {
-                Decoded::Event(event, _) => {
-                    let time = time_of(&event);
-                    Ok(Decoded::Event(event, time))
-                }
-                heartbeat => Ok(heartbeat),
-            });
-        Self { decode, is_timed_by_log: false, ..self }
+        Self { time_of: Some(Box::new(time_of)), is_timed_by_log: false, ..self }
     }
 
     /// How far behind the latest event of its partition an event may be, and still be waited for.
@@ -137,6 +149,8 @@ impl<T: 'static> Source<T> {
         let Self {
             stream,
             decode,
+            read_columns,
+            time_of,
             lateness,
             feed,
             priority,
@@ -148,6 +162,8 @@ impl<T: 'static> Source<T> {
         let intake = SourceIntake {
             stream: stream.clone(),
             decode,
+            read_columns,
+            time_of,
             lateness,
             is_steady,
             is_provisional,

@@ -22,7 +22,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_batch::{BatchError, Records};
+use tagline_batch::{BatchError, Columns, Records};
 use tagline_metadata::Priority;
 use tagline_state::schema::conversion::DeclaredConversion;
 use tagline_state::schema::probe::Schema;
@@ -101,6 +101,13 @@ impl SourceNode {
     }
 }
 
+/// What is left of a slice's records.
+pub enum Unpacked<'a> {
+    Records(Records<'a>),
+    /// The rows from the one with this index on.
+    Columns(Columns<'a>, usize),
+}
+
 /// What makes events of one partition's records.
 pub trait Intake {
     /// Decodes one record, and pushes it on.
@@ -118,7 +125,7 @@ pub trait Intake {
     fn decode(
         &mut self,
         step: &mut OperatorContext,
-        records: &mut Records<'_>,
+        records: &mut Unpacked<'_>,
         count: usize,
         logged: Time,
     ) -> Result<(), BatchError>;

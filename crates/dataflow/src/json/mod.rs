@@ -4,4 +4,4 @@ mod flat;
 mod structs;
 
 pub use flat::{FlatObject, FlatValue};
-pub(crate) use structs::QuickReader;
+pub(crate) use structs::{QuickReader, from_row};

@@ -1,4 +1,4 @@
-//! Deserializing a job's own struct from a [`FlatObject`].
+//! Deserializing a job's own struct from a [`FlatObject`], or from a row of columns.
 //!
 //! The struct's visitor gets the very calls that `serde_json` would make. At anything else, errors included,
 //! this gives up, and the caller reads the text again with `serde_json`.
@@ -8,6 +8,7 @@ use std::fmt::Display;
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, Visitor};
 use serde::forward_to_deserialize_any;
+use tagline_batch::{Field, FieldId, Row};
 
 use super::flat::{FlatObject, FlatValue};
 
@@ -28,10 +29,19 @@ impl QuickReader {
             self.to_skip -= 1;
             return None;
         }
-        T::deserialize(Fields(&mut FlatObject::new(text)))
+        T::deserialize(Object(TextFields(FlatObject::new(text))))
             .inspect_err(|_| self.to_skip = SKIPPED_AFTER_FAILURE)
             .ok()
     }
+}
+
+/// What `serde_json` would make of a row that has these fields, or nothing.
+#[inline]
+pub(crate) fn from_row<T: DeserializeOwned>(
+    fields: &[(Box<str>, FieldId)],
+    row: Row<'_>,
+) -> Option<T> {
+    T::deserialize(Object(RowFields { fields, row })).ok()
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -46,9 +56,14 @@ impl de::Error for GaveUp {
 
 type Outcome<T> = Result<T, GaveUp>;
 
-struct Fields<'a, 'de>(&'a mut FlatObject<'de>);
+/// The fields of one JSON object.
+trait Fields<'de>: MapAccess<'de, Error = GaveUp> {
+    fn is_finished(&self) -> bool;
+}
 
-impl<'de> Deserializer<'de> for Fields<'_, 'de> {
+struct Object<F>(F);
+
+impl<'de, F: Fields<'de>> Deserializer<'de> for Object<F> {
     type Error = GaveUp;
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Outcome<V::Value> {
@@ -57,12 +72,12 @@ impl<'de> Deserializer<'de> for Fields<'_, 'de> {
 
     #[inline]
     fn deserialize_struct<V: Visitor<'de>>(
-        self,
+        mut self,
         _: &str,
         _: &[&str],
         visitor: V,
     ) -> Outcome<V::Value> {
-        let value = visitor.visit_map(Fields(self.0))?;
+        let value = visitor.visit_map(&mut self.0)?;
         if self.0.is_finished() { Ok(value) } else { Err(GaveUp) }
     }
 
@@ -72,20 +87,69 @@ impl<'de> Deserializer<'de> for Fields<'_, 'de> {
     }
 }
 
-impl<'de> MapAccess<'de> for Fields<'_, 'de> {
+/// The fields of a row that have not been read yet.
+struct RowFields<'de> {
+    fields: &'de [(Box<str>, FieldId)],
+    row: Row<'de>,
+}
+
+impl<'de> Fields<'de> for RowFields<'de> {
+    fn is_finished(&self) -> bool {
+        self.fields.is_empty()
+    }
+}
+
+impl<'de> MapAccess<'de> for RowFields<'de> {
+    type Error = GaveUp;
+
+    #[inline(always)]
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Outcome<Option<S::Value>> {
+        self.fields
+            .first()
+            .map(|(name, _)| seed.deserialize(Value(FlatValue::Plain(name))))
+            .transpose()
+    }
+
+    #[inline(always)]
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Outcome<S::Value> {
+        match self.row.field(self.fields.split_off_first().ok_or(GaveUp)?.1) {
+            Field::Text(text) => seed.deserialize(Value(FlatValue::Plain(text))),
+            Field::Whole(number) => seed.deserialize(Value(FlatValue::Whole(number))),
+            Field::Json(text) => parse(seed, text),
+            Field::Object => Err(GaveUp),
+        }
+    }
+}
+
+#[inline(never)]
+fn parse<'de, S: DeserializeSeed<'de>>(seed: S, text: &'de str) -> Outcome<S::Value> {
+    let mut parser = serde_json::Deserializer::from_str(text);
+    seed.deserialize(&mut parser).and_then(|value| parser.end().map(|()| value)).or(Err(GaveUp))
+}
+
+struct TextFields<'de>(FlatObject<'de>);
+
+impl<'de> Fields<'de> for TextFields<'de> {
+    #[inline]
+    fn is_finished(&self) -> bool {
+        self.0.is_finished()
+    }
+}
+
+impl<'de> MapAccess<'de> for TextFields<'de> {
     type Error = GaveUp;
 
     #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Outcome<Option<S::Value>> {
-        if self.0.is_finished() {
+        if self.is_finished() {
             return Ok(None);
         }
-        seed.deserialize(Value(FlatValue::Plain(next_name(self.0).ok_or(GaveUp)?))).map(Some)
+        seed.deserialize(Value(FlatValue::Plain(next_name(&mut self.0).ok_or(GaveUp)?))).map(Some)
     }
 
     #[inline]
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Outcome<S::Value> {
-        seed.deserialize(Value(next_value(self.0).ok_or(GaveUp)?))
+        seed.deserialize(Value(next_value(&mut self.0).ok_or(GaveUp)?))
     }
 }
 

@@ -11,7 +11,7 @@ use tagline_state::Time;
 
 use super::operator_chain::{OperatorChain, settle};
 use super::{Origin, StreamRecord, TaskError};
-use crate::graph::OperatorContext;
+use crate::graph::{OperatorContext, Unpacked};
 use crate::message::{Message, WatermarkCap};
 
 /// The most records that are decoded before the first of them is pushed.
@@ -46,6 +46,32 @@ impl SourceSlice<'_> {
     }
 }
 
+/// A batch's records from the one with index `first` on.
+fn records_from<'a>(
+    unpacker: &'a mut Unpacker,
+    batch: Batch<'a>,
+    first: u32,
+) -> Result<Records<'a>, TaskError> {
+    let mut records = unpacker.records(batch)?;
+    let mut rest = records.clone();
+    while first > 0 && rest.next().transpose()?.is_some_and(|it| it.index < first) {
+        records = rest.clone();
+    }
+    Ok(records)
+}
+
+/// The same, left as columns if they are stored so.
+fn unpack_from<'a>(
+    unpacker: &'a mut Unpacker,
+    batch: Batch<'a>,
+    first: u32,
+) -> Result<Unpacked<'a>, TaskError> {
+    Ok(match batch.is_columnar() {
+        true => Unpacked::Columns(unpacker.columns(batch)?.expect("it has them"), first as usize),
+        false => Unpacked::Records(records_from(unpacker, batch, first)?),
+    })
+}
+
 impl OperatorChain {
     /// Whether the slice has a record at each offset, and no jump of the clocks affects those.
     fn fits_a_batch(&self, slice: &Slice, batch: Batch<'_>) -> bool {
@@ -69,14 +95,15 @@ impl OperatorChain {
         }
         let (batch, first) = (Batch::parse(&slice.data)?, (offset - slice.mark.offset) as u32);
         step.origin = Some(source.origin(offset));
-        let mut records = unpacker.records(batch)?;
-        let mut rest = records.clone();
-        while first > 0 && rest.next().transpose()?.is_some_and(|it| it.index < first) {
-            records = rest.clone();
-        }
         if !self.fits_a_batch(slice, batch) {
-            return self.read_singly(step, source, offset..end, records);
+            return self.read_singly(
+                step,
+                source,
+                offset..end,
+                records_from(unpacker, batch, first)?,
+            );
         }
+        let mut records = unpack_from(unpacker, batch, first)?;
         loop {
             let (intake, count) =
                 (&mut self.graph.inlets[inlet].intake, BATCH_RECORDS.min(end - offset));
@@ -124,7 +151,7 @@ impl OperatorChain {
             let (count, logged) = (slice.mark.count as usize, slice.mark.logged_ms as Time);
             self.graph.inlets[inlet].intake.decode(
                 step,
-                &mut unpacker.records(batch)?,
+                &mut unpack_from(unpacker, batch, 0)?,
                 count,
                 logged,
             )?;

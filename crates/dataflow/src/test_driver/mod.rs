@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tagline_batch::{Batch, BatchBuilder, Unpacker};
+use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
 use tagline_log::{
     ClockLead, NodeId, Placement, Position, ShardId, Slice, SliceMeta, Stamp, Tag, Topology,
 };
@@ -78,6 +78,7 @@ pub struct Rehearsal {
     stamp: Stamp,
     now: Duration,
     logged: Time,
+    stores_columns: bool,
     lead: ClockLead,
     unpacker: Unpacker,
     memory: Memory,
@@ -150,6 +151,7 @@ impl Rehearsal {
             log: BTreeMap::new(),
             stamp: Stamp::ZERO,
             now: Duration::ZERO,
+            stores_columns: false,
             logged: FIRST_LOGGED,
             lead: ClockLead::default(),
             unpacker: Unpacker::new(),
@@ -198,6 +200,11 @@ impl Rehearsal {
         self.append_batch(self.tag(stream, partition), batch);
     }
 
+    /// Has later batches stored as columns if their values allow, as a broker stores input that is not urgent.
+    pub fn store_as_columns(&mut self) {
+        self.stores_columns = true;
+    }
+
     /// Adds one record, which is a key and a value, with its headers.
     pub fn send_with_headers(
         &mut self,
@@ -214,6 +221,13 @@ impl Rehearsal {
     fn append_batch(&mut self, tag: Tag, mut batch: BatchBuilder) {
         let (count, mut data) = (batch.count(), Vec::new());
         batch.finish(None, &mut data);
+        if let Some(batch) = Batch::parse(&data).ok().filter(|_| self.stores_columns) {
+            let (mut columns, mut stored) = (ColumnBuilder::default(), Vec::new());
+            let sound = Unpacker::new().validate_with(batch, |record| columns.push(record));
+            if sound.is_ok() && columns.finish(Compression::None, None, &mut stored) {
+                data = stored;
+            }
+        }
         if count > 0 {
             self.append(vec![Part { tag, count, data: data.into() }]);
         }
