@@ -10,23 +10,25 @@ import (
 	"log"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-const (
-	topic       = "backlog"
-	recordBytes = 1000
-)
+const recordBytes = 1000
 
 var (
 	brokers    = flag.String("brokers", "127.0.0.1:9092", "host:port")
 	partitions = flag.Int64("partitions", 12, "of the topic")
 	megabytes  = flag.Int64("megabytes", 2000, "the size of the topic")
 	readers    = flag.Int("readers", 0, "read the topic with so many clients at once, instead of filling it")
-	noise      = make([]byte, 16<<20)
+	topic      = flag.String("topic", "backlog", "its name")
+	seconds    = flag.Int("seconds", 0, "go on filling, or read again and again, for just so long")
+	// The records that were acknowledged or read.
+	moved atomic.Int64
+	noise = make([]byte, 16<<20)
 )
 
 func connect(more ...kgo.Opt) *kgo.Client {
@@ -47,16 +49,17 @@ func fill() {
 	client := connect(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerLinger(5*time.Millisecond),
 		kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.MaxBufferedRecords(50_000), kgo.UnknownTopicRetries(100))
 	create := kmsg.NewPtrCreateTopicsRequest()
-	create.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: topic, NumPartitions: int32(*partitions), ReplicationFactor: 3}}
+	create.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: *topic, NumPartitions: int32(*partitions), ReplicationFactor: 3}}
 	if answer, err := create.RequestWith(context.Background(), client); err != nil || answer.Topics[0].ErrorCode != 0 {
 		log.Fatalf("cannot create the topic: %v %v", answer, err)
 	}
-	for n := range records() {
-		record := &kgo.Record{Topic: topic, Partition: int32(n % *partitions), Value: value(n)}
+	for n := int64(0); n < records() || *seconds > 0; n++ {
+		record := &kgo.Record{Topic: *topic, Partition: int32(n % *partitions), Value: value(n)}
 		client.Produce(context.Background(), record, func(_ *kgo.Record, err error) {
 			if err != nil {
 				log.Fatalf("a record was refused: %v", err)
 			}
+			moved.Add(1)
 		})
 	}
 	if err := client.Flush(context.Background()); err != nil {
@@ -65,7 +68,8 @@ func fill() {
 }
 
 func read() {
-	client, next := connect(kgo.ConsumeTopics(topic)), make([]int64, *partitions)
+	client, next := connect(kgo.ConsumeTopics(*topic)), make([]int64, *partitions)
+	defer client.Close()
 	for left := records(); left > 0; {
 		fetches := client.PollFetches(context.Background())
 		if err := fetches.Err(); err != nil {
@@ -79,6 +83,7 @@ func read() {
 			next[record.Partition]++
 			left--
 		})
+		moved.Add(int64(fetches.NumRecords()))
 	}
 }
 
@@ -89,13 +94,21 @@ func main() {
 		binary.LittleEndian.PutUint64(noise[at:], random.Uint64())
 	}
 	start := time.Now()
+	var working sync.WaitGroup
 	if *readers == 0 {
-		fill()
+		working.Go(fill)
 	}
-	var reading sync.WaitGroup
 	for range *readers {
-		reading.Go(read)
+		working.Go(func() {
+			for read(); *seconds > 0; {
+				read()
+			}
+		})
 	}
-	reading.Wait()
-	fmt.Printf("%.0f MB/s\n", float64(*megabytes*int64(max(1, *readers)))/time.Since(start).Seconds())
+	if *seconds > 0 {
+		time.Sleep(time.Duration(*seconds) * time.Second)
+	} else {
+		working.Wait()
+	}
+	fmt.Printf("%.0f MB/s\n", float64(moved.Load()*recordBytes)/1e6/time.Since(start).Seconds())
 }

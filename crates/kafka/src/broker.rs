@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
@@ -24,6 +25,8 @@ pub struct Broker {
     pub(crate) host: Host,
     pub(crate) accumulator: Arc<Accumulator>,
     pub(crate) headroom: Arc<Mutex<Headroom>>,
+    /// How many clients have connected so far.
+    pub(crate) connections: AtomicU64,
     pub(crate) answers: ResponseBudget,
     pub(crate) requests: RequestBudget,
     pub(crate) leaders: LeaderCache,
@@ -44,6 +47,7 @@ impl Broker {
         Self {
             accumulator: Accumulator::new(&host, Arc::clone(&headroom)),
             headroom,
+            connections: AtomicU64::default(),
             answers: ResponseBudget::new(),
             requests: RequestBudget::default(),
             leaders: LeaderCache::new(host.clone()),

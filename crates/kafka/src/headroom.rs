@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
 /// Background traffic always gets this much, so that a reader that is behind can catch up.
 const MIN_BYTES_PER_SECOND: f64 = 32e6;
 const MAX_BYTES_PER_SECOND: f64 = 8e9;
@@ -25,6 +27,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Less than this is in nobody's way.
 pub const BACKGROUND_BYTES: usize = 64 << 10;
+/// A byte that is written counts for so many that are read: it is in a Raft log, and on three disks.
+const WRITE_COST: usize = 4;
 
 pub struct Headroom {
     bytes_per_second: f64,
@@ -97,6 +101,32 @@ impl Headroom {
             now + wait + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
         self.background_until = self.paid_until + SILENCE;
         wait
+    }
+}
+
+/// Spaces out the batches of one request to other topics, so that a commit meets one of them at most.
+pub struct WriteTurns {
+    unpaid_bytes: usize,
+    /// No batch waits beyond this, or a large request would time out however often it is sent.
+    limit: Instant,
+}
+
+impl WriteTurns {
+    pub fn new(now: Instant, patience: Duration) -> Self {
+        Self { unpaid_bytes: 0, limit: now + patience / 4 }
+    }
+
+    /// Waits until the request's next `bytes` may go.
+    pub async fn wait(&mut self, headroom: &Mutex<Headroom>, bytes: usize) {
+        self.unpaid_bytes += bytes;
+        if self.unpaid_bytes < BACKGROUND_BYTES {
+            return;
+        }
+        let (now, cost) = (Instant::now(), WRITE_COST * std::mem::take(&mut self.unpaid_bytes));
+        let turn = self.limit.min(now + headroom.lock().reserve(now, cost));
+        if turn > now {
+            tokio::time::sleep_until(turn.into()).await;
+        }
     }
 }
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tagline_log::net::local::LocalNode;
 use tagline_log::{Client, NodeId, ShardId, Stamp};
+use tagline_metadata::protocol::JobLatency;
 use tagline_metadata::{Admin, Catalog};
 use tagline_security::Authenticator;
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 
 use crate::threads::Threads;
 
@@ -33,6 +34,8 @@ pub struct Host {
     pub catalog: watch::Receiver<Catalog>,
     /// How far the node has read the control shard's log, and the catalog as of there.
     pub logged_catalog: watch::Receiver<(Stamp, Catalog)>,
+    /// Where workers' reports of late jobs arrive.
+    pub job_latencies: broadcast::Sender<JobLatency>,
     /// The way to change the catalog.
     pub admin: Admin,
     /// If there is one, clients must log in, and may do only what their rights allow.

@@ -21,6 +21,7 @@ mod headroom;
 mod host;
 mod leader_cache;
 mod leader_epoch;
+mod pace;
 mod partitions;
 mod producer_ids;
 mod request_budget;

@@ -1,12 +1,14 @@
 //! Starting a broker, and taking each client from its login to the end of its connection.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::OptionFuture;
 use tagline_log::{ADMISSION_TIME, OtherProtocol};
 use tagline_metadata::SurveyRequest;
+use tagline_metadata::protocol::JobLatency;
 use tagline_security::Login;
+use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::mpsc;
 
 use crate::api::{ClientContext, log_in, watch_leads};
@@ -24,6 +26,7 @@ impl Broker {
         let broker = Arc::new(Self::new(host));
         tokio::spawn(watch_leads(Arc::downgrade(&broker), broker.host.leading.clone()));
         tokio::spawn(cluster_survey::serve_other_nodes(Arc::downgrade(&broker), surveys));
+        tokio::spawn(hear_workers(Arc::downgrade(&broker), broker.host.job_latencies.subscribe()));
         broker
     }
 
@@ -69,6 +72,16 @@ impl Broker {
             Some(()) = revoked => Err(CloseReason::Revoked),
             () = stopping => Err(CloseReason::Stopping),
             ending = connection::serve(socket, slot, &caller, self) => ending,
+        }
+    }
+}
+
+async fn hear_workers(broker: Weak<Broker>, mut reports: broadcast::Receiver<JobLatency>) {
+    loop {
+        match (reports.recv().await, broker.upgrade()) {
+            (Err(RecvError::Closed), _) | (_, None) => return,
+            (Ok(report), Some(broker)) => broker.accumulator.note_job_latency(&report),
+            (Err(RecvError::Lagged(_)), _) => {}
         }
     }
 }

@@ -68,6 +68,17 @@ pub enum Request {
     },
     /// For any node. Gives [`Reply::Survey`], with the leaders of these shards.
     Survey(Vec<ShardId>),
+    /// For the leader of a task's home. Gives [`Reply::Noted`].
+    JobLatency(JobLatency),
+}
+
+/// A worker's word that a job is slow to give output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobLatency {
+    /// The spaces of the job's inputs that should yield to its urgent ones.
+    pub spaces: Vec<u32>,
+    /// The longest recent time from an input's stamp to that of the marker with its output.
+    pub latency: Duration,
 }
 
 /// A node's answer to a [`Request`].

@@ -6,6 +6,7 @@
 
 #![allow(missing_docs, reason = "much is public only for the crates above")]
 
+mod backpressure;
 mod changelog_reader;
 mod clock_check;
 mod cpu;
@@ -22,6 +23,7 @@ mod supervisor;
 mod task_session;
 #[cfg(test)]
 mod tests;
+mod timeliness;
 
 pub use process::connectors::{Connector, ConnectorTask};
 pub use process::memory_budget::machine_memory_bytes;
@@ -39,11 +41,13 @@ use tagline_log::{ColdStart, Event, Fence, Session, ShardId};
 use tagline_metadata::{AssignedTask, AssignedTasks, JobId, TaskId, TaskReport};
 use tagline_state::{Memory, ProgressCounter};
 
+use backpressure::Backpressure;
 use cpu::ThreadCpu;
 use log_maintenance::LogMaintenance;
 use run_queue::{Need, RunQueue};
 use runner::{Runner, TaskFactory, recipe};
 use task_session::{Owners, TaskSession};
+use timeliness::{LiveJobs, Timeliness};
 
 pub use supervisor::{Supervisor, ThreadId};
 
@@ -65,12 +69,14 @@ pub struct Worker {
     owners: Owners,
     /// Tasks that have work.
     ready: RunQueue,
-    /// Standbys that have a whole changelog to apply. Nobody waits for them, so they take turns one
-    /// at a time, when nothing else is ready.
+    /// Standbys that have a whole changelog to apply, and tasks that read history beside a live job.
+    /// Nobody waits for them, so they take turns one at a time, when nothing else is ready.
     building: VecDeque<TaskId>,
     built_at: Duration,
     alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
     janitor: LogMaintenance,
+    backpressure: Backpressure,
+    live_jobs: LiveJobs,
     next_sweep: Duration,
     /// [`Session::connections_lost`], when it was last looked at.
     connections_lost: u64,
@@ -101,6 +107,8 @@ impl Worker {
             built_at: Duration::ZERO,
             alarms: BinaryHeap::new(),
             janitor: LogMaintenance::default(),
+            backpressure: Backpressure::default(),
+            live_jobs: LiveJobs::default(),
             next_sweep: Duration::ZERO,
             connections_lost: 0,
             shards_lost: 0,
@@ -188,6 +196,12 @@ impl Worker {
                 &mut TaskSession { session, owners: &mut self.owners, task },
                 event,
             );
+            if let Event::Saved { first, .. } = event
+                && let Some(sample) = runner.take_latency()
+            {
+                self.live_jobs.note(now, task.job);
+                self.backpressure.note(now, session, first.shard, sample);
+            }
             runner.trim_inherited(&mut self.janitor, session);
             // A saved marker seldom gives a task anything to do.
             match was_steady && runner.is_steady() {
@@ -236,7 +250,12 @@ impl Worker {
         }
         self.ready.start_round();
         while let Some(task) = self.ready.pop() {
-            match self.runners.get(&task).is_some_and(Runner::is_building) {
+            let can_wait = |it: &Runner| {
+                it.is_building()
+                    || it.timeliness == Timeliness::History
+                        && self.live_jobs.has_other_than(task.job)
+            };
+            match self.runners.get(&task).is_some_and(can_wait) {
                 true => self.building.push_back(task),
                 false => self.turn(now, session, task),
             }
@@ -338,6 +357,8 @@ impl Worker {
 
     fn sweep(&mut self, now: Duration, session: &mut Session) {
         self.next_sweep = now + SWEEP_PERIOD;
+        self.live_jobs.forget_old(now);
+        self.backpressure.forget_old(now);
         if let Some(cpu) = &mut self.cpu {
             let scale = cpu.end_period(self.runners.values().map(|runner| runner.cpu.busy).sum());
             self.runners.values_mut().for_each(|runner| runner.measure_cpu(scale));

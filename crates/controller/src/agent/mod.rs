@@ -23,10 +23,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tagline_log::{Client, ClusterIdentity, NodeId, Role, ShardId, Stamp};
-use tagline_metadata::protocol::{NodeHeartbeat, Reply, Request};
+use tagline_metadata::protocol::{JobLatency, NodeHeartbeat, Reply, Request};
 use tagline_metadata::{Admin, Catalog, Node, SurveyRequest};
 use tagline_server::Server;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,6 +42,7 @@ pub struct Agent {
     catalog: watch::Receiver<Catalog>,
     routing: watch::Receiver<Catalog>,
     progress: watch::Receiver<catalog_follower::Progress>,
+    job_latencies: broadcast::Sender<JobLatency>,
     tasks: JoinSet<()>,
 }
 
@@ -81,7 +82,7 @@ impl Agent {
             was_heard.clone(),
             surveys,
         );
-        let mut tasks = JoinSet::new();
+        let (mut tasks, job_latencies) = (JoinSet::new(), desk.job_latencies.clone());
         tasks.spawn(file.keep_up(catalog.clone(), saver.clone()));
         tasks.spawn(saved_catalog::route(
             client.clone(),
@@ -119,7 +120,12 @@ impl Agent {
         tasks.spawn(ticks::keep_time(client.clone(), catalog.clone(), leading.clone()));
         tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
         tasks.spawn(shape_log(server, client, catalog.clone()));
-        Self { catalog, routing, progress, tasks }
+        Self { catalog, routing, progress, job_latencies, tasks }
+    }
+
+    /// Where workers' reports of late jobs are passed on.
+    pub fn job_latencies(&self) -> broadcast::Sender<JobLatency> {
+        self.job_latencies.clone()
     }
 
     /// The newest catalog that this node has from the log, itself or through a peer. Its version is

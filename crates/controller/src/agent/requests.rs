@@ -11,12 +11,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse};
 use tagline_log::{Client, Failure, NodeId, ShardId, Traffic};
 use tagline_metadata::protocol::{
-    MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
+    JobLatency, MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
 };
 use tagline_metadata::{Catalog, SurveyRequest};
 use tagline_node::ConnectionId;
 use tagline_server::{Presence, Question};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -33,6 +33,7 @@ const PARKING: Duration = Duration::from_millis(500);
 /// How long a node that has begun to beat may take to answer at its own address.
 const CALL_BACK: Duration = Duration::from_secs(5);
 const MAX_SIGHTINGS: usize = 20_000;
+const MAX_UNREAD_LATENCIES: usize = 256;
 
 /// The catalogs that a node has: see [`saved_catalog`](super::saved_catalog).
 pub(super) struct Catalogs {
@@ -84,6 +85,7 @@ pub(super) struct RequestHandler {
     sightings: BTreeMap<String, (Instant, Asker, WorkerHeartbeat)>,
     sizes: Sizes,
     surveys: mpsc::Sender<SurveyRequest>,
+    pub job_latencies: broadcast::Sender<JobLatency>,
 }
 
 impl RequestHandler {
@@ -113,6 +115,7 @@ impl RequestHandler {
             sightings: BTreeMap::new(),
             sizes: Sizes::default(),
             surveys,
+            job_latencies: broadcast::Sender::new(MAX_UNREAD_LATENCIES),
         }
     }
 
@@ -195,12 +198,16 @@ impl RequestHandler {
     }
 
     fn handle(&mut self, Question { connection, presence, body, reply }: Question) {
+        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
+        if let Some(Request::JobLatency(report)) = request {
+            _ = self.job_latencies.send(report);
+            return drop(reply.send(encode(&Reply::Noted)));
+        }
         self.askers += 1;
         let asker = Asker(self.askers);
         if self.office.is_some() {
             self.lines.insert(connection, (asker, presence.clone()));
         }
-        let request = if body.len() > MAX_REQUEST_BYTES { None } else { decode(&body) };
         if let Some(Request::Topology(topology)) = request {
             tokio::spawn(redial::answer(self.client.clone(), topology));
             return drop(reply.send(encode(&Reply::Noted)));
@@ -233,7 +240,10 @@ impl RequestHandler {
         let is_controller = controller.is_some();
         let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
-            (None | Some(Request::Topology(_) | Request::Survey(_)), _) => {
+            (
+                None | Some(Request::Topology(_) | Request::Survey(_) | Request::JobLatency(_)),
+                _,
+            ) => {
                 return Some(Reply::Unreadable);
             }
             (Some(Request::CatalogAfter(known)), _) => {

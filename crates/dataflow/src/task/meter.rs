@@ -19,6 +19,8 @@ pub(super) struct Meter {
     records: u64,
     markers: u64,
     latencies: Latencies,
+    /// The longest latency since that was last asked for.
+    longest: Option<Duration>,
     /// The input that gave the next commit its first output.
     cause: Option<Stamp>,
     /// The same for commits that are not saved yet, each after its end in the changelog.
@@ -43,7 +45,9 @@ impl Meter {
     pub fn note_saved(&mut self, stamp: Stamp, is_saved_to: impl Fn(u64) -> bool) {
         self.markers += 1;
         if let Some((_, cause)) = self.unsaved.pop_front_if(|&mut (end, _)| is_saved_to(end)) {
-            self.latencies.record(Duration::from_nanos(stamp.0.saturating_sub(cause.0)));
+            let latency = Duration::from_nanos(stamp.0.saturating_sub(cause.0));
+            self.latencies.record(latency);
+            self.longest = self.longest.max(Some(latency));
         }
     }
 }
@@ -52,6 +56,11 @@ impl Task {
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> u64 {
         (self.changelog.memory_bytes() + self.lanes.len() * LANE_BYTES) as u64
+    }
+
+    /// The longest latency of the markers with output that were saved since the last call.
+    pub fn take_latency(&mut self) -> Option<Duration> {
+        self.meter.longest.take()
     }
 
     /// Brings the report's counters up to date.

@@ -4,16 +4,20 @@
 //! write to every partition sends batches of one or two records, and the log's cost would follow
 //! their number. So each stream has a [`queue`] for each shard, in which small batches of a
 //! partition are [merged](merge) into one, and a stream that nobody is waiting for is
-//! [throttled](throttle) when commits become slow.
+//! [throttled](throttle) when commits or jobs become slow.
 //!
-//! A partition's batches are logged in the order in which they were submitted. Those of different
+//! A producer's batches for a partition are logged in the order in which they were submitted. Those of different
 //! streams are not: an urgent stream overtakes the others.
 
+mod held;
+mod job_latencies;
 mod merge;
 mod publisher;
 mod queue;
 mod throttle;
 
+#[cfg(test)]
+mod overload_tests;
 #[cfg(test)]
 mod tests;
 
@@ -27,9 +31,11 @@ use rustc_hash::FxHashMap;
 use tagline_log::net::local::LocalNode;
 use tagline_log::{Failure, Refusal, ShardId};
 use tagline_metadata::Priority;
+use tagline_metadata::protocol::JobLatency;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use self::job_latencies::JobLatencies;
 use self::publisher::Publisher;
 use self::queue::Queue;
 use crate::headroom::Headroom;
@@ -75,6 +81,7 @@ pub struct Accumulator {
     node: LocalNode,
     threads: Threads,
     headroom: Arc<Mutex<Headroom>>,
+    job_latencies: Mutex<JobLatencies>,
     inboxes: Mutex<FxHashMap<QueueKey, Inbox>>,
     bulk_bytes: Arc<AtomicUsize>,
     other_bytes: Arc<AtomicUsize>,
@@ -83,8 +90,8 @@ pub struct Accumulator {
 impl Accumulator {
     pub fn new(host: &Host, headroom: Arc<Mutex<Headroom>>) -> Arc<Self> {
         let (node, threads) = (host.local.clone(), host.threads.clone());
-        let (inboxes, bulk_bytes, other_bytes) = Default::default();
-        Arc::new(Self { node, threads, headroom, inboxes, bulk_bytes, other_bytes })
+        let (job_latencies, inboxes, bulk_bytes, other_bytes) = Default::default();
+        Arc::new(Self { node, threads, headroom, job_latencies, inboxes, bulk_bytes, other_bytes })
     }
 
     /// Queues one or more batches of one stream for a shard. The result gives their fates.
@@ -106,6 +113,10 @@ impl Accumulator {
             fates
         });
         async { fates.ok_or(Refusal::Busy)?.await.map_err(|_| Failure::Unknown) }
+    }
+
+    pub fn note_job_latency(&self, report: &JobLatency) {
+        self.job_latencies.lock().note(Instant::now(), &report.spaces, report.latency);
     }
 
     fn make_room(&self, submission: &Submission) -> Option<Room> {
@@ -185,6 +196,9 @@ impl Accumulator {
             };
             if std::mem::replace(&mut place, wanted) != wanted {
                 self.threads.move_to(place).await;
+            }
+            if !queue.is_urgent_input() {
+                queue.set_job_latency(self.job_latencies.lock().of(started + now, key.1));
             }
             while let Some(items) = queue.poll_command(now) {
                 publisher.send(items);

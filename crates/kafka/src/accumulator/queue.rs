@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use tagline_log::{Failure, PublishItem, Published, Refusal};
 use tagline_metadata::Priority;
 
+use super::held::{Held, Sender};
 use super::merge::{Merger, ProducedBatch, SMALL_BYTES, mergeable};
 use super::throttle::Throttle;
 
@@ -40,8 +41,8 @@ const URGENT_MERGE_BATCHES: usize = 4;
 const HEAVY_BATCHES: usize = 400;
 /// A queue that waits for an answer still looks this often for batches that have waited too long.
 const BLOCKED_PAUSE: Duration = Duration::from_millis(100);
-/// A stream that is not bulk may always have this much on its way. So bulk is held back first.
-const NORMAL_WINDOW_BYTES: usize = 1 << 20;
+/// Whatever their pace, held batches stay held while this much is on its way.
+const WINDOW_BYTES: usize = 4 << 20;
 
 /// A batch's first offset, or why it has none.
 pub type AppendResult = Result<u64, Failure>;
@@ -57,6 +58,8 @@ pub struct Submission {
     pub is_blocking: bool,
     /// Whether the producer also sends something more urgent, which would be held up with this.
     pub is_mixed: bool,
+    /// Tells the producer's connection from all others.
+    pub connection: u64,
 }
 
 /// A submission of which some fates are open.
@@ -64,7 +67,6 @@ struct Open<R> {
     reply: R,
     fates: Vec<AppendResult>,
     undecided: usize,
-    is_mixed: bool,
 }
 
 struct Waiting {
@@ -99,8 +101,8 @@ pub struct Queue<R> {
     max_batch_bytes: usize,
     open: FxHashMap<u64, Open<R>>,
     last_submission: u64,
-    /// How many of the open submissions are of mixed producers.
-    mixed: usize,
+    /// The batches that wait for the throttle, and those that wait only for the next command.
+    held: Held<Waiting>,
     waiting: VecDeque<Waiting>,
     in_flight: VecDeque<InFlight>,
     finished: VecDeque<(R, Vec<AppendResult>)>,
@@ -120,7 +122,7 @@ impl<R> Default for Queue<R> {
             max_batch_bytes: 0,
             open,
             last_submission: 0,
-            mixed: 0,
+            held: Held::default(),
             waiting,
             in_flight,
             finished,
@@ -139,8 +141,15 @@ impl<R> Queue<R> {
     }
 
     pub fn push(&mut self, now: Duration, submission: Submission, reply: R) {
-        let Submission { batches, priority, max_batch_bytes, patience, is_blocking, is_mixed } =
-            submission;
+        let Submission {
+            batches,
+            priority,
+            max_batch_bytes,
+            patience,
+            is_blocking,
+            is_mixed,
+            connection,
+        } = submission;
         (self.priority, self.max_batch_bytes) = (priority, max_batch_bytes);
         self.is_input = batches.first().is_some_and(|batch| batch.is_input);
         self.load.note(now, priority, &batches);
@@ -148,15 +157,28 @@ impl<R> Queue<R> {
             self.lingers_until = Duration::ZERO;
         }
         self.last_submission += 1;
-        self.mixed += usize::from(is_mixed);
         let (number, undecided) = (self.last_submission, batches.len());
         let fates = vec![Err(Failure::Unknown); undecided];
-        self.open.insert(number, Open { reply, fates, undecided, is_mixed });
+        self.open.insert(number, Open { reply, fates, undecided });
         let expires =
             patience.map_or(Duration::MAX, |patience| now + patience.mul_f64(WAITING_SHARE));
         for (place, batch) in batches.into_iter().enumerate() {
-            self.waiting.push_back(Waiting { batch, origin: (number, place), expires });
+            let sender = batch
+                .serial
+                .map_or(Sender::Connection(connection), |it| Sender::Numbered(it.source));
+            let waiting = Waiting { batch, origin: (number, place), expires };
+            if is_mixed || priority == Priority::Urgent {
+                self.held.release_all(sender, &mut self.waiting);
+                self.waiting.push_back(waiting);
+            } else {
+                self.held.push(sender, waiting);
+            }
         }
+    }
+
+    /// Takes the latency of the jobs that read the stream.
+    pub fn set_job_latency(&mut self, latency: Duration) {
+        self.throttle.job_latency = latency;
     }
 
     pub fn is_urgent_input(&self) -> bool {
@@ -165,7 +187,7 @@ impl<R> Queue<R> {
 
     /// Whether making its commands takes long enough to hold up a thread.
     pub fn is_heavy(&self, now: Duration) -> bool {
-        now < self.load.heavy_until || self.waiting.len() >= HEAVY_BATCHES
+        now < self.load.heavy_until || self.held.len() + self.waiting.len() >= HEAVY_BATCHES
     }
 
     /// Whether a command has been unanswered for so long.
@@ -188,38 +210,54 @@ impl<R> Queue<R> {
 
     /// When it will have a command, unless that takes a submission or an answer.
     pub fn due(&self) -> Option<Duration> {
-        let next = self.waiting.front()?;
-        let may_follow = || !self.is_blocked() && next.batch.weight() <= self.room_bytes();
-        let throttled_until = self.window_bytes().map_or(Duration::ZERO, |_| self.throttled_until);
-        (self.in_flight.is_empty() || may_follow()).then(|| self.lingers_until.max(throttled_until))
+        let due = match self.waiting.is_empty() {
+            _ if self.is_blocked() => return None,
+            true if self.held.is_empty() || self.bytes_in_flight() >= WINDOW_BYTES => return None,
+            true => self.throttled_until,
+            false => Duration::ZERO,
+        };
+        Some(due.max(self.lingers_until))
     }
 
-    /// How much may be on its way, if the stream is throttled.
-    fn window_bytes(&self) -> Option<usize> {
-        match self.priority {
-            _ if self.mixed > 0 => None,
-            Priority::Urgent => None,
-            Priority::Normal => Some(self.throttle.window_bytes().max(NORMAL_WINDOW_BYTES)),
-            Priority::Bulk => Some(self.throttle.window_bytes()),
+    fn bytes_in_flight(&self) -> usize {
+        self.in_flight.iter().map(|command| command.bytes).sum()
+    }
+
+    /// Frees as many held batches as the throttle allows, up to a command's worth.
+    fn release_held(&mut self, now: Duration) {
+        if self.held.is_empty() {
+            return;
         }
-    }
-
-    /// How much more may be on its way.
-    fn room_bytes(&self) -> usize {
-        let in_flight = || self.in_flight.iter().map(|command| command.bytes).sum();
-        self.window_bytes().map_or(usize::MAX, |window| window.saturating_sub(in_flight()))
+        let unanswered = self.in_flight.front().map_or(Duration::ZERO, |it| now - it.sent);
+        self.throttle.update(now, self.priority, unanswered);
+        let room = WINDOW_BYTES.saturating_sub(self.bytes_in_flight()).min(COMMAND_BYTES);
+        let mut bytes: usize = self.waiting.iter().map(|it| it.batch.weight()).sum();
+        while let Some(next) = self.held.pop_if(|_| bytes < room && self.throttle.wait().is_zero())
+        {
+            if now < next.expires {
+                bytes += next.batch.weight();
+                self.throttle.note_released(next.batch.weight());
+            }
+            self.waiting.push_back(next);
+        }
+        self.refuse_expired(now);
+        self.throttled_until = match self.throttle.wait() {
+            Duration::ZERO => Duration::ZERO,
+            wait => now + wait.max(NORMAL_LINGER),
+        };
     }
 
     /// The items to publish now, if any. Commands must be answered in the order that they are given.
     pub fn poll_command(&mut self, now: Duration) -> Option<Vec<PublishItem>> {
         self.refuse_expired(now);
         self.due().filter(|&due| due <= now)?;
-        let (room, mut bytes, mut unpacked_bytes) = (self.room_bytes(), 0, 0);
+        self.release_held(now);
+        self.waiting.front()?;
+        let (mut bytes, mut unpacked_bytes) = (0, 0);
         let mut batches = Vec::with_capacity(self.waiting.len().min(4 * HEAVY_BATCHES));
         while unpacked_bytes + SMALL_BYTES <= COMMAND_UNPACKED_BYTES
-            && let Some(next) = (self.waiting).pop_front_if(|next| {
-                bytes == 0 || bytes + next.batch.weight() <= room.min(COMMAND_BYTES)
-            })
+            && let Some(next) = (self.waiting)
+                .pop_front_if(|next| bytes == 0 || bytes + next.batch.weight() <= COMMAND_BYTES)
         {
             bytes += next.batch.weight();
             unpacked_bytes += next.batch.small_bytes().unwrap_or(0);
@@ -228,13 +266,6 @@ impl<R> Queue<R> {
         }
         self.lingers_until =
             now + if now < self.load.busy_until { self.linger() } else { Duration::ZERO };
-        if let Some(window) = self.window_bytes()
-            && self.waiting.front().is_some_and(|next| bytes + next.batch.weight() > room)
-        {
-            // A window's worth goes in each period, so one large batch uses up several.
-            let periods = bytes as f64 / window as f64;
-            self.throttled_until = now + BULK_LINGER.mul_f64(periods);
-        }
         // A batch is large, and this sort moves each only once.
         batches.sort_by_cached_key(|waiting| waiting.batch.tag);
         let (items, item_lens) = self.make_items(now, &batches);
@@ -244,7 +275,9 @@ impl<R> Queue<R> {
 
     /// Sees to it that the first batch that waits is still worth sending.
     fn refuse_expired(&mut self, now: Duration) {
-        while let Some(expired) = self.waiting.pop_front_if(|next| next.expires <= now) {
+        while let Some(expired) = (self.waiting.pop_front_if(|next| next.expires <= now))
+            .or_else(|| self.held.pop_if(|next| next.expires <= now))
+        {
             self.decide(expired.origin, Err(Refusal::Busy.into()));
         }
     }
@@ -291,10 +324,10 @@ impl<R> Queue<R> {
         now: Duration,
         answer: Result<Vec<Result<Published, Refusal>>, Failure>,
     ) -> Option<Duration> {
-        let InFlight { sent, bytes, batches, item_lens } =
+        let InFlight { sent, batches, item_lens, .. } =
             self.in_flight.pop_front().expect("only commands are answered");
         if answer.is_ok() {
-            self.throttle.note_commit(now, bytes, now - sent);
+            self.throttle.note_commit(now, now - sent);
         }
         let (mut batches, mut again) = (batches.into_iter(), Vec::new());
         for (index, len) in item_lens.into_iter().enumerate() {
@@ -320,9 +353,7 @@ impl<R> Queue<R> {
         open.fates[place] = fate;
         open.undecided -= 1;
         if open.undecided == 0 {
-            let Open { reply, fates, is_mixed, .. } =
-                self.open.remove(&number).expect("found above");
-            self.mixed -= usize::from(is_mixed);
+            let Open { reply, fates, .. } = self.open.remove(&number).expect("found above");
             self.finished.push_back((reply, fates));
         }
     }

@@ -9,12 +9,12 @@ use tagline_metadata::Priority::{self, Bulk, Normal, Urgent};
 use super::ProducedBatch;
 use super::queue::{AppendResult, Queue, Submission};
 
-fn ms(millis: u64) -> Duration {
+pub(super) fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
 /// One record, whose value starts with the producer's number and is `len` bytes long.
-fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
+pub(super) fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
     let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
     let mut value = source.to_string().into_bytes();
     value.resize(len, b' ');
@@ -43,10 +43,21 @@ fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
     }
 }
 
-fn submission(priority: Priority, batches: impl IntoIterator<Item = ProducedBatch>) -> Submission {
+pub(super) fn submission(
+    priority: Priority,
+    batches: impl IntoIterator<Item = ProducedBatch>,
+) -> Submission {
     let batches = batches.into_iter().collect();
     let (max_batch_bytes, patience) = (1 << 20, None);
-    Submission { batches, priority, max_batch_bytes, patience, is_blocking: false, is_mixed: false }
+    Submission {
+        batches,
+        priority,
+        max_batch_bytes,
+        patience,
+        is_blocking: false,
+        is_mixed: false,
+        connection: 0,
+    }
 }
 
 /// A queue in which producers 0 to `count` each have a batch for partition 0.
@@ -57,7 +68,7 @@ fn fleet(priority: Priority, count: u64) -> Queue<u64> {
     queue
 }
 
-fn stored(offset: u64) -> Result<Published, Refusal> {
+pub(super) fn stored(offset: u64) -> Result<Published, Refusal> {
     Ok(Published { offset, logged_ms: 0 })
 }
 
@@ -65,7 +76,7 @@ fn finished(queue: &mut Queue<u64>) -> Vec<(u64, AppendResult)> {
     std::iter::from_fn(|| queue.poll_finished()).map(|(source, fates)| (source, fates[0])).collect()
 }
 
-fn sources(items: &[PublishItem]) -> Vec<Vec<u64>> {
+pub(super) fn sources(items: &[PublishItem]) -> Vec<Vec<u64>> {
     items.iter().map(|item| item.parts.iter().map(|part| part.serial.source).collect()).collect()
 }
 
@@ -169,44 +180,6 @@ fn only_a_busy_stream_that_is_not_urgent_lingers_and_not_for_a_producer_that_it_
     assert_eq!([due(Bulk, 2, false), due(Bulk, 100, true)], [ms(0); 2]);
 }
 
-/// The bytes that get through in a second of commits that take `latency_ms`, with plenty waiting.
-fn throughput(
-    queue: &mut Queue<u64>,
-    now: &mut Duration,
-    latency_ms: u64,
-    is_mixed: bool,
-) -> usize {
-    let (end, mut bytes, large) = (*now + ms(1000), 0, batch(0, 0, 8000));
-    while *now < end {
-        if queue.due().is_none() {
-            queue.push(
-                *now,
-                Submission { is_mixed, ..submission(Bulk, vec![large.clone(); 500]) },
-                0,
-            );
-        }
-        *now = queue.due().unwrap().max(*now);
-        let items = queue.poll_command(*now).unwrap();
-        (bytes, *now) = (bytes + 8000 * items.len(), *now + ms(latency_ms));
-        queue.handle_answer(*now, Ok(vec![stored(0); items.len()]));
-    }
-    bytes
-}
-
-#[test]
-fn bulk_is_held_back_while_commits_are_slow_unless_its_producer_sends_more_than_bulk() {
-    for is_mixed in [false, true] {
-        let (mut queue, mut now) = (Queue::default(), ms(0));
-        let [_, _, slow, _, recovered] = [2, 60, 60, 2, 2]
-            .map(|latency_ms| throughput(&mut queue, &mut now, latency_ms, is_mixed));
-        assert!(
-            if is_mixed { slow > 25 << 20 } else { (100_000..200_000).contains(&slow) },
-            "{slow}"
-        );
-        assert!(recovered > 100 << 20, "{recovered}");
-    }
-}
-
 /// Producers each keep one large batch open, and send it again if it fails or takes 30 s. The log
 /// takes a batch a second. Gives how many were acknowledged in the last five minutes of ten.
 fn acknowledged_under_overload(producers: u64) -> usize {
@@ -301,17 +274,4 @@ fn a_jobs_urgent_input_waits_behind_no_merge_unless_it_is_heavy() {
         (queue.poll_command(ms(0)).unwrap().len() < count, queue.paused_until(ms(0)).is_some())
     };
     assert_eq!([100, 1000].map(is_merged), [(false, false), (true, true)]);
-}
-
-#[test]
-fn a_normal_stream_is_held_back_too_but_far_less_than_bulk() {
-    let [bulk, normal, urgent] = [Bulk, Normal, Urgent].map(|priority| {
-        let (mut queue, mut now) = (Queue::default(), ms(0));
-        [2, 60]
-            .into_iter()
-            .for_each(|latency_ms| _ = throughput(&mut queue, &mut now, latency_ms, false));
-        queue.push(now, submission(priority, vec![batch(0, 0, 8000); 3000]), 0);
-        std::iter::from_fn(|| queue.poll_command(now + ms(100))).flatten().count()
-    });
-    assert!(bulk == 1 && (100..150).contains(&normal) && urgent > 2000, "{bulk} {normal} {urgent}");
 }

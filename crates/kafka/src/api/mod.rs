@@ -80,6 +80,8 @@ const FIELD_BYTES: usize = 64;
 pub struct ClientContext<'a> {
     broker: &'a Broker,
     address: IpAddr,
+    /// No other connection to this node has this number.
+    connection: u64,
     /// None only if the broker is not secured.
     login: Option<Login>,
     /// What it has said that it is built on.
@@ -121,6 +123,7 @@ impl<'a> ClientContext<'a> {
         Self {
             broker,
             address,
+            connection: broker.connections.fetch_add(1, Ordering::Relaxed),
             login,
             library: library.into(),
             epoch_checks: Mutex::default(),

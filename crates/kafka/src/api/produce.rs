@@ -27,6 +27,7 @@ use crate::compat::batch_fingerprint::Fingerprint;
 use crate::compat::sequence_errors::{BatchSequence, ErrorContext, SequenceErrors};
 use crate::compat::{CLIENT_WINDOW, Library};
 use crate::error::CloseReason;
+use crate::headroom::{BACKGROUND_BYTES, WriteTurns};
 use crate::producer_ids::ANONYMOUS_OWNER;
 
 /// The most that one batch may take, as it is sent.
@@ -75,17 +76,24 @@ pub async fn start(
     caller.moves_records.store(true, Ordering::Relaxed);
     let producing = Arc::clone(&caller.producing);
     let (mut parcels, numbers) = pack(caller, &request, &mut response).await;
-    if !caller.feeds_job.load(Ordering::Relaxed) {
-        broker.yield_to_urgent_input(caller.request_bytes()).await;
-    }
-    hand_over(caller, &mut parcels);
+    let rest_bytes = hand_over(caller, &mut parcels);
     let patience = millis(request.timeout_ms).clamp(MIN_PATIENCE, MAX_PATIENCE);
-    let (now, wants_answer) = (tokio::time::Instant::now(), request.acks != 0);
-    let (deadline, patience) = (now + patience, wants_answer.then_some(patience));
-    let send = |(shard, ShardBatches { submission, places })| {
-        (places, broker.accumulator.submit(now, shard, Submission { patience, ..submission }))
-    };
-    let sent: Vec<_> = parcels.into_iter().map(send).collect();
+    let wants_answer = request.acks != 0;
+    let mut turns = (!caller.feeds_job.load(Ordering::Relaxed))
+        .then(|| WriteTurns::new(Instant::now(), patience));
+    let mut sent = Vec::with_capacity(parcels.len());
+    for (shard, ShardBatches { submission, places }) in parcels {
+        if let Some(turns) = &mut turns {
+            turns
+                .wait(&broker.headroom, submission.batches.iter().map(|it| it.data.len()).sum())
+                .await;
+        }
+        let submission = Submission { patience: wants_answer.then_some(patience), ..submission };
+        let now = tokio::time::Instant::now();
+        sent.push((places, broker.accumulator.submit(now, shard, submission)));
+    }
+    caller.request_bytes.store(rest_bytes, Ordering::Relaxed);
+    let deadline = tokio::time::Instant::now() + patience;
     let (leading, moves) = (broker.host.leading.clone(), broker.host.catalog.borrow().moves_made());
     let library = *caller.library.lock();
     let (to_next, from_this) = oneshot::channel();
@@ -186,7 +194,9 @@ async fn pack(
                     numbers.push(own.map(|it| (it, batch.count)));
                     (batch.settled, batch.exact_before) =
                         own.map_or((None, None), |it| caller.settled.lock().hints(it, library));
-                    let found = (first_parcel..parcels.len()).find(|&it| parcels[it].0 == shard);
+                    let found = (first_parcel..parcels.len()).rfind(|&it| parcels[it].0 == shard);
+                    // Large batches of other topics are paced one by one.
+                    let found = found.filter(|_| is_input || batch.data.len() < BACKGROUND_BYTES);
                     let index = found.unwrap_or_else(|| {
                         let batches = Vec::with_capacity(topic.partition_data.len().min(256));
                         let places = Vec::with_capacity(batches.capacity());
@@ -197,6 +207,7 @@ async fn pack(
                             patience: None,
                             is_blocking,
                             is_mixed: false,
+                            connection: caller.connection,
                         };
                         parcels.push((shard, ShardBatches { submission, places }));
                         parcels.len() - 1
@@ -251,18 +262,18 @@ fn route(
     catalog.input_priority(stream.as_ref().ok()?)
 }
 
-/// Takes the batches that go to the accumulator off what the request is counted for. They may outlast
+/// Gives what the request counts for once its batches have gone to the accumulator. They may outlast
 /// its connection, so they are copied if they would keep far more than themselves in memory.
-fn hand_over(caller: &ClientContext<'_>, parcels: &mut [(ShardId, ShardBatches)]) {
+fn hand_over(caller: &ClientContext<'_>, parcels: &mut [(ShardId, ShardBatches)]) -> usize {
     let batches = parcels.iter().flat_map(|(_, parcel)| &parcel.submission.batches);
     let bytes = batches.map(|batch| batch.data.len() + PARTITION_FIELDS * FIELD_BYTES).sum();
     let rest_bytes = caller.request_bytes().saturating_sub(bytes);
-    caller.request_bytes.store(rest_bytes, Ordering::Relaxed);
     if rest_bytes > SLACK_BYTES.max(bytes) {
         for batch in parcels.iter_mut().flat_map(|(_, parcel)| &mut parcel.submission.batches) {
             batch.data = Bytes::copy_from_slice(&batch.data);
         }
     }
+    rest_bytes
 }
 
 /// The caller's library, which its first batch may show better than its name did.

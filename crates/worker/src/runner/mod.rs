@@ -32,12 +32,14 @@ use tagline_metadata::{AssignedTask, Job, Phase, TaskReport};
 use tagline_state::{Memory, Unavailable};
 
 use self::stopwatch::Stopwatch;
+use super::backpressure::Sample;
 use super::changelog_reader::ChangelogReader;
 use super::cpu::TaskCpu;
 use super::fetcher::Fetcher;
 use super::run_queue::Need;
 use super::running_task::RunningTask;
 use super::task_session::TaskSession;
+use super::timeliness::Timeliness;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
@@ -107,6 +109,7 @@ pub(super) struct Runner {
     good_fence: Option<Position>,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), (u64, tagline_log::OffsetGaps)>,
+    pub timeliness: Timeliness,
     report: TaskReport,
     /// When it is next due for a turn, if the worker has set an alarm for that.
     pub alarm: Option<Duration>,
@@ -142,6 +145,7 @@ impl Runner {
             asked_at: Duration::ZERO,
             good_fence: None,
             ends: BTreeMap::new(),
+            timeliness: Timeliness::Starting,
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
             is_queued: false,
@@ -165,6 +169,18 @@ impl Runner {
             State::Running(running, _) if running.is_urgent => Need::Urgent,
             _ => Need::Ordinary,
         }
+    }
+
+    /// The longest latency of its markers since the last call, if it is live.
+    pub fn take_latency(&mut self) -> Option<Sample<'_>> {
+        let task = self.task.as_mut()?;
+        let latency = task.take_latency()?;
+        self.timeliness = self.timeliness.after(latency);
+        (self.timeliness == Timeliness::Live).then(|| Sample {
+            job: &self.job,
+            grace: task.grace(),
+            latency,
+        })
     }
 
     /// Whether it runs and has committed. While that lasts, only sweeps change its report.

@@ -116,6 +116,11 @@ impl Aging {
 }
 
 impl Task {
+    /// The job's grace.
+    pub fn grace(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.lanes[0].graph.grace.get() as u64)
+    }
+
     pub(super) fn resume_aging(&mut self) {
         let Self { aging, lanes, .. } = self;
         if let Some(saved) = aging.saved.get(&()) {

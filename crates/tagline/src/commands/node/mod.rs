@@ -162,6 +162,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         threads,
         leading,
         catalog,
+        job_latencies: agent.job_latencies(),
         logged_catalog: agent.logged_catalog(),
         admin: admin.clone(),
         gatekeeper,
