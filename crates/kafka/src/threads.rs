@@ -8,17 +8,22 @@ use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, poll_fn};
 use tagline_log::net::time_slice::ask_for_short_time_slice;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A thread takes this many producers before the next thread gets any.
-const PRODUCERS_PER_THREAD: usize = 40;
+const PRODUCERS_PER_THREAD: usize = 48;
 /// The main thread takes fewer, since consumers wait for it.
-const PRODUCERS_ON_MAIN: usize = 20;
+const PRODUCERS_ON_MAIN: usize = 8;
 /// Work counts as heavy until it has had this many light turns in a row.
 const LIGHT_TURNS: u32 = 64;
+
+/// A thread that has only producers wakes no more often than this on average, beyond a burst.
+const ROUND: Duration = Duration::from_micros(300);
+const BURST: Duration = Duration::from_millis(10);
 
 /// Where a broker's work can run.
 #[derive(Clone)]
@@ -51,21 +56,24 @@ impl Threads {
     /// Starts `count` threads for connections, and as many for bulk. `log` runs the node.
     pub fn start(count: usize, log: Handle) -> io::Result<(Self, ThreadsGuard)> {
         let mut guard = ThreadsGuard(Vec::new());
-        let mut start = |name, threads, on_start: fn()| {
+        let mut start = |name, threads, on_start: fn(), on_idle: fn()| {
             let mut builder = Builder::new_multi_thread();
             let runtime = builder
                 .worker_threads(threads)
                 .thread_name(name)
                 .on_thread_start(on_start)
+                .on_thread_park(on_idle)
                 .enable_all()
                 .build()?;
             let handle = runtime.handle().clone();
             guard.0.push(runtime);
             io::Result::Ok(handle)
         };
-        let bulk = start("kafka-bulk", count, || {})?;
-        let connections =
-            (0..count).map(|_| Ok((start("kafka", 1, ask_for_short_time_slice)?, Arc::default())));
+        let bulk = start("kafka-bulk", count, || {}, || {})?;
+        let connections = (0..count).map(|index| {
+            let on_idle = if index == 0 { || {} } else { wait_for_round as fn() };
+            Ok((start("kafka", 1, ask_for_short_time_slice, on_idle)?, Arc::default()))
+        });
         let connections = connections.collect::<io::Result<_>>()?;
         Ok((Self { log, bulk, connections }, guard))
     }
@@ -115,6 +123,15 @@ impl Threads {
 thread_local! {
     /// Set by the task that is being polled, if it wants to move.
     static DESTINATION: Cell<Option<Handle>> = const { Cell::new(None) };
+    /// When this thread's wake-ups so far are paid for.
+    static PAID_UNTIL: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Lets requests gather while a thread would be woken for each. Nobody pays to wake it from this sleep.
+fn wait_for_round() {
+    let now = Instant::now();
+    PAID_UNTIL.set(PAID_UNTIL.get().max(now) + ROUND);
+    std::thread::sleep(PAID_UNTIL.get().saturating_duration_since(now + BURST));
 }
 
 fn run_on(thread: &Handle, mut task: BoxFuture<'static, ()>) {
@@ -207,8 +224,8 @@ mod tests {
         let (threads, _guard) = Threads::start(3, Handle::current()).unwrap();
         let mut seats = Vec::from_iter((0..200).map(|_| threads.seat_producer()));
         let count = |index| seats.iter().filter(|it| it.0 == Place::Connections(index)).count();
-        assert_eq!([0, 1, 2].map(count), [40, 80, 80]);
-        assert!(seats[..20].iter().all(|it| it.0 == Place::MAIN));
+        assert_eq!([0, 1, 2].map(count), [16, 96, 88]);
+        assert!(seats[..8].iter().all(|it| it.0 == Place::MAIN));
         seats.clear();
         assert_eq!(threads.seat_producer().0, Place::MAIN);
     }
