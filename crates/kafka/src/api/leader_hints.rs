@@ -30,25 +30,27 @@ const FETCH_VERSION: i16 = 16;
 /// the connection may be for healthy shards.
 const PATIENCE: Duration = Duration::from_millis(100);
 
-pub fn are_wanted_in(call: &RequestContext<'_>, response: &ProduceResponse) -> bool {
+pub async fn add_to_produce(
+    caller: &ClientContext<'_>,
+    version: i16,
+    response: &mut ProduceResponse,
+) {
     let mut answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
-    call.version() >= PRODUCE_VERSION
-        && answers.any(|answer| answer.error_code == NotLeaderOrFollower.code())
-}
-
-pub async fn add_to_produce(call: &RequestContext<'_>, response: &mut ProduceResponse) {
-    call.broker.host.farewell.note_redirect();
+    if version < PRODUCE_VERSION || answers.all(|it| it.error_code != NotLeaderOrFollower.code()) {
+        return;
+    }
+    caller.broker.host.farewell.note_redirect();
     let mut refused = Vec::new();
     for topic in &mut response.responses {
         for answer in &mut topic.partition_responses {
             if answer.error_code == NotLeaderOrFollower.code()
-                && let Ok(tag) = tag_of(&call.caller.visible_stream(&topic.name), answer.index)
+                && let Ok(tag) = tag_of(&caller.visible_stream(&topic.name), answer.index)
             {
                 refused.push((tag, &mut answer.current_leader));
             }
         }
     }
-    let brokers = fill_in(call.caller, refused, |hint, id, epoch| {
+    let brokers = fill_in(caller, refused, |hint, id, epoch| {
         (hint.leader_id, hint.leader_epoch) = (id, epoch);
     });
     response.node_endpoints.extend(brokers.await.into_iter().map(|broker| {

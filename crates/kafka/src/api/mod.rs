@@ -25,7 +25,6 @@ mod heartbeat;
 mod incremental_alter_configs;
 mod init_producer_id;
 mod join_group;
-mod keyless_records;
 mod leader_hints;
 mod leave_group;
 mod list_groups;
@@ -106,8 +105,9 @@ pub struct ClientContext<'a> {
     /// How many partitions each stream had when it last fetched from it, by the stream's space.
     widths: Mutex<FxHashMap<u32, u32>>,
     /// Passed from each Produce to the next, because their fates may come in any order.
-    setbacks: Mutex<Option<oneshot::Receiver<crate::compat::sequence_errors::SequenceErrors>>>,
-    settled: Arc<Mutex<crate::compat::acknowledged_batches::AcknowledgedBatches>>,
+    sequence_errors:
+        Mutex<Option<oneshot::Receiver<Box<crate::compat::sequence_errors::SequenceErrors>>>>,
+    settled: Mutex<crate::compat::acknowledged_batches::AcknowledgedBatches>,
     silent_shards: Mutex<silent_shards::SilentShards>,
 }
 
@@ -118,8 +118,16 @@ impl<'a> ClientContext<'a> {
         login: Option<Login>,
         library: Library,
     ) -> Self {
-        let (moves_records, feeds_job, producing, misrouted, news, fetch_session, widths, setbacks) =
-            Default::default();
+        let (
+            moves_records,
+            feeds_job,
+            producing,
+            misrouted,
+            news,
+            fetch_session,
+            widths,
+            sequence_errors,
+        ) = Default::default();
         Self {
             broker,
             address,
@@ -137,8 +145,8 @@ impl<'a> ClientContext<'a> {
             news,
             fetch_session,
             widths,
-            setbacks,
-            settled: Arc::default(),
+            sequence_errors,
+            settled: Mutex::default(),
             silent_shards: Mutex::default(),
         }
     }
@@ -241,26 +249,15 @@ pub async fn start<'a>(
         }
         _ => return Err(CloseReason::Unsupported { key, version }),
     };
+    if key == PRODUCE {
+        return produce::start(caller, frame).await;
+    }
     let len = frame.len();
-    // A request keeps the buffer that it came in, and all but a Produce also copies of its strings.
-    caller.request_bytes.store(if key == PRODUCE { len } else { 4 * len }, Ordering::Relaxed);
+    // A request keeps the buffer that it came in, and copies of its strings.
+    caller.request_bytes.store(4 * len, Ordering::Relaxed);
     let header = caller.decode(&mut frame, api.request_header_version(version))?;
     let call = RequestContext { broker: caller.broker, caller, header };
     match api {
-        ApiKey::Produce => {
-            let request: ProduceRequest = call.decode(frame)?;
-            check_width(request.topic_data.iter().map(|it| 1 + it.partition_data.len()).sum())?;
-            let outcome = produce::start(call.caller, request).await;
-            let answer = async move {
-                let Some(mut response) = outcome.await? else { return Ok(Rope::default()) };
-                if leader_hints::are_wanted_in(&call, &response) {
-                    // In a box, so that it adds nothing to the size of every request's future.
-                    Box::pin(leader_hints::add_to_produce(&call, &mut response)).await;
-                }
-                call.encode(&response)
-            };
-            Ok(answer.boxed())
-        }
         ApiKey::Metadata => {
             let request = call.decode(frame)?;
             Ok(async move { call.encode(&metadata::serve(&call, request).await?) }.boxed())

@@ -13,11 +13,9 @@ use std::hash::{BuildHasher, RandomState};
 
 use foldhash::HashMap;
 use kafka_protocol::ResponseError::{RequestTimedOut, UnknownServerError};
-use kafka_protocol::messages::ProduceResponse;
 use tagline_log::{ProducerConnection, Tag};
 
-use super::Library;
-use super::sequence_errors::BatchSequence;
+use super::{BatchAnswer, BatchSequence, Library};
 
 const MAX_PAIRS: usize = 20_000;
 const MAX_SEQUENCE: u32 = i32::MAX as u32;
@@ -58,17 +56,11 @@ impl AcknowledgedBatches {
         (*before, refused.filter(|_| library == Library::Other).map(|(epoch, _)| epoch))
     }
 
-    /// Must see the connection's responses in order, each with the numbers and counts of its batches.
-    pub fn note(
-        &mut self,
-        response: &ProduceResponse,
-        batches: &[Option<(BatchSequence, u32)>],
-        most_renumbered: Option<usize>,
-    ) {
+    /// Must see the connection's answers in order.
+    pub fn note(&mut self, answers: &[BatchAnswer], most_renumbered: Option<usize>) {
         let Some(most_renumbered) = most_renumbered else { return };
-        let answers = response.responses.iter().flat_map(|topic| &topic.partition_responses);
-        for (answer, batch) in answers.zip(batches) {
-            let Some((batch, count)) = *batch else { continue };
+        for answer in answers {
+            let Some((batch, count)) = answer.numbers else { continue };
             if answer.error_code == 0 {
                 self.note_stored(batch, count);
             } else if answer.error_code == UnknownServerError.code() && batch.first == 0 {
@@ -117,7 +109,6 @@ impl AcknowledgedBatches {
 
 #[cfg(test)]
 mod tests {
-    use kafka_protocol::messages::produce_response::*;
     use tagline_log::ShardId;
 
     use super::*;
@@ -131,10 +122,9 @@ mod tests {
 
     /// Notes the answer to a batch of two records.
     fn note(settled: &mut AcknowledgedBatches, (epoch, first, code): (u16, u32, i16)) {
-        let answers = vec![PartitionProduceResponse::default().with_error_code(code)];
-        let topic = TopicProduceResponse::default().with_partition_responses(answers);
-        let response = ProduceResponse::default().with_responses(vec![topic]);
-        settled.note(&response, &[Some((numbers(epoch, first), 2))], Some(3));
+        let mut answer = BatchAnswer::new(0);
+        (answer.error_code, answer.numbers) = (code, Some((numbers(epoch, first), 2)));
+        settled.note(&[answer], Some(3));
     }
 
     /// What the log is told with a new epoch, after these answers.

@@ -1,9 +1,11 @@
 //! Whatever depends on which library a client uses.
 
 pub(crate) mod acknowledged_batches;
+mod batch_answer;
 pub(crate) mod batch_fingerprint;
 mod library;
 pub(crate) mod misrouted_clients;
 pub(crate) mod sequence_errors;
 
+pub(crate) use batch_answer::{BatchAnswer, BatchSequence};
 pub(crate) use library::{CLIENT_WINDOW, Library};

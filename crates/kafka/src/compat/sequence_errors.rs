@@ -17,11 +17,9 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use kafka_protocol::ResponseError::{self, *};
-use kafka_protocol::messages::ProduceResponse;
-use kafka_protocol::messages::produce_response::PartitionProduceResponse;
-use tagline_log::{ProducerSequence, ShardId, Tag};
+use tagline_log::ShardId;
 
-use super::Library;
+use super::{BatchAnswer, BatchSequence, Library};
 
 /// An idempotent producer has at most this many batches of a partition in flight. One that is still
 /// out of order after these has really lost count, and must hear so.
@@ -31,21 +29,6 @@ const IN_FLIGHT: u8 = 5;
 /// batch that has come this often with none before it is therefore the oldest.
 const TRIES: u8 = 10;
 const MAX_PARTITIONS: usize = 20_000;
-
-/// A batch's place in its producer's numbering.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct BatchSequence {
-    pub tag: Tag,
-    /// The producer and its epoch.
-    pub run: (u64, u16),
-    pub first: u32,
-}
-
-impl BatchSequence {
-    pub fn new(tag: Tag, ProducerSequence { source, epoch, first, .. }: ProducerSequence) -> Self {
-        Self { tag, run: (source, epoch), first }
-    }
-}
 
 /// What bears on one response, besides the connection's earlier ones.
 #[derive(Clone, Copy)]
@@ -67,22 +50,22 @@ pub struct SequenceErrors {
     partitions: HashMap<u64, Partition>,
 }
 
+/// Every batch looks one up, so what is seldom needed is in boxes.
 #[derive(Default)]
 struct Partition {
     /// How many more batches may be out of order, from a client other than librdkafka.
     excuses: u8,
     /// Set if librdkafka's last batches were all out of order: the lowest, and how often it came.
-    gap: Option<(BatchSequence, u8)>,
+    gap: Option<Box<(BatchSequence, u8)>>,
     /// The last batch at sequence 0 that was acknowledged on this connection, and its offset.
-    opened: Option<(BatchSequence, i64)>,
+    opened: Option<Box<(BatchSequence, i64)>>,
 }
 
 impl SequenceErrors {
-    /// Must see each of the connection's responses, in order, with the numbers of its batches.
-    pub fn amend(
+    /// Must see each of the connection's responses, in order, as the answers for each topic.
+    pub fn amend<'a>(
         &mut self,
-        response: &mut ProduceResponse,
-        numbers: &[Option<(BatchSequence, u32)>],
+        topics: impl Iterator<Item = (&'a [u8], &'a mut [BatchAnswer])>,
         ErrorContext { leading, moves, library }: ErrorContext,
     ) {
         let has_changed = moves > 0 || leading.values().any(|&term| term > 1);
@@ -93,18 +76,17 @@ impl SequenceErrors {
                 partition.excuses = partition.excuses.max(excuses);
             }
         }
-        let mut numbers = numbers.iter().map(|it| it.map(|(numbers, _count)| numbers));
-        for topic in &mut response.responses {
+        for (name, answers) in topics {
             // The name is as long as the client likes, so it is not hashed for each partition.
-            let name = self.partitions.hasher().hash_one(&topic.name);
-            for answer in &mut topic.partition_responses {
+            let name = self.partitions.hasher().hash_one(name);
+            for answer in answers {
                 let key = self.partitions.hasher().hash_one((name, answer.index));
                 if self.partitions.len() == MAX_PARTITIONS && !self.partitions.contains_key(&key) {
                     self.make_room();
                 }
                 let fresh = Partition { excuses, ..Partition::default() };
                 let (partition, batch) =
-                    (self.partitions.entry(key).or_insert(fresh), numbers.next().flatten());
+                    (self.partitions.entry(key).or_insert(fresh), answer.numbers.map(|it| it.0));
                 if answer.error_code == CorruptMessage.code() && library.fails_damaged_batches() {
                     // It encodes the batch afresh for each try, which helps if the network did the damage.
                     answer.error_code = NetworkException.code();
@@ -132,7 +114,7 @@ impl SequenceErrors {
 }
 
 impl Partition {
-    fn amend(&mut self, answer: &mut PartitionProduceResponse) {
+    fn amend(&mut self, answer: &mut BatchAnswer) {
         self.excuses = match ResponseError::try_from_code(answer.error_code) {
             Some(OutOfOrderSequenceNumber | UnknownProducerId) if self.excuses > 0 => {
                 excuse(answer);
@@ -140,7 +122,7 @@ impl Partition {
             }
             Some(UnknownProducerId) => {
                 // Without this, the Java client sends the batch again unchanged until it expires.
-                answer.log_start_offset = 0;
+                answer.details().log_start_offset = 0;
                 0
             }
             Some(error) if error.is_retriable() => IN_FLIGHT,
@@ -150,34 +132,30 @@ impl Partition {
 
     /// To the log, a new count that begins with the same batch as the old one looks like a retry. But
     /// no client retries on the very connection on which it was told that the batch is stored.
-    fn refuse_if_restarted(&mut self, answer: &mut PartitionProduceResponse, batch: BatchSequence) {
-        let opened = Some((batch, answer.base_offset));
+    fn refuse_if_restarted(&mut self, answer: &mut BatchAnswer, batch: BatchSequence) {
+        let opened = (batch, answer.base_offset);
         if batch.first == 0
             && answer.error_code == 0
-            && std::mem::replace(&mut self.opened, opened) == opened
+            && self.opened.replace(opened.into()).is_some_and(|it| *it == opened)
         {
             replace(answer, OutOfOrderSequenceNumber, "these sequence numbers were used before");
-            answer.base_offset = -1;
         }
     }
 
-    fn amend_for_librdkafka(
-        &mut self,
-        answer: &mut PartitionProduceResponse,
-        batch: Option<BatchSequence>,
-    ) {
+    fn amend_for_librdkafka(&mut self, answer: &mut BatchAnswer, batch: Option<BatchSequence>) {
         let error = ResponseError::try_from_code(answer.error_code);
         let is_gap = matches!(error, Some(OutOfOrderSequenceNumber | UnknownProducerId));
-        self.gap = batch.filter(|_| is_gap).and_then(|batch| self.count_gap(answer, batch));
+        self.gap =
+            batch.filter(|_| is_gap).and_then(|batch| self.count_gap(answer, batch)).map(Box::new);
     }
 
     fn count_gap(
         &self,
-        answer: &mut PartitionProduceResponse,
+        answer: &mut BatchAnswer,
         batch: BatchSequence,
     ) -> Option<(BatchSequence, u8)> {
-        let (lowest, tries) = match self.gap {
-            Some((lowest, tries)) if lowest.run == batch.run && lowest.first <= batch.first => {
+        let (lowest, tries) = match self.gap.as_deref() {
+            Some(&(lowest, tries)) if lowest.run == batch.run && lowest.first <= batch.first => {
                 (lowest, tries + u8::from(lowest.first == batch.first))
             }
             _ => (batch, 1),
@@ -196,17 +174,18 @@ impl Partition {
     }
 }
 
-fn excuse(answer: &mut PartitionProduceResponse) {
+fn excuse(answer: &mut BatchAnswer) {
     replace(answer, NotEnoughReplicas, "an earlier batch must be sent again");
 }
 
-fn replace(answer: &mut PartitionProduceResponse, error: ResponseError, message: &'static str) {
-    (answer.error_code, answer.error_message) = (error.code(), Some(message.into()));
+fn replace(answer: &mut BatchAnswer, error: ResponseError, message: &'static str) {
+    answer.fail(error, Some(message.into()));
 }
 
 #[cfg(test)]
 mod tests {
-    use kafka_protocol::messages::produce_response::*;
+    use kafka_protocol::messages::produce_response::PartitionProduceResponse;
+    use tagline_log::{ProducerSequence, Tag};
 
     use super::*;
 
@@ -217,7 +196,7 @@ mod tests {
     const UNKNOWN: i16 = 59;
 
     struct Connection {
-        setbacks: SequenceErrors,
+        errors: SequenceErrors,
         library: Library,
         term: u64,
         partition: i32,
@@ -227,8 +206,8 @@ mod tests {
 
     impl Default for Connection {
         fn default() -> Self {
-            let setbacks = SequenceErrors::default();
-            Self { setbacks, library: Library::Java, term: 0, partition: 0, space: 0 }
+            let errors = SequenceErrors::default();
+            Self { errors, library: Library::Java, term: 0, partition: 0, space: 0 }
         }
     }
 
@@ -238,16 +217,15 @@ mod tests {
         }
 
         fn answer(&mut self, first: u32, code: i16) -> PartitionProduceResponse {
-            let answer = PartitionProduceResponse::default().with_index(self.partition);
-            let answers = vec![answer.with_error_code(code)];
-            let topic = TopicProduceResponse::default().with_partition_responses(answers);
-            let mut response = ProduceResponse::default().with_responses(vec![topic]);
             let serial = ProducerSequence { source: 1, epoch: 0, first, owner: 0 };
             let numbers = BatchSequence::new(Tag::local(ShardId(1), self.space, 0), serial);
             let leading = &BTreeMap::from([(ShardId::CONTROL, self.term)]);
             let now = ErrorContext { leading, moves: 0, library: self.library };
-            self.setbacks.amend(&mut response, &[Some((numbers, 1))], now);
-            response.responses.remove(0).partition_responses.remove(0)
+            let mut answers = [BatchAnswer::new(self.partition)];
+            (answers[0].error_code, answers[0].numbers) = (code, Some((numbers, 1)));
+            self.errors.amend([(&b"topic"[..], &mut answers[..])].into_iter(), now);
+            let [answer] = answers;
+            answer.into()
         }
 
         fn told(&mut self, first: u32, code: i16) -> i16 {

@@ -1,0 +1,153 @@
+//! Validating one batch, and taking from it what the log judges it by.
+
+use std::cell::RefCell;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use tagline_batch::{Batch, BatchError, ColumnBuilder, Unpacker, set_append_time};
+use tagline_log::{ProducerConnection, ProducerSequence, Tag};
+
+use crate::FIRST_SOURCE;
+use crate::accumulator::ProducedBatch;
+use crate::compat::Library;
+use crate::compat::batch_fingerprint::Fingerprint;
+
+/// A batch of so many records, or bytes, needs no company to be worth storing as columns. It becomes
+/// those while it is validated, so that it is decompressed only once.
+const COLUMN_RECORDS: u32 = 32;
+const COLUMN_BYTES: usize = 2 << 10;
+
+thread_local! {
+    pub static UNPACKER: RefCell<Unpacker> = RefCell::default();
+    static COLUMNS: RefCell<ColumnBuilder> = RefCell::default();
+}
+
+/// What the batches that a request has for one stream have in common.
+#[derive(Clone, Copy, Default)]
+pub struct Validator {
+    pub library: Library,
+    pub owner: u64,
+    pub via: Option<ProducerConnection>,
+    pub is_input: bool,
+    pub as_columns: bool,
+}
+
+pub struct Findings {
+    pub unpacked_bytes: usize,
+    pub lacks_key: bool,
+}
+
+impl Validator {
+    /// Adds the batch to `valid`, if it is that.
+    pub fn validate(
+        &self,
+        tag: Tag,
+        data: Bytes,
+        has_objection: bool,
+        valid: &mut Vec<ProducedBatch>,
+    ) -> Result<Findings, BatchError> {
+        let batch = Batch::parse(&data)?;
+        let (mut fingerprint, mut lacks_key) =
+            (Fingerprint::new(batch, self.library, has_objection), false);
+        let mut validate = |mut columns: Option<&mut ColumnBuilder>| {
+            UNPACKER.with_borrow_mut(|unpacker| {
+                unpacker.validate_with(batch, |record| {
+                    lacks_key |= record.key.is_none();
+                    fingerprint.add(record);
+                    columns.iter_mut().for_each(|it| it.push(record));
+                })
+            })
+        };
+        let as_columns = self.as_columns
+            && batch.common_timestamp_ms().is_none()
+            && (batch.count() >= COLUMN_RECORDS || data.len() >= COLUMN_BYTES);
+        let (validated, columns) = match as_columns {
+            true => COLUMNS.with_borrow_mut(|it| (validate(Some(it)), finish_columns(it, batch))),
+            false => (validate(None), None),
+        };
+        let validated = validated?;
+        let max_timestamp_ms = validated.max_timestamp_ms.max(0) as u64;
+        let plausible_ms = Some(fingerprint.latest_ms).filter(|&it| it != max_timestamp_ms);
+        // Merged records would lose a broker's kind of timestamp, and "none" is no base for the others'.
+        let is_mergeable = batch.common_timestamp_ms().is_none()
+            && validated.max_timestamp_ms >= 0
+            && plausible_ms.is_none()
+            && columns.is_none()
+            && !fingerprint.begins_epoch;
+        let serial = batch.producer().map(|producer| ProducerSequence {
+            source: FIRST_SOURCE + producer.id as u64,
+            epoch: producer.epoch as u16,
+            first: producer.sequence as u32,
+            owner: self.owner,
+        });
+        valid.push(ProducedBatch {
+            tag,
+            count: batch.count(),
+            max_timestamp_ms,
+            serial,
+            checksum: fingerprint.checksum,
+            second_checksum: fingerprint.second_checksum,
+            may_restart: self.library.may_restart_numbering(),
+            may_reuse_numbers: !self.library.never_reuses_numbers(),
+            via: self.via,
+            settled: None,
+            exact_before: None,
+            opening: fingerprint.opening,
+            plausible_ms,
+            is_repeat: false,
+            is_input: self.is_input,
+            compression: batch.compression()?,
+            mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),
+            data: columns.map_or(data, Bytes::from),
+        });
+        Ok(Findings { unpacked_bytes: validated.unpacked_bytes, lacks_key })
+    }
+}
+
+/// The batch as columns, if its records fit and that takes less room.
+fn finish_columns(builder: &mut ColumnBuilder, batch: Batch) -> Option<Vec<u8>> {
+    let mut columns = Vec::with_capacity(batch.as_bytes().len() / 2);
+    let fits =
+        builder.finish(batch.compression().unwrap_or_default(), batch.producer(), &mut columns);
+    (fits && columns.len() < batch.as_bytes().len()).then_some(columns)
+}
+
+/// Gives a batch this node's time. A retry is still told by the times that its producer gave.
+pub fn give_append_time(batch: &mut ProducedBatch) {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let mut data = batch.data.to_vec();
+    set_append_time(&mut data, now_ms as i64);
+    batch.plausible_ms.get_or_insert(batch.max_timestamp_ms);
+    (batch.data, batch.max_timestamp_ms, batch.mergeable_bytes) = (data.into(), now_ms, None);
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_batch::{BatchBuilder, Compression, Producer};
+    use tagline_log::ShardId;
+
+    use super::*;
+
+    const NOW_MS: i64 = 1_800_000_000_000;
+
+    /// The times by which the log judges a batch that begins an epoch: its first, and its latest.
+    fn judged_times(timestamps: &[i64]) -> [i64; 2] {
+        let (mut builder, mut data) = (BatchBuilder::new(Compression::None), Vec::new());
+        timestamps.iter().for_each(|&it| builder.push(it, None, None));
+        builder.finish(Some(Producer { id: 1, epoch: 1, sequence: 0 }), &mut data);
+        let tag = Tag::local(ShardId(1), 100, 0);
+        let (validator, mut valid) =
+            (Validator { library: Library::Librdkafka, ..Validator::default() }, Vec::new());
+        validator.validate(tag, data.into(), false, &mut valid).unwrap();
+        let item = valid[0].to_item();
+        assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
+        [item.opening.unwrap().first_ms, item.plausible_ms.unwrap_or(item.time_ms)]
+            .map(|it| it as i64)
+    }
+
+    #[test]
+    fn a_timestamp_in_the_wrong_unit_does_not_put_its_producer_in_the_future() {
+        assert_eq!(judged_times(&[NOW_MS * 1000, NOW_MS * 1_000_000]), [NOW_MS; 2]);
+        assert_eq!(judged_times(&[NOW_MS, i64::MAX, NOW_MS + 1]), [NOW_MS, NOW_MS + 1]);
+    }
+}
