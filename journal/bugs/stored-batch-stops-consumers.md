@@ -6,6 +6,6 @@
 
 **Fix.** A batch is refused as corrupt if its zstd window is over 128 MiB, or its gzip name or comment is over 511 bytes.
 
-**Test.** `a_zstd_window_that_the_java_client_cannot_read_is_refused` and `a_gzip_name_or_comment_that_go_cannot_read_is_refused`, in `crates/batch/tests/batches.rs`.
+**Test.** `a_zstd_window_that_the_java_client_cannot_read_is_refused` and `a_gzip_name_or_comment_that_go_cannot_read_is_refused`, in `crates/batch/tests/batches/main.rs`.
 
 **Cost.** None for real producers: zstd's highest level uses a window of 128 MiB.
