@@ -2,7 +2,7 @@
 
 **Decision.** A node that is asked about a table follows that stage's changelogs, and decodes them by the shapes in the catalog. It answers a lookup once its copy has reached the end
 that the log gave after the lookup came. `job state` for one account took 21 ms that way, against 428 ms by replaying the stage.
-The target of 50,000 lookups a second at a p99 of 5 ms has not been timed on a quiet machine.
+Beside 1,000,000 events/s, 50,000 lookups a second have a p99 of 10 ms at best, so **the target of 5 ms is missed**.
 
 ## The problem
 
@@ -23,16 +23,21 @@ Only the chosen ones were built.
 | --- | --- |
 | It is not: answer at once | A consumer is served by the leader, and can be ahead of any other node. |
 | A lease | Clocks may affect only speed here. |
-| **Ask the leader where the changelog ends** | A query rides with a proposal, so this costs a commit's delay. All lookups of 2 ms share one query for each shard, which makes at most 500 a second from each node to each shard, and as many again for keys that have no value. |
+| Ask the leader where the changelog ends, by a query | This came first. A query rides with a proposal, so it costs a commit's delay. It remains as the fallback, for elections and moves. |
+| **Ask by a read index** | The leader gives the end, and a majority confirms its term, with nothing written. All lookups of 1 ms share a round, with one message to each node for all its shards. |
 
 The copy reuses the task's own stores, through a codec that gives values as bytes. So there is no second reader of the changelog's format.
 The one thing that is worked out twice is the number of a table's store, which `tests/jobs/lookups.rs` checks for each layout.
+
+All the copies on a node share one limit on memory, as a limit for each table let many tables exhaust it.
 
 On a secured cluster, hashing the password for each request would have cost far more than the lookup. A node now remembers a digest of each header that was right, until that account changes.
 
 ## Figures
 
-These are from a development build on a 32-core machine with a load average of about 90, so they bound the cost from above and say little of latency. Billing ran at 50,000 events/s
+[Benchmarks](../docs/benchmarks.md#upgrades-and-lookups) has the read index at full load, at `537f4cf9`. The query was never timed there, so the gain is not known.
+
+The figures below are for the query. They are from a development build on a 32-core machine with a load average of about 90, so they bound the cost from above and say little of latency. Billing ran at 50,000 events/s
 on 100 tasks, three nodes and four shards. `wrk` kept 60 connections to each node busy with 1,112 keys, for 5 s at a time. Every answer had the status 200, and every bill was right.
 
 | run | lookups a second | p50, and p99 by node | cores of all nodes: HTTP, copies, log threads |
@@ -46,4 +51,4 @@ The rate was set by the 180 connections, as no thread was a third busy. The prof
 
 ## What is left
 
-A lookup waits for a commit that it does not need. Raft's ReadIndex would prove leadership by heartbeats, with no fsync, and is the next step if the p99 is missed.
+The p99 is twice its target, and billing's own p99 rose by about a quarter in the better run, where a tenth is allowed. There is no profile at that load yet. The client shared the machine, so some of the cost may be its own.
