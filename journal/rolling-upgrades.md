@@ -36,5 +36,5 @@ A node now stays until no producer has come for a second, and then resets its co
 
 ## What is left
 
-Time `bench/upgrade --steps tagline` on a quiet machine, in which the nodes that stop have the cure. `deploy/cluster finish` and an upgrade by Helm have not been run.
+Time `bench/upgrade --steps tagline` on a quiet machine, in which the nodes that stop have the cure. An upgrade by Helm has not been run.
 Nor has the refusal of a feature that needs a newer format.
