@@ -163,6 +163,15 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         keys
     }
 
+    /// Has the entries that are due first leave in the order of their ranks, unless some have left already.
+    pub fn arrange_first(&mut self, mut rank: impl FnMut(&K) -> u32) {
+        let Some(mut first) = self.due.first_entry() else { return };
+        if self.sorted.replace(*first.key()) != self.sorted {
+            let rank = |&slot: &u32| rank(&recall(without_time(self.slots.key(slot))));
+            first.get_mut().make_contiguous().sort_by_cached_key(rank);
+        }
+    }
+
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
         let mut first = self.due.first_entry().expect("an entry is due");

@@ -39,6 +39,9 @@ pub(crate) trait Destinations {
     /// Where a shuffle to stage `to` sends the keys with this hash.
     fn shuffle_tag(&self, shuffle: usize, to: usize, hash: u32) -> Tag;
 
+    /// The number of the task of a stage that has the keys with this hash.
+    fn task_for(&self, stage: usize, hash: u32) -> u32;
+
     /// Where items are forwarded to a partition of the first stage.
     fn forwarding_tag(&self, partition: u32) -> Tag;
 }
@@ -116,6 +119,11 @@ impl Outbox {
             (writable, _) => writable[0],
         };
         partition % self.partitions
+    }
+
+    /// The number of the task of a stage that has the keys with this hash.
+    pub(crate) fn task_for(&self, stage: usize, hash: u32) -> u32 {
+        self.destinations.task_for(stage, hash)
     }
 
     /// Adds a record to one of the lane's partitions of the stream of sink number `sink`.

@@ -35,7 +35,7 @@ enum PaneChunk<P> {
     },
 }
 
-fn hash_of(text: &mut Vec<u8>, key: &impl Key) -> u32 {
+pub(super) fn hash_of(text: &mut Vec<u8>, key: &impl Key) -> u32 {
     spell(text, key);
     partition_hash(text)
 }

@@ -16,6 +16,7 @@ use tagline_state::{Data, Key, Time, TimeQueue};
 
 use super::late_events::{LateEvents, first_free};
 use super::pane_aggregator::PaneAggregator;
+use super::pane_chunks::hash_of;
 use super::row_watermarks::RowWatermarks;
 use crate::api::{Keyed, Stream};
 use crate::graph::blocked_events::MAX_DEFERRED_DUE;
@@ -87,7 +88,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         add: impl Fn(&mut A, Time, T) + 'static,
     ) -> Stream<(K, Pane<A>)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
-        let pace = self.shuffle.map(|_| Pace::default());
+        let pace = self.shuffle.map(|_| Pace::new(self.stream.stage + 1));
         let (stream, agenda) = (self.stream, Rc::new(RefCell::new(TimeQueue::new())));
         let (is_prompt, place) = (pace.is_none(), stream.graph.borrow().operators.len());
         if late_event != LateEvent::Merges {
@@ -253,7 +254,7 @@ impl<T: 'static> Stream<T> {
         name: &str,
         width: Time,
         owner: Owner,
-        pace: Option<Pace>,
+        pace: Option<Pace<K>>,
     ) -> Stream<(K, A)> {
         let input = self.clock.clone();
         self.graph.borrow_mut().read_time(&input, width);
@@ -279,8 +280,10 @@ impl<T: 'static> Stream<T> {
     }
 }
 
-#[derive(Default)]
-pub struct Pace {
+pub struct Pace<K> {
+    /// The stage that gets the panes, and the hash that chooses a key's task there.
+    to: usize,
+    hash_of: fn(&mut Vec<u8>, &K) -> u32,
     /// When the next piece may start.
     next: Duration,
     /// What is left of the current one.
@@ -289,7 +292,21 @@ pub struct Pace {
     staggered_through: Option<Time>,
 }
 
-impl Pace {
+impl<K> Pace<K> {
+    fn new(to: usize) -> Self
+    where
+        K: Key,
+    {
+        Self { to, hash_of, next: Duration::ZERO, rows: 0, staggered_through: None }
+    }
+
+    /// Panes leave receiver by receiver, so that a piece is a few large slices and not one for every task.
+    /// Each sender starts with another receiver.
+    fn rank(&self, step: &OperatorContext, scratch: &mut Vec<u8>, key: &K) -> u32 {
+        let receiver = step.outbox.task_for(self.to, (self.hash_of)(scratch, key));
+        receiver.wrapping_sub(step.outbox.sender)
+    }
+
     /// Puts off a pane that has just closed. All that are due share one wait, however many they
     /// are.
     fn stagger(&mut self, step: &OperatorContext, end: Time, watermark: Time) {
@@ -317,7 +334,7 @@ impl Pace {
 /// no event waits for that.
 struct WindowTrigger<K, A> {
     agenda: Rc<RefCell<TimeQueue<K, A>>>,
-    pace: Option<Pace>,
+    pace: Option<Pace<K>>,
     input: Watermark,
     output: Watermark,
     outlet: Downstream<(K, A)>,
@@ -361,6 +378,8 @@ impl<K: Data, A: Data + Default> Operator for WindowTrigger<K, A> {
                 return;
             }
             pace.rows -= 1;
+            let mut scratch = Vec::new();
+            agenda.arrange_first(|key| pace.rank(step, &mut scratch, key));
             self.outlet.push_at(step, last, agenda.pop());
         }
         self.output.raise(watermark);
@@ -379,9 +398,11 @@ mod tests {
         numbers.tumbling(Duration::from_secs(1)).count("counts").write(Sink::json("counts"));
     }
 
-    /// How long the job takes to finish a window in which one partition had 9,000 keys.
-    fn time_to_close(partitions: u32) -> Duration {
-        let spec = JobSpec { partitions: Some(partitions), tasks: Some(2), ..JobSpec::default() };
+    /// How long the job takes to finish a window in which one partition had 9,000 keys, and how many slices
+    /// it shuffles for that.
+    fn close(partitions: u32, tasks: u32) -> (Duration, usize) {
+        let spec =
+            JobSpec { partitions: Some(partitions), tasks: Some(tasks), ..JobSpec::default() };
         let mut job = Rehearsal::with(Definition::new("count", count), &spec).unwrap();
         let values = Vec::from_iter((0..9_000).map(|number: u32| number.to_string()));
         job.set_log_time(0);
@@ -390,13 +411,24 @@ mod tests {
         let start = job.now();
         job.set_log_time(1_000);
         (0..partitions).for_each(|it| job.send_batch("numbers", it, [(None, Some(&b"0"[..]))]));
+        let mut slices = std::collections::BTreeSet::new();
+        while job.step() {
+            let panes = job.stored().filter(|it| it.tag.is_shared() && it.mark.count > 1);
+            slices.extend(panes.map(|it| (it.tag, it.mark.offset)));
+        }
         assert_eq!(job.take_records("counts").len(), 9_000);
-        job.now() - start
+        (job.now() - start, slices.len())
     }
 
     #[test]
     fn a_pane_is_sent_in_pieces_only_if_the_job_has_many_partitions_that_could_swamp_the_log() {
-        assert!(time_to_close(1) < Duration::from_secs(1));
-        assert!(time_to_close(64) > Duration::from_secs(2));
+        assert!(close(1, 2).0 < Duration::from_secs(1));
+        assert!(close(64, 2).0 > Duration::from_secs(2));
+    }
+
+    #[test]
+    fn each_receiver_gets_its_share_of_a_partitions_panes_in_one_or_two_slices() {
+        let (_, slices) = close(64, 128);
+        assert!((64..=128).contains(&slices), "{slices} slices");
     }
 }

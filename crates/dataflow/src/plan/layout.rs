@@ -188,7 +188,11 @@ impl Destinations for PlannedJob {
     }
 
     fn shuffle_tag(&self, shuffle: usize, to: usize, hash: u32) -> Tag {
-        self.events(shuffle, to, self.layout.stages[to].task_for(hash))
+        self.events(shuffle, to, self.task_for(to, hash))
+    }
+
+    fn task_for(&self, stage: usize, hash: u32) -> u32 {
+        self.layout.stages[stage].task_for(hash)
     }
 
     fn forwarding_tag(&self, partition: u32) -> Tag {
