@@ -27,6 +27,26 @@ pub(super) struct TaskCpu {
     cores: f64,
 }
 
+/// How long a loop may take. Its first step is always allowed.
+pub(super) struct TimeLimit {
+    limit: Option<Duration>,
+    began: Option<Instant>,
+}
+
+impl TimeLimit {
+    /// With no limit, no clock is read.
+    pub fn new(limit: Option<Duration>) -> Self {
+        Self { limit, began: None }
+    }
+
+    pub fn goes_on(&mut self) -> bool {
+        self.limit.is_none_or(|limit| {
+            let now = Instant::now();
+            now - *self.began.get_or_insert(now) < limit
+        })
+    }
+}
+
 impl ThreadCpu {
     pub fn new() -> Self {
         Self { period_began: Instant::now(), used_before: used() }

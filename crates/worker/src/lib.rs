@@ -42,7 +42,7 @@ use tagline_metadata::{AssignedTask, AssignedTasks, JobId, TaskId, TaskReport};
 use tagline_state::{Memory, ProgressCounter};
 
 use backpressure::Backpressure;
-use cpu::ThreadCpu;
+use cpu::{ThreadCpu, TimeLimit};
 use log_maintenance::LogMaintenance;
 use run_queue::{Need, RunQueue};
 use runner::{Runner, TaskFactory, recipe};
@@ -53,8 +53,12 @@ pub use supervisor::{Supervisor, ThreadId};
 
 /// How often holds and trims are sent, and lag is measured.
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+/// A sweep is done in pieces between rounds. If those are so slow that it lasts this long, the rest is done at once.
+const SWEEP_TIME: Duration = Duration::from_millis(100);
 /// On a thread with no time to spare, a standby that is being built still gets a turn this often.
 const BUILDING_GAP: Duration = Duration::from_millis(5);
+/// A real thread sends its markers, and looks for new input, after this much work or the turn that exceeds it.
+const ROUND_TIME: Duration = Duration::from_micros(400);
 
 /// Runs tasks over a [`Session`]. Equal calls give equal results.
 ///
@@ -78,6 +82,8 @@ pub struct Worker {
     backpressure: Backpressure,
     live_jobs: LiveJobs,
     next_sweep: Duration,
+    /// The tasks that the present sweep has yet to visit.
+    unswept: VecDeque<TaskId>,
     /// [`Session::connections_lost`], when it was last looked at.
     connections_lost: u64,
     /// The same for [`Session::shards_lost`].
@@ -110,6 +116,7 @@ impl Worker {
             backpressure: Backpressure::default(),
             live_jobs: LiveJobs::default(),
             next_sweep: Duration::ZERO,
+            unswept: VecDeque::new(),
             connections_lost: 0,
             shards_lost: 0,
             cold_starts: BTreeMap::new(),
@@ -123,7 +130,7 @@ impl Worker {
     }
 
     /// Has it show its progress on `pulse`, and report what its tasks take of the calling thread.
-    /// That figure is the only thing that it then takes from a clock.
+    /// That figure and the length of a round are all that it then takes from a clock.
     pub fn on_real_thread(self, pulse: Arc<ProgressCounter>) -> Self {
         pulse.attach_to_thread();
         Self { pulse, cpu: Some(ThreadCpu::new()), ..self }
@@ -239,7 +246,7 @@ impl Worker {
                 self.schedule(now, task);
             }
         }
-        if now >= self.next_sweep {
+        if now >= self.next_sweep || !self.unswept.is_empty() {
             self.sweep(now, session);
         }
         if (self.ready.is_empty() || now >= self.built_at + BUILDING_GAP)
@@ -249,7 +256,10 @@ impl Worker {
             self.turn(now, session, task);
         }
         self.ready.start_round();
-        while let Some(task) = self.ready.pop() {
+        let mut round = self.allow(ROUND_TIME);
+        while round.goes_on()
+            && let Some(task) = self.ready.pop()
+        {
             let can_wait = |it: &Runner| {
                 it.is_building()
                     || it.timeliness == Timeliness::History
@@ -260,7 +270,11 @@ impl Worker {
                 false => self.turn(now, session, task),
             }
         }
-        !(self.ready.is_empty() && self.building.is_empty())
+        !(self.ready.is_empty() && self.building.is_empty() && self.unswept.is_empty())
+    }
+
+    fn allow(&self, time: Duration) -> TimeLimit {
+        TimeLimit::new(self.cpu.is_some().then_some(time))
     }
 
     /// Nodes restart when they are restored from a backup, so nothing that is in memory can be
@@ -325,9 +339,9 @@ impl Worker {
         self.runners.values().map(|runner| runner.report().memory_bytes).sum()
     }
 
-    /// Whether [`Worker::poll_report`] has something.
+    /// Whether it is time for [`Worker::poll_report`]. A sweep's reports go out together.
     pub fn has_reports(&self) -> bool {
-        !self.reports.is_empty()
+        !self.reports.is_empty() && self.unswept.is_empty()
     }
 
     /// The next task whose report has changed. Tasks take turns, so that the last is not starved if
@@ -355,7 +369,7 @@ impl Worker {
         }
     }
 
-    fn sweep(&mut self, now: Duration, session: &mut Session) {
+    fn start_sweep(&mut self, now: Duration) {
         self.next_sweep = now + SWEEP_PERIOD;
         self.live_jobs.forget_old(now);
         self.backpressure.forget_old(now);
@@ -363,9 +377,19 @@ impl Worker {
             let scale = cpu.end_period(self.runners.values().map(|runner| runner.cpu.busy).sum());
             self.runners.values_mut().for_each(|runner| runner.measure_cpu(scale));
         }
-        let missed_nodes = session.missed_nodes();
-        for task in self.runners.keys().copied().collect::<Vec<_>>() {
-            let runner = self.runners.get_mut(&task).expect("just listed");
+        self.unswept.extend(self.runners.keys());
+    }
+
+    /// Starts a sweep, or goes on with it.
+    fn sweep(&mut self, now: Duration, session: &mut Session) {
+        if self.unswept.is_empty() {
+            self.start_sweep(now);
+        }
+        let (missed_nodes, mut piece) = (session.missed_nodes(), self.allow(ROUND_TIME / 2));
+        while (piece.goes_on() || now + SWEEP_PERIOD >= self.next_sweep + SWEEP_TIME)
+            && let Some(task) = self.unswept.pop_front()
+        {
+            let Some(runner) = self.runners.get_mut(&task) else { continue };
             runner.note_missed_nodes(&missed_nodes);
             runner.sweep(now, task, &mut self.janitor);
             if runner.pass_time(now) {
@@ -375,7 +399,9 @@ impl Worker {
             self.pulse.note(None);
             self.review(task);
         }
-        self.janitor.start(session);
+        if self.unswept.is_empty() {
+            self.janitor.start(session);
+        }
     }
 }
 

@@ -97,8 +97,6 @@ impl Reading {
 pub(super) struct RunningTask {
     readings: Vec<Reading>,
     urgency: Urgency,
-    /// Whether urgent slices have come since its last turn.
-    pub is_urgent: bool,
     has_joined: bool,
     has_forwarded: bool,
     clock_check: Option<ClockCheck>,
@@ -110,7 +108,6 @@ impl RunningTask {
         Self {
             readings,
             urgency: task.urgency(),
-            is_urgent: false,
             has_joined: false,
             has_forwarded: false,
             clock_check: None,
@@ -128,10 +125,10 @@ impl RunningTask {
             it.read == Some(read) || it.earliest.as_ref().is_some_and(|it| it.has_read(read))
         };
         let Some(reading) = self.readings.iter_mut().find(has_read) else { return };
-        if reading.read.is_none() || !self.urgency.may_wait(now, link.session.peek(read)) {
+        if reading.read.is_none()
+            || !self.urgency.may_wait(now, reading.feed, link.session.peek(read))
+        {
             reading.due = Duration::ZERO;
-            self.is_urgent |= reading.feed != InputGroup::Bulk
-                && link.session.peek(read).any(|slice| self.urgency.is_urgent(slice));
         } else if !reading.is_readable {
             reading.due = Urgency::deadline(now);
         }
@@ -174,7 +171,6 @@ impl RunningTask {
         writer: WriterKey,
         unpacker: &mut Unpacker,
     ) -> Result<(), TaskError> {
-        self.is_urgent = false;
         self.refill(link, task)?;
         task.turn(now, unpacker)?;
         self.urgency.note_turn(now, task.outputs());

@@ -90,6 +90,8 @@ pub struct Task {
     catch_up: CatchUp,
     probation: ClockJumpCheck,
     meter: Meter,
+    /// See [`Task::outputs`].
+    outputs: u64,
     /// The record at which the last instance failed. What comes before it is committed first.
     suspect: Option<Origin>,
     /// How many slices of its changelog it has replayed or fetched.
@@ -204,6 +206,7 @@ impl Task {
             catch_up: CatchUp::default(),
             probation: ClockJumpCheck::default(),
             meter: Meter::default(),
+            outputs: 0,
             suspect: None,
             reading_lane: None,
             restored_slices: 0,

@@ -78,7 +78,7 @@ impl Task {
     pub fn first_slices(&mut self, slices: &[Slice]) -> Vec<(Tag, Stamp)> {
         let mut firsts = BTreeMap::new();
         for slice in slices.iter().filter(|it| !it.tag.is_shared()) {
-            if self.inputs.reached.get(&(slice.tag, slice.shard)).is_none() {
+            if self.inputs.position(slice.tag, slice.shard).is_none() {
                 firsts.entry(slice.tag).or_insert(slice.mark);
             }
         }

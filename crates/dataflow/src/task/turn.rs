@@ -29,6 +29,7 @@ impl Task {
         let (mut events, mut served) = (0, None);
         // A turn that finds events deferred takes no others, so that a commit can follow it.
         let takes_input = !self.step.is_deferring();
+        let earlier_items = self.step.outbox.items();
         self.run_deferred();
         while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
             served = Some(feed);
@@ -50,6 +51,7 @@ impl Task {
             }
         }
         self.step.origin = None;
+        self.outputs += self.step.outbox.items() - earlier_items;
         self.end_probations();
         // If the events have filled a marker with state, it goes out before timers add to it.
         self.step.outbox.state_bytes = self.changelog.pending_bytes();

@@ -14,6 +14,7 @@ use tagline_log::{Slice, Tag};
 use tagline_metadata::Priority;
 
 use super::Task;
+use crate::graph::InputGroup;
 
 /// The longest that a slice waits.
 const MAX_WAIT: Duration = Duration::from_millis(50);
@@ -31,6 +32,8 @@ pub struct Urgency {
     /// The space of each stream that the job reads.
     streams: Vec<(u32, Priority)>,
     forwarded: Tag,
+    /// Whether the partial aggregates of windows wait too. They do if their senders are many.
+    lets_panes_wait: bool,
     /// The urgent records that were taken since the last turn.
     taken: u64,
     /// [`Task::outputs`] after that turn.
@@ -44,7 +47,15 @@ pub struct Urgency {
 impl Urgency {
     fn new(streams: Vec<(u32, Priority)>, forwarded: Tag, outputs: u64) -> Self {
         let (taken, unanswered, productive_until) = Default::default();
-        Self { streams, forwarded, taken, outputs, unanswered, productive_until }
+        Self {
+            streams,
+            forwarded,
+            lets_panes_wait: false,
+            taken,
+            outputs,
+            unanswered,
+            productive_until,
+        }
     }
 
     /// When slices that begin to wait now must be taken.
@@ -53,25 +64,26 @@ impl Urgency {
     }
 
     /// Whether a feed that has just these slices may keep them for now. It may not if there are none.
-    pub fn may_wait<'a>(&self, now: Duration, slices: impl Iterator<Item = &'a Slice>) -> bool {
+    pub fn may_wait<'a>(
+        &self,
+        now: Duration,
+        feed: InputGroup,
+        slices: impl Iterator<Item = &'a Slice>,
+    ) -> bool {
         let is_expectant =
             now < self.productive_until || self.unanswered.back().is_some_and(|it| now < it.0);
         let least = if is_expectant { Priority::Bulk } else { Priority::Normal };
+        let are_panes = feed == InputGroup::Bulk && self.lets_panes_wait;
         let (mut count, mut records, mut bytes) = (0, 0, 0);
         for slice in slices {
             count += 1;
             records += u64::from(slice.mark.count);
             bytes += slice.data.len();
-            if count >= TURN_SLICES || self.priority(slice.tag) < Some(least) {
+            if count >= TURN_SLICES || !are_panes && self.priority(slice.tag) < Some(least) {
                 return false;
             }
         }
         count > 0 && records < TURN_RECORDS && bytes < TURN_BYTES
-    }
-
-    /// Whether somebody may be waiting for what this slice causes.
-    pub fn is_urgent(&self, slice: &Slice) -> bool {
-        self.priority(slice.tag) <= Some(Priority::Urgent) && !slice.tag.is_ticks()
     }
 
     /// Notes slices that the task is about to be offered.
@@ -119,12 +131,16 @@ impl Task {
             .filter(|it| has_urgent || it.priority() == Priority::Bulk)
             .filter_map(|it| Some((job.tag(&it.stream, 0)?.space(), it.priority())));
         let (_, number) = self.wiring.locate(self.id.index);
-        Urgency::new(streams.collect(), job.forwarded(number), self.outputs())
+        let lets_panes_wait = (self.id.index - number) as usize > TURN_SLICES;
+        Urgency {
+            lets_panes_wait,
+            ..Urgency::new(streams.collect(), job.forwarded(number), self.outputs())
+        }
     }
 
-    /// How many records and events this instance has written or sent.
+    /// How many records and events this instance has written or sent while it was taking input.
     pub fn outputs(&self) -> u64 {
-        self.step.outbox.items()
+        self.outputs
     }
 }
 
@@ -150,7 +166,7 @@ mod tests {
     }
 
     fn waits(urgency: &Urgency, now_ms: u64, slices: &[Slice]) -> bool {
-        urgency.may_wait(Duration::from_millis(now_ms), slices.iter())
+        urgency.may_wait(Duration::from_millis(now_ms), InputGroup::Ordered, slices.iter())
     }
 
     #[test]
@@ -161,6 +177,14 @@ mod tests {
         assert!(!waits(&urgency(), 0, &[bids.clone(), slice(9, 1)]));
         assert!(!waits(&urgency(), 0, &[bids.clone(), bids]));
         assert!(!waits(&urgency(), 0, &[]));
+    }
+
+    #[test]
+    fn the_panes_of_many_senders_wait_but_not_their_other_events() {
+        let (many, shuffled) = (Urgency { lets_panes_wait: true, ..urgency() }, [slice(9, 1)]);
+        let waits = |it: &Urgency, feed| it.may_wait(Duration::ZERO, feed, shuffled.iter());
+        assert!(waits(&many, InputGroup::Bulk));
+        assert!(!waits(&many, InputGroup::Ahead) && !waits(&urgency(), InputGroup::Bulk));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use tagline_dataflow::Definition;
+use tagline_log::net::time_slice::ask_for_short_time_slice;
 use tagline_log::{Contact, Membership, Transport};
 use tagline_metadata::{AssignedTasks, TaskId, TaskReport, WorkerSession};
 use tagline_security::check_exposure;
@@ -124,6 +125,9 @@ impl WorkerArgs {
                 // A priority belongs to one thread, so the attendant keeps its own.
                 if let Err(error) = rustix::process::nice(self.nice.into()) {
                     tracing::warn!(%error, "cannot lower a thread's priority");
+                }
+                if self.nice == 0 {
+                    ask_for_short_time_slice();
                 }
                 let cache = Box::new(UnnamedFile::new(folder.clone()));
                 let memory = Memory::new(gauge.budget.clone(), cache, Sizes::USUAL, rand::random());

@@ -164,10 +164,9 @@ impl Runner {
 
     /// Why it needs its next turn.
     pub fn need(&self) -> Need {
-        match &self.state {
-            _ if self.task.as_ref().is_some_and(Task::is_swamped) => Need::Swamped,
-            State::Running(running, _) if running.is_urgent => Need::Urgent,
-            _ => Need::Ordinary,
+        match self.task.as_ref().is_some_and(Task::is_swamped) {
+            true => Need::Swamped,
+            false => Need::Ordinary,
         }
     }
 
