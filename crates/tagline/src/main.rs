@@ -1,5 +1,6 @@
 //! The `tagline` program: every kind of process in a cluster, and the tools to work with one.
 
+mod allocator;
 mod commands;
 mod output;
 mod parent;
@@ -14,7 +15,7 @@ use tagline_monitor::{LogArgs, flush_stderr, print_to_stderr};
 use tagline_stream::cli::parse_with_config;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let (release, build) = (env!("CARGO_PKG_VERSION"), env!("TAGLINE_BUILD"));
@@ -56,6 +57,9 @@ fn run(Cli { logs, command }: Cli) -> anyhow::Result<()> {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     logs.start();
+    if matches!(command, commands::Command::Node(_) | commands::Command::Worker(_)) {
+        allocator::prepare_memory_ahead();
+    }
 
     let mut builder = match command.is_parallel() {
         true => tokio::runtime::Builder::new_multi_thread(),
