@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"time"
 )
 
@@ -103,9 +101,7 @@ func main() {
 	log.SetFlags(0)
 	log.SetPrefix("fleet: ")
 	o := parseOptions()
-	// The live heap is small, so the collector would run many times a second. This memory is never touched.
-	ballast := make([]byte, 512<<20)
-	debug.SetGCPercent(200)
+	go collectGarbage()
 
 	t := &trial{options: o, recipe: newRecipe(o)}
 	if o.encodeAhead > 0 {
@@ -131,7 +127,6 @@ func main() {
 		held = r.Held
 		printJSON(r)
 	}
-	runtime.KeepAlive(ballast)
 	if !right {
 		os.Exit(exitWrong)
 	} else if !held {
