@@ -90,6 +90,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [reading-ahead.md](reading-ahead.md): the ledger reads ahead, against in order
 - [pushing-from-followers.md](pushing-from-followers.md): who pushes the shuffle
 - [beside-the-leader.md](beside-the-leader.md): tasks beside their shards, and what a packet costs
+- [latency-tail.md](latency-tail.md): where a long run's slow seconds wait: fresh memory, closing windows, long rounds, and the host
 - [cost-of-a-round.md](cost-of-a-round.md): letting bulk wait for a click, and cheaper markers and answers
 - [bulk-in-tasks.md](bulk-in-tasks.md): processing bids late and in batches, and why we removed that
 - [cost-of-an-event.md](cost-of-an-event.md): what an event costs a task, what made it cheaper, and why operators still pass single events

@@ -36,7 +36,7 @@ This race was after the engine's batches and direct writes. It leaves the change
 | 200,000 | all off | 1.96, 1.99 | 45, 46 | 9.9 / 33, 9.5 / 28 |
 | | **all on** | 1.47, 1.50, 1.55 | 25, 25, 27 | 9.3 / 35, 9.3 / 26, 8.8 / 18 |
 
-**Urgent first gave no gain, and lost two runs of three.** It should go, unless long runs in which windows close show one. The short time slice had one run, and is not in the product.
+**Urgent first gave no gain, and lost two runs of three.** It has since been [removed, and the short time slice added](latency-tail.md).
 
 An earlier race, before those two changes, had one run for each switch. The figures are the workers' cores, beside those with all on in the same series.
 

@@ -1,0 +1,87 @@
+# Where the slow seconds of a long run wait
+
+**Decision.** A thread of its own touches fresh memory first. That took the stalls of about 9 ms in the log's and the tasks' threads from 26 in 20 s to one.
+A closing window's panes leave receiver by receiver, and a worker's round ends after 0.4 ms. **The largest causes that we found are outside Tagline:** the host, its disk, and the load's garbage collector.
+
+## The problem
+
+Runs of 16 s at 2,000,000 events/s had a p99 of 44 ms. Runs of 75 s, from 6 producers and in turn with the last release, gave this.
+
+| | p50, ms | p99, ms | cores |
+| --- | --- | --- | --- |
+| `be6f487`, which the host kept waiting more | 42 to 52 | 274 to 1,557 | 9.4 to 11.0 |
+| before this work | 22 to 29 | 245 to 397 | 4.6 in nodes and 4.4 in workers |
+
+The worst second had a p99 of 688 ms. We suspected full state and closing windows.
+
+## How we found out
+
+`bench/billing --timeline` now [times each step of a click's path](../bench/fleet/README.md#where-the-slow-seconds-waited) in each second, beside the threads, the disk and the host.
+These are from its first six runs, before any change. The host was badly contended, and every answer was right.
+
+| seconds | p50 / p99 | the load's own delay, p99 | one commit and turn | busiest task thread | cores that the host took | disk, MiB/s and queue |
+| --- | --- | --- | --- | --- | --- | --- |
+| the median of a short run with 6 workers | 44 / 65 | 3 | 12 | 76% | 2.8 | 420, 3 |
+| the same with 12 workers | 40 / 62 | 2 | 12 | 44% | 2.9 | 417, 3 |
+| the median of 40 s without huge pages | 77 / 127 | 6 | 22 | 61% | 5.6 | 396, 3 |
+| the median of 82 s | 466 / 799 | 413 | 46 | 50% | 6.5 | 382, 3 |
+| two seconds, six apart, in the first of those runs | 57 / 172, 48 / 201 | **100, 124** | 13, 10 | 71%, 66% | 3.7, 2.8 | 381 and 420, 3 |
+| a window closes in that run | 56 / 100 | 3 | 15 | **95%** | 3.1 | 484, 3 |
+| second 63 of the long run, in a spell of seven | 4,260 / 4,751 | 4,112 | 637 | 18% | 0.05 | **185, 11** |
+
+Another run of 82 s lost 17 cores to the host, and took only 766,000 events/s. The sixth had 200,000 events/s. Its p99 was 15 to 32 ms in seconds that lost under a core, and 49 and 66 in the two that lost three.
+
+So latency follows the host more than anything else. The disk's spell is like [those that we met before](slow-seconds.md), and only writing less helps with it.
+A step took as long with idle workers as with busy ones, so most of it is in the nodes.
+
+## The first touch of a huge page
+
+A worker's profile had 2.8% of its samples in the kernel's clearing of pages, and those came in bursts of 8 to 27 ms. The heap is made of huge pages, and the host supplies a virtual machine's memory
+only when it is touched. A thread that is stopped for 2.8% of the time sets the p99 by itself. This lasts as long as state grows, which by default is over an hour.
+
+| option | verdict |
+| --- | --- |
+| No huge pages | The same work comes in small pieces, but it stays on the busy threads, and lookups miss the TLB more. Its one run, above, was too disturbed to judge. |
+| Touch the whole budget at the start | A worker's budget is most of its machine. |
+| A thread allocates, touches and frees a reserve | Not built. The allocator gives freed memory back after a few seconds, so that thread would never rest. |
+| **The first allocation in a huge page has a thread touch the next two** (`tagline/src/allocator.rs`) | It costs one load for each allocation, and 4 MiB at each place where the heap grows. |
+
+We counted the bursts of 2 ms or more in 20 s of samples, at 150,000 events/s, in one run each.
+
+| thread | before | after |
+| --- | --- | --- |
+| tasks | 15 | 0 |
+| the log's | 11 | 1 |
+| the store's | 17 | 0 |
+
+Memory that the allocator has given back and takes again is not prepared. A job's own program has the allocator that its author chose, and does not get this.
+
+## Closing windows
+
+Each of 200 joins sent its 7,000 or so panes in pieces of 512, in the order of their keys. So each piece had a slice for nearly every ledger: by calculation, half a million slices in under three seconds,
+each of which woke its task. Panes now leave in the order of their receivers, which makes about 43,000 slices. Those also wait up to 50 ms for their task's next turn, if there are over 32 senders.
+
+## Long rounds
+
+A thread sent its markers after a round of up to 48 turns, each of up to 512 events for each feed. On an overloaded thread, a profile showed 25 stretches of 36 to 65 ms in a minute with no sample in the network's code.
+A round now ends after 0.4 ms by the clock, whatever made it slow. The sweep over all tasks, once a second, goes in pieces of 0.2 ms. The simulator has no clock, and its rounds have 20 turns.
+
+The separate round for tasks with urgent input is deleted, since it [lost its race](cost-of-a-round.md). Tasks' threads now ask for short time slices, which had the best run of that race.
+
+## The load's garbage collector
+
+The load fell 100 ms behind every six seconds, and the cluster's threads waited for cores at the same moments. At 250,000 events/s a collection comes every 30 s and takes 34 to 47 ms, so we take that to be the cause.
+Go starts a collection just before its limit, and then makes the senders help. The load now starts each collection itself. **That changes the measurement and not the product.**
+
+## Wrong guesses
+
+- That the tail came with full state. Slow seconds came at any time, and a short run only meets fewer of them.
+- We had [cleared huge pages of blame](bottlenecks.md#the-worst-second), because runs without them were no better. Larger stalls hid this one.
+
+## What was not built
+
+- **A cheaper round.** A worker's profile is flat. Making markers takes 11% of it, sending them 8%, receiving and sorting out deliveries about 14%, and the events 50%. Nothing in a round is worth a factor of two.
+  With 400 tasks, nearly every click needs a marker of its own in each stage, so only fewer tasks or a longer wait would give far fewer turns.
+- **Counters that stay out of a click's marker.** Logging all tables is 4.5% of that profile, and counters would need a second cursor.
+- **One feed for each thread and shard,** and **a join that works on input while that commits.**
+- **Writing cold state from another thread.** A task's thread still writes it to the page cache, eight blocks in a turn, and would wait there for a saturated disk.
