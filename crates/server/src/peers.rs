@@ -103,7 +103,9 @@ impl Peers {
                 *told_version = processes.version();
                 link.push(&envelope.with_sightings(processes.sightings()));
             }
-            link.push(envelope);
+            link.push_sharing(envelope, |part| {
+                envelope.payloads().find(|it| std::ptr::eq(&it[..], part)).cloned()
+            });
         }
         if envelope.expects_answer() {
             self.unanswered.entry((to, route)).or_insert(self.ticks);

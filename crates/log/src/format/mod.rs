@@ -83,13 +83,23 @@ pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
 /// The same for a reader that takes a value without a prefix to be of format `plain`.
 #[inline]
 pub(crate) fn append_from(plain: u32, value: &impl Serialize, bytes: &mut Vec<u8>) {
+    append_with(plain, bytes, |bytes| postcard::serialize_with_flavor(value, BufferFlavor(bytes)));
+}
+
+/// The same for the value that `serialize` adds. That is called again for each format that is tried.
+#[inline]
+pub(crate) fn append_with(
+    plain: u32,
+    bytes: &mut Vec<u8>,
+    mut serialize: impl FnMut(&mut Vec<u8>) -> postcard::Result<()>,
+) {
     let start = bytes.len();
     let ((), format) = in_oldest_format_from(plain, |format| {
         bytes.truncate(start);
         if format > plain {
             bytes.extend(prefix(format));
         }
-        postcard::serialize_with_flavor(value, BufferFlavor(bytes))
+        serialize(bytes)
     });
     // Only a value that begins with raw bytes can look as if it had a prefix.
     if format == plain && split_prefix(&bytes[start..]).is_some() {
