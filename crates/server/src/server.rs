@@ -62,13 +62,12 @@ pub struct Server {
 impl Server {
     /// Recovers the node from its folder, which blocks, and starts it.
     pub fn start(
-        ServerConfig { dir, listener, membership, uses_io_uring, node: mut config }: ServerConfig,
+        ServerConfig { dir, listener, membership, uses_io_uring, node: config }: ServerConfig,
     ) -> Result<Self, StartError> {
-        config.store.is_wal_direct |= uses_io_uring;
         let identity = config.identity.clone();
         let started = std::time::Instant::now();
-        let mut node =
-            Node::open(Arc::new(FileDisk::open(&dir)?), config, rand::random(), now(started))?;
+        let disk = FileDisk::open(&dir)?.with_wal_cache(config.store.wal_cache_bytes);
+        let mut node = Node::open(Arc::new(disk), config, rand::random(), now(started))?;
         node.certificate_expiry_s = membership.as_ref().and_then(Membership::expiry_s);
 
         let (shortcut, local) = LocalNode::listen(identity.node);

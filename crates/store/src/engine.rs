@@ -111,7 +111,7 @@ impl Store {
             pages,
             shards,
         };
-        store.logs.wal.is_cached = !store.config.is_wal_direct;
+        store.logs.wal.is_cached = !store.pages.disk.writes_directly();
         store
             .cut_at_once()
             .map_err(|error| OpenError::Io { folder: store.pages.disk.location(), error })?;

@@ -76,7 +76,7 @@ impl FileDisk {
                 path,
                 folder,
                 open: Mutex::default(),
-                recent_writes: Mutex::default(),
+                recent_writes: RecentWrites::new(0).into(),
                 read_ahead: Mutex::default(),
             }
             .await_orphaned_writes()
@@ -84,6 +84,12 @@ impl FileDisk {
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse { folder: name() }),
             Err(TryLockError::Error(error)) => Err(refused(error)),
         }
+    }
+
+    /// Keeps up to so much of the last seconds of the write-ahead log in memory, if that bypasses the page cache.
+    pub fn with_wal_cache(self, bytes: u64) -> Self {
+        *self.recent_writes.lock() = RecentWrites::new(bytes);
+        self
     }
 
     /// A write through io_uring can outlive a process that is killed. It keeps its file open, and so locked.
@@ -240,6 +246,10 @@ impl Disk for FileDisk {
         }
         self.end_direct_write(name, offset, data);
         Ok(())
+    }
+
+    fn writes_directly(&self) -> bool {
+        self.writes_directly
     }
 
     fn begin_direct_write(&self, name: FileName, range: Range<u64>) -> Option<Arc<File>> {

@@ -113,6 +113,11 @@ pub trait Disk: Send + Sync {
         self.write(file, offset, data)
     }
 
+    /// Whether such writes do bypass it.
+    fn writes_directly(&self) -> bool {
+        false
+    }
+
     /// The file to which the caller may itself make such a write of this range, if it is open for that
     /// already. This does not block.
     fn begin_direct_write(&self, _file: FileName, _range: Range<u64>) -> Option<Arc<File>> {

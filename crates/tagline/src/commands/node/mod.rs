@@ -255,7 +255,8 @@ impl Args {
 
     /// Under a small quota, the room kept back and the files' sizes shrink in proportion.
     fn store(&self) -> StoreConfig {
-        let usual = StoreConfig::default();
+        let wal_cache_bytes = (tagline_stream::cli::machine_memory_bytes() / 32).min(512 << 20);
+        let usual = StoreConfig { wal_cache_bytes, ..StoreConfig::default() };
         let Some(ByteSize(quota)) = self.disk_quota else { return usual };
         let unit = (quota / 32).max(1 << 20).next_multiple_of(1 << 20);
         StoreConfig {
