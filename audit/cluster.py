@@ -29,6 +29,13 @@ def wait_for(what, condition, seconds=90):
     return result
 
 
+def visible_ring(folder: Path) -> Path:
+    """Builds the library by which strace's faults reach writes through io_uring too."""
+    source, library = Path(__file__).resolve().parents[1] / "crates/testbed/src/chaos/visible_ring.c", folder.with_suffix(".ring.so")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return library
+
+
 def free_ports(count=PORT_BLOCK):
     """The first of some free ports, below the range that outgoing connections take theirs from. AUDIT_PORTS may name another range."""
     low, high = map(int, os.environ.get("AUDIT_PORTS", "12000-29999").split("-"))
@@ -94,6 +101,7 @@ class LocalCluster(Cluster):
     def __init__(self, program, folder, options=(), nodes=3, network=None, environment=()):
         self.folder, self.port, self.nodes, self.network = folder, free_ports(max(PORT_BLOCK, nodes + 16)), nodes, network
         self.ever_seen, self.environment = set(), dict(environment)
+        self.environment["LD_PRELOAD"] = ":".join(filter(None, [str(visible_ring(folder)), self.environment.get("LD_PRELOAD")]))
         self.faults_landed = 0  # signals that reached a process, and other faults that are known to have had an effect
         self.options = ["--log-nodes", str(nodes), *options]
         if network:

@@ -24,8 +24,8 @@ impl IoThreads {
         done: &tokio::sync::mpsc::UnboundedSender<IoResult>,
         uses_io_uring: bool,
     ) -> std::io::Result<Self> {
-        let warn = |error: &std::io::Error| tracing::warn!(%error, "io_uring is not available, so threads will write the log");
-        let ring = uses_io_uring.then(|| Ring::open().inspect_err(warn).ok()).flatten();
+        let report = |error: &std::io::Error| tracing::info!(%error, "io_uring is not available, so threads will write the log");
+        let ring = uses_io_uring.then(|| Ring::open().inspect_err(report).ok()).flatten();
         let mut pools = Self { queues: Vec::new(), threads: Vec::new(), ring };
         let sizes = [
             (IoClass::Log, "log-write", 1),

@@ -33,10 +33,6 @@ pub struct ServerConfig {
     /// If given, the node speaks only TLS, and trusts only other members.
     pub membership: Option<Membership>,
     /// Whether the log's own thread writes and syncs, through io_uring, where that is allowed.
-    ///
-    /// At 2,000,000 events/s that saves three nodes about 0.6 of 5 cores. It is off by default because it
-    /// needs a direct write-ahead log, which slows takeovers, and because most tests of hung and failing
-    /// disks do not reach it. Turn it on where nodes are short of CPU. See `journal/commit-path.md`.
     pub uses_io_uring: bool,
     /// The rest.
     pub node: NodeConfig,

@@ -21,8 +21,8 @@ pub struct StoreConfig {
     /// Whether a sound folder stays unchanged until [`begin_writing`](super::Store::begin_writing).
     /// No job is given out till then. A node begins once a peer has confirmed its cluster.
     pub is_read_only: bool,
-    /// The most memory for a copy of the end of the write-ahead log, where that bypasses the page cache.
-    /// It is for whoever opens the [`FileDisk`](super::FileDisk).
+    /// The most memory for a copy of the end of the write-ahead log, which then bypasses the page cache
+    /// where it can. With none, it goes through that. Whoever opens the [`FileDisk`](super::FileDisk) must pass this on.
     pub wal_cache_bytes: u64,
     /// The size at which a segment is full.
     pub segment_bytes: u64,

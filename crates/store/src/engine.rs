@@ -111,7 +111,8 @@ impl Store {
             pages,
             shards,
         };
-        store.logs.wal.is_cached = !store.pages.disk.writes_directly();
+        store.logs.wal.is_cached =
+            store.config.wal_cache_bytes == 0 || !store.pages.disk.writes_directly();
         store
             .cut_at_once()
             .map_err(|error| OpenError::Io { folder: store.pages.disk.location(), error })?;

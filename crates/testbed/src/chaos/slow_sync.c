@@ -2,16 +2,21 @@
 //
 // The file is $SLOW_SYNC_DIR/PID, and holds the least and the most milliseconds to add to each sync.
 
-#define _GNU_SOURCE
-#include <stdio.h>
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+static const char *orders_path(void);
+#define RING_IS_WELL (access(orders_path(), F_OK) != 0)
+#include "visible_ring.c"
 
-static void delay(void) {
-    char path[4096];
+#include <stdio.h>
+
+static const char *orders_path(void) {
+    static _Thread_local char path[4096];
     const char *dir = getenv("SLOW_SYNC_DIR");
     snprintf(path, sizeof path, "%s/%d", dir ? dir : "", getpid());
+    return path;
+}
+
+static void delay(void) {
+    const char *path = orders_path();
     FILE *orders = fopen(path, "re");
     if (!orders) return;
     unsigned least, most;

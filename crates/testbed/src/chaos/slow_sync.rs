@@ -25,6 +25,7 @@ impl SlowSync {
     pub fn build(dir: &Path) -> Result<Self> {
         let source = dir.join("slow_sync.c");
         fs::write(&source, include_str!("slow_sync.c"))?;
+        fs::write(dir.join("visible_ring.c"), include_str!("visible_ring.c"))?;
         let mut compiler = Command::new("cc");
         compiler.args(["-shared", "-fPIC", "-o"]).arg(dir.join(LIBRARY)).arg(source);
         let status = compiler.status().context("slowing a disk needs a C compiler, named cc")?;

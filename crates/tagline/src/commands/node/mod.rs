@@ -82,8 +82,9 @@ pub struct Args {
     /// The most disk that it may use, such as 500GiB
     #[arg(long, value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
-    /// Write the log through io_uring, which takes less CPU but slows takeovers. Where that is forbidden, threads write it
-    #[arg(long, env = "TAGLINE_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
+    /// Whether to write the log past the page cache, and through io_uring where that is allowed. It takes less CPU, and more memory
+    #[arg(long, env = "TAGLINE_IO_URING", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(action = clap::ArgAction::Set, default_value = "true", num_args = 0..=1, default_missing_value = "true")]
     io_uring: bool,
     /// The most threads that serve Kafka clients. As many again take large requests and answers
     /// [default: by the number of cores]
@@ -255,7 +256,8 @@ impl Args {
 
     /// Under a small quota, the room kept back and the files' sizes shrink in proportion.
     fn store(&self) -> StoreConfig {
-        let wal_cache_bytes = (tagline_stream::cli::machine_memory_bytes() / 32).min(512 << 20);
+        let affordable = (tagline_stream::cli::machine_memory_bytes() / 32).min(512 << 20);
+        let wal_cache_bytes = if self.io_uring { affordable } else { 0 };
         let usual = StoreConfig { wal_cache_bytes, ..StoreConfig::default() };
         let Some(ByteSize(quota)) = self.disk_quota else { return usual };
         let unit = (quota / 32).max(1 << 20).next_multiple_of(1 << 20);
