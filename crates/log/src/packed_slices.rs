@@ -51,30 +51,21 @@ impl Head {
         (offset.wrapping_add(count.into()), bytes_before.wrapping_add(self.len.into()))
     }
 
-    /// Its short form, if it has one.
+    /// What follows [`NEXT`] in its short form, if it has one.
     #[inline(always)]
-    fn encode_after(&self, last: &Self) -> Option<[u8; NEXT_HEAD_BYTES]> {
+    fn encode_after(&self, last: &Self) -> Option<u64> {
         let rise = |field: fn(&SliceMeta) -> u64| field(&self.mark).wrapping_sub(field(&last.mark));
         let (logged, peak) = (rise(|mark| mark.logged_ms), rise(|mark| mark.peak_ms));
-        let [a, b, c, d] = u32::try_from(rise(|mark| mark.stamp.0)).ok()?.to_le_bytes();
-        let (count, len) = (self.mark.count, self.len);
+        let (stamp, count, len) =
+            (rise(|mark| mark.stamp.0), u64::from(self.mark.count), u64::from(self.len));
         let is_next = self.tag == last.tag
             && self.mark.lead == last.mark.lead
             && (self.mark.offset, self.mark.bytes_before) == last.end();
-        (is_next && u64::from(count | len) | logged | peak <= u8::MAX.into()).then_some([
-            NEXT,
-            count as u8,
-            len as u8,
-            logged as u8,
-            peak as u8,
-            a,
-            b,
-            c,
-            d,
-        ])
+        (is_next && (count | len | logged | peak) >> 8 | stamp >> 32 == 0)
+            .then_some(count | len << 8 | logged << 16 | peak << 24 | stamp << 32)
     }
 
-    fn encode(&self) -> [u8; FULL_HEAD_BYTES] {
+    fn encode(self) -> [u8; FULL_HEAD_BYTES] {
         let SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead } = self.mark;
         let lead = u64::from(lead.logged_s) | u64::from(lead.wall_s) << 32;
         let sizes = u64::from(count) | u64::from(self.len) << 32;
@@ -127,21 +118,33 @@ impl PackedSlices {
         self.packed.reserve(FULL_HEAD_BYTES + lengths.map(bytes).sum::<usize>());
     }
 
-    /// Adds a slice whose `data` is a part of `owner`.
+    /// Adds slices of one tag, whose data is a part of `owner`.
     #[inline(always)]
-    pub fn push(&mut self, tag: Tag, mark: SliceMeta, data: &[u8], owner: &Bytes) {
-        let head = Head { tag, mark, len: data.len() as u32 };
-        if let Some(short) = self.last.as_ref().and_then(|last| head.encode_after(last)) {
-            self.packed.extend_from_slice(&short);
-        } else {
-            self.packed.extend_from_slice(&head.encode());
+    pub fn extend<'a>(
+        &mut self,
+        tag: Tag,
+        slices: impl IntoIterator<Item = (SliceMeta, &'a [u8])>,
+        owner: &Bytes,
+    ) {
+        // Local copies stay in registers.
+        let (mut packed, mut last) = (std::mem::take(&mut self.packed), self.last);
+        for (mark, data) in slices {
+            let head = Head { tag, mark, len: data.len() as u32 };
+            match last.and_then(|last| head.encode_after(&last)) {
+                Some(short) => {
+                    packed.push(NEXT);
+                    packed.extend_from_slice(&short.to_le_bytes());
+                }
+                None => packed.extend_from_slice(&head.encode()),
+            }
+            if data.len() <= MAX_INLINE_BYTES {
+                append_small(&mut packed, data);
+            } else {
+                self.large.push(owner.slice_ref(data));
+            }
+            last = Some(head);
         }
-        if data.len() <= MAX_INLINE_BYTES {
-            self.packed.extend_from_slice(data);
-        } else {
-            self.large.push(owner.slice_ref(data));
-        }
-        self.last = Some(head);
+        (self.packed, self.last) = (packed, last);
     }
 
     /// Adds slices that follow these.
@@ -201,7 +204,9 @@ impl PackedSlices {
 impl FromIterator<Slice> for PackedSlices {
     fn from_iter<I: IntoIterator<Item = Slice>>(slices: I) -> Self {
         let mut packed = Self::default();
-        slices.into_iter().for_each(|it| packed.push(it.tag, it.mark, &it.data, &it.data));
+        slices
+            .into_iter()
+            .for_each(|it| packed.extend(it.tag, [(it.mark, &it.data[..])], &it.data));
         packed
     }
 }
@@ -213,6 +218,19 @@ impl PartialEq for PackedSlices {
 }
 
 impl Eq for PackedSlices {}
+
+/// For the usual sizes, two copies of fixed length that overlap cost less than a call of `memcpy`.
+#[inline(always)]
+fn append_small(output: &mut Vec<u8>, data: &[u8]) {
+    match (data.first_chunk::<16>(), data.last_chunk::<16>()) {
+        (Some(first), Some(last)) if data.len() <= 32 => {
+            output.extend_from_slice(first);
+            output.truncate(output.len() + data.len() - 32);
+            output.extend_from_slice(last);
+        }
+        _ => output.extend_from_slice(data),
+    }
+}
 
 /// Serde would take a vector a byte at a time.
 fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -254,7 +272,12 @@ mod tests {
                 .wrapping_add(last.data.len() as u64)
                 .wrapping_add(bytes),
         };
-        Slice { tag: Tag::from_bits(tag), shard: SHARD, mark, data: vec![stamp as u8; len].into() }
+        Slice {
+            tag: Tag::from_bits(tag),
+            shard: SHARD,
+            mark,
+            data: (0..len).map(|nth| stamp as u8 ^ nth as u8).collect(),
+        }
     }
 
     fn first() -> Slice {
@@ -291,7 +314,7 @@ mod tests {
     proptest! {
         #[test]
         fn slices_arrive_unchanged_and_in_order(
-            steps in vec((1..3u64, prop_oneof![0..4usize, 254..258usize], prop::array::uniform6(
+            steps in vec((1..3u64, prop_oneof![0..40usize, 254..258usize], prop::array::uniform6(
                 prop_oneof![20 => Just(0), 2 => 254..258u64, 1 => any::<u64>()],
             )), 0..30),
             split in 0..30usize,

@@ -73,7 +73,7 @@ fn combine(mut fields: Fields, others: Fields, by: impl Fn(u64, u64) -> u64) -> 
 }
 
 /// Packs items whose bytes are all in segments, or all in tables.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Packer {
     expected: Fields,
 }
@@ -94,8 +94,8 @@ impl Packer {
         if (stamp | address) >> 24 | small >> 8 | len >> 16 | offset | bytes_before == 0 {
             let low = stamp << 8 | count << 32 | logged_ms << 40 | peak_ms << 48 | len << 56;
             let high = len >> 8 | address << 8;
-            output.extend_from_slice(&low.to_le_bytes());
-            output.extend_from_slice(&(high as u32).to_le_bytes());
+            let fixed = u128::from(low) | u128::from(high) << 64;
+            output.extend_from_slice(&fixed.to_le_bytes()[..FIXED_BYTES]);
         } else {
             put_varints_aside(differences, output);
         }
@@ -172,6 +172,16 @@ pub(super) fn unpack(
         expected = predict(fields);
         Some(IndexEntry::from_fields(kind, fields))
     })
+}
+
+/// The same for items in segments, all at once. Filing spends most of its time here.
+pub(super) fn unpack_into(mut input: &[u8], items: &mut Vec<IndexEntry>) {
+    let mut expected = Fields::default();
+    while let Some(differences) = take_differences(&mut input) {
+        let fields = combine(expected, differences, u64::wrapping_add);
+        expected = predict(fields);
+        items.push(IndexEntry::from_fields(FileName::Segment, fields));
+    }
 }
 
 /// Whether reading this run where it lies would mostly read other tags' bytes. In a value log they

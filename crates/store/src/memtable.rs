@@ -50,6 +50,26 @@ impl OpenRun {
         self.weight += item.weight();
     }
 
+    /// Adds items of the same log for as long as they fit and are in order, and gives the next. It works on
+    /// copies of its fields, which stay in registers.
+    #[inline(always)]
+    fn extend(
+        &mut self,
+        items: &mut impl Iterator<Item = IndexEntry>,
+        run_len: usize,
+    ) -> Option<IndexEntry> {
+        let mut next = Some(items.next()?);
+        let (mut packer, mut len, mut weight) = (self.packer, self.len, self.weight);
+        while let Some(item) =
+            next.filter(|it| (len as usize) < run_len && it.stamp() > packer.last().0)
+        {
+            packer.push_quickly(&item, &mut self.packed);
+            (len, weight, next) = (len + 1, weight + item.weight(), items.next());
+        }
+        (self.packer, self.len, self.weight) = (packer, len, weight);
+        next
+    }
+
     /// Whether the last item that was packed is in the same log as this one.
     #[inline(always)]
     fn is_in_log_of(&self, item: &IndexEntry) -> bool {
@@ -103,6 +123,28 @@ impl TagMemtable {
             self.push(item, false, run_len);
         }
         is_new
+    }
+
+    /// The same for slices of one entry. Gives how many were new.
+    #[inline]
+    pub fn index_all(
+        &mut self,
+        mut items: impl Iterator<Item = IndexEntry>,
+        run_len: usize,
+    ) -> u64 {
+        let (mut next, mut new) = (items.next(), 0);
+        while let Some(item) = next {
+            if self.index(item, run_len) {
+                let len = self.open.len;
+                next = self.open.extend(&mut items, run_len);
+                self.passed = self.open.packer.last().0;
+                self.held = self.held.max(self.passed);
+                new += u64::from(1 + self.open.len - len);
+            } else {
+                next = items.next();
+            }
+        }
+        new
     }
 
     /// Adds a slice that came from a peer.

@@ -34,10 +34,11 @@ impl EntryIndexer {
         tag: Tag,
         slices: impl IntoIterator<Item = (Range<usize>, SliceMeta)>,
     ) {
-        let (tail, Self { entry, run_len, .. }) = (index.0.entry(tag).or_default(), &*self);
-        let add =
-            |(within, mark)| tail.index(IndexEntry { mark, place: entry.part(within) }, *run_len);
-        self.items += slices.into_iter().map(add).map(u64::from).sum::<u64>();
+        let entry = self.entry;
+        let items = slices
+            .into_iter()
+            .map(move |(within, mark)| IndexEntry { mark, place: entry.part(within) });
+        self.items += index.0.entry(tag).or_default().index_all(items, self.run_len);
     }
 }
 

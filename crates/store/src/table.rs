@@ -175,7 +175,7 @@ impl TableBuilder {
     /// Adds a run of slices that stay in their segments, as a block that keeps its packed form.
     pub fn push_run(&mut self, tenancy: ShardGeneration, tag: Tag, packed: &[u8]) {
         self.begin_block((tenancy, tag, false));
-        self.items.extend(index_entry::unpack(FileName::Segment, packed));
+        index_entry::unpack_into(packed, &mut self.items);
         self.end_block_with(|_, output| output.extend_from_slice(packed));
     }
 

@@ -118,16 +118,23 @@ impl<'a> ApplyBatch<'a> {
         let (logged_ms, lead) = (clock.logged_ms(), clock.lead());
         let ((order, ends), mut stored, mut start) = (self.sort(), Vec::new(), 0);
         for (&tag, end) in self.tags.iter().zip(ends) {
-            let mut extend = known.extender(tag);
-            let store = |&place: &u32| {
-                let Staged { stamp, data, count, time_ms, .. } = self.slices[place as usize];
-                let peak_ms = time_ms.unwrap_or(logged_ms);
-                let mark =
-                    SliceMeta { stamp, count, logged_ms, peak_ms, lead, ..SliceMeta::default() };
-                Stored { tag, mark: extend(mark, data.len()), data }
-            };
+            let places = &order[std::mem::replace(&mut start, end)..end];
             stored.clear();
-            stored.extend(order[std::mem::replace(&mut start, end)..end].iter().map(store));
+            known.extend(tag, |end| {
+                for &place in places {
+                    let Staged { stamp, data, count, time_ms, .. } = self.slices[place as usize];
+                    let peak_ms = time_ms.unwrap_or(logged_ms);
+                    let mark = SliceMeta {
+                        stamp,
+                        count,
+                        logged_ms,
+                        peak_ms,
+                        lead,
+                        ..SliceMeta::default()
+                    };
+                    stored.push(Stored { tag, mark: end.push(mark, data.len()), data });
+                }
+            });
             take(batch_start, &stored);
         }
         self.places.clear();

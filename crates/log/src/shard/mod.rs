@@ -376,7 +376,7 @@ impl ShardState {
             peak_ms: declared_ms,
             ..SliceMeta::default()
         };
-        let mark = self.tags.extender(tag)(mark, data.len());
+        let mark = self.tags.extend(tag, |end| end.push(mark, data.len()));
         self.counters.slices += 1;
         self.counters.bytes += data.len() as u64;
         effects.stored.push(Stored { tag, mark, data });

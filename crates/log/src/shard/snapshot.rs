@@ -154,7 +154,7 @@ impl ShardSnapshot {
         let (stamp, shard, logged_ms) = (state.next_stamp(), state.shard, state.clock.logged_ms());
         let mark =
             SliceMeta { stamp, count: 1, logged_ms, peak_ms: logged_ms, ..SliceMeta::default() };
-        let mark = state.tags.extender(tag)(mark, data.len());
+        let mark = state.tags.extend(tag, |end| end.push(mark, data.len()));
         state.writers.record(writer, stamp, Position { stamp, shard });
         Some(Slice { tag, shard, mark, data })
     }

@@ -69,6 +69,26 @@ impl TagState {
     }
 }
 
+/// A copy of a tag's running figures, which can stay in registers while many slices are added.
+pub(super) struct TagEnd {
+    last: SliceMeta,
+    offset: u64,
+    total_bytes: u64,
+}
+
+impl TagEnd {
+    /// Adds a slice of this length, and fills in its mark's running figures.
+    #[inline(always)]
+    pub fn push(&mut self, mark: SliceMeta, len: usize) -> SliceMeta {
+        let peak_ms = self.last.peak_ms.max(mark.peak_ms);
+        self.last =
+            SliceMeta { offset: self.offset, peak_ms, bytes_before: self.total_bytes, ..mark };
+        self.offset = self.last.end_offset();
+        self.total_bytes += len as u64;
+        self.last
+    }
+}
+
 /// What a tag takes along to its next home.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct MovedTag {
@@ -311,27 +331,19 @@ impl Tags {
         joined.then_some(()).ok_or(Refusal::ForeignTag(tag))
     }
 
-    /// A function that adds a slice of some length to the tag, and fills in its mark's running
-    /// figures.
+    /// Has `add` give the tag its next slices.
     #[inline(always)]
-    pub(super) fn extender(&mut self, tag: Tag) -> impl FnMut(SliceMeta, usize) -> SliceMeta {
+    pub(super) fn extend<T>(&mut self, tag: Tag, add: impl FnOnce(&mut TagEnd) -> T) -> T {
         let floor = self.floor_of(tag);
         let state = self.states.entry(tag).or_default();
         if state.last.end_offset() < floor {
             state.gaps.add(state.last.end_offset()..floor);
         }
-        let mut offset = state.gaps.skip(state.last.end_offset());
-        move |mark, len| {
-            let mark = SliceMeta {
-                offset,
-                peak_ms: state.last.peak_ms.max(mark.peak_ms),
-                bytes_before: state.total_bytes,
-                ..mark
-            };
-            (state.last, offset) = (mark, mark.end_offset());
-            state.total_bytes += len as u64;
-            mark
-        }
+        let offset = state.gaps.skip(state.last.end_offset());
+        let mut end = TagEnd { last: state.last, offset, total_bytes: state.total_bytes };
+        let added = add(&mut end);
+        (state.last, state.total_bytes) = (end.last, end.total_bytes);
+        added
     }
 
     /// True if `guest` is new to the tag.
@@ -451,7 +463,9 @@ mod tests {
         }
         assert!(tags.is_sound(Stamp(2)));
         if tags.check_write(tag, shard).is_ok() {
-            tags.extender(tag)(SliceMeta { stamp: Stamp(3), count: 1, ..SliceMeta::default() }, 1);
+            tags.extend(tag, |end| {
+                end.push(SliceMeta { stamp: Stamp(3), count: 1, ..SliceMeta::default() }, 1)
+            });
         }
         assert!(tags.is_sound(Stamp(3)), "no replica could start from this state");
     }
@@ -460,10 +474,9 @@ mod tests {
     fn offsets_count_as_expired_only_once_their_trim_has_been_made() {
         let (tag, mut tags) = (Tag::local(ShardId(1), 100, 0), Tags::default());
         for stamp in 1..=9 {
-            tags.extender(tag)(
-                SliceMeta { stamp: Stamp(stamp), count: 10, ..SliceMeta::default() },
-                1,
-            );
+            tags.extend(tag, |end| {
+                end.push(SliceMeta { stamp: Stamp(stamp), count: 10, ..SliceMeta::default() }, 1)
+            });
         }
         tags.hold(tag, HolderId(1), Stamp(5));
         let mut expire = |through, offset| {

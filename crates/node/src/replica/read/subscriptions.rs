@@ -330,7 +330,7 @@ impl Subscriber {
             self.credit_bytes -= bytes;
             self.live_bytes += bytes;
             self.live.reserve(slices.iter().map(|slice| slice.data.len()));
-            slices.iter().for_each(|it| self.live.push(it.tag, it.mark, it.data, entry));
+            self.live.extend(slices[0].tag, slices.iter().map(|it| (it.mark, it.data)), entry);
         } else {
             self.credit_bytes += *taken;
             self.live_bytes -= *taken;
