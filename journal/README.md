@@ -65,6 +65,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [accumulator.md](accumulator.md): merging a fleet's small batches, and holding back bulk
 - [fetch.md](fetch.md): serving polls from a log that pushes
 - [broker-threads.md](broker-threads.md): which of the Kafka broker's work runs on which thread
+- [overload.md](overload.md): pacing bulk by the delay of commits and of tasks, and what background work costs
 - [backlogs.md](backlogs.md): reads that last from fetch to fetch, and that yield to urgent input
 - [consumer-groups.md](consumer-groups.md): groups and producer ids without the control shard
 - [stuck-clients.md](stuck-clients.md): clients that stuck on "Unknown partition"

@@ -43,4 +43,4 @@ A producer is slowed by leaving its next request unread, so nothing queues in th
 In three runs of `4f19571f` at 500,000 events/s, each second's p99 was 13 to 15 ms with billing alone. **Beside a fill it was still 26 to 60 ms,** although the fill was held to 104 MB/s, which is about the floor.
 Beside two readers, who got 780 MB/s between them, it was 16 to 29 ms. We suspect that the fill's batches of 1 MB each hold up the commits behind them. There was no run in turn without the limit.
 
-Impressions now have a window too, but it never falls below 1 MiB, where that of bids falls to 8 KiB. Clicks have 16 MiB of room that no other stream can take. These two rules have not been measured under overload.
+Impressions now have a window too, but it never falls below 1 MiB, where that of bids falls to 8 KiB. Clicks have 16 MiB of room that no other stream can take. [A pace](overload.md) has since replaced both windows.
