@@ -37,6 +37,7 @@ A review names tests as they were then, and some have since been renamed or repl
 
 **Jobs**
 
+- [sql.md](sql.md): a stored plan that one built-in job runs, and one rule for every join by time
 - [job-api.md](job-api.md): owned events, and one graph a task
 - [markers.md](markers.md): what goes in a marker, and when
 - [forwarding.md](forwarding.md): each key's placement is checked, and misplaced events and state go to their own partitions

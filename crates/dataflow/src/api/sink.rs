@@ -9,6 +9,7 @@ use tagline_state::encoding::spell;
 
 use super::stream::Stream;
 use crate::graph::{Detour, Graph, InputGroup, Output};
+use crate::watermark::Watermark;
 
 type Encoder<T> = Box<dyn FnMut(&T, &mut Vec<u8>)>;
 type Getter<T, R> = Box<dyn Fn(&T) -> R>;
@@ -75,6 +76,15 @@ impl<T: 'static> Sink<T> {
 }
 
 impl<T: 'static> Stream<T> {
+    /// Writes events that nobody waits for and whose order does not matter, such as errors.
+    ///
+    /// Unlike [`Stream::write`], it makes no input urgent, and sinks in several stages can share a stream
+    /// without their records passing through the last of those.
+    pub fn write_aside(self, sink: Sink<T>) {
+        let clock = Watermark::least(Vec::new());
+        Self { origins: Vec::new(), shuffle: None, is_spread: false, clock, ..self }.write(sink);
+    }
+
     /// Writes each event as a record, stamped with its event time. The stream is created when the
     /// job starts, and only the job can write it.
     ///

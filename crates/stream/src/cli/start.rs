@@ -15,7 +15,7 @@ const EDITS_AT_ONCE: usize = 32;
 const POLL_PAUSE: Duration = Duration::from_millis(10);
 
 /// The arguments of `tagline job start`.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Parser)]
 pub struct StartArgs {
     /// The kind of job
     kind: String,
@@ -59,6 +59,14 @@ pub(super) fn parameter(text: &str) -> Result<(String, String), &'static str> {
 }
 
 impl StartArgs {
+    /// The arguments that start this kind of job as `spec` says, and are otherwise the defaults.
+    pub fn of(definition: Definition, spec: JobSpec) -> Self {
+        let JobSpec { name, partitions, tasks, standbys, params } = spec;
+        let standbys = Some(standbys).filter(|&it| it > 0);
+        let defaults = <Self as clap::Parser>::parse_from(["start", definition.kind()]);
+        Self { name, partitions, tasks, standbys, params: Vec::from_iter(params), ..defaults }
+    }
+
     /// Starts the job, which must be one of `definitions`, and gives a line that says so.
     pub async fn start(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
         let name = self.name.as_ref().unwrap_or(&self.kind);

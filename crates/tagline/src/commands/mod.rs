@@ -17,6 +17,7 @@ mod settings;
 mod shard;
 mod sink;
 mod skip;
+mod sql;
 mod status;
 mod stream;
 mod up;
@@ -46,6 +47,8 @@ pub enum Command {
     Job(job::Args),
     /// Create, write and read streams, which Kafka clients see as topics
     Stream(stream::Args),
+    /// Run SQL: start jobs, or show the rows of a query. Without statements, it opens a shell
+    Sql(sql::Args),
     /// Copy streams into Postgres tables, exactly once
     Sink(sink::Args),
     /// Append to and read the raw tagged log
@@ -102,6 +105,7 @@ impl Command {
             Self::Status(args) => status::run(args).await,
             Self::Job(args) => job::run(args).await,
             Self::Stream(args) => stream::run(args).await,
+            Self::Sql(args) => sql::run(args).await,
             Self::Sink(args) => sink::run(args).await,
             Self::Log(args) => log::run(args).await,
             Self::Shard(args) => shard::run(args).await,

@@ -1,6 +1,6 @@
 //! `tagline stream`: streams for people with no Kafka tool at hand.
 
-mod read;
+pub(super) mod read;
 mod write;
 
 use std::time::Duration;

@@ -109,7 +109,7 @@ fn read(client: &Client, spec: ReadSpec) -> BoxStream<'static, anyhow::Result<Ve
     batches.boxed()
 }
 
-fn read_compacted(
+pub fn read_compacted(
     client: &Client,
     spec: ReadSpec,
     offset: Option<u64>,
@@ -119,7 +119,7 @@ fn read_compacted(
 }
 
 /// Waits until a stream has more partitions than in that version of the catalog, and gives their tags.
-async fn next_addition(
+pub async fn next_addition(
     admin: &Admin,
     (version, stream): (u64, Stream),
 ) -> anyhow::Result<Option<(Vec<Tag>, (u64, Stream))>> {
@@ -143,7 +143,7 @@ fn is_compacted(info: &TagInfo, offset: u64) -> bool {
         && info.live_survivors().is_some_and(|it| it.offsets.contains(&offset))
 }
 
-fn last_stamp(info: &TagInfo) -> Stamp {
+pub fn last_stamp(info: &TagInfo) -> Stamp {
     info.last.unwrap_or_default().stamp.max(info.trimmed)
 }
 

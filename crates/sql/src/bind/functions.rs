@@ -1,0 +1,212 @@
+//! Scalar functions, by their names.
+
+use super::Typed;
+use super::operators::{Checked, arithmetic, case, compare, uniform, unify};
+use crate::expr::{Arithmetic, Comparison, Expr, Function, Math, Pattern, Rounding, TextFunction};
+use crate::value::decimal::MAX_PRECISION;
+use crate::value::time::{self, Unit};
+use crate::value::{Type, Value};
+
+const INT: Type = Type::Integer(32);
+
+pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
+    let math =
+        |function| uniform(Function::Math(function), args.clone(), Type::Double, Type::Double);
+    let choice = |function| unify(args.clone()).map(|(args, ty)| Typed::call(function, args, ty));
+    match (name, &args[..]) {
+        ("COALESCE", [_, ..]) | ("IFNULL", [_, _]) => choice(Function::Coalesce),
+        ("GREATEST", [_, ..]) => choice(Function::Greatest),
+        ("LEAST", [_, ..]) => choice(Function::Least),
+        ("IF", [condition, _, _]) => case(vec![condition.clone()], args[1..].into()),
+        ("NULLIF", [value, other]) => case(
+            vec![compare(Comparison::Equal, value.clone(), other.clone())?],
+            vec![Typed::new(Expr::NULL, Type::Null), value.clone()],
+        ),
+        ("ABS", [value]) if value.ty.is_number() => {
+            Ok(with_other_sign(Function::Abs, value.clone()))
+        }
+        ("MOD", [left, right]) => arithmetic(Arithmetic::Remainder, left.clone(), right.clone()),
+        ("CEILING", [value]) => round(Rounding::Up, value.clone(), 0),
+        ("ROUND", [value]) => round(Rounding::Nearest, value.clone(), 0),
+        ("ROUND", [value, places]) => {
+            round(Rounding::Nearest, value.clone(), constant_integer(places)?)
+        }
+        ("POWER", [_, _]) => math(Math::Power),
+        ("SQRT", [_]) => math(Math::Sqrt),
+        ("EXP", [_]) => math(Math::Exp),
+        ("LN", [_]) => math(Math::Ln),
+        ("LOG10", [_]) => math(Math::Log10),
+        ("TO_TIMESTAMP", [text]) if text.ty == Type::Text => Ok(text.clone().cast(Type::Timestamp)),
+        ("TO_TIMESTAMP_LTZ", [count, precision]) if count.ty.is_number() => {
+            let unit_ms = match constant_integer(precision)? {
+                0 => 1000,
+                3 => 1,
+                _ => return Err("the precision is 0 for seconds, or 3 for milliseconds".into()),
+            };
+            let ms = arithmetic(
+                Arithmetic::Multiply,
+                count.clone(),
+                Typed::new(Expr::integer(unit_ms), INT),
+            )?;
+            Ok(Typed::new(ms.cast(Type::BIGINT).expr, Type::Timestamp))
+        }
+        ("DATE_FORMAT", [time, pattern]) => {
+            let pattern = time::strftime_pattern(constant_text(pattern)?).map_err(|part| {
+                format!("a pattern may have yyyy, yy, MM, dd, HH, mm, ss and SSS, but not {part}")
+            })?;
+            uniform(Function::FormatTime(pattern), vec![time.clone()], Type::Timestamp, Type::Text)
+        }
+        (_, [time]) if Unit::named(name).is_some() => extract(name, time.clone()),
+        _ => call_on_text(name, &args),
+    }
+}
+
+fn call_on_text(name: &str, args: &[Typed]) -> Checked {
+    // The first so many arguments are text, and the rest are integers.
+    let call = |function, args: &[Typed], texts: usize, ty| {
+        let widen = |(at, arg): (usize, &Typed)| {
+            arg.clone().widen(if at < texts { Type::Text } else { Type::BIGINT })
+        };
+        Ok(Typed::call(
+            Function::Text(function),
+            args.iter().enumerate().map(widen).collect::<Checked<Vec<_>>>()?,
+            ty,
+        ))
+    };
+    let pattern = || Pattern::try_from(String::from(constant_text(&args[1])?));
+    match (name, args.len()) {
+        ("CONCAT", 1..) => call(TextFunction::Concat, args, args.len(), Type::Text),
+        ("UPPER", 1) => call(TextFunction::Upper, args, 1, Type::Text),
+        ("LOWER", 1) => call(TextFunction::Lower, args, 1, Type::Text),
+        ("CHAR_LENGTH" | "CHARACTER_LENGTH", 1) => call(TextFunction::Length, args, 1, INT),
+        ("BTRIM" | "LTRIM" | "RTRIM", 1 | 2) => {
+            let args = [args, &[Typed::new(Expr::Literal(Value::text(" ")), Type::Text)]].concat();
+            call(
+                TextFunction::Trim { start: name != "RTRIM", end: name != "LTRIM" },
+                &args[..2],
+                2,
+                Type::Text,
+            )
+        }
+        ("SUBSTRING", 2 | 3) => call(TextFunction::Substring, args, 1, Type::Text),
+        ("LOCATE", 2) => call(TextFunction::Position, args, 2, INT),
+        ("REPLACE", 3) => call(TextFunction::Replace, args, 3, Type::Text),
+        ("SPLIT_INDEX", 3) => call(TextFunction::SplitIndex, args, 2, Type::Text),
+        ("REGEXP", 2) => call(TextFunction::Matches(pattern()?), &args[..1], 1, Type::Boolean),
+        ("REGEXP_EXTRACT", 2 | 3) => {
+            let (pattern, group) = (pattern()?, args.get(2).map_or(Ok(0), constant_integer)?);
+            let found = usize::try_from(group).ok().filter(|&it| it < pattern.groups());
+            let group = found.ok_or_else(|| format!("the pattern has no group {group}"))?;
+            call(TextFunction::Extract(pattern, group), &args[..1], 1, Type::Text)
+        }
+        ("REGEXP_REPLACE", 3) => call(
+            TextFunction::ReplaceMatches(pattern()?),
+            &[args[0].clone(), args[2].clone()],
+            2,
+            Type::Text,
+        ),
+        ("JSON_VALUE", 2) => {
+            let path = json_path(constant_text(&args[1])?)
+                .ok_or("a path is written like '$.items[0].price'")?;
+            call(TextFunction::JsonValue(path), &args[..1], 1, Type::Text)
+        }
+        ("TUMBLE" | "HOP" | "SESSION", _) => Err(format!(
+            "write FROM TABLE({name}(TABLE name, DESCRIPTOR(time), ...)), and GROUP BY window_start, window_end"
+        )),
+        _ => {
+            let types = Vec::from_iter(args.iter().map(|it| it.ty.to_string())).join(", ");
+            Err(format!("there is no function {name}({types}); docs/sql.md lists the functions"))
+        }
+    }
+}
+
+fn json_path(path: &str) -> Option<Vec<String>> {
+    let steps = path.strip_prefix('$')?.replace('[', ".[");
+    let mut steps = steps.split('.');
+    steps.next().filter(|it| it.is_empty())?;
+    let step = |step: &str| match step.strip_prefix('[') {
+        Some(index) => index.strip_suffix(']')?.parse::<usize>().ok().map(|_| index.into()),
+        None => (!step.is_empty() && !step.contains([']', '*'])).then(|| step.into()),
+    };
+    steps.map(step).collect()
+}
+
+pub(super) fn constant_text(arg: &Typed) -> Checked<&str> {
+    match &arg.expr {
+        Expr::Literal(Value::Text(text)) => Ok(text),
+        _ => Err("a pattern or a path must be a constant in single quotes".into()),
+    }
+}
+
+fn constant_integer(arg: &Typed) -> Checked<i64> {
+    match (&arg.expr, arg.ty) {
+        (Expr::Literal(Value::Integer(value)), Type::Integer(_)) => Ok(*value),
+        _ => Err("the last argument must be a constant integer".into()),
+    }
+}
+
+/// The least integer of a type has no opposite in that type.
+pub(super) fn with_other_sign(function: Function, value: Typed) -> Typed {
+    let ty = if let Type::Integer(_) = value.ty { Type::BIGINT } else { value.ty };
+    Typed::call(function, [value.expr], ty)
+}
+
+pub(super) fn round(rounding: Rounding, value: Typed, places: i64) -> Checked {
+    if !(-18..=MAX_PRECISION.into()).contains(&places) {
+        return Err(format!("a number is rounded to between -18 and {MAX_PRECISION} places"));
+    }
+    let dropped = (i64::from(value.ty.scale()) - places).clamp(0, MAX_PRECISION.into()) as u32;
+    let call =
+        |unit, ty| Typed::call(Function::Round(rounding), [value.expr, Expr::Literal(unit)], ty);
+    Ok(match value.ty {
+        Type::Integer(_) | Type::Null => call(Value::Integer(10_i64.pow(dropped)), Type::BIGINT),
+        Type::Double => call(Value::double(10_f64.powi(-places as i32))?, Type::Double),
+        Type::Decimal(precision, scale) => {
+            let kept = places.clamp(0, scale.into()) as u8;
+            let ty = Type::Decimal((precision - scale + kept + 1).min(MAX_PRECISION), kept);
+            call(Value::Decimal(10_i128.pow(dropped)), Type::Decimal(MAX_PRECISION, scale)).cast(ty)
+        }
+        other => return Err(format!("a number is needed here, and not {other}")),
+    })
+}
+
+pub(super) fn extract(unit: &str, time: Typed) -> Checked {
+    let unit = Unit::named(unit)
+        .ok_or("the unit is YEAR, QUARTER, MONTH, WEEK, DAY, DOW, DOY, HOUR, MINUTE or SECOND")?;
+    uniform(Function::Extract(unit), vec![time], Type::Timestamp, Type::BIGINT)
+}
+
+fn length_of(unit: &str) -> Checked<Expr> {
+    Ok(Expr::integer(
+        Unit::named(unit)
+            .and_then(Unit::length_ms)
+            .ok_or("the unit is DAY, HOUR, MINUTE or SECOND")?,
+    ))
+}
+
+pub(super) fn round_time(rounding: Rounding, time: Typed, unit: &str) -> Checked {
+    Ok(Typed::call(
+        Function::Round(rounding),
+        [time.widen(Type::Timestamp)?, length_of(unit)?],
+        Type::Timestamp,
+    ))
+}
+
+pub(super) fn time_between(unit: &str, mut times: Vec<Typed>) -> Checked {
+    times.reverse();
+    let ms = uniform(
+        Function::Arithmetic(Arithmetic::Subtract, 0),
+        times,
+        Type::Timestamp,
+        Type::BIGINT,
+    )?;
+    arithmetic(Arithmetic::Divide, ms, Typed::new(length_of(unit)?, Type::BIGINT))
+}
+
+pub(super) fn add_time(unit: &str, count: Typed, time: Typed) -> Checked {
+    arithmetic(
+        Arithmetic::Add,
+        time,
+        arithmetic(Arithmetic::Multiply, count, Typed::new(length_of(unit)?, Type::Interval))?,
+    )
+}

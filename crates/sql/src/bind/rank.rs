@@ -1,0 +1,132 @@
+//! `ROW_NUMBER`. The query around it must limit the number, which makes it a top-N.
+
+use sqlparser::ast::{self, OrderBySort, Spanned, WindowSpec, WindowType};
+
+use super::expr::{Binder, Call};
+use super::{Column, time_of};
+use crate::error::{Result, refuse};
+use crate::expr::{Comparison, Expr, Function};
+use crate::plan::{Node, Operator, SortKey, TopN};
+use crate::value::Value;
+
+const MAX_LIMIT: usize = 10_000;
+
+pub(super) struct RowNumber<'a>(&'a WindowSpec);
+
+impl<'a> RowNumber<'a> {
+    pub const USAGE: &'static str = "OVER is supported only as one whole column `ROW_NUMBER() OVER (PARTITION BY ... ORDER BY ...) AS n` \
+         of a subquery without GROUP BY. The query around it must then have `WHERE n <= N`, with N from 1 to 10000";
+
+    pub fn of(expr: &'a ast::Expr) -> Option<Self> {
+        let ast::Expr::Function(
+            function @ ast::Function {
+                over: Some(WindowType::WindowSpec(over)), filter: None, ..
+            },
+        ) = expr
+        else {
+            return None;
+        };
+        let is_plain =
+            over.window_frame.is_none() && over.window_name.is_none() && !over.order_by.is_empty();
+        Call::new(function)
+            .is_ok_and(|it| it.name == "ROW_NUMBER" && it.args.is_empty() && is_plain)
+            .then_some(Self(over))
+    }
+
+    /// Numbers the rows in a last column. The `columns` lose the times that then no longer hold.
+    pub fn plan(&self, input: Node, columns: &mut [Column]) -> Result<Node> {
+        let mut binder = Binder::new(columns);
+        let mut bind = |exprs: Vec<_>| {
+            binder.bind_all(exprs).map(|all| Vec::from_iter(all.into_iter().map(|it| it.expr)))
+        };
+        let (keys, sorted_by) = (
+            bind(self.0.partition_by.iter().collect())?,
+            bind(self.0.order_by.iter().map(|it| &it.expr).collect())?,
+        );
+        let sort_key = |(by, column): (&ast::OrderByExpr, usize)| match by.options.sort {
+            Some(OrderBySort::Using(_)) => refuse(by.span(), "an order is ASC or DESC"),
+            ref sort => {
+                let is_descending = *sort == Some(OrderBySort::Desc);
+                Ok(SortKey {
+                    column,
+                    is_descending,
+                    are_nulls_first: by.options.nulls_first.unwrap_or(!is_descending),
+                })
+            }
+        };
+        let mut order =
+            self.0.order_by.iter().zip(input.width..).map(sort_key).collect::<Result<Vec<_>>>()?;
+
+        let only_grows = !input.is_updating();
+        let sole = if let [Expr::Column(at)] = sorted_by[..] {
+            Some(&columns[at]).filter(|_| only_grows)
+        } else {
+            None
+        };
+        let is_newest_first =
+            order[0].is_descending && sole.is_some_and(|it| it.is_arrival || it.time.is_some());
+        if sole.is_some_and(|it| it.is_arrival) {
+            order.clear();
+        }
+        let window = keys
+            .iter()
+            .enumerate()
+            .find_map(|(key, expr)| Some((key, time_of(expr, columns).filter(|_| only_grows)?)));
+        // A window's rows come out at its last millisecond.
+        if window.is_none_or(|(_, (_, least, most))| least < most) {
+            for (at, column) in columns.iter_mut().enumerate() {
+                column.time = column
+                    .time
+                    .filter(|_| window.is_some_and(|(_, it)| it.0 == at))
+                    .map(|(least, _)| (least, least));
+            }
+        }
+        let closes = window.map(|(key, (_, least, _))| (key, 1_i64.saturating_sub(least)));
+        let top = TopN { order, is_newest_first, limit: usize::MAX, has_numbers: true, closes };
+        let (key_count, width) = (keys.len(), input.width + sorted_by.len() + 1);
+        Ok(input.append([sorted_by, keys].concat()).then(Operator::TopN(top), key_count, width))
+    }
+}
+
+/// Filters rows. A condition that limits a row's number becomes the limit of its top-N.
+pub(super) fn filter(mut node: Node, mut conditions: Vec<Expr>) -> Node {
+    conditions.retain(|condition| {
+        let Expr::Call(Function::Compare(comparison), both) = condition else { return true };
+        let (column, limit) = match (comparison, &both[..]) {
+            (Comparison::Less, &[Expr::Column(at), Expr::Literal(Value::Integer(bound))]) => {
+                (at, bound.saturating_sub(1))
+            }
+            (
+                Comparison::AtMost | Comparison::Equal,
+                &[Expr::Column(at), Expr::Literal(Value::Integer(limit))],
+            )
+            | (Comparison::Equal, &[Expr::Literal(Value::Integer(limit)), Expr::Column(at)]) => {
+                (at, limit)
+            }
+            _ => return true,
+        };
+        let Some(top) = numbering(&mut node, column) else { return true };
+        top.limit = top.limit.min(limit.max(0) as usize);
+        *comparison == Comparison::Equal && limit > 1
+    });
+    node.filter(conditions)
+}
+
+/// The top-N whose numbers this column has.
+fn numbering(node: &mut Node, column: usize) -> Option<&mut TopN> {
+    match &mut node.operator {
+        Operator::TopN(top) => (column == node.width - 1).then_some(top),
+        Operator::Filter(_) => numbering(&mut node.inputs[0], column),
+        Operator::Project(exprs) => match exprs[column] {
+            Expr::Column(column) => numbering(&mut node.inputs[0], column),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Why the plan cannot run, if one of its top-Ns has no limit that is allowed.
+pub(crate) fn check_limits(root: &Node) -> std::result::Result<(), &'static str> {
+    let is_unlimited = |node: &&Node| matches!(&node.operator, Operator::TopN(top) if !(1..=MAX_LIMIT).contains(&top.limit));
+    if root.all().iter().any(is_unlimited) { Err(RowNumber::USAGE) } else { Ok(()) }
+}

@@ -1,0 +1,189 @@
+//! `CREATE TABLE`, and fitting a result to the table that it is inserted into.
+
+use sqlparser::ast::{self, Ident, Spanned};
+
+use super::expr::Binder;
+use super::{Column, Relation, literal, resolve, time_of};
+use crate::error::{Result, refuse};
+use crate::expr::Expr;
+use crate::parse::{Element, Setting};
+use crate::plan::{Node, Operator, Origin, Table};
+use crate::value::Type;
+use crate::value::json::Field;
+
+/// Flink's options that say what is so anyway, each with the values that do.
+const IMPLIED_OPTIONS: [(&str, &[&str]); 5] = [
+    ("connector", &["kafka", "upsert-kafka"]),
+    ("format", &["json"]),
+    ("key.format", &["json", "raw"]),
+    ("value.format", &["json"]),
+    ("scan.startup.mode", &["earliest-offset"]),
+];
+
+pub(crate) fn table(
+    name: &Ident,
+    elements: &[Element],
+    options: &[Setting],
+) -> Result<(Relation, Table)> {
+    let mut table = Table { stream: stream(name, options)?, ..Table::default() };
+    let (mut columns, mut keys, mut watermarks) = (Vec::<Column>::new(), Vec::new(), Vec::new());
+    for element in elements {
+        let (name, ty, is_required, origin) = match element {
+            Element::Field { name, ty, is_required, is_key } => {
+                keys.extend(is_key.then_some(std::slice::from_ref(name)));
+                (name, literal::data_type(ty, name.span)?, *is_required, Origin::Field)
+            }
+            Element::Computed(name, expr)
+                if expr.to_string().eq_ignore_ascii_case("PROCTIME()") =>
+            {
+                (name, Type::Timestamp, false, Origin::Logged)
+            }
+            Element::Computed(name, expr) => {
+                let value = Binder::new(&columns).bind(expr)?;
+                (name, value.ty, false, Origin::Computed(value.expr))
+            }
+            Element::PrimaryKey(names) => {
+                keys.push(names);
+                continue;
+            }
+            Element::Watermark(column, expr) => {
+                watermarks.push((column, &**expr));
+                continue;
+            }
+        };
+        if columns.iter().any(|it| it.name == name.value) {
+            return refuse(name.span, format!("there is a column {name} already"));
+        }
+        columns
+            .push(Column { is_arrival: origin == Origin::Logged, ..Column::new(&name.value, ty) });
+        table.columns.push((Field { name: name.value.clone(), ty, is_required }, origin));
+    }
+
+    if let Some(second) = keys.get(1).map(|it| &it[0]).or(watermarks.get(1).map(|it| it.0)) {
+        return refuse(second.span, "a table has at most one PRIMARY KEY and one WATERMARK");
+    }
+    for name in keys.into_iter().flatten() {
+        let at = resolve(&columns, None, name)?;
+        let (field, Origin::Field) = &mut table.columns[at] else {
+            return refuse(name.span, "a computed column cannot be part of a key");
+        };
+        field.is_required = true;
+        table.primary_key.push(at);
+    }
+    match watermarks.pop() {
+        Some((name, expr)) => table.watermark = Some(watermark(&mut columns, name, expr)?),
+        None => columns.iter_mut().filter(|it| it.is_arrival).for_each(|it| it.time = Some((0, 0))),
+    }
+    let node = Node {
+        operator: Operator::Scan(table.clone()),
+        inputs: Vec::new(),
+        keys: 0,
+        width: columns.len(),
+    };
+    Ok((Relation { node, columns }, table))
+}
+
+fn stream(name: &Ident, options: &[Setting]) -> Result<String> {
+    let mut stream = &name.value;
+    for Setting { name, value, span } in options {
+        match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
+            Some((_, values)) if values.contains(&value.as_str()) => {}
+            Some((_, values)) => {
+                return refuse(*span, format!("'{name}' can only be '{}'", values.join("' or '")));
+            }
+            None if name == "topic" => stream = value,
+            None => {
+                return refuse(
+                    *span,
+                    format!(
+                        "'{name}' is not supported. A table needs no options, and 'topic' names its stream"
+                    ),
+                );
+            }
+        }
+    }
+    Ok(stream.clone())
+}
+
+fn watermark(columns: &mut [Column], name: &Ident, expr: &ast::Expr) -> Result<(usize, i64)> {
+    let at = resolve(columns, None, name)?;
+    if columns[at].ty != Type::Timestamp {
+        return refuse(
+            name.span,
+            format!(
+                "a watermark is for a TIMESTAMP. If {name} is milliseconds, add a column `AS TO_TIMESTAMP_LTZ({name}, 3)`"
+            ),
+        );
+    }
+    columns[at].time = Some((0, 0));
+    match time_of(&Binder::new(columns).bind(expr)?.expr, columns) {
+        Some((_, lead_ms @ ..=0, _)) => Ok((at, lead_ms.saturating_neg())),
+        _ => {
+            refuse(expr.span(), format!("a watermark is written like {name} - INTERVAL '5' SECOND"))
+        }
+    }
+}
+
+/// The result's rows as those of the table, and that table without its computed columns. Its columns are filled
+/// in the order of `names`, or in their own.
+pub(crate) fn fit(
+    result: Relation,
+    mut table: Table,
+    name: &Ident,
+    names: &[Ident],
+) -> Result<(Node, Table)> {
+    let is_field = |(_, origin): &(Field, Origin)| *origin == Origin::Field;
+    table.primary_key = table
+        .primary_key
+        .iter()
+        .map(|&at| table.columns[..at].iter().filter(|it| is_field(it)).count())
+        .collect();
+    table.columns.retain(is_field);
+    table.watermark = None;
+    let columns =
+        Vec::from_iter(table.columns.iter().map(|(field, _)| Column::new(&field.name, field.ty)));
+    let targets: Vec<_> = match names {
+        [] => (0..columns.len()).collect(),
+        _ => names.iter().map(|it| resolve(&columns, None, it)).collect::<Result<_>>()?,
+    };
+    if targets.len() != result.columns.len() {
+        return refuse(
+            name.span,
+            format!(
+                "{name} takes {} columns, and the query gives {}",
+                targets.len(),
+                result.columns.len()
+            ),
+        );
+    } else if table.primary_key.is_empty() && result.node.is_updating() {
+        return refuse(
+            name.span,
+            format!(
+                "this query changes rows that it has given, so {name} needs a PRIMARY KEY to upsert them by"
+            ),
+        );
+    }
+    let mut exprs = vec![Expr::NULL; columns.len()];
+    for (at, (given, target)) in result.columns.iter().zip(targets).enumerate() {
+        let Column { name: column, ty, .. } = &columns[target];
+        let drops_a_fraction =
+            matches!(ty, Type::Integer(_)) && (given.ty == Type::Double || given.ty.scale() > 0);
+        if exprs[target] != Expr::NULL {
+            return refuse(names[at].span, format!("{column} is named twice"));
+        } else if given.ty.common(*ty).is_none()
+            || drops_a_fraction
+            || (given.ty, *ty) == (Type::Timestamp, Type::Date)
+        {
+            return refuse(
+                name.span,
+                format!(
+                    "{column} of {name} is {ty}, and column {} of the query is {}; CAST may convert it",
+                    at + 1,
+                    given.ty
+                ),
+            );
+        }
+        exprs[target] = given.at(at).cast(*ty).expr;
+    }
+    Ok((result.node.project(exprs), table))
+}

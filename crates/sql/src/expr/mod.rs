@@ -1,0 +1,110 @@
+//! Expressions over a row, as a plan stores them. Their types have been checked, and every conversion is explicit.
+//!
+//! Each depends on its row alone, so a row that is retracted gives what it gave when it was added.
+
+mod eval;
+mod numbers;
+mod text;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use numbers::{Arithmetic, Math, Rounding};
+pub(crate) use text::{Pattern, TextFunction};
+
+use crate::value::time::Unit;
+use crate::value::{Type, Value};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Expr {
+    Column(usize),
+    Literal(Value),
+    Call(Function, Vec<Expr>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Function {
+    And,
+    Or,
+    /// Takes conditions and their results in turn, and last the result for when none holds.
+    Case,
+    Coalesce,
+    /// Whether its first argument equals any other.
+    In,
+    IsNotDistinct,
+    /// This and all that follow give null if any argument is null.
+    Not,
+    Compare(Comparison),
+    Cast(Type, Type),
+    TryCast(Type, Type),
+    /// With the places by which a decimal result is shifted.
+    Arithmetic(Arithmetic, i32),
+    /// Rounds to a multiple of its second argument.
+    Round(Rounding),
+    Abs,
+    Negate,
+    Math(Math),
+    Greatest,
+    Least,
+    Extract(Unit),
+    /// With a pattern for `strftime`.
+    FormatTime(String),
+    Text(TextFunction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Comparison {
+    Equal,
+    Unequal,
+    Less,
+    AtMost,
+}
+
+impl Function {
+    pub fn of(self, args: impl Into<Vec<Expr>>) -> Expr {
+        Expr::Call(self, args.into())
+    }
+}
+
+impl Expr {
+    pub const NULL: Self = Self::Literal(Value::Null);
+    pub const TRUE: Self = Self::Literal(Value::Boolean(true));
+
+    pub fn integer(value: i64) -> Self {
+        Self::Literal(Value::Integer(value))
+    }
+
+    /// The columns that it reads.
+    pub fn columns(&self) -> Vec<usize> {
+        match self {
+            Self::Column(at) => vec![*at],
+            Self::Literal(_) => Vec::new(),
+            Self::Call(_, args) => args.iter().flat_map(Self::columns).collect(),
+        }
+    }
+
+    /// The same over a row that lacks its first so many columns.
+    pub fn without_first(self, count: usize) -> Self {
+        match self {
+            Self::Column(at) => Self::Column(at - count),
+            Self::Literal(_) => self,
+            Self::Call(function, args) => {
+                Self::Call(function, args.into_iter().map(|it| it.without_first(count)).collect())
+            }
+        }
+    }
+
+    /// The conditions that must all hold for it to hold.
+    pub fn conjuncts(self) -> Vec<Self> {
+        match self {
+            Self::Call(Function::And, args) => args.into_iter().flat_map(Self::conjuncts).collect(),
+            other => vec![other],
+        }
+    }
+
+    pub fn terms(&self) -> usize {
+        match self {
+            Self::Call(_, args) => 1 + args.iter().map(Self::terms).sum::<usize>(),
+            _ => 1,
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Functions of numbers. A result that does not fit is a fault, and never wraps round.
+
+use serde::{Deserialize, Serialize};
+
+use crate::value::decimal::{self, MAX_PRECISION};
+use crate::value::{Double, Fault, Value};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+}
+
+impl Arithmetic {
+    pub(super) fn apply(self, left: &Value, right: &Value, places: i32) -> Result<Value, Fault> {
+        let is_by_zero =
+            matches!(right, Value::Integer(0) | Value::Decimal(0) | Value::Double(Double(0.0)));
+        if is_by_zero && matches!(self, Self::Divide | Self::Remainder) {
+            return Err("division by zero".into());
+        }
+        match (left, right) {
+            (&Value::Integer(left), &Value::Integer(right)) => integer(match self {
+                Self::Add => left.checked_add(right),
+                Self::Subtract => left.checked_sub(right),
+                Self::Multiply => left.checked_mul(right),
+                Self::Divide => left.checked_div(right),
+                Self::Remainder => Some(left.wrapping_rem(right)),
+            }),
+            (&Value::Decimal(left), &Value::Decimal(right)) => decimal(match self {
+                Self::Add => left.checked_add(right),
+                Self::Subtract => left.checked_sub(right),
+                Self::Multiply => left.checked_mul(right).and_then(|it| decimal::shift(it, places)),
+                Self::Divide => decimal::divide(left, right, places),
+                Self::Remainder => left.checked_rem(right),
+            }),
+            (&Value::Double(Double(left)), &Value::Double(Double(right))) => {
+                Value::double(match self {
+                    Self::Add => left + right,
+                    Self::Subtract => left - right,
+                    Self::Multiply => left * right,
+                    Self::Divide => left / right,
+                    Self::Remainder => left % right,
+                })
+            }
+            _ => unreachable!("the planner has converted both to one kind of number"),
+        }
+    }
+}
+
+fn integer(result: Option<i64>) -> Result<Value, Fault> {
+    result.map(Value::Integer).ok_or_else(|| "the result does not fit BIGINT".into())
+}
+
+fn decimal(result: Option<i128>) -> Result<Value, Fault> {
+    let result = result.filter(|&it| decimal::fits(it, MAX_PRECISION)).map(Value::Decimal);
+    result.ok_or_else(|| format!("the result has over {MAX_PRECISION} digits"))
+}
+
+pub(super) fn negate(value: &Value) -> Result<Value, Fault> {
+    match value {
+        Value::Integer(value) => integer(value.checked_neg()),
+        Value::Decimal(digits) => decimal(digits.checked_neg()),
+        Value::Double(Double(value)) => Value::double(-value),
+        _ => unreachable!("the planner has checked that it is a number"),
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Rounding {
+    Down,
+    Up,
+    Nearest,
+}
+
+impl Rounding {
+    pub(super) fn apply(self, value: &Value, unit: &Value) -> Result<Value, Fault> {
+        let exactly = |value: i128, unit: i128| {
+            unit.checked_mul(match self {
+                Self::Down => value.div_euclid(unit),
+                Self::Up => -(-value).div_euclid(unit),
+                Self::Nearest => decimal::divide(value, unit, 0)?,
+            })
+        };
+        match (value, unit) {
+            (&Value::Integer(value), &Value::Integer(unit)) => {
+                integer(exactly(value.into(), unit.into()).and_then(|it| it.try_into().ok()))
+            }
+            (&Value::Decimal(digits), &Value::Decimal(unit)) => decimal(exactly(digits, unit)),
+            (&Value::Double(Double(value)), &Value::Double(Double(unit))) => {
+                let round = match self {
+                    Self::Down => f64::floor,
+                    Self::Up => f64::ceil,
+                    Self::Nearest => f64::round,
+                };
+                // A hundred is exact, and a hundredth is not.
+                let parts = unit.recip().round();
+                Value::double(if unit < 1.0 {
+                    round(value * parts) / parts
+                } else {
+                    round(value / unit) * unit
+                })
+            }
+            _ => unreachable!("the planner has given the unit the value's type"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Math {
+    Power,
+    Sqrt,
+    Exp,
+    Ln,
+    Log10,
+}
+
+impl Math {
+    pub(super) fn apply(self, values: &[&Value]) -> Result<Value, Fault> {
+        let arg = |at: usize| match values[at] {
+            Value::Double(Double(value)) => *value,
+            _ => unreachable!("the planner has converted it to a double"),
+        };
+        Value::double(match self {
+            Self::Power => arg(0).powf(arg(1)),
+            Self::Sqrt => arg(0).sqrt(),
+            Self::Exp => arg(0).exp(),
+            Self::Ln => arg(0).ln(),
+            Self::Log10 => arg(0).log10(),
+        })
+    }
+}

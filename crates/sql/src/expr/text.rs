@@ -1,0 +1,145 @@
+//! Functions of text. Positions count characters, from one.
+
+use regex::{NoExpand, Regex};
+use serde::{Deserialize, Serialize};
+
+use crate::value::{Fault, Value, json};
+
+/// A function that would make longer text fails.
+const MAX_RESULT_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum TextFunction {
+    Concat,
+    Upper,
+    Lower,
+    Length,
+    /// Removes the characters of its second argument from the start, the end or both.
+    Trim {
+        start: bool,
+        end: bool,
+    },
+    Substring,
+    /// Where its first argument is in its second, or zero.
+    Position,
+    Replace,
+    SplitIndex,
+    Matches(Pattern),
+    /// With the number of a group.
+    Extract(Pattern, usize),
+    ReplaceMatches(Pattern),
+    /// With the names on the way to the value. An index ends in a bracket.
+    JsonValue(Vec<String>),
+}
+
+impl TextFunction {
+    pub(super) fn apply(&self, values: &[&Value]) -> Result<Value, Fault> {
+        let text = |at: usize| match values[at] {
+            Value::Text(text) => text.as_str(),
+            _ => unreachable!("the planner has checked that it is text"),
+        };
+        let number = |at: usize| match values.get(at) {
+            Some(Value::Integer(number)) => *number,
+            _ => i64::MAX,
+        };
+        let check_size = |bytes: usize| match bytes <= MAX_RESULT_BYTES {
+            true => Ok(()),
+            false => Err(Fault::from("the text would be over 1 MiB")),
+        };
+        let first = text(0);
+        Ok(match self {
+            Self::Concat => {
+                check_size((0..values.len()).map(|at| text(at).len()).sum())?;
+                Value::Text((0..values.len()).map(text).collect())
+            }
+            Self::Upper => Value::text(first.to_uppercase()),
+            Self::Lower => Value::text(first.to_lowercase()),
+            Self::Length => Value::Integer(first.chars().count() as i64),
+            &Self::Trim { start, end } => {
+                let rest = first.trim_start_matches(|it| start && text(1).contains(it));
+                Value::text(rest.trim_end_matches(|it| end && text(1).contains(it)))
+            }
+            Self::Substring => {
+                let Ok(length) = usize::try_from(number(2)) else { return Ok(Value::Null) };
+                let skipped = match number(1) {
+                    start @ 0.. => (start - 1).max(0),
+                    from_end => first.chars().count() as i64 + from_end,
+                };
+                let skipped = usize::try_from(skipped).unwrap_or(usize::MAX);
+                Value::Text(first.chars().skip(skipped).take(length).collect())
+            }
+            Self::Position => Value::Integer(
+                text(1).find(first).map_or(0, |at| text(1)[..at].chars().count() as i64 + 1),
+            ),
+            Self::Replace if text(1).is_empty() => values[0].clone(),
+            Self::Replace => {
+                check_size(first.matches(text(1)).count() * text(2).len())?;
+                Value::text(first.replace(text(1), text(2)))
+            }
+            Self::SplitIndex => {
+                let index = usize::try_from(number(2))
+                    .ok()
+                    .filter(|_| !text(1).is_empty() && !first.is_empty());
+                index.and_then(|at| first.split(text(1)).nth(at)).map_or(Value::Null, Value::text)
+            }
+            Self::Matches(pattern) => Value::Boolean(pattern.0.is_match(first)),
+            Self::Extract(pattern, group) => {
+                let found = pattern.0.captures(first).and_then(|it| it.get(*group));
+                found.map_or(Value::Null, |it| Value::text(it.as_str()))
+            }
+            Self::ReplaceMatches(pattern) => {
+                check_size(pattern.0.find_iter(first).count() * text(1).len())?;
+                Value::text(pattern.0.replace_all(first, NoExpand(text(1))))
+            }
+            Self::JsonValue(path) => json::scalar_at(first, path).unwrap_or_default(),
+        })
+    }
+}
+
+/// A regular expression, which is stored as its text.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(crate) struct Pattern(Regex);
+
+impl Pattern {
+    /// The pattern of `LIKE`.
+    pub fn like(like: &str, escape: Option<char>) -> Result<Self, String> {
+        let (mut regex, mut chars) = (String::from("(?s)^"), like.chars());
+        while let Some(next) = chars.next() {
+            regex += &match next {
+                _ if Some(next) == escape => regex::escape(
+                    &chars.next().ok_or("the pattern ends in its escape character")?.to_string(),
+                ),
+                '%' => ".*".into(),
+                '_' => ".".into(),
+                _ => regex::escape(&next.to_string()),
+            };
+        }
+        Self::try_from(regex + "$")
+    }
+
+    /// How many groups it has, with the whole match.
+    pub fn groups(&self) -> usize {
+        self.0.captures_len()
+    }
+}
+
+impl TryFrom<String> for Pattern {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        Regex::new(&text).map(Self).map_err(|error| error.to_string())
+    }
+}
+
+impl From<Pattern> for String {
+    fn from(pattern: Pattern) -> Self {
+        pattern.0.as_str().into()
+    }
+}
+
+impl PartialEq for Pattern {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.as_str() == other.0.as_str()
+    }
+}

@@ -1,0 +1,20 @@
+//! SQL over streams of JSON, in Flink's dialect.
+//!
+//! A [`Session`] parses statements and makes a plan of each query. An `INSERT INTO` becomes a job of the
+//! kind [`SQL`], with its plan as a parameter. A bare `SELECT` runs the same operators in the client, as a [`LocalRun`].
+
+mod bind;
+mod error;
+mod expr;
+mod local;
+mod parse;
+mod plan;
+mod run;
+mod session;
+mod value;
+
+pub use error::SqlError;
+pub use local::{LocalRun, ResultRow, Select};
+pub use parse::is_complete;
+pub use run::SQL;
+pub use session::{Action, Insert, Session};

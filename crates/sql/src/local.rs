@@ -1,0 +1,167 @@
+//! A bare `SELECT`. It runs in the client, so it needs only the right to read, and leaves nothing in the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tagline_stream::{JobSpec, PlanError, Rehearsal, Time};
+
+use crate::bind::Column;
+use crate::plan::{Plan, StoredPlan};
+use crate::run::{END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
+use crate::value::json::{Field, write_object};
+use crate::value::{Row, cast};
+
+/// Age passes in steps of at least this much of the log's time.
+const AGE_STEP_MS: Time = 60_000;
+
+/// A query whose rows are to be shown.
+pub struct Select {
+    plan: Plan,
+    fields: Vec<Field>,
+    limit: Option<usize>,
+    /// Whether it reads only what its streams have now, and gives only its final rows.
+    pub is_batch: bool,
+}
+
+impl Select {
+    pub(crate) fn new(
+        plan: Plan,
+        columns: &[Column],
+        limit: Option<usize>,
+        is_batch: bool,
+    ) -> Self {
+        let fields =
+            columns.iter().map(|it| Field { name: it.name.clone(), ty: it.ty, is_required: false });
+        Self { plan, fields: fields.collect(), limit, is_batch }
+    }
+
+    /// The streams that it reads.
+    pub fn streams(&self) -> BTreeSet<&str> {
+        self.plan.root.tables().map(|it| it.stream.as_str()).collect()
+    }
+
+    /// The names of its columns.
+    pub fn columns(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().map(|it| it.name.as_str())
+    }
+
+    /// Whether it may retract rows that it has given.
+    pub fn retracts(&self) -> bool {
+        self.plan.root.is_updating() && !self.is_batch
+    }
+
+    /// Starts it, given how many partitions each of its streams has.
+    pub fn start(&self, partitions: &[(&str, u32)]) -> Result<LocalRun<'_>, PlanError> {
+        let params = [(PLAN_PARAM.into(), StoredPlan(Some(self.plan.clone())).to_string())].into();
+        let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };
+        Ok(LocalRun {
+            select: self,
+            job: Rehearsal::over(partitions, LOCAL, &spec)?,
+            partitions: partitions.iter().map(|&(stream, count)| (stream.into(), count)).collect(),
+            held: (self.is_batch && self.plan.root.is_updating()).then(BTreeMap::new),
+            rows_left: self.limit.unwrap_or(usize::MAX),
+            aged_to: None,
+            has_ended: false,
+            faults: Vec::new(),
+        })
+    }
+}
+
+/// One row of a result.
+pub struct ResultRow {
+    /// Whether it takes back an equal row that was given before.
+    pub is_retraction: bool,
+    /// Each value as text.
+    pub values: Vec<String>,
+    /// The row as a JSON object.
+    pub json: String,
+}
+
+/// A running [`Select`], to which its caller feeds records.
+pub struct LocalRun<'a> {
+    select: &'a Select,
+    job: Rehearsal,
+    partitions: Vec<(String, u32)>,
+    /// How often each row is in a result that may change, and that is given only at the end.
+    held: Option<BTreeMap<Row, usize>>,
+    rows_left: usize,
+    aged_to: Option<Time>,
+    has_ended: bool,
+    faults: Vec<String>,
+}
+
+impl LocalRun<'_> {
+    /// Takes a partition's next records, each a key and a value, and the time at which they were logged.
+    pub fn feed<'r>(
+        &mut self,
+        (stream, partition): (&str, u32),
+        logged: Time,
+        records: impl IntoIterator<Item = (Option<&'r [u8]>, Option<&'r [u8]>)>,
+    ) {
+        let passed_ms = logged - *self.aged_to.get_or_insert(logged);
+        if passed_ms >= AGE_STEP_MS {
+            self.job.pass_age(Duration::from_millis(passed_ms.unsigned_abs()));
+            self.aged_to = Some(logged);
+        }
+        self.job.set_log_time(logged);
+        self.job.send_batch(stream, partition, records);
+    }
+
+    /// Says that no more records will come, which closes every window.
+    pub fn end(&mut self) {
+        for (stream, count) in &self.partitions {
+            (0..*count).for_each(|it| {
+                self.job.send_with_headers(stream, it, (None, None), &[(END_HEADER, None)])
+            });
+        }
+        self.has_ended = true;
+    }
+
+    /// Whether it has given all the rows that its `LIMIT` allows.
+    pub fn is_at_limit(&self) -> bool {
+        self.rows_left == 0
+    }
+
+    /// Works on what it has been fed, and gives the new rows.
+    pub fn take_rows(&mut self) -> Vec<ResultRow> {
+        let records = self.job.take_records(LOCAL_OUTPUT).into_iter();
+        let mut changes = Vec::<(Row, i8)>::from_iter(
+            records.map(|it| postcard::from_bytes(&it.value).expect("the job has encoded it")),
+        );
+        if let Some(held) = &mut self.held {
+            for (row, weight) in changes.drain(..) {
+                let count = held.remove(&row).unwrap_or(0).strict_add_signed(weight.into());
+                held.extend((count > 0).then_some((row, count)));
+            }
+        }
+        for (row, count) in self.held.take_if(|_| self.has_ended).into_iter().flatten() {
+            changes.extend(std::iter::repeat_n((row, 1), count));
+        }
+        let (fields, mut rows) = (&self.select.fields, Vec::new());
+        for (row, weight) in changes.into_iter().take(self.rows_left) {
+            let values = row
+                .iter()
+                .zip(fields)
+                .filter_map(|(value, field)| cast::format(value, field.ty).ok());
+            match write_object(fields.iter().zip(&row)) {
+                Ok(json) => rows.push(ResultRow {
+                    is_retraction: weight < 0,
+                    values: values.map(String::from).collect(),
+                    json,
+                }),
+                Err(fault) => self.faults.push(fault),
+            }
+        }
+        self.rows_left -= rows.len();
+        rows
+    }
+
+    /// What it has rejected since the last call.
+    pub fn take_rejects(&mut self) -> Vec<String> {
+        let rejects = self.job.take_records(&self.select.plan.rejects).into_iter();
+        rejects
+            .map(|it| String::from_utf8_lossy(&it.value).into_owned())
+            .chain(self.faults.drain(..))
+            .collect()
+    }
+}

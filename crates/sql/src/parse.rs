@@ -1,0 +1,223 @@
+//! Parsing. `sqlparser` reads queries, expressions and types, and the statements around them are read here.
+
+use sqlparser::ast::{self, DataType, Ident, Query};
+use sqlparser::dialect::Dialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+
+use crate::error::{Result, SqlError, refuse};
+
+/// A statement may have so many words, values and signs.
+const MAX_TOKENS: usize = 20_000;
+const MAX_NESTING: usize = 100;
+
+type Parsed<T> = std::result::Result<T, ParserError>;
+
+pub(crate) enum Statement {
+    CreateTable { name: Ident, if_not_exists: bool, elements: Vec<Element>, options: Vec<Setting> },
+    CreateView { name: Ident, if_not_exists: bool, query: Box<Query> },
+    Drop { name: Ident, if_exists: bool },
+    ShowTables,
+    Describe(Ident),
+    Set(Setting),
+    Query { is_explained: bool, into: Option<(Ident, Vec<Ident>)>, query: Box<Query> },
+}
+
+/// One item between the brackets of `CREATE TABLE`.
+pub(crate) enum Element {
+    Field { name: Ident, ty: DataType, is_required: bool, is_key: bool },
+    Computed(Ident, Box<ast::Expr>),
+    Watermark(Ident, Box<ast::Expr>),
+    PrimaryKey(Vec<Ident>),
+}
+
+pub(crate) struct Setting {
+    pub name: String,
+    pub value: String,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+struct Flink;
+
+impl Dialect for Flink {
+    fn is_identifier_start(&self, first: char) -> bool {
+        first.is_alphabetic() || first == '_'
+    }
+
+    fn is_identifier_part(&self, next: char) -> bool {
+        next.is_alphanumeric() || matches!(next, '_' | '$')
+    }
+
+    fn supports_filter_during_aggregation(&self) -> bool {
+        true
+    }
+
+    fn supports_table_versioning(&self) -> bool {
+        true
+    }
+
+    /// Reads a window function's `TABLE name PARTITION BY keys` as a tuple of the keys, prefixed by that name.
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Parsed<ast::Expr>> {
+        parser.parse_keyword(Keyword::TABLE).then(|| {
+            let prefix = parser.parse_identifier()?;
+            let is_partitioned = parser.parse_keywords(&[Keyword::PARTITION, Keyword::BY]);
+            let keys = match is_partitioned.then(|| parser.parse_expr()).transpose()? {
+                Some(ast::Expr::Tuple(keys)) => keys,
+                key => Vec::from_iter(key),
+            };
+            Ok(ast::Expr::Prefixed { prefix, value: Box::new(ast::Expr::Tuple(keys)) })
+        })
+    }
+}
+
+fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    match Tokenizer::new(&Flink, text).tokenize_with_location() {
+        Ok(tokens) => {
+            Ok(tokens.into_iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).collect())
+        }
+        Err(error) => refuse(Span::new(error.location, error.location), error.message),
+    }
+}
+
+/// Whether a shell has read whole statements, and need not ask for another line.
+pub fn is_complete(text: &str) -> bool {
+    match tokenize(text) {
+        Ok(tokens) => tokens.last().is_none_or(|it| it.token == Token::SemiColon),
+        Err(_) => text.trim_end().ends_with(';'),
+    }
+}
+
+/// Each statement, with the place of its first word.
+pub(crate) fn parse(text: &str) -> Result<Vec<(Statement, Span)>> {
+    let tokens = tokenize(text)?;
+    let statements = tokens.split(|it| it.token == Token::SemiColon).filter(|it| !it.is_empty());
+    statements.map(|tokens| Ok((parse_tokens(tokens)?, tokens[0].span))).collect()
+}
+
+fn parse_tokens(tokens: &[TokenWithSpan]) -> Result<Statement> {
+    let (first, last) = (tokens[0].span, tokens[tokens.len() - 1].span);
+    if tokens.len() > MAX_TOKENS {
+        return refuse(
+            first,
+            format!("a statement may have at most {MAX_TOKENS} words, values and signs"),
+        );
+    }
+    if let Some(quote) =
+        tokens.iter().find(|it| matches!(it.token, Token::Char('‘' | '’' | '“' | '”')))
+    {
+        return refuse(
+            quote.span,
+            "this is a typographic quotation mark; write ' around text, and ` around a name",
+        );
+    }
+    let mut parser = Parser::new(&Flink)
+        .with_recursion_limit(MAX_NESTING)
+        .with_tokens_with_locations(tokens.into());
+    let parsed = statement(&mut parser).and_then(|statement| match parser.peek_token().token {
+        Token::EOF => Ok(statement),
+        _ => parser.expected("a semicolon", parser.peek_token()),
+    });
+    parsed.map_err(|error| match error {
+        ParserError::RecursionLimitExceeded => {
+            SqlError::new(first, format!("a statement may be nested at most {MAX_NESTING} deep"))
+        }
+        ParserError::ParserError(text) | ParserError::TokenizerError(text) => {
+            located(&text).unwrap_or_else(|| SqlError::new(last, text))
+        }
+    })
+}
+
+/// `sqlparser` gives an error's place only at the end of its text.
+fn located(text: &str) -> Option<SqlError> {
+    let (message, place) = text.rsplit_once(" at Line: ")?;
+    let (line, column) = place.split_once(", Column: ")?;
+    let place = Location::new(line.parse().ok()?, column.parse().ok()?);
+    Some(SqlError::new(Span::new(place, place), message))
+}
+
+fn statement(parser: &mut Parser) -> Parsed<Statement> {
+    if parser.parse_keyword(Keyword::CREATE) {
+        return create(parser);
+    } else if parser.parse_keyword(Keyword::DROP) {
+        _ = parser.parse_keyword(Keyword::TEMPORARY);
+        parser.expect_one_of_keywords(&[Keyword::TABLE, Keyword::VIEW])?;
+        let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+        return Ok(Statement::Drop { name: parser.parse_identifier()?, if_exists });
+    } else if parser.parse_keywords(&[Keyword::SHOW, Keyword::TABLES]) {
+        return Ok(Statement::ShowTables);
+    } else if parser.parse_one_of_keywords(&[Keyword::DESCRIBE, Keyword::DESC]).is_some() {
+        return parser.parse_identifier().map(Statement::Describe);
+    } else if parser.parse_keyword(Keyword::SET) {
+        return setting(parser).map(Statement::Set);
+    }
+    let (is_explained, mut into) = (parser.parse_keyword(Keyword::EXPLAIN), None);
+    if parser.parse_keywords(&[Keyword::INSERT, Keyword::INTO]) {
+        let name = parser.parse_identifier()?;
+        let has_columns = parser.peek_token() == Token::LParen
+            && matches!(parser.peek_nth_token(2).token, Token::Comma | Token::RParen);
+        into = Some((
+            name,
+            if has_columns { list(parser, Parser::parse_identifier)? } else { Vec::new() },
+        ));
+    } else if parser.peek_token() != Token::LParen
+        && ![Keyword::SELECT, Keyword::WITH].iter().any(|&it| parser.peek_keyword(it))
+    {
+        return parser.expected(
+            "SELECT, INSERT INTO, EXPLAIN, CREATE, DROP, SHOW TABLES, DESCRIBE or SET",
+            parser.peek_token(),
+        );
+    }
+    Ok(Statement::Query { is_explained, into, query: parser.parse_query()? })
+}
+
+fn create(parser: &mut Parser) -> Parsed<Statement> {
+    _ = parser.parse_keyword(Keyword::TEMPORARY);
+    let kind = parser.expect_one_of_keywords(&[Keyword::TABLE, Keyword::VIEW])?;
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let name = parser.parse_identifier()?;
+    if kind == Keyword::VIEW {
+        parser.expect_keyword(Keyword::AS)?;
+        return Ok(Statement::CreateView { name, if_not_exists, query: parser.parse_query()? });
+    }
+    let elements = list(parser, element)?;
+    let options =
+        if parser.parse_keyword(Keyword::WITH) { list(parser, setting)? } else { Vec::new() };
+    Ok(Statement::CreateTable { name, if_not_exists, elements, options })
+}
+
+fn element(parser: &mut Parser) -> Parsed<Element> {
+    const PRIMARY_KEY: &[Keyword] = &[Keyword::PRIMARY, Keyword::KEY];
+    const NOT_ENFORCED: &[Keyword] = &[Keyword::NOT, Keyword::ENFORCED];
+    if parser.parse_keywords(PRIMARY_KEY) {
+        let names = list(parser, Parser::parse_identifier)?;
+        _ = parser.parse_keywords(NOT_ENFORCED);
+        return Ok(Element::PrimaryKey(names));
+    }
+    let name = parser.parse_identifier()?;
+    if name.value.eq_ignore_ascii_case("WATERMARK") && parser.parse_keyword(Keyword::FOR) {
+        let column = parser.parse_identifier()?;
+        parser.expect_keyword(Keyword::AS)?;
+        return Ok(Element::Watermark(column, parser.parse_expr()?.into()));
+    } else if parser.parse_keyword(Keyword::AS) {
+        return Ok(Element::Computed(name, parser.parse_expr()?.into()));
+    }
+    let ty = parser.parse_data_type()?;
+    let is_required = parser.parse_keywords(&[Keyword::NOT, Keyword::NULL]);
+    let is_key = parser.parse_keywords(PRIMARY_KEY);
+    _ = is_key && parser.parse_keywords(NOT_ENFORCED);
+    Ok(Element::Field { name, ty, is_required, is_key })
+}
+
+fn setting(parser: &mut Parser) -> Parsed<Setting> {
+    let (span, name) = (parser.peek_token().span, parser.parse_literal_string()?);
+    parser.expect_token(&Token::Eq)?;
+    Ok(Setting { name, value: parser.parse_literal_string()?, span })
+}
+
+fn list<'a, T>(parser: &mut Parser<'a>, item: fn(&mut Parser<'a>) -> Parsed<T>) -> Parsed<Vec<T>> {
+    parser.expect_token(&Token::LParen)?;
+    let items = parser.parse_comma_separated(item)?;
+    parser.expect_token(&Token::RParen).map(|_| items)
+}

@@ -1,0 +1,188 @@
+//! A query's plan. A job keeps it as a parameter, so no later release plans a running job again.
+//!
+//! Everything in a plan is therefore a stored format: variants may be added at the end of an enum, and
+//! any other change needs a new [`VERSION`] beside this one.
+
+mod explain;
+mod prune;
+mod table;
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use table::{Origin, Table};
+
+use crate::expr::{Expr, Function};
+
+const VERSION: &str = "1.";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub root: Node,
+    pub sink: Table,
+    /// The stream that gets the rows which cannot be read, computed or written.
+    pub rejects: String,
+}
+
+/// An operator with all that feeds it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub operator: Operator,
+    pub inputs: Vec<Node>,
+    /// How many columns at the end of each input's rows are their key, and no part of the row.
+    pub keys: usize,
+    /// How many columns its own rows have.
+    pub width: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Operator {
+    Scan(Table),
+    Filter(Expr),
+    Project(Vec<Expr>),
+    Union,
+    /// Repeats a row for each of its windows, with that window's start, end and last millisecond.
+    AssignWindows {
+        size_ms: i64,
+        slide_ms: i64,
+    },
+    /// Gives the key, the aggregates and the same three columns.
+    WindowAggregate(Windows, Vec<Aggregate>),
+    /// Gives the key and the aggregates.
+    Aggregate(Vec<Aggregate>),
+    /// Pairs rows if the right one's time, less the left one's, is in this range.
+    IntervalJoin(i64, i64),
+    Join(Join),
+    /// Gives each of a key's first rows, with its number.
+    TopN(TopN),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Windows {
+    Fixed { size_ms: i64, slide_ms: i64 },
+    Sessions { gap_ms: i64 },
+}
+
+/// Aggregates the input's column of its own number, without the nulls.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Aggregate {
+    pub function: AggregateFunction,
+    pub is_distinct: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum AggregateFunction {
+    Count,
+    /// The sum of integers is a decimal.
+    Sum,
+    Min,
+    Max,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Join {
+    /// For each side, whether its rows appear even without a partner.
+    pub is_outer: [bool; 2],
+    /// What must hold for a pair, besides equal keys.
+    pub condition: Expr,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TopN {
+    pub order: Vec<SortKey>,
+    /// Whether a new row goes before its equals.
+    pub is_newest_first: bool,
+    pub limit: usize,
+    /// Without this, the number is null, and a row that only moves is no change.
+    pub has_numbers: bool,
+    /// A part of the key, and how long after that time the key can get no more rows. Its rows then come out once.
+    pub closes: Option<(usize, i64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SortKey {
+    pub column: usize,
+    pub is_descending: bool,
+    pub are_nulls_first: bool,
+}
+
+impl Node {
+    pub fn then(self, operator: Operator, keys: usize, width: usize) -> Self {
+        Self { operator, inputs: vec![self], keys, width }
+    }
+
+    pub fn filter(self, mut conditions: Vec<Expr>) -> Self {
+        let width = self.width;
+        match conditions.len() {
+            0 => self,
+            1 => self.then(Operator::Filter(conditions.remove(0)), 0, width),
+            _ => self.then(Operator::Filter(Function::And.of(conditions)), 0, width),
+        }
+    }
+
+    pub fn project(self, exprs: Vec<Expr>) -> Self {
+        let width = exprs.len();
+        match (0..self.width).map(Expr::Column).eq(exprs.iter().cloned()) {
+            true => self,
+            false => self.then(Operator::Project(exprs), 0, width),
+        }
+    }
+
+    /// The same rows with further columns.
+    pub fn append(self, exprs: impl IntoIterator<Item = Expr>) -> Self {
+        let all = (0..self.width).map(Expr::Column).chain(exprs).collect();
+        self.project(all)
+    }
+
+    /// Whether it may retract rows that it has given.
+    pub fn is_updating(&self) -> bool {
+        let updates = match &self.operator {
+            Operator::Scan(table) => !table.primary_key.is_empty(),
+            Operator::Aggregate(aggregates) => !aggregates.is_empty(),
+            Operator::Join(join) => join.is_outer.contains(&true),
+            Operator::TopN(top) => {
+                top.closes.is_none() && (top.is_newest_first || !top.order.is_empty())
+            }
+            _ => false,
+        };
+        updates || self.inputs.iter().any(Self::is_updating)
+    }
+
+    /// All that feeds it, and last itself.
+    pub fn all(&self) -> Vec<&Self> {
+        self.inputs.iter().flat_map(Self::all).chain([self]).collect()
+    }
+
+    /// The table of each of its scans.
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.all().into_iter().filter_map(|node| match &node.operator {
+            Operator::Scan(table) => Some(table),
+            _ => None,
+        })
+    }
+}
+
+/// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
+pub(crate) struct StoredPlan(pub Option<Plan>);
+
+impl fmt::Display for StoredPlan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(plan) = &self.0 else { return Ok(()) };
+        let bytes = postcard::to_stdvec(plan).map_err(|_| fmt::Error)?;
+        write!(f, "{VERSION}{}", URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for StoredPlan {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let bytes = text.strip_prefix(VERSION).and_then(|it| URL_SAFE_NO_PAD.decode(it).ok());
+        let plan = bytes.and_then(|it| postcard::from_bytes(&it).ok());
+        plan.map(|it| Self(Some(it))).ok_or("it is not a plan; start such a job with `tagline sql`")
+    }
+}

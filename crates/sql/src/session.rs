@@ -1,0 +1,234 @@
+//! A session: the tables that it has been told of, its settings, and what each statement asks for.
+
+use sqlparser::ast::{self, Ident, LimitClause, Query};
+use sqlparser::tokenizer::Span;
+use tagline_stream::JobSpec;
+
+use crate::bind::{self, Relation, Tables};
+use crate::error::{Result, SqlError, refuse};
+use crate::local::Select;
+use crate::parse::{Setting, Statement, parse};
+use crate::plan::{Node, Plan, StoredPlan, Table};
+use crate::run::PLAN_PARAM;
+
+/// The parser's trees are as deep as a statement is long, and it walks them by recursion.
+const STACK_BYTES: usize = 512 << 20;
+
+/// What the caller of [`Session::prepare`] is to do.
+pub enum Action {
+    /// Show this text.
+    Print(String),
+    /// Start a job.
+    Insert(Insert),
+    /// Run a query, and show its rows.
+    Select(Box<Select>),
+}
+
+/// A job of the kind [`SQL`](crate::SQL).
+pub struct Insert {
+    /// Its name, its size and its parameters.
+    pub spec: JobSpec,
+    /// The stream that it writes.
+    pub stream: String,
+    /// Whether it upserts, so that the stream should be compacted.
+    pub is_upsert: bool,
+    /// What its author should be told.
+    pub warnings: Vec<String>,
+}
+
+impl Insert {
+    /// Whether a job with these parameters runs the same query.
+    pub fn has_plan_of(&self, params: &tagline_stream::Params) -> bool {
+        self.spec.params.get(PLAN_PARAM) == params.get(PLAN_PARAM)
+    }
+}
+
+/// The tables, views and settings of one file or shell. None of them is stored in the cluster.
+#[derive(Clone, Default)]
+pub struct Session {
+    tables: Tables,
+    spec: JobSpec,
+    is_batch: bool,
+}
+
+impl Session {
+    /// Plans statements. If any is refused, the session stays as it was, and there is nothing to do.
+    pub fn prepare(&mut self, text: &str) -> std::result::Result<Vec<Action>, SqlError> {
+        let (text, mut next) = (text.strip_prefix('\u{feff}').unwrap_or(text), self.clone());
+        let prepare = || {
+            let prepare = |(statement, span)| {
+                next.statement(statement, span).map_err(|it: SqlError| it.or_at(span)).transpose()
+            };
+            parse(text)?.into_iter().filter_map(prepare).collect::<Result<_>>()
+        };
+        let actions = std::thread::scope(|scope| {
+            let thread =
+                std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, prepare);
+            thread.expect("a thread can be started").join().expect("planning does not panic")
+        });
+        actions.inspect(|_| *self = next).map_err(|error| error.within(text))
+    }
+
+    fn statement(&mut self, statement: Statement, span: Span) -> Result<Option<Action>> {
+        match statement {
+            Statement::CreateTable { name, if_not_exists, elements, options } => {
+                let (relation, table) = bind::table(&name, &elements, &options)?;
+                self.create(&name, if_not_exists, (relation, Some(table)))?;
+            }
+            Statement::CreateView { name, if_not_exists, query } => {
+                self.create(&name, if_not_exists, (self.tables.query(&query)?, None))?
+            }
+            Statement::Drop { name, if_exists } => {
+                if self.tables.0.remove(&name.value.to_lowercase()).is_none() && !if_exists {
+                    return refuse(name.span, format!("there is no table or view {name}"));
+                }
+            }
+            Statement::Set(setting) => self.set(setting)?,
+            Statement::ShowTables => {
+                return Ok(Some(Action::Print(
+                    Vec::from_iter(self.tables.0.keys().cloned()).join("\n"),
+                )));
+            }
+            Statement::Describe(name) => {
+                let columns = self
+                    .tables
+                    .get(&name)?
+                    .0
+                    .columns
+                    .iter()
+                    .map(|it| format!("{} {}", it.name, it.ty));
+                return Ok(Some(Action::Print(Vec::from_iter(columns).join("\n"))));
+            }
+            Statement::Query { is_explained, into, query } => {
+                return self.query(is_explained, into, *query, span).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn create(
+        &mut self,
+        name: &Ident,
+        if_not_exists: bool,
+        entry: (Relation, Option<Table>),
+    ) -> Result<()> {
+        if self.tables.get(name).is_ok() && !if_not_exists {
+            return refuse(
+                name.span,
+                format!("there is a table or view {name} already; DROP it first"),
+            );
+        }
+        self.tables.0.entry(name.value.to_lowercase()).or_insert(entry);
+        Ok(())
+    }
+
+    fn set(&mut self, Setting { name, value, span }: Setting) -> Result<()> {
+        let count = || {
+            value
+                .trim()
+                .parse()
+                .map_err(|_| SqlError::new(span, format!("'{name}' takes a whole number")))
+        };
+        match name.as_str() {
+            "pipeline.name" => self.spec.name = Some(value),
+            "tasks" => self.spec.tasks = Some(count()?),
+            "partitions" => self.spec.partitions = Some(count()?),
+            "standbys" => self.spec.standbys = count()?,
+            "grace" | "marker-interval" => match humantime::parse_duration(&value) {
+                Ok(_) => _ = self.spec.params.insert(name, value),
+                Err(_) => return refuse(span, format!("'{name}' takes a time such as '10m'")),
+            },
+            "execution.runtime-mode" => match value.to_ascii_lowercase().as_str() {
+                mode @ ("batch" | "streaming") => self.is_batch = mode == "batch",
+                _ => return refuse(span, format!("'{name}' is 'streaming' or 'batch'")),
+            },
+            _ => {
+                return refuse(
+                    span,
+                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'grace', 'marker-interval' and 'execution.runtime-mode'",
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn query(
+        &mut self,
+        is_explained: bool,
+        into: Option<(Ident, Vec<Ident>)>,
+        mut query: Query,
+        span: Span,
+    ) -> Result<Action> {
+        let limit = if into.is_none() { take_limit(&mut query) } else { None };
+        let result = self.tables.query(&query)?;
+        let explained = |plan: &Plan| {
+            Action::Print([vec![plan.explain()], plan.unbounded_state()].concat().join("\n"))
+        };
+        let Some((name, columns)) = into else {
+            let plan = plan(result.node, Table::default(), "select", span)?;
+            if limit.is_some() && plan.root.is_updating() && !self.is_batch {
+                return refuse(
+                    span,
+                    "this result changes, so it has no first rows for LIMIT to take",
+                );
+            }
+            return Ok(if is_explained {
+                explained(&plan)
+            } else {
+                Action::Select(Box::new(Select::new(plan, &result.columns, limit, self.is_batch)))
+            });
+        };
+        let Some(table) = self.tables.get(&name)?.1.clone() else {
+            return refuse(name.span, format!("{name} is a view, which cannot be written"));
+        };
+        let (root, sink) = bind::fit(result, table, &name, &columns)?;
+        let job = self.spec.name.clone().unwrap_or_else(|| sink.stream.clone());
+        let plan = plan(root, sink, &job, span)?;
+        if is_explained {
+            return Ok(explained(&plan));
+        } else if self.is_batch {
+            return refuse(span, "a job never ends, so the mode 'batch' is only for a bare SELECT");
+        }
+        self.spec.name = None;
+        let (stream, is_upsert, warnings) =
+            (plan.sink.stream.clone(), !plan.sink.primary_key.is_empty(), plan.unbounded_state());
+        let mut spec = JobSpec { name: Some(job), ..self.spec.clone() };
+        spec.params.insert(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string());
+        Ok(Action::Insert(Insert { spec, stream, is_upsert, warnings }))
+    }
+}
+
+fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
+    bind::check_limits(&root).map_err(|why| SqlError::new(span, why))?;
+    let tables = Vec::from_iter(root.tables());
+    if let Some(table) = tables
+        .iter()
+        .find(|it| tables.iter().any(|other| other.stream == it.stream && other != *it))
+    {
+        return refuse(
+            span,
+            format!(
+                "this query reads the stream {} as two different tables; use one, and views of it",
+                table.stream
+            ),
+        );
+    } else if tables.iter().any(|it| it.stream == sink.stream) {
+        return refuse(span, "a query cannot write a stream that it reads");
+    }
+    root.prune();
+    Ok(Plan { root, sink, rejects: format!("{job}-rejects") })
+}
+
+fn take_limit(query: &mut Query) -> Option<usize> {
+    let Some(LimitClause::LimitOffset {
+        limit: Some(ast::Expr::Value(limit)),
+        offset: None,
+        limit_by,
+    }) = &query.limit_clause
+    else {
+        return None;
+    };
+    let limit = limit.to_string().parse().ok().filter(|_| limit_by.is_empty())?;
+    query.limit_clause = None;
+    Some(limit)
+}

@@ -1,0 +1,84 @@
+//! Converting values between types, and from and to text.
+
+use std::borrow::Cow;
+
+use super::time::{self, DAY_MS};
+use super::{Double, Fault, Type, Value, decimal};
+
+/// An error quotes at most so many characters of a value.
+const QUOTED_CHARS: usize = 60;
+
+/// Converts a value, if [`Type::can_cast_to`] allows that.
+pub(crate) fn cast(value: &Value, from: Type, to: Type) -> Result<Value, Fault> {
+    let converted = match (value, to) {
+        (Value::Null, _) => Some(Value::Null),
+        (Value::Text(text), _) => return parse(text, to),
+        (_, Type::Text) => Some(Value::text(format(value, from)?)),
+        (&Value::Boolean(value), Type::Integer(_)) => Some(Value::Integer(value.into())),
+        (&Value::Integer(value), Type::Boolean) => Some(Value::Boolean(value != 0)),
+        (&Value::Integer(ms), Type::Date) => {
+            ms.checked_sub(ms.rem_euclid(DAY_MS)).map(Value::Integer)
+        }
+        (&Value::Integer(value), Type::Double) => return Value::double(value as f64),
+        (&Value::Integer(value), Type::Integer(_) | Type::Decimal(..)) => {
+            exact(value.into(), 0, to)
+        }
+        (Value::Decimal(_), Type::Double) | (Value::Double(_), Type::Decimal(..)) => {
+            return parse(&format(value, from)?, to);
+        }
+        (&Value::Decimal(digits), _) => exact(digits, from.scale(), to),
+        (&Value::Double(Double(value)), Type::Integer(_)) => exact(value as i128, 0, to),
+        _ => Some(value.clone()),
+    };
+    converted
+        .ok_or_else(|| format!("{} does not fit {to}", format(value, from).unwrap_or_default()))
+}
+
+/// An integer drops the fraction, and a decimal rounds it.
+fn exact(digits: i128, scale: u8, to: Type) -> Option<Value> {
+    match to {
+        Type::Decimal(precision, to) => decimal::shift(digits, i32::from(to) - i32::from(scale))
+            .filter(|&it| decimal::fits(it, precision))
+            .map(Value::Decimal),
+        Type::Integer(bits) => {
+            let whole = if scale == 0 { digits } else { digits / 10_i128.pow(scale.into()) };
+            matches!(whole >> (bits - 1), 0 | -1).then_some(Value::Integer(whole as i64))
+        }
+        _ => None,
+    }
+}
+
+pub(crate) fn parse(text: &str, to: Type) -> Result<Value, Fault> {
+    let trimmed = text.trim_ascii();
+    let value = match to {
+        Type::Text => Some(Value::text(text)),
+        Type::Boolean => trimmed.to_ascii_lowercase().parse().ok().map(Value::Boolean),
+        Type::Integer(_) => (trimmed.parse::<i64>().ok().map(i128::from))
+            .or_else(|| Some(decimal::parse(trimmed, 0).filter(|&(_, is_exact)| is_exact)?.0))
+            .and_then(|whole| exact(whole, 0, to)),
+        Type::Decimal(_, scale) => {
+            decimal::parse(trimmed, scale).and_then(|it| exact(it.0, scale, to))
+        }
+        Type::Double => trimmed.parse().ok().and_then(|it| Value::double(it).ok()),
+        Type::Date => time::parse(trimmed).map(|ms| Value::Integer(ms - ms.rem_euclid(DAY_MS))),
+        Type::Timestamp => time::parse(trimmed).map(Value::Integer),
+        Type::Null | Type::Interval => None,
+    };
+    value.ok_or_else(|| format!("'{text:.QUOTED_CHARS$}' is not a value of {to}"))
+}
+
+pub(crate) fn format(value: &Value, of: Type) -> Result<Cow<'_, str>, Fault> {
+    Ok(Cow::Owned(match (value, of) {
+        (Value::Null, _) => return Ok("NULL".into()),
+        (Value::Boolean(value), _) => return Ok(if *value { "TRUE" } else { "FALSE" }.into()),
+        (Value::Text(text), _) => return Ok(text.as_str().into()),
+        (&Value::Integer(ms), Type::Date) => time::civil(ms)?.date().to_string(),
+        (&Value::Integer(ms), Type::Timestamp) => {
+            let time = time::civil(ms)?;
+            format!("{} {:.3}", time.date(), time.time())
+        }
+        (Value::Integer(value), _) => value.to_string(),
+        (&Value::Decimal(digits), _) => decimal::format(digits, of.scale()),
+        (Value::Double(Double(value)), _) => format!("{value:?}"),
+    }))
+}

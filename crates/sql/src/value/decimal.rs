@@ -1,0 +1,98 @@
+//! Decimals of up to 38 digits, as integers whose scale is known from their type. Halves round away from zero.
+
+pub(crate) const MAX_PRECISION: u8 = 38;
+
+/// `digits` times ten to the power of `places`, unless that overflows.
+pub(crate) fn shift(digits: i128, places: i32) -> Option<i128> {
+    let power = 10_i128.checked_pow(places.unsigned_abs());
+    match places {
+        _ if places == 0 || digits == 0 => Some(digits),
+        1.. => digits.checked_mul(power?),
+        _ => power.map_or(Some(0), |power| divide(digits, power, 0)),
+    }
+}
+
+/// The quotient with so many further `places`, unless that overflows.
+pub(crate) fn divide(dividend: i128, divisor: i128, places: i32) -> Option<i128> {
+    let sign = dividend.signum() * divisor.signum();
+    let divisor = shift(divisor, (-places).max(0))?.unsigned_abs();
+    let (mut rest, mut quotient, mut places) =
+        (dividend.unsigned_abs(), 0_u128, places.max(0) as u32);
+    // This is long division, by as many digits at a time as fit.
+    loop {
+        let step = places.min((u128::MAX / rest.max(1)).ilog10().max(1));
+        rest = rest.checked_mul(10_u128.pow(step))?;
+        quotient =
+            quotient.checked_mul(10_u128.pow(step))?.checked_add(rest.checked_div(divisor)?)?;
+        (rest, places) = (rest % divisor, places - step);
+        if places == 0 {
+            let rounded = quotient.checked_add(u128::from(rest >= divisor - rest))?;
+            return Some(i128::try_from(rounded).ok()? * sign);
+        }
+    }
+}
+
+pub(crate) fn fits(digits: i128, precision: u8) -> bool {
+    digits.unsigned_abs() < 10_u128.pow(precision.into())
+}
+
+/// The digits of a number such as `-1.5e3` at this scale, and whether they are exact.
+pub(crate) fn parse(text: &str, scale: u8) -> Option<(i128, bool)> {
+    let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let unsigned = number.strip_prefix(['-', '+']).unwrap_or(number);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let all = || whole.bytes().chain(fraction.bytes()).map(|it| it.wrapping_sub(b'0'));
+    if all().next().is_none() || all().any(|digit| digit > 9) {
+        return None;
+    }
+    let kept = whole.len() as i64 + i64::from(exponent.parse::<i16>().ok()?) + i64::from(scale);
+    let add = |sum: i128, digit| sum.checked_mul(10)?.checked_add(i128::from(digit));
+    let digits = all().take(kept.max(0) as usize).try_fold(0, add)?;
+    let digits = shift(digits, (kept - all().count() as i64).max(0) as i32)?;
+    let dropped = || all().skip(kept.max(0) as usize);
+    let digits = digits.checked_add(i128::from(kept >= 0 && dropped().next() >= Some(5)))?;
+    Some((if number.starts_with('-') { -digits } else { digits }, dropped().all(|it| it == 0)))
+}
+
+pub(crate) fn format(digits: i128, scale: u8) -> String {
+    let (sign, size) = (if digits < 0 { "-" } else { "" }, digits.unsigned_abs());
+    let (unit, width) = (10_u128.pow(scale.into()), usize::from(scale));
+    match scale {
+        0 => digits.to_string(),
+        _ => format!("{sign}{}.{:0width$}", size / unit, size % unit),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn text_is_read_at_any_scale_as_shifting_would_round_it() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let digits = rng.random::<i128>() >> rng.random_range(2..127);
+            let (from, to) = (rng.random_range(0..=38), rng.random_range(0..=38));
+            let expected = shift(digits, i32::from(to) - i32::from(from));
+            for text in [format(digits, from), format!("{digits}e-{from}")] {
+                assert_eq!(parse(&text, to).map(|it| it.0), expected, "{text} at {to}");
+                assert_eq!(parse(&text, from), Some((digits, true)));
+            }
+        }
+        for text in ["", ".", "-", "1e", "1..2", "--1", "1,5", "0x10", "1e99999"] {
+            assert_eq!(parse(text, 2), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_quotient_that_fits_is_found_although_the_shifted_dividend_does_not() {
+        assert_eq!(
+            divide(2 * 10_i128.pow(30), -3 * 10_i128.pow(28), 18),
+            Some(-66_666_666_666_666_666_667)
+        );
+        assert_eq!(divide(1, 0, 2), None);
+    }
+}

@@ -1,0 +1,117 @@
+//! The values of expressions.
+
+use crate::harness::select_with_rejects;
+
+const TABLE: &str = "CREATE TABLE t (i INT, n INT, d DECIMAL(10, 2), f DOUBLE, s STRING, j STRING, ts TIMESTAMP(3), big BIGINT);";
+const ROW: &str = r#"{"i":7,"d":-12.35,"f":2.5,"s":"Añb/c%","j":{"a":[1,{"b":"x\ny"}]},
+    "ts":"2024-02-29T23:59:58.5+01:00","big":9223372036854775807}"#;
+
+fn eval(expr: &str) -> (Vec<String>, Vec<String>) {
+    select_with_rejects(&format!("{TABLE} SELECT {expr} FROM t"), &[("t", 0, ROW)])
+}
+
+#[track_caller]
+fn assert_values(cases: &[(&str, &str)]) {
+    for (expr, value) in cases {
+        assert_eq!(eval(expr), (vec![value.to_string()], Vec::new()), "{expr}");
+    }
+}
+
+#[test]
+fn a_null_is_unknown() {
+    assert_values(&[
+        (
+            "n + 1, n = n, n IS NULL, n IS DISTINCT FROM 1, COALESCE(n, i), NULLIF(i, 7)",
+            "NULL|NULL|TRUE|TRUE|7|NULL",
+        ),
+        (
+            "n > 1 AND FALSE, n > 1 AND TRUE, n > 1 OR TRUE, NOT n > 1, (n > 1) IS NOT TRUE",
+            "FALSE|NULL|TRUE|NULL|TRUE",
+        ),
+        ("i IN (n, 7), i IN (n, 8), i NOT IN (1, 2), i BETWEEN n AND 3", "TRUE|NULL|TRUE|FALSE"),
+        (
+            "CASE n WHEN NULL THEN 1 ELSE 2 END, CASE WHEN i < 0 THEN 1 END, IF(n > 0, 1, 2.5)",
+            "2|NULL|2.5",
+        ),
+        ("s || NULL, GREATEST(i, n), LEAST(i, d)", "NULL|NULL|-12.35"),
+    ]);
+}
+
+#[test]
+fn numbers_keep_their_kind() {
+    assert_values(&[
+        ("i / 2, -i / 2, -i % 4, i / 2.0, i / 2e0", "3|-3|-3|3.500000|3.5"),
+        (
+            "d * 0.908, d + i, d / 3, 0.1 + 0.2 = 0.3, ABS(d), d % 5",
+            "-11.21380|-5.35|-4.1166666666667|TRUE|12.35|-2.35",
+        ),
+        (
+            "ROUND(d, 1), FLOOR(d), CEIL(d), ROUND(f), ROUND(i, -1), POWER(f, 2)",
+            "-12.4|-13|-12|3.0|10|6.25",
+        ),
+        (
+            "CAST(d AS INT), CAST(f AS DECIMAL(3, 0)), CAST(' 12 ' AS INT), TRY_CAST(s AS INT)",
+            "-12|3|12|NULL",
+        ),
+        ("CASE WHEN i = 7 THEN 0 ELSE 1 / (i - 7) END", "0"),
+    ]);
+}
+
+#[test]
+fn text_is_counted_in_characters() {
+    assert_values(&[
+        (
+            "CHAR_LENGTH(s), UPPER(s), SUBSTRING(s FROM 2 FOR 2), SUBSTR(s, -2), POSITION('b' IN s)",
+            "6|AÑB/C%|ñb|c%|3",
+        ),
+        (
+            "s LIKE 'A_b%', s LIKE 'A.%', s NOT LIKE '%!%' ESCAPE '!', TRIM(LEADING 'A' FROM s)",
+            "TRUE|FALSE|FALSE|ñb/c%",
+        ),
+        (
+            "SPLIT_INDEX(s, '/', 1), SPLIT_INDEX(s, '/', 2), REGEXP_EXTRACT(s, '(.)/(.)', 2), REPLACE(s, 'ñ', 'n')",
+            "c%|NULL|c|Anb/c%",
+        ),
+        ("JSON_VALUE(j, '$.a[1].b'), JSON_VALUE(j, '$.a[0]'), JSON_VALUE(j, '$.a')", "x\ny|1|NULL"),
+    ]);
+}
+
+#[test]
+fn times_are_in_utc() {
+    assert_values(&[
+        (
+            "ts, ts + INTERVAL '1.5' SECOND, CAST(ts AS DATE)",
+            "2024-02-29 22:59:58.500|2024-02-29 23:00:00.000|2024-02-29",
+        ),
+        (
+            "HOUR(ts), EXTRACT(DOY FROM ts), DATE_FORMAT(ts, 'dd.MM.yy''T''HH:mm:ss.SSS')",
+            "22|60|29.02.24T22:59:58.500",
+        ),
+        (
+            "FLOOR(ts TO HOUR), ts > '2024-02-29', TIMESTAMPDIFF(DAY, DATE '2024-01-01', ts)",
+            "2024-02-29 22:00:00.000|TRUE|59",
+        ),
+        (
+            "TO_TIMESTAMP_LTZ(-i, 3), TO_TIMESTAMP_LTZ(f, 0)",
+            "1969-12-31 23:59:59.993|1970-01-01 00:00:02.500",
+        ),
+    ]);
+}
+
+#[test]
+fn a_row_whose_value_cannot_be_computed_is_rejected() {
+    for (expr, reason) in [
+        ("1 / (i - 7)", "division by zero"),
+        ("big + 1", "does not fit BIGINT"),
+        ("CAST(big AS INT)", "does not fit INT"),
+        ("CAST(d AS DECIMAL(3, 2))", "-12.35 does not fit"),
+        ("CAST(s AS INT)", "is not a value of INT"),
+        ("SQRT(d)", "not a finite number"),
+    ] {
+        let (rows, rejects) = eval(expr);
+        assert!(
+            rows.is_empty() && rejects.len() == 1 && rejects[0].contains(reason),
+            "{expr}: {rejects:?}"
+        );
+    }
+}

@@ -1,0 +1,57 @@
+//! Runs statements on records.
+
+use std::collections::BTreeMap;
+
+use tagline_sql::{Action, SQL, Session};
+use tagline_stream::{JobSpec, Rehearsal, Written};
+
+/// The final rows of a `SELECT`, sorted, and its rejects. A record is a stream, one of three partitions and a value.
+pub fn select_with_rejects(
+    sql: &str,
+    records: &[(&str, u32, impl AsRef<str>)],
+) -> (Vec<String>, Vec<String>) {
+    let sql = format!("SET 'execution.runtime-mode' = 'batch'; {sql}");
+    let mut actions = Session::default().prepare(&sql).unwrap_or_else(|error| panic!("{error}"));
+    let Some(Action::Select(select)) = actions.pop() else { panic!("it must end in a SELECT") };
+    let streams = select.streams();
+    let mut run = select.start(&Vec::from_iter(streams.iter().map(|&it| (it, 3)))).unwrap();
+    for (stream, partition, value) in records.iter().filter(|it| streams.contains(it.0)) {
+        run.feed(
+            (stream, *partition),
+            1_800_000_000_000,
+            [(None, Some(value.as_ref().as_bytes()))],
+        );
+    }
+    run.end();
+    let mut rows = Vec::from_iter(run.take_rows().iter().map(|it| it.values.join("|")));
+    rows.sort();
+    (rows, run.take_rejects())
+}
+
+#[track_caller]
+pub fn select(sql: &str, records: &[(&str, u32, impl AsRef<str>)]) -> Vec<String> {
+    let (rows, rejects) = select_with_rejects(sql, records);
+    assert_eq!(rejects, [""; 0], "{sql}");
+    rows
+}
+
+fn spec(sql: &str) -> JobSpec {
+    let mut actions = Session::default().prepare(sql).unwrap_or_else(|error| panic!("{error}"));
+    let Some(Action::Insert(insert)) = actions.pop() else { panic!("it must end in an INSERT") };
+    JobSpec { partitions: insert.spec.partitions.or(Some(1)), ..insert.spec }
+}
+
+pub fn job(sql: &str) -> Rehearsal {
+    Rehearsal::with(SQL, &spec(sql)).unwrap_or_else(|error| panic!("{error}: {sql}"))
+}
+
+/// What a stream has after these records: each value, or with keys the last of each that is not deleted.
+pub fn contents(records: Vec<Written>) -> Vec<String> {
+    let (keyed, appended): (Vec<_>, Vec<_>) = records.into_iter().partition(|it| it.key.is_some());
+    let latest =
+        BTreeMap::from_iter(keyed.into_iter().map(|it| ((it.partition, it.key.clone()), it)));
+    let live = latest.into_values().filter(|it| !it.is_deletion).chain(appended);
+    let mut values = Vec::from_iter(live.map(|it| String::from_utf8(it.value).unwrap()));
+    values.sort();
+    values
+}

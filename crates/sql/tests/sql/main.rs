@@ -1,0 +1,8 @@
+//! SQL as its users meet it, on jobs that run in memory.
+
+mod changes;
+mod expressions;
+mod harness;
+mod refusals;
+mod tables;
+mod windows;

@@ -1,0 +1,120 @@
+//! What is refused, and how.
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tagline_sql::{Action, Session};
+
+use crate::harness::select_with_rejects;
+
+const TABLES: &str = "CREATE TABLE t (k STRING, v INT, d DECIMAL(38, 20), ts TIMESTAMP(3), WATERMARK FOR ts AS ts); CREATE TABLE o (k STRING, v INT);\n";
+
+fn refusal(sql: &str) -> String {
+    Session::default()
+        .prepare(&format!("{TABLES}{sql}"))
+        .err()
+        .unwrap_or_else(|| panic!("{sql} was taken"))
+        .to_string()
+}
+
+#[test]
+fn an_error_points_at_its_place() {
+    let lines = [
+        "line 3, column 9: there is no column w; the columns are: k, v, d, ts",
+        "    WHERE w > 1",
+        "          ^",
+    ];
+    assert_eq!(refusal("SELECT k FROM t\n  WHERE w > 1"), lines.join("\n"));
+    assert!(refusal("SELECT k FROM t WHERE v > > 1").starts_with("line 2, column 27: "));
+}
+
+#[test]
+fn what_is_not_supported_is_refused_with_what_would_work() {
+    for (sql, advice) in [
+        ("SELECT k FROM t ORDER BY v", "ROW_NUMBER"),
+        ("SELECT k, COUNT(*) FROM t GROUP BY 1", "not their positions"),
+        ("SELECT k, v FROM t GROUP BY k", "v must be in GROUP BY"),
+        ("SELECT k FROM t WHERE SUM(v) > 1", "only in SELECT or HAVING"),
+        ("SELECT k FROM t WHERE k = 1", "CAST"),
+        ("SELECT k FROM t WHERE k = \"a\"", "single quotes"),
+        ("SELECT k FROM t WHERE k = ‘a’", "typographic"),
+        ("SELECT k FROM t, o WHERE t.v = o.v", "several columns"),
+        ("SELECT 1 FROM t, o WHERE t.v < o.v", "needs an equality"),
+        ("SELECT 1 FROM t JOIN o USING (k)", "with ON"),
+        ("SELECT 1 FROM t WHERE v IN (SELECT v FROM o)", "use a join"),
+        ("SELECT SUM(v) OVER (ORDER BY ts) FROM t", "OVER is supported only"),
+        ("SELECT ROW_NUMBER() OVER (ORDER BY v) FROM t", "WHERE n <= N"),
+        ("SELECT k FROM t EXCEPT SELECT k FROM o", "UNION"),
+        ("SELECT COUNT(*) FROM t GROUP BY TUMBLE(ts, INTERVAL '1' DAY)", "FROM TABLE(TUMBLE("),
+        ("SELECT * FROM TUMBLE(TABLE o, DESCRIPTOR(v), INTERVAL '1' DAY)", "WATERMARK"),
+        ("SELECT * FROM SESSION(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY)", "aggregated at once"),
+        ("SELECT ts + INTERVAL '1' MONTH FROM t", "HOUR or DAY"),
+        ("INSERT INTO o SELECT k, MAX(v) FROM t GROUP BY k", "PRIMARY KEY"),
+        ("INSERT INTO o SELECT k, d FROM t", "v of o is INT"),
+        ("INSERT INTO o SELECT * FROM o", "that it reads"),
+        ("CREATE TABLE u (k STRING) WITH ('format' = 'avro')", "only be 'json'"),
+    ] {
+        assert!(refusal(sql).contains(advice), "{}", refusal(sql));
+    }
+}
+
+#[test]
+fn a_query_past_a_limit_is_refused() {
+    let doubling = String::from_iter((0..40).map(|it| {
+        format!("CREATE VIEW v{} AS SELECT * FROM v{it} UNION ALL SELECT * FROM v{it};", it + 1)
+    }));
+    for sql in [
+        format!("SELECT {}1{} FROM t", "(".repeat(5000), ")".repeat(5000)),
+        format!("SELECT v{} FROM t", " + v".repeat(9000)),
+        format!("SELECT v{} FROM t", ", v".repeat(50_000)),
+        format!("SELECT {}v{} FROM t", "NULLIF(".repeat(40), ", 1)".repeat(40)),
+        format!("SELECT v FROM t{}", " UNION ALL SELECT v FROM t".repeat(3000)),
+        format!("CREATE VIEW v0 AS SELECT * FROM t; {doubling}"),
+    ] {
+        assert!(refusal(&sql).contains("at most"), "{}", refusal(&sql));
+    }
+}
+
+#[test]
+fn explain_shows_the_stages_and_the_state_that_has_no_bound() {
+    let actions = Session::default()
+        .prepare(&format!("{TABLES} EXPLAIN SELECT k, COUNT(*) FROM t WHERE v > 0 GROUP BY k"))
+        .unwrap();
+    let [Action::Print(text)] = &actions[..] else { panic!("it prints") };
+    let lines = [
+        "  1. stage 1: read t",
+        "  2. stage 1: filter",
+        "  3. stage 1: compute columns",
+        "  4. stage 2: aggregate",
+        "  5. stage 2: print",
+        "this query's state has no bound: GROUP BY or DISTINCT without a window keeps every key",
+    ];
+    assert_eq!(*text, lines.join("\n"));
+}
+
+#[test]
+fn a_damaged_query_is_refused_or_runs_and_never_panics() {
+    let queries = [
+        "SELECT k , SUM ( v * d ) , AVG ( DISTINCT d / 0.3 ) FILTER ( WHERE v IN ( 1 , NULL ) ) FROM t GROUP BY k HAVING MIN ( ts ) > '2020-01-01'",
+        "SELECT ROUND ( d , 1 ) , - v , SUBSTRING ( k , v , 2 ) , CAST ( ts AS STRING ) , CASE WHEN k LIKE 'a%' THEN v % 2 ELSE 1e3 END FROM t",
+        "SELECT COUNT ( * ) , window_end FROM HOP ( TABLE t , DESCRIPTOR ( ts ) , INTERVAL '1' DAY , INTERVAL '2' DAY ) GROUP BY window_start , window_end",
+        "SELECT * FROM t a LEFT JOIN t b ON a.k = b.k AND a.ts BETWEEN b.ts - INTERVAL '1' DAY AND b.ts",
+        "SELECT k FROM ( SELECT * , ROW_NUMBER ( ) OVER ( PARTITION BY k ORDER BY v DESC ) n FROM t ) WHERE n <= 2 UNION ALL SELECT k FROM t",
+    ];
+    let words = Vec::from_iter(queries.iter().flat_map(|it| it.split(' ')));
+    let records =
+        [r#"{"k":"a","v":-2147483648,"d":1e17,"ts":"2024-01-01"}"#, r#"{"ts":"9999-01-01"}"#]
+            .map(|it| ("t", 0, it));
+    let (mut rng, mut taken) = (SmallRng::seed_from_u64(1), 0);
+    for _ in 0..4000 {
+        let mut query = Vec::from_iter(queries.choose(&mut rng).unwrap().split(' '));
+        let at = rng.random_range(0..query.len());
+        query.splice(at..at + rng.random_range(0..2), words.choose(&mut rng).copied());
+        let sql = format!("{TABLES}{}", query.join(" "));
+        if Session::default().prepare(&sql).is_ok() {
+            select_with_rejects(&sql, &records);
+            taken += 1;
+        }
+    }
+    assert!((100..1000).contains(&taken), "{taken}");
+}

@@ -1,0 +1,70 @@
+//! Windows and joins by time.
+
+use serde_json::json;
+
+use crate::harness::{contents, job, select, select_with_rejects};
+
+const TABLE: &str =
+    "CREATE TABLE t (k STRING, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), arrival AS PROCTIME(),
+    WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);";
+
+fn records(rows: &[(&str, i64)]) -> Vec<(&'static str, u32, String)> {
+    rows.iter().map(|(key, ms)| ("t", 0, json!({"k": key, "ms": ms}).to_string())).collect()
+}
+
+#[test]
+fn a_window_comes_out_once_when_the_watermark_reaches_its_end() {
+    let mut job = job(&format!(
+        "{TABLE} CREATE TABLE counts (until TIMESTAMP(3), n INT); INSERT INTO counts SELECT window_end, COUNT(*)
+         FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '10' SECONDS)) GROUP BY window_start, window_end"
+    ));
+    [0, 10_999, 9_999].iter().for_each(|ms| job.send("t", "", &json!({"ms": ms})));
+    assert_eq!(job.take_records("counts"), []);
+    [11_000, 5].iter().for_each(|ms| job.send("t", "", &json!({"ms": ms})));
+    assert_eq!(
+        contents(job.take_records("counts")),
+        [r#"{"until":"1970-01-01 00:00:10.000","n":2}"#]
+    );
+    let rejects = contents(job.take_records("counts-rejects"));
+    assert!(rejects.len() == 1 && rejects[0].contains("behind the watermark of t"), "{rejects:?}");
+}
+
+#[test]
+fn a_session_ends_a_gap_after_its_last_row() {
+    let sql = format!(
+        "{TABLE} SELECT k, SECOND(window_start), SECOND(window_end), COUNT(*)
+         FROM SESSION(TABLE t PARTITION BY k, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY k, window_start, window_end"
+    );
+    let input = records(&[("a", 1000), ("b", 2000), ("a", 5000), ("a", 20_000)]);
+    assert_eq!(select(&sql, &input), ["a|1|10|2", "a|20|25|1", "b|2|7|1"]);
+}
+
+#[test]
+fn a_late_row_is_rejected_only_where_a_result_could_have_come_out() {
+    let sql = format!(
+        "{TABLE} SELECT x.ms, y.ms FROM t x, t y WHERE y.ts > x.ts AND y.ts <= x.ts + INTERVAL '1' SECOND"
+    );
+    let input = records(&[("a", 1000), ("a", 90_000), ("a", 2000)]);
+    assert_eq!(select_with_rejects(&sql, &input), (vec!["1000|2000".into()], Vec::new()));
+}
+
+#[test]
+fn deduplication_keeps_the_first_or_the_last_to_arrive() {
+    let input = records(&[("a", 2), ("a", 1), ("b", 7), ("a", 9), ("a", 3)]);
+    let query = |order| {
+        format!(
+            "SELECT k, ms FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY {order}) AS n FROM t) WHERE n = 1"
+        )
+    };
+    for (order, kept) in
+        [("arrival", "a|2"), ("arrival DESC", "a|3"), ("ts", "a|1"), ("ts DESC", "a|9")]
+    {
+        assert_eq!(select(&format!("{TABLE} {}", query(order)), &input), [kept, "b|7"]);
+    }
+    let mut first = job(&format!(
+        "{TABLE} CREATE TABLE firsts (k STRING, ms BIGINT); INSERT INTO firsts {}",
+        query("arrival")
+    ));
+    [2, 1].iter().for_each(|ms| first.send("t", "", &json!({"k": "a", "ms": ms})));
+    assert_eq!(contents(first.take_records("firsts")), [r#"{"k":"a","ms":2}"#]);
+}

@@ -1,0 +1,92 @@
+//! `tagline sql`: statements from a file, from the command line or in a shell.
+
+mod select;
+mod shell;
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use tagline_metadata::{Admin, CleanupPolicy, Edit, Limit};
+use tagline_monitor::print_to_stderr;
+use tagline_security::ClusterArg;
+use tagline_sql::{Action, Insert, SQL, Session};
+use tagline_stream::cli::StartArgs;
+use tokio::sync::OnceCell;
+
+use crate::output::{line, until_closed};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Run the statements in this file. May be repeated
+    #[arg(long = "file", short, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// Run these statements, after those of any files
+    #[arg(long, short, value_name = "TEXT", allow_hyphen_values = true)]
+    execute: Option<String>,
+    /// Then open the shell, with the tables that those statements have made
+    #[arg(long, short)]
+    interactive: bool,
+    /// Print each row of a SELECT as a JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Does what statements ask for. It connects only once one needs the cluster.
+struct Executor {
+    cluster: ClusterArg,
+    admin: OnceCell<Admin>,
+    json: bool,
+}
+
+pub async fn run(Args { cluster, files, execute, interactive, json }: Args) -> anyhow::Result<()> {
+    let (mut session, mut actions) = (Session::default(), Vec::new());
+    for file in &files {
+        let text = std::fs::read_to_string(file)
+            .with_context(|| format!("cannot read {}", file.display()))?;
+        actions.extend(session.prepare(&text).with_context(|| file.display().to_string())?);
+    }
+    let has_no_text = files.is_empty() && execute.is_none();
+    let opens_shell = interactive || has_no_text && io::stdin().is_terminal();
+    let piped = (has_no_text && !opens_shell).then(|| io::read_to_string(io::stdin()));
+    if let Some(text) = execute.or(piped.transpose().context("cannot read standard input")?) {
+        actions.extend(session.prepare(&text)?);
+    }
+    let executor = Executor { cluster, admin: OnceCell::new(), json };
+    until_closed(executor.execute(actions).await)?;
+    if opens_shell { shell::run(session, &executor).await } else { Ok(()) }
+}
+
+impl Executor {
+    async fn execute(&self, actions: Vec<Action>) -> anyhow::Result<()> {
+        let admin = || self.admin.get_or_try_init(|| self.cluster.connect());
+        for action in actions {
+            match action {
+                Action::Print(text) => line(text)?,
+                Action::Insert(insert) => line(start(admin().await?, insert).await?)?,
+                Action::Select(select) => select::run(admin().await?, &select, self.json).await?,
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
+    let (catalog, name) = (admin.catalog().await?, insert.spec.name.as_deref().unwrap_or_default());
+    ensure!(
+        catalog.job(name).is_none_or(|job| insert.has_plan_of(&job.plan.release.params)),
+        "the job {name} exists, and has another plan. `tagline job start sql --name {name}` resumes it. \
+         To start this query beside it, insert into another table, or SET 'pipeline.name'"
+    );
+    insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
+    let started = StartArgs::of(SQL, insert.spec).start(admin, &[SQL]).await;
+    // The stream may have been made even if the tasks have yet to run.
+    let is_new = catalog.stream(&insert.stream).is_none();
+    if insert.is_upsert && is_new && admin.catalog().await?.stream(&insert.stream).is_some() {
+        let limits = vec![Limit::CleanupPolicy(CleanupPolicy::Compact)];
+        admin.edit(Edit::LimitStream(insert.stream, limits)).await?;
+    }
+    started
+}

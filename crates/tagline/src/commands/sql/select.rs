@@ -1,0 +1,101 @@
+//! A bare `SELECT`: feeds it its streams from their oldest records, and prints its rows.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufWriter, Write};
+
+use anyhow::{Context, bail};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::ReadSpec;
+use tagline_metadata::{Admin, Stream};
+use tagline_monitor::print_to_stderr;
+use tagline_sql::{LocalRun, Select};
+
+use crate::commands::stream::read::{last_stamp, next_addition, read_compacted};
+use crate::output::line;
+
+pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::Result<()> {
+    let (client, catalog) = (admin.client(), admin.catalog().await?);
+    let find = |name| catalog.stream(name).with_context(|| format!("there is no stream {name}"));
+    let streams = select.streams().into_iter().map(find).collect::<anyhow::Result<Vec<_>>>()?;
+    let mut spec = ReadSpec::new(streams.iter().flat_map(|it| it.tags()));
+    let infos = client.survey(&spec.tags).await?;
+    spec.through = infos.iter().map(last_stamp).max().filter(|_| select.is_batch);
+    // A slice stays whole when only its first records are deleted.
+    let starts = BTreeMap::from_iter(infos.iter().map(|it| (it.tag, it.expired_below)));
+
+    let mut run = select
+        .start(&Vec::from_iter(streams.iter().map(|it| (it.name.as_str(), it.partitions()))))?;
+    if !json {
+        line(
+            Vec::from_iter(
+                select.retracts().then_some("change").into_iter().chain(select.columns()),
+            )
+            .join("\t"),
+        )?;
+    }
+    let (mut reader, mut unpacker) = (read_compacted(client, spec, None), Unpacker::new());
+    let mut additions = FuturesUnordered::from_iter(
+        streams.iter().map(|it| next_addition(admin, (catalog.version, Stream::clone(it)))),
+    );
+    while !run.is_at_limit() {
+        let slices = tokio::select! {
+            slices = reader.next() => slices.transpose()?,
+            Some(added) = additions.next() => {
+                added?;
+                bail!("a stream has gained partitions; run the query again");
+            }
+        };
+        let Some(slices) = slices else {
+            run.end();
+            return print(&mut run, select, json);
+        };
+        for slice in &slices {
+            let stream = streams
+                .iter()
+                .find(|it| it.space == slice.tag.space())
+                .expect("its tag was asked for");
+            let mut records =
+                unpacker.records(Batch::parse(&slice.data)?)?.collect::<Result<Vec<_>, _>>()?;
+            records.retain(|it| slice.mark.offset + u64::from(it.index) >= starts[&slice.tag]);
+            let place = (stream.name.as_str(), slice.tag.index());
+            run.feed(
+                place,
+                slice.mark.logged_ms as i64,
+                records.iter().map(|it| (it.key, it.value)),
+            );
+        }
+        print(&mut run, select, json)?;
+    }
+    Ok(())
+}
+
+fn print(run: &mut LocalRun<'_>, select: &Select, json: bool) -> anyhow::Result<()> {
+    let (mut out, retracts) = (BufWriter::new(io::stdout().lock()), select.retracts());
+    for row in run.take_rows() {
+        let sign = retracts.then_some(if row.is_retraction { "-" } else { "+" });
+        match (json, sign) {
+            (true, Some(sign)) => writeln!(out, r#"{{"change":"{sign}","row":{}}}"#, row.json)?,
+            (true, None) => writeln!(out, "{}", row.json)?,
+            (false, _) => {
+                let cells = sign.into_iter().chain(row.values.iter().map(String::as_str));
+                writeln!(out, "{}", Vec::from_iter(cells.map(escape)).join("\t"))?;
+            }
+        }
+    }
+    run.take_rejects().iter().for_each(|it| print_to_stderr(format_args!("rejected: {it}")));
+    Ok(out.flush()?)
+}
+
+/// Keeps a value in its cell, and from commanding the terminal.
+fn escape(value: &str) -> String {
+    let mut escaped = String::with_capacity(value.len());
+    for next in value.chars() {
+        if next.is_control() || next == '\\' {
+            escaped.extend(next.escape_default())
+        } else {
+            escaped.push(next)
+        }
+    }
+    escaped
+}
