@@ -50,7 +50,7 @@ impl Default for Tuning {
             proposal_slack_bytes: 32 << 10,
             round_interval: Duration::from_millis(1),
             proposal_bytes: 2 << 20,
-            value_log_bytes: 80 << 10,
+            value_log_bytes: 40 << 10,
             near_round_trip: Duration::from_micros(400),
             backlog_bytes: 64 << 20,
             apply_job_bytes: 256 << 10,
