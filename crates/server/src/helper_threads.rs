@@ -3,9 +3,10 @@
 //! Some apply the entries of the shards that the node follows. Others read and write its sockets, but only while the log's
 //! thread is nearly full, since each message then costs two more wake-ups. None is started before it is needed.
 
+use std::cell::Cell;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -22,11 +23,11 @@ const CORES_PER_THREAD: usize = 4;
 const MAX_THREADS: usize = 3;
 /// The log thread's load is measured over this time.
 const PERIOD: Duration = Duration::from_millis(100);
-/// Sockets leave the log's thread when it is busier than this. They return once it has been below
-/// [`LOW_LOAD`] for [`CALM_TIME`].
-const HIGH_LOAD: f64 = 0.8;
-const LOW_LOAD: f64 = 0.4;
-const CALM_TIME: Duration = Duration::from_secs(2);
+/// Sockets leave the log's thread once it has been busier than this for [`BUSY_PERIODS`] in a row.
+const HIGH_LOAD: f64 = 0.9;
+const BUSY_PERIODS: u32 = 3;
+/// They return once it and their threads have together taken less than one core for so many.
+const CALM_PERIODS: u32 = 10;
 
 /// The thread ends when the sender is dropped.
 type Thread = (Handle, oneshot::Sender<()>);
@@ -50,8 +51,10 @@ struct Pool {
 /// Decides, on the log's thread, where the sockets are served.
 pub(crate) struct LoadMeter {
     measured_at: Instant,
-    cpu_time: Duration,
-    calm_since: Instant,
+    /// The CPU time that the threads have reported since then.
+    used_ns: Arc<AtomicU64>,
+    /// How many periods in a row have called for a change.
+    streak: u32,
 }
 
 impl HelperThreads {
@@ -129,25 +132,41 @@ impl Pool {
 
 impl LoadMeter {
     pub fn new() -> Self {
-        Self { measured_at: Instant::now(), cpu_time: Duration::ZERO, calm_since: Instant::now() }
+        Self { measured_at: Instant::now(), used_ns: Arc::default(), streak: 0 }
     }
 
     pub fn handle_tick(&mut self, helpers: &HelperThreads) {
-        let now = Instant::now();
-        if now < self.measured_at + PERIOD || helpers.sockets.threads.is_empty() {
+        let elapsed = self.measured_at.elapsed();
+        if elapsed < PERIOD || helpers.sockets.threads.is_empty() {
             return;
         }
-        let cpu_time =
-            Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let load = cpu_time.saturating_sub(self.cpu_time).div_duration_f64(now - self.measured_at);
-        (self.measured_at, self.cpu_time) = (now, cpu_time);
-        if load > LOW_LOAD {
-            self.calm_since = now;
-        }
-        if load > HIGH_LOAD || now > self.calm_since + CALM_TIME {
-            helpers.has_sockets.store(load > HIGH_LOAD, Relaxed);
+        self.measured_at += elapsed;
+        let used = Duration::from_nanos(take_cpu_time_ns() + self.used_ns.swap(0, Relaxed));
+        let has_sockets = self.decide(helpers.has_sockets(), used.div_duration_f64(elapsed));
+        helpers.has_sockets.store(has_sockets, Relaxed);
+        let started = helpers.sockets.threads.iter().filter_map(|it| it.get()?.as_ref());
+        for (thread, _) in started.filter(|_| has_sockets) {
+            let used_ns = Arc::clone(&self.used_ns);
+            thread.spawn(async move { used_ns.fetch_add(take_cpu_time_ns(), Relaxed) });
         }
     }
+
+    /// Whether helpers serve the sockets after a period in which so many cores were used.
+    fn decide(&mut self, has_sockets: bool, load: f64) -> bool {
+        let (wants_change, periods) = match has_sockets {
+            true => (load < 1.0, CALM_PERIODS),
+            false => (load > HIGH_LOAD, BUSY_PERIODS),
+        };
+        self.streak = if wants_change { (self.streak + 1) % periods } else { 0 };
+        has_sockets ^ (wants_change && self.streak == 0)
+    }
+}
+
+/// How long this thread has run since it last asked.
+fn take_cpu_time_ns() -> u64 {
+    thread_local!(static TAKEN: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+    let total = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    total.saturating_sub(TAKEN.replace(total)).as_nanos() as u64
 }
 
 #[cfg(test)]
@@ -155,6 +174,17 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
+
+    #[test]
+    fn sockets_leave_only_under_a_lasting_load_and_return_when_one_thread_would_do() {
+        let mut meter = LoadMeter::new();
+        let mut after =
+            |start, loads: &[f64]| loads.iter().fold(start, |it, &load| meter.decide(it, load));
+        assert!(!after(false, &[0.7, 1.0, 1.0, 0.7, 1.0, 0.7]));
+        assert!(after(false, &[1.0, 1.0, 1.0, 0.5, 1.4]));
+        assert!(after(true, &[1.2; 30]));
+        assert!(!after(true, &[0.8; 10]));
+    }
 
     #[tokio::test]
     async fn work_moves_out_and_back_without_losing_its_place_and_ends_with_its_owner() {

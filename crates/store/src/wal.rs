@@ -30,6 +30,8 @@ const WITNESS_DELAY: Duration = Duration::from_millis(50);
 /// stream does without: its next batch would pass them anyway, and they would add half to what it
 /// writes. So does a full disk, since each restart begins a segment and leaves the last one's zeros unused.
 const GROWTH_PAGES: u32 = 64;
+/// Packing a larger batch would hold up the caller for far longer than handing it to another thread.
+const MAX_DIRECT_BYTES: usize = 384 << 10;
 
 /// Where a batch starts, or will.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -313,7 +315,7 @@ impl Batch {
 
     /// Packs it and gives its file, if one direct write is all that it takes.
     pub fn prepare_direct(&mut self, pages: &Pages) -> Option<Arc<File>> {
-        if !self.is_named || self.is_cached {
+        if !self.is_named || self.is_cached || self.payload_bytes > MAX_DIRECT_BYTES {
             return None;
         }
         let (name, range) = self.extent(pages);
