@@ -26,6 +26,8 @@ const HEARD_TICKS: u64 = 15;
 const GONE_TICKS: u64 = 500;
 /// This node's clock is used while it is within this of its peers' median.
 const CLOCK_TOLERANCE_NS: u64 = 2_000_000_000;
+/// A clock that is up to this far behind the logged time is preferred to one that is further ahead of it.
+const MAX_CLOCK_LAG_NS: u64 = 60_000_000_000;
 /// A node is told the time at every tick. After a longer gap it was paused, or its clock has jumped.
 const MAX_GAP: Duration = Duration::from_secs(3);
 /// While the store has so many reads to do, a connection may have only a few queries among them.
@@ -214,7 +216,10 @@ impl Context {
             peers.map(|peer| peer.epoch_ns.saturating_add(since_zero)).chain([own]).collect();
         clocks.sort_unstable();
         let (slower, faster) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
-        let is_behind = slower.saturating_add(CLOCK_TOLERANCE_NS) / 1_000_000 < logged_ms;
+        let logged_ns = logged_ms.saturating_mul(1_000_000);
+        let allowed_ns =
+            faster.saturating_sub(logged_ns).clamp(CLOCK_TOLERANCE_NS, MAX_CLOCK_LAG_NS);
+        let is_behind = slower.saturating_add(allowed_ns) < logged_ns;
         let median = if is_behind { faster } else { slower };
         if own.abs_diff(median) <= CLOCK_TOLERANCE_NS { own } else { median }
     }

@@ -306,24 +306,40 @@ fn known_issue_producers_are_refused_after_an_outage_of_over_a_day() {
     assert!(stage.produce().is_some(), "producers wait for an operator");
 }
 
+/// The third node is down, and the others have restarted, so they no longer remember its clock.
+fn two_of_three_clocks() -> Stage {
+    let mut stage = Stage::group(3);
+    stage.stop(NODES[2], Stop::PowerCut);
+    for &node in &NODES[..2] {
+        stop_cleanly(&mut stage, node);
+        stage.start(node).unwrap();
+        stage.run_for(ms(3000));
+    }
+    stage
+}
+
+#[test]
+fn a_clock_that_is_seconds_slow_outweighs_one_that_is_hours_fast() {
+    let mut stage = two_of_three_clocks();
+    let (before_ms, leader) = (stage.produce().unwrap(), stage.leader(HOME).unwrap());
+    stage.set_clock(NODES[0], 7 * 3_600_000);
+    stage.set_clock(NODES[1], -5000);
+    stage.step_down(leader);
+    stage.wait_for("another to lead", |it| it.leader(HOME).is_some_and(|next| next != leader));
+    assert!(stage.produce().is_some_and(|logged_ms| logged_ms - before_ms < 60_000));
+}
+
 #[test]
 fn a_new_shard_does_not_take_its_time_from_one_slow_clock_while_a_founder_is_down() {
     for slow in &NODES[..2] {
-        let (mut stage, absent) = (Stage::group(3), NODES[2]);
-        stage.stop(absent, Stop::PowerCut);
-        // After a restart, the others no longer remember the absent node's clock.
-        for &node in &NODES[..2] {
-            stop_cleanly(&mut stage, node);
-            stage.start(node).unwrap();
-            stage.run_for(ms(3000));
-        }
+        let mut stage = two_of_three_clocks();
         stage.set_clock(*slow, -DAY_MS);
         stage.wait_for("a leader", |it| it.leader(HOME).is_some());
         let shard = add_shard(&mut stage, &NODES[..3], &NODES[..2]);
         stage.wait_for("the new shard's leader", |it| it.leader(shard).is_some());
         stage.run_for(ms(1000));
 
-        stage.start(absent).unwrap();
+        stage.start(NODES[2]).unwrap();
         stage.run_for(ms(15_000));
         let leader = stage.leader(shard).unwrap();
         assert_eq!(stage.replica(leader, shard).unwrap().clock_skew, None);
