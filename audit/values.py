@@ -1,4 +1,4 @@
-"""Faults aimed at the value logs, which take entries of 80 KiB or more. They need `--heavy`."""
+"""Faults aimed at the value logs, which take entries of 40 KiB or more. They need `--heavy`."""
 
 import contextlib
 import os

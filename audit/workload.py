@@ -30,7 +30,7 @@ BAD_NUMBERS = [-1, 0.5, 1000.25, "", "1x", "-1", "0.5", None, True, [1], 2**63, 
 FRAMINGS = [BYTE_ORDER_MARK + b"%s", b"\0\0\0\0\x07%s", b"\0\xff{\n{%s", b'{"schema":{"type":"struct"},"payload":%s}', b'{ "payload":%s, "schema":null }']
 BROKEN_FRAMINGS = [b"\0\0\0\x07%s", b"\1\0\0\0\x07%s", BYTE_ORDER_MARK[:2] + b"%s", b'{"schema":null,"payload":%s,"x":1}', b'{"schema":%s,"payload":null}']
 LONGEST_WAIT_S = 45  # for which a record is held back
-HEAVY_SHARE, HEAVY_BYTES = 0.006, (20_000, 61_000, 61_300, 61_600, 100_000, 100_000, 150_000, 600_000)
+HEAVY_SHARE, HEAVY_BYTES = 0.006, (20_000, 30_300, 30_600, 30_900, 100_000, 100_000, 150_000, 600_000)
 
 
 class Workload:
@@ -145,7 +145,7 @@ class Workload:
         return value.replace(b'"ts" ', b'"\\u0074\\u0073"') if self._chance(0.1) else value
 
     def _record(self, stream, key, **fields):
-        if self.heavy and self._chance(HEAVY_SHARE):  # batches on either side of 80 KiB
+        if self.heavy and self._chance(HEAVY_SHARE):  # batches on either side of 40 KiB
             fields["x"] = base64.b64encode(self.random.randbytes(self.random.choice(HEAVY_BYTES))).decode()
         return stream, *self._placed(stream, key), self._encode(fields)
 
