@@ -165,7 +165,7 @@ pub fn take_numbers(input: &mut &[u8], rows: usize, out: &mut Vec<u64>) -> Optio
     // A load may run into what follows the column, which the mask then drops.
     let (bytes, mask) = (*input, !u64::MAX.unbounded_shl(bits as u32));
     input.split_off(..(rows * bits).div_ceil(8))?;
-    out.extend((0..rows).map(|row| {
+    out.extend((0..rows).map(move |row| {
         let rest = &bytes[row * bits / 8..];
         let word = match rest.first_chunk() {
             Some(word) => u64::from_le_bytes(*word),

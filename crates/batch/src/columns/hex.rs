@@ -147,10 +147,11 @@ pub fn decode(
     let digits = digits_each * rows;
     let packed = input.split_off(..digits.div_ceil(2))?;
     let unpack = |out: &mut Vec<u8>| {
-        let digit =
-            |value: u8| value.wrapping_add(if value < 10 { b'0' } else { ten.wrapping_sub(10) });
-        out.extend(packed.iter().map(|it| digit(it & 15)));
-        out.extend(packed[..digits / 2].iter().map(|it| digit(it >> 4)));
+        let digit = move |value: u8| {
+            value.wrapping_add(if value < 10 { b'0' } else { ten.wrapping_sub(10) })
+        };
+        out.extend(packed.iter().map(move |it| digit(it & 15)));
+        out.extend(packed[..digits / 2].iter().map(move |it| digit(it >> 4)));
     };
     if digits_each == len {
         unpack(out);
