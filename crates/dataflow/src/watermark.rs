@@ -66,6 +66,8 @@ struct WatermarkState {
     /// See [`Watermark::watch`].
     is_watched: Cell<bool>,
     parents: Vec<Watermark>,
+    /// If it shows the least of its parents, the clocks with an owner of which that is the least.
+    leaves: Vec<Watermark>,
 }
 
 impl WatermarkState {
@@ -86,6 +88,7 @@ impl WatermarkState {
             expected: Cell::new(Time::MIN),
             is_watched: Cell::new(false),
             parents,
+            leaves: Vec::new(),
         }
     }
 }
@@ -106,7 +109,10 @@ impl Watermark {
 
     /// A clock that shows the least of `parents`.
     pub fn least(parents: Vec<Watermark>) -> Self {
-        Self(Rc::new(WatermarkState::new(None, parents)))
+        let leaves_of =
+            |it: &Self| if it.0.time.is_some() { vec![it.clone()] } else { it.0.leaves.clone() };
+        let leaves = parents.iter().flat_map(leaves_of).collect();
+        Self(Rc::new(WatermarkState { leaves, ..WatermarkState::new(None, parents) }))
     }
 
     #[inline]
@@ -114,18 +120,8 @@ impl Watermark {
         self.0.time.as_ref().map_or_else(|| self.least_of_parents(), Cell::get)
     }
 
-    /// Whether it is at or above `time`. Unlike reading it, that seldom takes more than one of several parents.
-    #[inline]
-    pub fn has_reached(&self, time: Time) -> bool {
-        let mut first = self;
-        while let (None, [parent, ..]) = (&first.0.time, &first.0.parents[..]) {
-            first = parent;
-        }
-        first.get() >= time && self.get() >= time
-    }
-
     fn least_of_parents(&self) -> Time {
-        self.0.parents.iter().map(Self::get).min().unwrap_or(Time::MAX)
+        self.0.leaves.iter().fold(Time::MAX, |least, it| least.min(it.own_time()))
     }
 
     #[inline]
@@ -150,8 +146,18 @@ impl Watermark {
     }
 
     fn lowest_parent(&self) -> (Time, &WatermarkState) {
-        let parents = self.0.parents.iter().map(Self::lowest);
-        parents.min_by_key(|it| it.0).unwrap_or((Time::MAX, &self.0))
+        let mut lowest = (Time::MAX, &*self.0);
+        for leaf in &self.0.leaves {
+            if leaf.own_time() < lowest.0 {
+                lowest = (leaf.own_time(), &leaf.0);
+            }
+        }
+        lowest
+    }
+
+    #[inline(always)]
+    fn own_time(&self) -> Time {
+        self.0.time.as_ref().map_or(Time::MAX, Cell::get)
     }
 
     /// Whether anything has watched it since this was last asked.

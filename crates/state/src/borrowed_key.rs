@@ -14,6 +14,24 @@ use serde::ser::{Serialize, SerializeTuple, Serializer};
 pub trait Lookup<K> {
     /// Something that is serialized exactly as the `K` is that this stands for.
     fn as_stored(&self) -> impl Serialize;
+
+    /// Itself, if it is a `K`.
+    #[doc(hidden)]
+    fn as_key(&self) -> Option<&K> {
+        None
+    }
+}
+
+impl<K: Serialize> Lookup<K> for K {
+    #[inline]
+    fn as_stored(&self) -> impl Serialize {
+        self
+    }
+
+    #[inline]
+    fn as_key(&self) -> Option<&K> {
+        Some(self)
+    }
 }
 
 macro_rules! stored_alike {
@@ -28,7 +46,6 @@ macro_rules! stored_alike {
 }
 
 stored_alike! {
-    <T> T => T,
     <T> T => Box<T>,
     <T> [T] => Vec<T>,
     <T> [T] => Box<[T]>,

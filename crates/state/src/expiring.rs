@@ -1,6 +1,7 @@
 //! A map for very many entries that are written once or twice and then expire. How it is kept and
 //! logged is in [`BlockStore`].
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
 use std::rc::Rc;
@@ -11,6 +12,7 @@ use super::{Floor, Moment, View};
 use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, Time, put, recall};
 use crate::keys::Keys;
+use crate::packed::Packed;
 use crate::round_trip::assert_readable;
 use crate::schema::codec::Codec;
 
@@ -78,9 +80,13 @@ impl<K: Data, V: Data> Expiring<K, V> {
         })
     }
 
+    #[inline]
     fn encode_key(&mut self, key: &(impl Lookup<K> + ?Sized)) {
         self.key.clear();
-        put(&mut self.key, &key.as_stored());
+        match key.as_key().and_then(|key| (key as &dyn Any).downcast_ref::<Packed>()) {
+            Some(packed) => packed.put(&mut self.key),
+            None => put(&mut self.key, &key.as_stored()),
+        }
     }
 
     /// Announces that the key is about to be read, set or removed. Call it only from

@@ -34,8 +34,9 @@ static SEEDS: LazyLock<(u64, SharedSeed)> = LazyLock::new(|| {
     (random.hash_one(0), SharedSeed::from_u64(random.hash_one(1)))
 });
 
-#[inline]
-pub(super) fn hash(key: &[u8]) -> u64 {
+/// The hash by which this process finds an encoded key.
+#[inline(always)]
+pub fn hash(key: &[u8]) -> u64 {
     let (seed, shared) = &*SEEDS;
     let mut hasher = FoldHasher::with_seed(*seed, shared);
     hasher.write(key);

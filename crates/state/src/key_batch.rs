@@ -10,6 +10,9 @@ use super::index::hash;
 use super::slots::Slots;
 use crate::encoding::{Time, put};
 
+/// Room for any encoded time.
+const DUE_BYTES: usize = 16;
+
 /// One entry's due time and key, as a queue stores them.
 #[derive(Clone, Copy)]
 pub struct EncodedKey<'a> {
@@ -32,6 +35,8 @@ struct Item {
 pub struct KeyBatch {
     bytes: Vec<u8>,
     items: Vec<Item>,
+    /// The due time of the last key, which is nearly always that of the next, with its bytes and their number.
+    last_due: Option<(Time, [u8; DUE_BYTES], usize)>,
 }
 
 impl KeyBatch {
@@ -39,8 +44,22 @@ impl KeyBatch {
     #[inline]
     pub fn push(&mut self, due: Time, key: &impl Serialize) {
         let start = self.bytes.len();
-        put(&mut self.bytes, &(due, key));
+        if let Some((_, bytes, len)) = self.last_due.as_ref().filter(|it| it.0 == due) {
+            self.bytes.extend_from_slice(bytes);
+            self.bytes.truncate(start + len);
+        } else {
+            self.put_new_due(due);
+        }
+        put(&mut self.bytes, key);
         self.items.push(Item { due, bytes: start..self.bytes.len(), hash: 0, guess: None });
+    }
+
+    fn put_new_due(&mut self, due: Time) {
+        let (start, mut bytes) = (self.bytes.len(), [0; DUE_BYTES]);
+        put(&mut self.bytes, &due);
+        let len = self.bytes.len() - start;
+        bytes[..len].copy_from_slice(&self.bytes[start..]);
+        self.last_due = Some((due, bytes, len));
     }
 
     /// Starts to fetch the keys' buckets and then their slots.

@@ -14,6 +14,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::encoding::put;
 use crate::id::Id;
 
 const MAX_SHORT: usize = 64;
@@ -84,6 +85,14 @@ impl Packed {
             1..=MAX_SHORT => Some(Self(Form::Short(Short::new(text)))),
             length => (1..=MAX_LONG).contains(&length).then(|| Self(Form::Long(text.into()))),
         }
+    }
+
+    /// Adds the bytes that it is stored as. Serde would take them one at a time.
+    #[inline]
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        let Form::Short(Short { head, codes }) = &self.0 else { return put(out, self) };
+        out.push(*head);
+        out.extend_from_slice(codes);
     }
 
     /// The text that was packed.

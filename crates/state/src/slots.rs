@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use super::Store;
 use super::index::{Index, hash};
 use crate::changed::ChangeFlag;
-use crate::cpu::{equal_keys, prefetch};
+use crate::cpu::{equal_keys, prefetch_whole};
 use crate::encoding::{Data, DecodeError, put, put_bytes, take};
 use crate::schema::codec::{Codec, Form};
 
@@ -86,6 +86,8 @@ pub(super) struct Slots<V> {
     codec: Codec,
     /// Whether each value is read back as it is logged.
     pub reads_back: bool,
+    /// Whether keys can be searched for.
+    pub has_index: bool,
 }
 
 impl<V> Slot<V> {
@@ -119,6 +121,7 @@ impl<V> Slots<V> {
             ignored: 0,
             codec: Codec::default(),
             reads_back: true,
+            has_index: true,
         }
     }
 
@@ -140,7 +143,9 @@ impl<V> Slots<V> {
             self.pages.push(Vec::with_capacity(self.pages.len().min(1) * PAGE_SLOTS));
         }
         let slot = Slot { entry: None, bytes: 0, edition: 0, is_logged: false, dirty: false };
-        self.pages.last_mut().expect("there is a page with room").push(slot);
+        let page = self.pages.last_mut().expect("there is a page with room");
+        page.push(slot);
+        page.spare_capacity_mut().first().inspect(|&next| prefetch_whole(next));
         self.end() - 1
     }
 
@@ -156,6 +161,11 @@ impl<V> Slots<V> {
     #[inline]
     pub fn find_hashed(&self, hash: u64, key: &[u8]) -> Option<u32> {
         self.index.find(hash, |slot| equal_keys(self.key(slot), key))
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     #[inline]
@@ -176,9 +186,7 @@ impl<V> Slots<V> {
 
     #[inline]
     pub fn prefetch_slot(&self, slot: u32) {
-        let slot = self.slot(slot);
-        prefetch(slot);
-        prefetch(&slot.dirty);
+        prefetch_whole(self.slot(slot));
     }
 
     /// Whether there is such a slot, and it has this key.
@@ -204,19 +212,22 @@ impl<V> Slots<V> {
     }
 
     /// Adds a key that is not there, and gives its slot.
+    #[inline(always)]
     pub fn insert(&mut self, key: &[u8], value: V) -> u32 {
         self.insert_hashed(hash(key), key, value)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert_hashed(&mut self, hash: u64, key: &[u8], value: V) -> u32 {
         let slot = self.free.pop().unwrap_or_else(|| self.grow());
+        self.free.last().inspect(|&&next| self.prefetch_slot(next));
         self.occupy(slot, (hash, key), value);
         self.pending_bytes += key.len() + size_of::<V>();
         self.touch(slot);
         slot
     }
 
+    #[inline(always)]
     pub fn remove(&mut self, slot: u32) -> V {
         let value = self.vacate(slot).expect("the slot is occupied");
         self.touch(slot);
@@ -245,20 +256,25 @@ impl<V> Slots<V> {
         it
     }
 
-    #[inline]
+    #[inline(always)]
     fn occupy(&mut self, slot: u32, (its_hash, key): (u64, &[u8]), value: V) {
         self.slot_mut(slot).entry = Some((SlotKey::new(key), value));
         self.len += 1;
-        self.index.insert(its_hash, slot, |other| hash(slot_in(&self.pages, other).key()));
+        if self.has_index {
+            self.index.insert(its_hash, slot, |other| hash(slot_in(&self.pages, other).key()));
+        }
     }
 
+    #[inline(always)]
     fn vacate(&mut self, slot: u32) -> Option<V> {
         let it = self.slot_mut(slot);
         let ((key, value), bytes) = (it.entry.take()?, std::mem::take(&mut it.bytes));
         it.is_logged = false;
         self.len -= 1;
         self.live_bytes -= u64::from(bytes);
-        self.index.remove(hash(key.bytes()), slot);
+        if self.has_index {
+            self.index.remove(hash(key.bytes()), slot);
+        }
         Some(value)
     }
 

@@ -6,7 +6,6 @@ use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
 use super::block_store::{BlockStore, Entry};
-use super::index::hash;
 use super::keys::keys_of;
 use super::slots::Slots;
 use super::spill::{Evictor, evictor};
@@ -28,8 +27,12 @@ pub struct Table<K, V> {
     keys: PhantomData<K>,
 }
 
-/// Takes a key that is soon looked up and was given before, and one that is looked up after that.
-pub type Warmer = Box<dyn Fn([Option<&[u8]>; 2])>;
+/// Takes the hash of a key that is soon looked up and was given before, and of one that is looked up after that.
+/// Says whether the table is large enough for that to be of any use.
+pub type Warmer = Rc<dyn Fn([Option<u64>; 2]) -> bool>;
+
+/// A table with fewer entries is likely to be in the processor's cache.
+const MIN_WARMED_ENTRIES: usize = 512;
 
 /// Where a table had an entry. It spares the search if the entry is still there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,23 +67,34 @@ impl<K: Data, V: Data> Table<K, V> {
         Hint(self.slots.borrow_mut().insert(&self.key, value))
     }
 
-    /// Starts the cache misses of adding this key, or of removing it from where it was put.
+    /// A table of the engine's own types that keeps no index. An entry can be found only by its [`Hint`], or once
+    /// it is in the overflow.
     #[doc(hidden)]
-    pub fn warm(&mut self, key: &K, hint: Option<Hint>) {
-        self.encode(key);
-        let slots = RefCell::borrow(&self.slots);
-        slots.prefetch_bucket(hash(&self.key));
-        hint.filter(|_| !slots.is_empty()).inspect(|Hint(slot)| slots.prefetch_slot(*slot));
+    pub fn without_index() -> Self {
+        let table = Self::of_own_types();
+        table.slots.borrow_mut().has_index = false;
+        table
     }
 
-    /// What starts the cache misses of later lookups, by their encoded keys.
+    /// Starts the cache misses of removing the entry that was put there.
+    #[doc(hidden)]
+    #[inline]
+    pub fn warm(&self, Hint(slot): Hint) {
+        let slots = RefCell::borrow(&self.slots);
+        if !slots.is_empty() {
+            slots.prefetch_slot(slot);
+        }
+    }
+
+    /// What starts the cache misses of later lookups, by the hashes of their keys.
     #[doc(hidden)]
     pub fn warmer(&self) -> Warmer {
         let slots = self.slots.clone();
-        Box::new(move |[near, far]| {
+        Rc::new(move |[near, far]| {
             let slots = RefCell::borrow(&slots);
-            near.inspect(|key| _ = slots.guess(hash(key)));
-            far.inspect(|key| slots.prefetch_bucket(hash(key)));
+            near.inspect(|&hash| _ = slots.guess(hash));
+            far.inspect(|&hash| slots.prefetch_bucket(hash));
+            slots.len() >= MIN_WARMED_ENTRIES
         })
     }
 
@@ -284,13 +298,21 @@ impl<K: Data, V: Data> Table<K, V> {
 
     /// Visits every entry, in no particular order.
     pub fn for_each(&self, mut visit: impl FnMut(K, &V)) {
+        self.for_each_hinted(|key, value, _| visit(key, value));
+    }
+
+    /// The same, with where each is.
+    #[doc(hidden)]
+    pub fn for_each_hinted(&self, mut visit: impl FnMut(K, &V, Hint)) {
         let slots = RefCell::borrow(&self.slots);
-        slots.occupied().for_each(|slot| visit(recall(slots.key(slot)), slots.value(slot)));
+        slots
+            .occupied()
+            .for_each(|slot| visit(recall(slots.key(slot)), slots.value(slot), Hint(slot)));
         if let Some(arena) = &self.overflow {
             let codec = RefCell::borrow(arena).codec.clone();
-            arena
-                .borrow_mut()
-                .for_each(|it| visit(recall(it.key), &codec.recall(it.form, it.value)));
+            arena.borrow_mut().for_each(|it| {
+                visit(recall(it.key), &codec.recall(it.form, it.value), Hint::default())
+            });
         }
     }
 }

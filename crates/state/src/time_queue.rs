@@ -18,7 +18,7 @@ use crate::schema::codec::Codec;
 /// How many entries ahead of the one that is taken out the cache is filled.
 const LOOKAHEAD: usize = 2;
 /// So many entries are sorted in place.
-const FEW_SLOTS: usize = 16;
+const FEW_SLOTS: usize = 3;
 
 /// A value for each pair of a due time and a key, taken out in order of time and then of
 /// the encoded key. The order in which they came depends on timing, and a takeover loses it.
@@ -102,13 +102,13 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
     }
 
     /// As [`TimeQueue::entry`]. The key itself is needed only if it is new.
-    #[inline]
+    #[inline(always)]
     pub fn encoded_entry(&mut self, encoded: EncodedKey<'_>, key: impl FnOnce() -> K) -> &mut V {
         let slot = self.slot_for(encoded, key);
         self.slots.value_mut(slot)
     }
 
-    #[inline]
+    #[inline(always)]
     fn slot_for<Q: Borrow<K>>(&mut self, encoded: EncodedKey<'_>, key: impl FnOnce() -> Q) -> u32 {
         let EncodedKey { hash, bytes, guess, .. } = encoded;
         let guess = guess.filter(|&slot| self.slots.has_at(slot, bytes));
@@ -116,6 +116,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         found.unwrap_or_else(|| self.add(encoded, key().borrow()))
     }
 
+    #[inline(never)]
     fn add(&mut self, EncodedKey { due, hash, bytes, .. }: EncodedKey<'_>, key: &K) -> u32 {
         let mut key_bytes = bytes;
         take::<Time>(&mut key_bytes).expect("a key starts with its due time");
@@ -155,10 +156,11 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         })
     }
 
-    /// The encoded keys of the next two entries, as far as their order is known.
-    pub fn upcoming(&self) -> [Option<&[u8]>; 2] {
+    /// The hashes of the keys of the next two entries, as far as their order is known.
+    pub fn upcoming(&self) -> [Option<u64>; 2] {
         let mut slots = self.due.values().flatten();
-        let keys = [(); 2].map(|()| slots.next().map(|&slot| without_time(self.slots.key(slot))));
+        let mut next = || slots.next().map(|&slot| hash(without_time(self.slots.key(slot))));
+        let keys = [next(), next()];
         slots.take(LOOKAHEAD).for_each(|&slot| self.slots.prefetch_slot(slot));
         keys
     }

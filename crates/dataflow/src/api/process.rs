@@ -8,7 +8,7 @@ use std::time::Duration;
 use tagline_state::encoding::put;
 use tagline_state::{
     BlockStore, Data, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
-    OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer,
+    OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer, key_hash,
 };
 
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
@@ -347,7 +347,7 @@ impl<P: Process> Running<P> {
             run.for_each(batch, |row| {
                 key.clear();
                 put(&mut key, &key_of(&row.event));
-                self.warmers.iter().for_each(|warm| warm([None, Some(&key)]));
+                self.warmers.iter().for_each(|warm| _ = warm([None, Some(key_hash(&key))]));
             });
         }
     }
@@ -415,7 +415,7 @@ impl<P: Process> Operator for Running<P> {
         if !self.warmers.is_empty() {
             let agenda = self.timers[at].agenda.borrow();
             let upcoming = agenda.upcoming();
-            self.warmers.iter().for_each(|warm| warm(upcoming));
+            self.warmers.iter().for_each(|warm| _ = warm(upcoming));
         }
         // How far the watermark has run beyond the timer depends on when the task heard of it.
         let firing = Some(time.max(self.output.get()));
@@ -522,6 +522,12 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let process = make(&mut state);
         let State { graph, followed, signals, timers, chores, arenas, evictors, .. } = state;
         followed.iter().for_each(|clock| graph.borrow_mut().read_time(clock, 1));
+        graph
+            .borrow()
+            .key_warmer
+            .tables
+            .borrow_mut()
+            .extend(state.warmers.iter().map(|it| (stage, it.clone())));
         // Any process may ask for `Out::watermark`.
         input.observe();
 

@@ -11,6 +11,7 @@ pub(crate) mod forward;
 pub(crate) mod inline_watermarks;
 pub(crate) mod input_meter;
 pub(crate) mod key_sampler;
+pub(crate) mod key_warmer;
 mod operator;
 pub(crate) mod outbox;
 pub(crate) mod shuffle;
@@ -200,6 +201,7 @@ pub struct Graph {
     /// Each with its stage, upstream first.
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
     pub stores: Vec<NamedStore>,
+    pub(crate) key_warmer: Rc<key_warmer::KeyWarmer>,
     /// Each may add a store once the job's function has returned.
     pub(crate) optional_stores: Vec<OptionalStore>,
     /// The clock of each place where two streams meet.

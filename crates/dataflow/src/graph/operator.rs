@@ -39,10 +39,13 @@ pub(crate) struct Downstream<T>(Rc<Attached<T>>);
 struct Attached<T> {
     consumer: RefCell<Option<Box<dyn Consumer<T>>>>,
     batch_consumer: OnceCell<BatchConsumer<T>>,
+    previewer: OnceCell<Previewer<T>>,
 }
 
 /// Takes a batch that runs ahead, and gives back the events that are to be held for the consumer.
 type BatchConsumer<T> = Box<dyn Fn(&mut RunAhead<'_>, Batch<T>) -> Batch<T>>;
+
+type Previewer<T> = Box<dyn Fn(&T)>;
 
 struct HeldRows<T> {
     rows: IntoIter<Row<T>>,
@@ -58,7 +61,11 @@ impl<T> HeldBatch for HeldRows<T> {
 
 impl<T> Downstream<T> {
     pub fn new() -> Self {
-        Self(Rc::new(Attached { consumer: RefCell::new(None), batch_consumer: OnceCell::new() }))
+        Self(Rc::new(Attached {
+            consumer: RefCell::new(None),
+            batch_consumer: OnceCell::new(),
+            previewer: OnceCell::new(),
+        }))
     }
 
     pub fn attach(&self, consumer: impl FnMut(&mut OperatorContext, T) + 'static) {
@@ -67,6 +74,16 @@ impl<T> Downstream<T> {
 
     pub fn is_attached(&self) -> bool {
         self.0.consumer.borrow().is_some()
+    }
+
+    pub fn attach_previewer(&self, previewer: impl Fn(&T) + 'static) {
+        self.0.previewer.get_or_init(|| Box::new(previewer));
+    }
+
+    /// Shows a shuffled event that is not to be pushed now. It changes no result.
+    #[inline]
+    pub fn preview(&self, event: &T) {
+        self.0.previewer.get().inspect(|previewer| previewer(event));
     }
 
     /// Lets batches run ahead into the operator. It passes on what it can, and gives back the events that are

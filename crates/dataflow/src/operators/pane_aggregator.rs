@@ -101,6 +101,35 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregat
         }));
     }
 
+    /// Folds the rows before offset `end`, up to the first whose pane the watermark has reached. Their keys
+    /// start at number `first`. Says how many it folded.
+    #[inline]
+    fn fold(
+        &mut self,
+        step: &mut OperatorContext,
+        rows: &mut IntoIter<Row<T>>,
+        (keys, first): (&KeyBatch, usize),
+        (end, watermark): (u64, Time),
+    ) -> usize {
+        if self.batch.is_some() {
+            self.advance(step);
+        }
+        let (mut panes, mut folded) = (self.panes.borrow_mut(), 0);
+        let origin = step.origin.as_mut().expect("a partition is being read");
+        while let Some(row) = rows.as_slice().first().filter(|row| row.offset < end) {
+            let key = keys.get(first + folded);
+            if key.due <= watermark {
+                break;
+            }
+            origin.move_to(row.offset);
+            let pane = panes.encoded_entry(key, || (self.key_of)(&row.event));
+            let Row { time, event, .. } = rows.next().expect("it was just seen");
+            (self.add)(pane, time, event);
+            folded += 1;
+        }
+        folded
+    }
+
     #[inline]
     pub fn push(&mut self, step: &mut OperatorContext, event: T) {
         let end = self.pane_end(step.time);
@@ -158,19 +187,23 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> HeldBatch
         let Self { rows, keys: Some(keys), released, aggregator, clock, push } = self else {
             return end;
         };
-        let next = step.release(rows, end, |step, event| {
-            let key = keys.get(*released);
-            *released += 1;
-            if step.is_deferring() || clock.has_reached(key.due) {
-                return push.push(step, event);
+        let mut next = end;
+        while rows.as_slice().first().is_some_and(|row| row.offset < end) {
+            if !step.is_deferring() {
+                *released +=
+                    aggregator.borrow_mut().fold(step, rows, (keys, *released), (end, clock.get()));
             }
-            let aggregator = &mut *aggregator.borrow_mut();
-            if aggregator.batch.is_some() {
-                aggregator.advance(step);
+            if let Some(offset) =
+                rows.as_slice().first().map(|row| row.offset).filter(|&it| it < end)
+            {
+                *released += 1;
+                step.release(rows, offset + 1, |step, event| push.push(step, event));
+                if step.must_pause() {
+                    next = offset + 1;
+                    break;
+                }
             }
-            let PaneAggregator { panes, add, key_of, .. } = aggregator;
-            add(panes.borrow_mut().encoded_entry(key, || key_of(&event)), step.time, event);
-        });
+        }
         if let Some(mut keys) = self.keys.take_if(|_| self.rows.len() == 0) {
             keys.clear();
             spare::give_back(keys);

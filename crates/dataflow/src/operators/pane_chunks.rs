@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tagline_state::encoding::{partition_hash, put, spell, take};
+use tagline_state::encoding::{partition_hash, put, spell_key, take};
 use tagline_state::round_trip::put_readable;
 use tagline_state::schema::codec::{Codec, Form};
 use tagline_state::{Data, Key, Table};
@@ -36,7 +36,7 @@ enum PaneChunk<P> {
 }
 
 pub(super) fn hash_of(text: &mut Vec<u8>, key: &impl Key) -> u32 {
-    spell(text, key);
+    spell_key(text, key);
     partition_hash(text)
 }
 
@@ -53,6 +53,12 @@ impl<K: Key, A: Data> Stream<(K, A)> {
                 PaneChunk::Piece { key_hash, .. } => key_hash & !HAS_FORM,
             },
         );
+        let warmer = parcels.graph.borrow().key_warmer.clone();
+        parcels.outlet.attach_previewer(move |parcel| {
+            if let PaneChunk::Whole((key, _)) = parcel {
+                warmer.note(|| key);
+            }
+        });
         Self::from_parcels(parcels, name, codec)
     }
 

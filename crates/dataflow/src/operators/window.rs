@@ -123,7 +123,9 @@ impl<K: Key, T: 'static> Keyed<K, T> {
             PaneAggregator::hold(&shared.0, run, batch, &shared.1, &for_batches);
         });
         singly.attach_in_order(move |step, event| {
-            if late_event == LateEvent::Merges || end_of(step.time) > step.stamp(&clock) {
+            if late_event == LateEvent::Merges
+                || folder.borrow_mut().pane_end(step.time) > step.stamp(&clock)
+            {
                 return folder.borrow_mut().push(step, event);
             }
             let waiting = waiting.as_ref().filter(|_| output.wants_order() && clock.lacks_order());

@@ -13,7 +13,7 @@ use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use tagline_metadata::Partitioner;
-use tagline_state::encoding::{put, spell, take};
+use tagline_state::encoding::{put, spell_key, take};
 use tagline_state::schema::codec::Codec;
 use tagline_state::schema::stored_type::StoredType;
 use tagline_state::{Data, Key, Time};
@@ -106,7 +106,7 @@ impl<T: Data> Stream<T> {
             let (mut key, here) = (Vec::with_capacity(KEY_BYTES), run.partition());
             let misplaced = Vec::from_iter(batch.extract_if(.., |row| {
                 run.origin.move_to(row.offset);
-                spell(&mut key, &key_of(&row.event));
+                spell_key(&mut key, &key_of(&row.event));
                 let is_placed = partitioner.partition(&key, partitions) == here;
                 if is_placed {
                     sampler.borrow_mut().note(&key, partitioner, here, partitions);
@@ -119,7 +119,7 @@ impl<T: Data> Stream<T> {
         let mut key = Vec::new();
         self.outlet.attach(move |step, event| {
             let Route { partitions, stamps } = route.get().expect("a task sets its routes");
-            spell(&mut key, &key_of(&event));
+            spell_key(&mut key, &key_of(&event));
             let partition = partitioner.partition(&key, *partitions);
             sampler.borrow_mut().note(&key, partitioner, step.outbox.lane(), *partitions);
             match stamps {

@@ -20,7 +20,7 @@ mod inline_watermarks;
 use std::cell::OnceCell;
 use std::rc::Rc;
 
-use tagline_state::encoding::{partition_hash, put, spell, take};
+use tagline_state::encoding::{partition_hash, put, spell_key, take};
 use tagline_state::schema::codec::{Codec, Form};
 use tagline_state::schema::stored_type::StoredType;
 use tagline_state::{Data, Key};
@@ -93,6 +93,8 @@ impl<T: Data> Stream<T> {
             if let Some(step) = step {
                 step.origin.iter_mut().for_each(|it| (it.record, it.stamp) = (record, stamp));
                 outlet.push_at(step, time, event);
+            } else {
+                outlet.preview(&event);
             }
             Ok(())
         });
@@ -142,9 +144,13 @@ impl<T: Data> Stream<T> {
     ) -> Self {
         let mut text = Vec::new();
         let relayed = self.relayed_to(to - 1, feed, |step, _| step.outbox.lane());
-        relayed.shuffle(feed, true, move |_, event| {
-            spell(&mut text, &key_of(event));
+        let (key_of, warmer) = (Rc::new(key_of), relayed.graph.borrow().key_warmer.clone());
+        let sent_key_of = key_of.clone();
+        let next = relayed.shuffle(feed, true, move |_, event| {
+            spell_key(&mut text, &sent_key_of(event));
             partition_hash(&text)
-        })
+        });
+        next.outlet.attach_previewer(move |event| warmer.note(|| key_of(event)));
+        next
     }
 }

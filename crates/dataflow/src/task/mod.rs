@@ -16,6 +16,7 @@ mod holds;
 mod inline_watermarks;
 mod inputs;
 mod lazy_restore;
+mod lookahead;
 mod marker;
 mod meter;
 mod offset_reader;

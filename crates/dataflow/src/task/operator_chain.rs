@@ -12,6 +12,7 @@ use tagline_metadata::Access;
 use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, ProgressCounter, Time, Unavailable};
 
+use super::lookahead::Lookahead;
 use super::sorter::Sorter;
 use super::watermarks::WatermarkMerger;
 use super::{Origin, Task, TaskError};
@@ -52,6 +53,7 @@ impl OperatorChain {
         let mut graph = definition.build(&wiring.job.plan.release.params)?;
         graph.operators.retain(|&(its_stage, _)| its_stage == stage);
         graph.stores.retain(|it| it.stage == stage);
+        graph.key_warmer.tables.borrow_mut().retain(|it| it.0 == stage);
         wiring.bind(definition)?.apply(&graph);
         let (sender, mut sorters) = (if stage == 0 { writable[0] } else { number }, Vec::new());
         for (at, shuffle) in graph.shuffles.iter().enumerate() {
@@ -147,6 +149,8 @@ impl OperatorChain {
             let (shuffle, _) = link.take_header(&mut slice, &mut watermarks)?;
             (graph.shuffles.get(shuffle).ok_or(DecodeError)?.receive)(None, &mut slice)?;
         }
+        let is_warmed = sorter.is_none() && admit(1).is_some() && graph.key_warmer.warm([None; 2]);
+        let mut ahead = Lookahead::new(graph, link, if is_warmed { slice } else { &[] });
         while let Some(origin) = admit(taken).filter(|_| !step.outbox.is_full()) {
             if link.is_serial {
                 let is_done = match &mut sorter {
@@ -174,7 +178,13 @@ impl OperatorChain {
                 step.origin = Some(origin);
                 receive(None, &mut slice)?;
                 let event = &start[..start.len() - slice.len()];
-                sorter.add((carrier, sender), &watermarks, (shuffle, event), origin);
+                sorter.add(
+                    (carrier, sender),
+                    &watermarks,
+                    (shuffle, event),
+                    origin,
+                    graph.key_warmer.take_hash(),
+                );
             } else {
                 watermarks
                     .iter()
@@ -183,6 +193,7 @@ impl OperatorChain {
                     break;
                 }
                 step.origin = Some(origin);
+                ahead.warm_next();
                 receive(Some(step), &mut slice)?;
             }
             taken += 1;
@@ -218,7 +229,7 @@ fn release(
         } else if !step.spend(DUE_FUEL) {
             return Ok(false);
         }
-        let (shuffle, event, origin) = sorter.pop();
+        let (shuffle, event, origin) = sorter.pop(&graph.key_warmer);
         step.origin = Some(origin);
         (graph.shuffles[shuffle].receive)(Some(step), &mut &event.0[..])?;
     }

@@ -8,10 +8,13 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
-use tagline_state::{Hint, Time, prefetch};
+use tagline_state::{Hint, Time, prefetch_whole};
 
 /// A sender's queue keeps room for so many ranks while it is empty.
 const IDLE_QUEUE_RANKS: usize = 16;
+
+/// A [`Census`] moves no more counts than this to make room for one.
+const MAX_MOVED_COUNTS: usize = 64;
 
 /// A watermark for each of some shuffles. It is stored as a `Vec` is.
 pub(super) type Times = SmallVec<[Time; 2]>;
@@ -45,6 +48,8 @@ pub(super) struct Rank {
     pub watermarks: Times,
     /// Where the event was put.
     pub hint: Hint,
+    /// The hash of its key, if that is of any use.
+    pub key_hash: Option<u64>,
 }
 
 /// Whether events are sorted, and who sent them.
@@ -80,6 +85,7 @@ impl Ranks {
     }
 
     /// Adds a rank. Those that differ only by their arrival must come in that order.
+    #[inline]
     pub fn insert(&mut self, rank: Rank) {
         self.len += 1;
         let (sender, exact) = ((rank.is_sorted, rank.sender), Times::from_slice(&rank.exact));
@@ -97,17 +103,15 @@ impl Ranks {
         self.heads.push(Reverse(Box::new((rank, run))));
     }
 
-    /// Takes the first rank, and shows `warm` one that is now among the next few.
-    pub fn pop_first(&mut self, warm: impl FnOnce(&Rank)) -> Option<Rank> {
+    /// Takes the first rank, and shows `warm` one that is now among the next few, and the one behind that.
+    #[inline]
+    pub fn pop_first(&mut self, warm: impl FnOnce(&Rank, Option<&Rank>)) -> Option<Rank> {
         let mut head = self.heads.peek_mut()?;
         let run = head.0.1;
         self.len -= 1;
         if let Some(next) = self.runs[run].pop_front() {
-            warm(&next);
-            self.runs[run].iter().take(2).for_each(|it| {
-                prefetch(it);
-                prefetch(&it.hint);
-            });
+            warm(&next, self.runs[run].front());
+            self.runs[run].iter().skip(1).take(2).for_each(prefetch_whole);
             return Some(std::mem::replace(&mut head.0.0, next));
         }
         let (first, _) = *PeekMut::pop(head).0;
@@ -121,10 +125,13 @@ impl Ranks {
     }
 }
 
-/// How many waiting events have each watermark.
+/// How many waiting events have each watermark. Nearly all come with one of the latest, and leave with the least.
 #[derive(Default)]
 pub(super) struct Census {
-    counts: BTreeMap<Time, usize>,
+    /// In order. The counts at both ends are not zero.
+    queue: VecDeque<(Time, usize)>,
+    /// The watermarks that would have had to be inserted far from the end of that.
+    stragglers: BTreeMap<Time, usize>,
     least: Option<Time>,
 }
 
@@ -134,21 +141,54 @@ impl Census {
     }
 
     pub fn greatest(&self) -> Option<Time> {
-        self.counts.keys().next_back().copied()
+        self.stragglers.keys().next_back().copied().max(self.queue.back().map(|it| it.0))
     }
 
+    /// Where the queue has the watermark, or where it would go.
+    #[inline]
+    fn search(&self, watermark: Time) -> Result<usize, usize> {
+        let Some(&(last, _)) = self.queue.back().filter(|it| it.0 >= watermark) else {
+            return Err(self.queue.len());
+        };
+        // That is the place if no millisecond is left out.
+        let guess = (self.queue.len() - 1).saturating_sub(last.abs_diff(watermark) as usize);
+        match self.queue[guess].0 == watermark {
+            true => Ok(guess),
+            false => self.queue.binary_search_by_key(&watermark, |it| it.0),
+        }
+    }
+
+    #[inline]
     pub fn add(&mut self, watermark: Time) {
-        *self.counts.entry(watermark).or_default() += 1;
+        match self.search(watermark) {
+            Ok(at) => self.queue[at].1 += 1,
+            Err(at) if self.queue.len() - at <= MAX_MOVED_COUNTS => {
+                self.queue.insert(at, (watermark, 1))
+            }
+            Err(_) => *self.stragglers.entry(watermark).or_default() += 1,
+        }
         self.least = Some(self.least.map_or(watermark, |least| least.min(watermark)));
     }
 
+    #[inline]
     pub fn remove(&mut self, watermark: Time) {
-        let Entry::Occupied(mut count) = self.counts.entry(watermark) else { return };
-        *count.get_mut() -= 1;
-        if *count.get() == 0 {
-            count.remove();
-            self.least = self.counts.keys().next().copied();
+        let is_first = self.queue.front().is_some_and(|it| it.0 == watermark);
+        let place = if is_first { Some(0) } else { self.search(watermark).ok() };
+        if let Some(count) = place.map(|at| &mut self.queue[at].1).filter(|it| **it > 0) {
+            *count -= 1;
+            if *count > 0 {
+                return;
+            }
+            while self.queue.pop_front_if(|it| it.1 == 0).is_some() {}
+            while self.queue.pop_back_if(|it| it.1 == 0).is_some() {}
+        } else if let Entry::Occupied(mut count) = self.stragglers.entry(watermark) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
         }
+        let first = self.queue.front().map(|it| it.0);
+        self.least = first.into_iter().chain(self.stragglers.keys().next().copied()).min();
     }
 }
 
@@ -160,6 +200,30 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_census_knows_the_least_and_the_greatest_in_whatever_order_watermarks_come_and_go() {
+        let (mut rng, mut census, mut all) =
+            (SmallRng::seed_from_u64(1), Census::default(), Vec::new());
+        for now in 0..20_000 {
+            if all.is_empty() || rng.random_bool(if now % 4_000 < 2_000 { 0.7 } else { 0.3 }) {
+                let most_behind = [3, 1_000][rng.random_range(0..2)];
+                let watermark = now / 2 - rng.random_range(0..most_behind);
+                census.add(watermark);
+                all.insert(all.partition_point(|&it| it < watermark), watermark);
+            } else {
+                census.remove(all.remove(if rng.random() {
+                    0
+                } else {
+                    rng.random_range(0..all.len())
+                }));
+            }
+            assert_eq!(
+                (census.least(), census.greatest()),
+                (all.first().copied(), all.last().copied())
+            );
+        }
+    }
 
     #[test]
     fn watermarks_and_events_are_stored_as_format_18_has_them() {

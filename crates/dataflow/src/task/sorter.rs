@@ -17,10 +17,8 @@ use tagline_state::{BlockStore, Evictor, Hint, SharedStore, Table, Time};
 use super::Origin;
 use super::ranks::{Census, EventBytes, Rank, Ranks, Times};
 use crate::graph::Graph;
+use crate::graph::key_warmer::KeyWarmer;
 use crate::watermark::Watermark;
-
-/// How many events before its own the cache miss of an arrival is started.
-const ARRIVALS_AHEAD: u64 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Waiting {
@@ -77,7 +75,7 @@ impl Sorter {
             census: Census::default(),
         };
         let (mut waiting, overflow) =
-            (Table::of_own_types(), Rc::new(RefCell::new(BlockStore::new())));
+            (Table::without_index(), Rc::new(RefCell::new(BlockStore::new())));
         let evictor = waiting.overflow_to(overflow.clone());
         let has_one_carrier = members.iter().all(|&it| graph.carrier(it) == members[0]);
         let members = members.into_iter().map(member).collect();
@@ -108,8 +106,8 @@ impl Sorter {
 
     pub fn resume(&mut self) {
         let mut ranks = Vec::new();
-        self.waiting.for_each(|arrival, waiting| {
-            ranks.push(enlist(&mut self.members, arrival, waiting));
+        self.waiting.for_each_hinted(|arrival, waiting, hint| {
+            ranks.push(Rank { hint, ..enlist(&mut self.members, arrival, waiting) });
             self.next_arrival = self.next_arrival.max(arrival + 1);
         });
         ranks.sort_unstable();
@@ -123,7 +121,30 @@ impl Sorter {
         watermarks: &[(usize, Time)],
         (shuffle, event): (usize, &[u8]),
         origin: Origin,
+        key_hash: Option<u64>,
     ) {
+        let watermarks = self.member_watermarks(watermarks);
+        let event = EventBytes(smallvec::SmallVec::from_slice(event));
+        let waiting = Waiting { sender, watermarks, shuffle, event, origin };
+        let rank = enlist(&mut self.members, self.next_arrival, &waiting);
+        let hint = self.waiting.insert_new(&self.next_arrival, waiting);
+        self.ranks.insert(Rank { hint, key_hash, ..rank });
+        self.next_arrival += 1;
+    }
+
+    /// The watermark for each member of an event that came with these.
+    #[inline]
+    fn member_watermarks(&self, watermarks: &[(usize, Time)]) -> Times {
+        let mut own = Times::new();
+        for (member, &(shuffle, watermark)) in self.members.iter().zip(watermarks) {
+            if member.shuffle == shuffle && watermark < Time::MAX {
+                own.push(watermark);
+            }
+        }
+        if own.len() == self.members.len() { own } else { self.inferred_watermarks(watermarks) }
+    }
+
+    fn inferred_watermarks(&self, watermarks: &[(usize, Time)]) -> Times {
         let orders =
             |shuffle| self.members.iter().any(|it| it.shuffle == shuffle && it.needs_order);
         // A member that comes from another stage is held to the least that this sender has. If any of those
@@ -140,14 +161,7 @@ impl Sorter {
             // Nothing says so, and the others' watermarks would never get as far as the sender's.
             _ => member.census.greatest().unwrap_or(Time::MIN).max(member.announced.get()),
         };
-        let watermarks = self.members.iter().map(of).collect();
-        let event = EventBytes(smallvec::SmallVec::from_slice(event));
-        let waiting = Waiting { sender, watermarks, shuffle, event, origin };
-        let mut rank = enlist(&mut self.members, self.next_arrival, &waiting);
-        rank.hint = self.waiting.insert_new(&self.next_arrival, waiting);
-        self.ranks.insert(rank);
-        self.waiting.warm(&(self.next_arrival + ARRIVALS_AHEAD), None);
-        self.next_arrival += 1;
+        self.members.iter().map(of).collect()
     }
 
     /// Each shuffle, and its watermark as of the next event, whether that has come or not.
@@ -187,8 +201,11 @@ impl Sorter {
     }
 
     /// Takes out the first event, and gives it with its shuffle and its record. There must be one.
-    pub fn pop(&mut self) -> (usize, EventBytes, Origin) {
-        let warm = |next: &Rank| self.waiting.warm(&next.arrival, Some(next.hint));
+    pub fn pop(&mut self, warmer: &KeyWarmer) -> (usize, EventBytes, Origin) {
+        let warm = |next: &Rank, later: Option<&Rank>| {
+            self.waiting.warm(next.hint);
+            warmer.warm([next.key_hash, later.and_then(|it| it.key_hash)]);
+        };
         let first = self.ranks.pop_first(warm).expect("an event is due");
         self.marked.0 -= usize::from(first.arrival < self.marked.1);
         let waiting = self
@@ -212,6 +229,7 @@ impl Sorter {
 }
 
 /// Counts an event in each member's census, and gives its rank.
+#[inline(always)]
 fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
     let (mut watermarks, mut exact) = (Times::new(), Times::new());
     let is_sorted = members.iter().any(|it| it.shuffle == waiting.shuffle && it.is_sorted);
@@ -235,6 +253,7 @@ fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
         arrival,
         watermarks,
         hint: Hint::default(),
+        key_hash: None,
     }
 }
 

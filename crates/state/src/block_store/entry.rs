@@ -103,7 +103,7 @@ impl<'a> Entry<'a> {
         self.key.len() + self.value.len() + 20 + 5 * usize::from(self.form != Form::FIRST)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn put(self, out: &mut Vec<u8>, base: Header, collides: bool) {
         let head = self.key.len() << 2 | if collides { COLLIDES } else { 0 };
         let keyed_bytes = varint_bytes(head as u64) + self.key.len();
@@ -176,13 +176,56 @@ pub(super) fn entries(block: &[u8]) -> impl Iterator<Item = Stored<'_>> {
 pub(super) fn find(block: &[u8], key: &[u8]) -> Option<usize> {
     // Each entry says where the next starts, so without this their cache misses come one by one.
     block.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
-    let (mut rest, mut found) = (&block[header_bytes(block)..], None);
+    let (mut offset, mut found) = (header_bytes(block), None);
+    // A usual entry has one byte of length and one of flags, so one word tells whether it can have the key.
+    let start = key.iter().take(6).rfold(0, |word, &byte| word << 8 | u64::from(byte));
+    let wanted = start << 16 | (key.len() as u64) << 10;
+    let mask = match key.len() {
+        len @ ..32 => u64::MAX >> (8 * (6 - len.min(6))) & !0x3ff,
+        _ => 0,
+    };
     loop {
-        let offset = block.len() - rest.len();
+        while let Some(word) = block.get(offset..offset + 8) {
+            let word = u64::from_le_bytes(word.try_into().expect("eight bytes"));
+            if word & 0x80 != 0 || (word ^ wanted) & mask == 0 {
+                break;
+            }
+            offset += 1 + usize::from(word as u8);
+        }
+        let mut rest = block.get(offset..).unwrap_or_default();
         let Ok(mut body) = take_bytes(&mut rest) else { return found };
-        // The last byte tells most keys apart without a call.
         if take_key(&mut body).is_ok_and(|(_, it)| it.last() == key.last() && it == key) {
             found = Some(offset);
+        }
+        offset = block.len() - rest.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_last_entry_of_a_key_is_found_among_entries_of_any_size() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let (mut block, mut offsets) =
+            (Header::encode(1, 2, 3).to_vec(), std::collections::BTreeMap::new());
+        let header = Header::of(&block).unwrap();
+        for _ in 0..2_000 {
+            let key = Vec::from_iter(
+                (0..rng.random_range(0..40)).map(|_| u8::from(rng.random_bool(0.1))),
+            );
+            assert_eq!(find(&block, &key), offsets.insert(key.clone(), block.len()));
+            let value = vec![0; rng.random_range(0..150)];
+            let entry = Entry::lasting(&key, Form::FIRST, &value);
+            if rng.random() { entry } else { Entry::removal(&key) }.put(
+                &mut block,
+                header,
+                rng.random(),
+            );
         }
     }
 }

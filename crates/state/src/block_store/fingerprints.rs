@@ -140,14 +140,15 @@ impl Part {
     #[inline(always)]
     fn add(&mut self, fingerprint: u32, block: u64) {
         let (print, word) = ((fingerprint >> self.depth) as u8, self.word(fingerprint, block));
-        let mut at = self.home(fingerprint);
+        let (mut at, pages) = (self.home(fingerprint), &mut self.buckets.0[..]);
+        let count = pages.len() * PAGE_BUCKETS;
         let bucket = loop {
-            let bucket = &mut self.buckets[at];
+            let bucket = &mut pages[at / PAGE_BUCKETS][at % PAGE_BUCKETS];
             if usize::from(bucket.len) < BUCKET_ITEMS {
                 break bucket;
             }
             bucket.passed |= 1 << (print % 16);
-            at = self.next(at);
+            at = if at + 1 == count { 0 } else { at + 1 };
         };
         let place = usize::from(bucket.len);
         (bucket.prints[place], bucket.words[place]) = (print, word);

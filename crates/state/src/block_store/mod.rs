@@ -33,6 +33,7 @@ use std::collections::BTreeSet;
 use siphasher::sip::SipHasher13;
 
 use super::{Grace, Memory, Sizes};
+use crate::cpu::equal_keys;
 use crate::encoding::Time;
 use crate::schema::codec::Codec;
 use blocks::{Block, Blocks, Body, UNLOGGED, checksum};
@@ -170,7 +171,7 @@ impl BlockStore {
     #[inline]
     fn look_up(&mut self, key: &[u8]) -> Lookup {
         if let (last, Some(lookup)) = &self.last_lookup
-            && last == key
+            && equal_keys(last, key)
         {
             return *lookup;
         }

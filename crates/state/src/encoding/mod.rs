@@ -8,12 +8,14 @@ mod reader;
 mod tests;
 mod writer;
 
+use std::any::Any;
 use std::fmt::Display;
 use std::io::Write;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::id::Id;
 use reader::Reader;
 use writer::Writer;
 
@@ -41,7 +43,7 @@ impl<T: Data + Clone + Display> Key for T {}
 pub struct DecodeError;
 
 /// Adds `value` to the end of `out`. A type that cannot be encoded is a bug in the job.
-#[inline]
+#[inline(always)]
 pub fn put<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
     if let Err(error) = value.serialize(Writer(out)) {
         refuse(std::any::type_name::<T>(), error);
@@ -118,6 +120,24 @@ pub fn recall<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> T {
 pub fn spell(out: &mut Vec<u8>, key: &impl Display) {
     out.clear();
     write!(out, "{key}").expect("a key can be displayed");
+}
+
+/// The same, without the formatter for the usual types of key.
+#[inline]
+pub fn spell_key(out: &mut Vec<u8>, key: &impl Key) {
+    let (any, mut digits): (&dyn Any, _) = (key, itoa::Buffer::new());
+    let text: &str = if let Some(&number) = any.downcast_ref::<u64>() {
+        digits.format(number)
+    } else if let Some(&number) = any.downcast_ref::<i64>() {
+        digits.format(number)
+    } else if let Some(text) = any.downcast_ref::<String>() {
+        text
+    } else if let Some(id) = any.downcast_ref::<Id>() {
+        id
+    } else {
+        return spell(out, key);
+    };
+    text.as_bytes().clone_into(out);
 }
 
 /// The number that Kafka's Java client divides by a topic's partitions.

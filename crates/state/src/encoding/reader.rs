@@ -8,6 +8,27 @@ use super::as_text;
 /// The bytes that are left.
 pub(super) struct Reader<'de>(pub &'de [u8]);
 
+/// The number at the start of `bytes`, if it has at most eight, and how many it has.
+#[inline]
+fn long_varint(bytes: &[u8]) -> (u64, u32) {
+    let word = bytes.first_chunk().map_or_else(|| word_of_few(bytes), |&it| u64::from_le_bytes(it));
+    let ends = !word & 0x8080_8080_8080_8080;
+    // Each step joins neighbouring groups of bits.
+    let word = word & (ends ^ ends.wrapping_sub(1));
+    let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+    (word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4, ends.trailing_zeros() / 8 + 1)
+}
+
+#[inline(never)]
+fn word_of_few(bytes: &[u8]) -> u64 {
+    let Some((&low, &high)) = bytes.first_chunk().zip(bytes.last_chunk()) else {
+        return bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+    };
+    u64::from(u32::from_le_bytes(low))
+        | u64::from(u32::from_le_bytes(high)) << (8 * (bytes.len() - 4))
+}
+
 impl<'de> Reader<'de> {
     #[inline(always)]
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
@@ -19,34 +40,18 @@ impl<'de> Reader<'de> {
     /// A number of at most so many bits.
     #[inline(always)]
     fn varint<const BITS: u32>(&mut self) -> Result<u64> {
-        let [number @ ..0x80, rest @ ..] = self.0 else { return self.long_varint::<BITS>() };
-        self.0 = rest;
-        Ok((*number).into())
-    }
-
-    #[inline]
-    fn long_varint<const BITS: u32>(&mut self) -> Result<u64> {
-        let word = match (self.0.first_chunk(), self.0.first_chunk().zip(self.0.last_chunk())) {
-            (Some(&word), _) => u64::from_le_bytes(word),
-            (_, Some((&low, &high))) => {
-                let [low, high] = [low, high].map(|it| u64::from(u32::from_le_bytes(it)));
-                low | high << (8 * (self.0.len() - 4))
-            }
-            _ => self.0.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+        let (number, len) = match *self.0 {
+            [number @ ..0x80, ..] => (number.into(), 1),
+            _ => long_varint(self.0),
         };
-        let ends = !word & 0x8080_8080_8080_8080;
-        let len = ends.trailing_zeros() / 8 + 1;
         let Some(rest) = self.0.get(len as usize..).filter(|_| len <= 8.min(BITS / 7)) else {
             return self.wide_varint(BITS).map(|number| number as u64);
         };
         self.0 = rest;
-        // Each step joins neighbouring groups of bits.
-        let word = word & (ends ^ (ends - 1));
-        let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
-        let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
-        Ok(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
+        Ok(number)
     }
 
+    #[inline(never)]
     fn wide_varint(&mut self, bits: u32) -> Result<u128> {
         let mut number = 0;
         for shift in (0..bits).step_by(7) {

@@ -12,6 +12,7 @@ impl Writer<'_> {
     fn varint(self, number: u64) -> Self {
         match number {
             ..0x80 => self.0.push(number as u8),
+            0x80..0x4000 => self.0.extend_from_slice(&[number as u8 | 0x80, (number >> 7) as u8]),
             _ => put_long_varint(self.0, number),
         }
         self
@@ -30,22 +31,22 @@ impl Writer<'_> {
     }
 }
 
-/// The number must not be zero.
-#[inline]
+#[inline(never)]
 fn put_long_varint(out: &mut Vec<u8>, number: u64) {
-    if number >> 56 != 0 {
+    if number >> 56 != 0 || out.capacity() - out.len() < 8 {
         return put_wide_varint(out, number.into());
     }
     // Each step splits the groups of bits in two, until each byte has seven.
     let word = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
     let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
     let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
-    let (last, start) = (word.ilog2() as usize / 8, out.len());
+    let (last, start) = ((word | 1).ilog2() as usize / 8, out.len());
     let continued = 0x8080_8080_8080_8080 & ((1 << (8 * last)) - 1);
     out.extend_from_slice(&(word | continued).to_le_bytes());
     out.truncate(start + last + 1);
 }
 
+#[inline(never)]
 fn put_wide_varint(out: &mut Vec<u8>, mut number: u128) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
