@@ -82,6 +82,16 @@ impl KeyBatch {
         EncodedKey { due, hash, guess, bytes: &self.bytes[bytes.clone()] }
     }
 
+    /// How many keys it has.
+    pub(super) fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    /// How many bytes they take.
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Removes all keys.
     pub fn clear(&mut self) {
         self.bytes.clear();

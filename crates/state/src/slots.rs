@@ -243,6 +243,12 @@ impl<V> Slots<V> {
         self.oldest().map(|_| self.ages[0].1)
     }
 
+    /// Tells the changelog of a change that will be made before the next delta.
+    #[inline]
+    pub fn note_change(&self) {
+        self.changed.set();
+    }
+
     #[inline(always)]
     fn touch(&mut self, slot: u32) -> &mut Slot<V> {
         let it = &mut self.pages[slot as usize / PAGE_SLOTS][slot as usize % PAGE_SLOTS];

@@ -11,7 +11,7 @@ use super::key_batch::{EncodedKey, KeyBatch};
 use super::slots::Slots;
 use super::{Store, View};
 use crate::changed::ChangeFlag;
-use crate::encoding::{Data, DecodeError, Time, put, recall, take};
+use crate::encoding::{Data, DecodeError, Time, put, recall};
 use crate::round_trip::assert_readable;
 use crate::schema::codec::Codec;
 
@@ -19,6 +19,9 @@ use crate::schema::codec::Codec;
 const LOOKAHEAD: usize = 2;
 /// So many entries are sorted in place.
 const FEW_SLOTS: usize = 3;
+
+/// So many keys are [added later](TimeQueue::add_later) together.
+const PENDING_KEYS: usize = 16;
 
 /// A value for each pair of a due time and a key, taken out in order of time and then of
 /// the encoded key. The order in which they came depends on timing, and a takeover loses it.
@@ -28,8 +31,10 @@ pub struct TimeQueue<K, V> {
     due: BTreeMap<Time, VecDeque<u32>>,
     /// The due time whose slots are in the order of their keys, but for any that came after the first left.
     sorted: Option<Time>,
-    /// The first key of `due`.
+    /// The first key of `due`, or the least time in `pending`.
     first_due: Option<Time>,
+    /// The keys that are yet to be added, and the least of their times.
+    pending: (KeyBatch, Option<Time>),
     len: usize,
     key: Vec<u8>,
     keys: PhantomData<K>,
@@ -49,6 +54,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
             due: BTreeMap::new(),
             sorted: None,
             first_due: None,
+            pending: Default::default(),
             len: 0,
             key: Vec::new(),
             keys: PhantomData,
@@ -58,6 +64,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
     /// What shows its entries to an inspection.
     pub fn view(agenda: Rc<RefCell<Self>>) -> View {
         Box::new(move |viewer| {
+            agenda.borrow_mut().add_pending();
             let slots = &RefCell::borrow(&agenda).slots;
             for slot in slots.occupied() {
                 let (due, key): (Time, K) = recall(slots.key(slot));
@@ -66,14 +73,14 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         })
     }
 
-    /// How many entries it has.
+    /// How many entries it has. Each key that is yet to be added counts as one.
     pub fn len(&self) -> usize {
-        self.len
+        self.len + self.pending.0.len()
     }
 
     /// Whether it has none.
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len() == 0
     }
 
     /// The value for this due time and key, to be changed. It starts as the default.
@@ -88,8 +95,39 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         self.slots.value_mut(slot)
     }
 
+    /// Sees to it that there is an entry for this due time and key. The lookup is put off until it matters, so
+    /// that its cache miss overlaps with those of others.
+    #[inline]
+    pub fn add_later(&mut self, due: Time, key: &K) {
+        let (keys, least) = &mut self.pending;
+        keys.push(due, key);
+        assert_readable(key, without_time(keys.get(keys.len() - 1).bytes));
+        (*least, self.first_due) = (earlier(*least, due), earlier(self.first_due, due));
+        self.slots.note_change();
+        if keys.len() == PENDING_KEYS {
+            self.add_pending();
+        }
+    }
+
+    /// Adds the keys that were [put off](TimeQueue::add_later).
+    pub fn add_pending(&mut self) {
+        if self.pending.1.take().is_none() {
+            return;
+        }
+        let mut keys = std::mem::take(&mut self.pending.0);
+        keys.prefetch(&self.slots);
+        for key in (0..keys.len()).map(|number| keys.get(number)) {
+            if self.slots.find_hashed(key.hash, key.bytes).is_none() {
+                self.add(key);
+            }
+        }
+        keys.clear();
+        self.pending.0 = keys;
+    }
+
     /// Whether it has a value for this due time and key.
     pub fn contains(&mut self, due: Time, key: &K) -> bool {
+        self.add_pending();
         self.key.clear();
         put(&mut self.key, &(due, key));
         self.slots.find_hashed(hash(&self.key), &self.key).is_some()
@@ -113,20 +151,23 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         let EncodedKey { hash, bytes, guess, .. } = encoded;
         let guess = guess.filter(|&slot| self.slots.has_at(slot, bytes));
         let found = guess.or_else(|| self.slots.find_hashed(hash, bytes));
-        found.unwrap_or_else(|| self.add(encoded, key().borrow()))
+        found.unwrap_or_else(|| self.add_checked(encoded, key().borrow()))
     }
 
     #[inline(never)]
-    fn add(&mut self, EncodedKey { due, hash, bytes, .. }: EncodedKey<'_>, key: &K) -> u32 {
-        let mut key_bytes = bytes;
-        take::<Time>(&mut key_bytes).expect("a key starts with its due time");
-        assert_readable(key, key_bytes);
+    fn add_checked(&mut self, encoded: EncodedKey<'_>, key: &K) -> u32 {
+        assert_readable(key, without_time(encoded.bytes));
+        self.add(encoded)
+    }
+
+    #[inline]
+    fn add(&mut self, EncodedKey { due, hash, bytes, .. }: EncodedKey<'_>) -> u32 {
         let slot = self.slots.insert_hashed(hash, bytes, V::default());
         match self.due.last_entry().filter(|last| *last.key() == due) {
             Some(mut last) => last.get_mut().push_back(slot),
             None => self.due.entry(due).or_default().push_back(slot),
         }
-        self.first_due = Some(self.first_due.map_or(due, |first| first.min(due)));
+        self.first_due = earlier(self.first_due, due);
         self.len += 1;
         slot
     }
@@ -137,7 +178,7 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         self.first_due.filter(|&due| due <= watermark)
     }
 
-    /// Whether `watermark` reaches more than `most` entries.
+    /// Whether `watermark` reaches more than `most` of the entries that have been added.
     pub fn has_more_due_than(&self, most: usize, watermark: Time) -> bool {
         let mut count = 0;
         self.due.range(..=watermark).any(|(_, slots)| {
@@ -176,6 +217,9 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
 
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
+        if self.pending.1 == self.first_due {
+            self.add_pending();
+        }
         let mut first = self.due.first_entry().expect("an entry is due");
         if self.sorted.replace(*first.key()) != self.sorted {
             sort_by_key(first.get_mut().make_contiguous(), &|slot| self.slots.key(slot));
@@ -187,12 +231,18 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         }
         if first.get().is_empty() {
             first.remove();
-            (self.sorted, self.first_due) = (None, self.due.keys().next().copied());
+            let (next, pending) = (self.due.keys().next(), self.pending.1);
+            (self.sorted, self.first_due) =
+                (None, next.map_or(pending, |&it| earlier(pending, it)));
         }
         self.len -= 1;
         let (_, key): (Time, K) = recall(self.slots.key(slot));
         (key, self.slots.remove(slot))
     }
+}
+
+fn earlier(one: Option<Time>, other: Time) -> Option<Time> {
+    Some(one.map_or(other, |one| one.min(other)))
 }
 
 /// What follows the due time in an entry's key.
@@ -218,9 +268,9 @@ fn sort_by_key<'a>(due: &mut [u32], key_of: &dyn Fn(u32) -> &'a [u8]) {
     due.iter_mut().zip(starts).for_each(|(place, (_, slot))| *place = slot);
 }
 
-impl<K, V: Data> Store for TimeQueue<K, V> {
+impl<K: Data, V: Data + Default> Store for TimeQueue<K, V> {
     fn pending_bytes(&self) -> usize {
-        self.slots.pending_bytes()
+        self.slots.pending_bytes() + self.pending.0.bytes()
     }
 
     fn report_changes_to(&mut self, flag: ChangeFlag) {
@@ -228,6 +278,7 @@ impl<K, V: Data> Store for TimeQueue<K, V> {
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
+        self.add_pending();
         self.slots.write_delta(place, out);
     }
 
@@ -266,5 +317,34 @@ impl<K, V: Data> Store for TimeQueue<K, V> {
 
     fn patience(&self) -> u64 {
         self.slots.patience()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn keys_that_are_added_later_fall_due_and_are_logged_like_any_others() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let [mut ours, mut model, mut replica] = [(); 3].map(|()| TimeQueue::<u8, ()>::new());
+        for place in 0..20_000 {
+            let (due, key) = (rng.random_range(0..30), rng.random_range(0..5));
+            ours.add_later(due, &key);
+            model.entry(due, &key);
+            while !model.is_empty() && rng.random_bool(0.3) {
+                assert_eq!(ours.pop(), model.pop());
+                assert_eq!(ours.due_by(Time::MAX), model.due_by(Time::MAX));
+            }
+            if rng.random_bool(0.05) {
+                let mut delta = Vec::new();
+                ours.write_delta(place, &mut delta);
+                replica.apply(place, &delta).unwrap();
+                assert_eq!((replica.slots.len(), ours.pending_bytes()), (model.len(), 0));
+            }
+        }
     }
 }

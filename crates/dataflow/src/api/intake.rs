@@ -203,7 +203,9 @@ impl<T: 'static> Intake for SourceIntake<T> {
     }
 
     fn run_ahead(&mut self, step: &mut OperatorContext) {
-        let mut run = RunAhead { origin: origin_of(step), held: &mut self.batch.held };
+        let ahead = self.batch.latest_time().saturating_sub(self.lateness);
+        let watermark = (&self.watermark, ahead.max(self.watermark.get()).max(self.uncapped.get()));
+        let mut run = RunAhead { origin: origin_of(step), watermark, held: &mut self.batch.held };
         self.events.push_batch(&mut run, std::mem::take(&mut self.batch.rows));
     }
 

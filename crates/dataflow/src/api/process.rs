@@ -396,10 +396,13 @@ impl<P: Process> Operator for Running<P> {
         let due = Due::holding_back(next, &self.input, &self.output);
         // Expiry follows the output, so that a timer still finds whatever had not expired by its time.
         let (watermark, age) = (self.output.get(), step.age.settled);
-        if self.expired_to.replace((watermark, age)) != self.expired_to {
+        let before = self.expired_to.replace((watermark, age));
+        if before != self.expired_to {
             self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark, age));
             self.floors.iter().for_each(|floor| floor.borrow_mut().advance());
-            self.upkeep.is_due = true;
+            self.upkeep.is_due = self.upkeep.is_due
+                || before.is_none_or(|it| it.1 != age)
+                || self.arenas.iter().any(|arena| arena.borrow().may_have_expired_block());
         }
         let mut has_aged = false;
         self.young_timers.iter().for_each(|young| has_aged |= young.borrow_mut().poll(age));
@@ -435,6 +438,7 @@ impl<P: Process> Operator for Running<P> {
 
     fn may_have_much_due(&self, _: &OperatorContext) -> bool {
         self.timers.iter().any(|Timers { agenda, clock, .. }| {
+            agenda.borrow_mut().add_pending();
             let (agenda, ceiling) = (agenda.borrow(), clock.ceiling());
             // The first limit is for the timers that deferred events will set.
             ceiling.saturating_sub(clock.get()) > MAX_DEFERRED_SPAN_MS

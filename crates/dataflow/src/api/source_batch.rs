@@ -46,6 +46,12 @@ impl<T> SourceBatch<T> {
             [(self.next_offset - self.first_offset) as usize..(end - self.first_offset) as usize]
     }
 
+    /// No event or heartbeat in it is later than this.
+    pub fn latest_time(&self) -> Time {
+        let singles = if self.singles.is_empty() { Time::MIN } else { Time::MAX };
+        self.times.iter().copied().fold(singles, Time::max)
+    }
+
     pub fn restart_at(&mut self, offset: u64) {
         (self.first_offset, self.next_offset, self.may_have_ended) = (offset, offset, false);
         self.times.clear();

@@ -147,6 +147,16 @@ impl<T: 'static> Stream<T> {
         self.graph.borrow_mut().read_time(&clock, 1);
         clock.demand_order();
         let sorted = self.sibling();
+        let (next, own_clock) = (sorted.outlet.clone(), clock.clone());
+        self.outlet.attach_batches(move |run, batch| {
+            let (source, most) = run.watermark;
+            if !own_clock.follows(source) || batch.iter().any(|row| row.time < most) {
+                return batch;
+            }
+            let on_time = run.filter_map(batch, |row| Some(Either::Left(row.event)));
+            next.push_batch(run, on_time);
+            Batch::new()
+        });
         let next = sorted.outlet.clone();
         self.outlet.attach_in_order(move |step, event| match step.time < clock.get() {
             false => next.push(step, Either::Left(event)),

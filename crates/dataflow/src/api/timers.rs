@@ -36,7 +36,7 @@ impl<K: Key> Timers<K> {
     /// Has [`Process::on_timer`](super::process::Process::on_timer) called for `key` once the watermark is at or above `time`.
     /// Setting the same timer twice is the same as once.
     pub fn set(&mut self, key: &K, time: Time) {
-        self.agenda.borrow_mut().entry(time, key);
+        self.agenda.borrow_mut().add_later(time, key);
         if time <= self.clock.get() {
             self.signals.may_be_due.set(true);
         }

@@ -10,6 +10,7 @@ use std::vec::IntoIter;
 use tagline_state::Time;
 
 use super::context::{OperatorContext, Origin};
+use crate::watermark::Watermark;
 
 /// An event of a batch.
 pub(crate) struct Row<T> {
@@ -32,6 +33,8 @@ pub(crate) trait HeldBatch {
 pub(crate) struct RunAhead<'a> {
     /// The record that is to blame if the job's code panics.
     pub origin: &'a mut Origin,
+    /// The watermark of its partition, and a time that this will not pass before the batch is released.
+    pub watermark: (&'a Watermark, Time),
     /// In the order in which one event would reach their operators.
     pub held: &'a mut Vec<Box<dyn HeldBatch>>,
 }

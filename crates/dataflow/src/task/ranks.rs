@@ -244,13 +244,14 @@ mod tests {
             let rank = || {
                 let (exact, watermarks, hint) =
                     (Times::from_slice(&[exact]), Times::new(), Hint::default());
-                Rank { is_sorted, least, exact, sender, arrival, watermarks, hint }
+                Rank { is_sorted, least, exact, sender, arrival, watermarks, hint, key_hash: None }
             };
             ranks.insert(rank());
             model.insert(rank());
             while rng.random_bool(0.51) {
                 assert!(
-                    ranks.first() == model.first() && ranks.pop_first(|_| {}) == model.pop_first()
+                    ranks.first() == model.first()
+                        && ranks.pop_first(|_, _| {}) == model.pop_first()
                 );
             }
             assert_eq!(ranks.len(), model.len());

@@ -274,7 +274,7 @@ mod tests {
         let (mut sorter, shard) = (Sorter::new(&graph, vec![0]), ShardId::CONTROL);
         let origin = Origin::new(Tag::local(shard, 1, 0), shard, 0);
         sorter.announced(0).unwrap().raise(5);
-        sorter.add((0, 1), &[(0, Time::MAX)], (0, b"event"), origin);
+        sorter.add((0, 1), &[(0, Time::MAX)], (0, b"event"), origin, None);
         sorter.announced(0).unwrap().raise(6);
         assert!(sorter.has_due());
     }

@@ -133,6 +133,14 @@ impl BlockStore {
         self.last_lookup.1 = None;
     }
 
+    /// Whether there may be a block to [drop](BlockStore::drop_expired_block).
+    #[inline]
+    pub fn may_have_expired_block(&self) -> bool {
+        let is_below = |queue: &Queue, limit| queue.peek().is_some_and(|Reverse(it)| it.0 < limit);
+        let (Reviews { by_expiry, by_birth }, cutoff) = (&self.reviews, self.clocks.cutoff);
+        is_below(by_expiry, cutoff.expiry) || is_below(by_birth, cutoff.born)
+    }
+
     /// Drops one block, if there is one to drop.
     pub fn drop_expired_block(&mut self) -> bool {
         let Some(number) = self.reviews.pop_due(self.clocks.cutoff, &self.ring) else {

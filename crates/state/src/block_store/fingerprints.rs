@@ -27,7 +27,7 @@ const PART_BLOCKS: u64 = 64;
 /// A part is rebuilt when its buckets have this many quarters of an item on average.
 const FULL_QUARTERS: usize = 45;
 /// It then gets a bucket for at most this many.
-const REBUILT_QUARTERS: usize = 42;
+const REBUILT_QUARTERS: usize = 39;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]

@@ -79,3 +79,17 @@ fn keys_hash_as_in_the_java_client() {
     assert_eq!(partition_hash(b"21"), -973_932_308_i32 as u32 & 0x7fff_ffff);
     assert_eq!(partition_hash(b"abc"), 479_470_107);
 }
+
+#[test]
+fn a_key_of_any_type_is_spelled_as_it_is_displayed() {
+    fn check(key: impl super::Key) {
+        let mut text = vec![1];
+        super::spell_key(&mut text, &key);
+        assert_eq!(text, key.to_string().into_bytes());
+    }
+    check(u64::MAX);
+    check(i64::MIN);
+    check(String::from("añb"));
+    check(crate::id::Id::new("añb"));
+    check(1.5);
+}

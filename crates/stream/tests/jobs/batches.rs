@@ -67,7 +67,7 @@ fn assert_batches_change_nothing(define: fn(&mut Job)) {
     let singly = rows(define, (1, 1), false);
     assert!(singly.len() > 300, "only {} rows", singly.len());
     for (sizes, as_columns) in
-        [(50, 3), (3_000, 1_000)].into_iter().flat_map(|it| [(it, false), (it, true)])
+        [(4, 1), (50, 3), (3_000, 1_000)].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         assert!(rows(define, sizes, as_columns) == singly, "{sizes:?}, as columns: {as_columns}");
     }
@@ -133,6 +133,14 @@ fn timers_fire_between_the_events_of_a_batch() {
         events
             .process(|state| Witness(state.table("counts"), state.timers("timers")))
             .write(Sink::json("out"));
+    });
+}
+
+#[test]
+fn an_event_is_late_by_the_watermark_that_the_events_before_it_have_made() {
+    assert_batches_change_nothing(|job| {
+        let (on_time, late) = read(job).split_late();
+        on_time.map(Either::Left).merge(late.map(Either::Right)).write(Sink::json("out"));
     });
 }
 
