@@ -122,7 +122,7 @@ impl<'a> Records<'a> {
         self.rest.len()
     }
 
-    #[inline(always)]
+    #[inline]
     fn take_record(&mut self) -> Option<Record<'a>> {
         let mut body = take_bytes(&mut self.rest)??;
         let _attributes = body.split_off_first()?;
@@ -147,7 +147,7 @@ impl<'a> Records<'a> {
 impl<'a> Iterator for Records<'a> {
     type Item = Result<Record<'a>, BatchError>;
 
-    #[inline(always)]
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         match (self.count == 0, self.rest.is_empty()) {
             (true, true) => None,

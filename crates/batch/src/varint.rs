@@ -14,20 +14,6 @@ pub fn take_i32(input: &mut &[u8]) -> Option<i32> {
 
 #[inline(always)]
 fn take_zigzag<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<i64> {
-    let (bits, rest) = match *input {
-        [low @ ..0x80, rest @ ..] => (i64::from(*low), rest),
-        [low, high @ ..0x80, rest @ ..] => (i64::from(low & 0x7f) | i64::from(*high) << 7, rest),
-        longer => {
-            let mut rest = longer;
-            return take_long_zigzag::<MAX_BYTES>(&mut rest).inspect(|_| *input = rest);
-        }
-    };
-    *input = rest;
-    Some(bits >> 1 ^ -(bits & 1))
-}
-
-#[inline(never)]
-fn take_long_zigzag<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<i64> {
     let mut bits = 0;
     for index in 0..MAX_BYTES {
         let byte = *input.split_off_first()?;
