@@ -95,7 +95,8 @@ A review names tests as they were then, and some have since been renamed or repl
 - [latency-tail.md](latency-tail.md): where a long run's slow seconds wait: fresh memory, closing windows, long rounds, and the host
 - [cost-of-a-round.md](cost-of-a-round.md): letting bulk wait for a click, and cheaper markers and answers
 - [bulk-in-tasks.md](bulk-in-tasks.md): processing bids late and in batches, and why we removed that
-- [cost-of-an-event.md](cost-of-an-event.md): what an event costs a task, what made it cheaper, and why operators still pass single events
+- [cost-of-an-event.md](cost-of-an-event.md): what an event costs a task, what made it cheaper, and why operators went on passing single events
+- [operators-take-batches.md](operators-take-batches.md): how operators take batches with no change to any result, and what columns and prefetching after shuffles gain
 - [key-groups.md](key-groups.md): the fixed groups of keys that a rescale can hand over
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
 - [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window, and why a node still has one thread

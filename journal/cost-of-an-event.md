@@ -63,6 +63,8 @@ Every join told every ledger its watermark ten times a second, because [any proc
 
 ## Why operators still pass single events
 
+They have since been [given batches](operators-take-batches.md).
+
 We planned to pass columns of borrowed fields from operator to operator, and did not build it. The closures between operators were about 450 of billing's 7,157 instructions, and copies another 200.
 A job's closures take owned values of its own types, so borrowing needs another API. Batches would also change the order in which two branches reach one sink, and the watermark that a process sees at each event.
 So batches exist in two places where no result can tell: ahead of a process, and in front of a window's panes. Columns can enter as one event that holds many rows, or behind the trait `Intake`.
