@@ -3,6 +3,7 @@
 mod aged_timers;
 mod chores;
 mod columns;
+mod cooling_pace;
 mod definition;
 mod evolution;
 mod framing;

@@ -462,16 +462,20 @@ impl<P: Process> Operator for Running<P> {
         if !self.upkeep.starts(step) && self.is_all_here {
             return;
         }
+        let blocks = self.arenas.iter().map(|it| it.borrow().blocks_made()).sum();
+        let mut cooling_steps = self.upkeep.cooling.allow(step.now, blocks);
         for arena in &self.arenas {
             while arena.borrow_mut().drop_expired_block() && step.spend(BLOCK_FUEL) {}
-            while arena.borrow_mut().cool() && step.spend(COOLING_FUEL) {}
+            while cooling_steps > 0 && arena.borrow_mut().cool() {
+                cooling_steps = if step.spend(COOLING_FUEL) { cooling_steps - 1 } else { 0 };
+            }
         }
         for evict in &mut self.evictors {
             while evict() && step.spend(1) {}
         }
         let decoded_bytes =
             self.arenas.first().map_or(u64::MAX, |it| it.borrow().sizes().decoded_bytes);
-        self.upkeep.ends(step, decoded_bytes);
+        self.upkeep.ends(step, decoded_bytes, cooling_steps == 0);
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::cooling_pace::CoolingPace;
 use crate::graph::OperatorContext;
 
 /// The longest wait of a process that has turns.
@@ -18,6 +19,7 @@ pub(super) struct Upkeep {
     deadline: Duration,
     /// How many more bytes of the task's state may change before the next visit.
     allowance: u64,
+    pub cooling: CoolingPace,
 }
 
 impl Upkeep {
@@ -27,9 +29,12 @@ impl Upkeep {
         self.is_due || self.allowance == 0 || step.now >= self.deadline
     }
 
-    /// Notes a visit to tables that may each hold `limit` bytes.
-    pub fn ends(&mut self, step: &OperatorContext, limit: u64) {
-        let is_due = step.wake.is_some_and(|wake| wake <= step.now);
-        *self = Self { is_due, deadline: step.now + PERIOD, allowance: limit / OVERSHOOT };
+    /// Notes a visit to tables that may each hold `limit` bytes, and whether cold state may be left to move.
+    pub fn ends(&mut self, step: &mut OperatorContext, limit: u64, is_cooling: bool) {
+        self.is_due = is_cooling || step.wake.is_some_and(|wake| wake <= step.now);
+        (self.deadline, self.allowance) = (step.now + PERIOD, limit / OVERSHOOT);
+        if let Some(next) = self.cooling.finish(step.now, is_cooling) {
+            step.wake_at(next);
+        }
     }
 }

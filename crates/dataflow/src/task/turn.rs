@@ -23,9 +23,11 @@ const BATCH_TURNS: usize = 4;
 impl Task {
     /// Processes some of what it was offered, then some of what event time has made due.
     pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), TaskError> {
-        self.step.now = now;
+        let last_turn = std::mem::replace(&mut self.step.now, now);
         self.require_state_to_move();
-        let is_behind = self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= now));
+        // Paced work that has only just fallen due is not left over.
+        let is_behind =
+            self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= last_turn));
         let (mut events, mut served) = (0, None);
         // A turn that finds events deferred takes no others, so that a commit can follow it.
         let takes_input = !self.step.is_deferring();

@@ -86,6 +86,11 @@ impl BlockStore {
         live.start.max(self.cold.runs_end)..live.end
     }
 
+    /// How many blocks it has ever had.
+    pub fn blocks_made(&self) -> u64 {
+        self.ring.live().end
+    }
+
     /// Does one small step of moving what is cold out of memory. Says whether there was one to do.
     pub fn cool(&mut self) -> bool {
         if self.least_age() == 0 {
