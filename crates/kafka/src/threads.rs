@@ -71,7 +71,7 @@ impl Threads {
         };
         let bulk = start("kafka-bulk", count, || {}, || {})?;
         let connections = (0..count).map(|index| {
-            let on_idle = if index == 0 || tagline_log::race!("norounds") { || {} } else { wait_for_round as fn() };
+            let on_idle = if index == 0 { || {} } else { wait_for_round as fn() };
             Ok((start("kafka", 1, ask_for_short_time_slice, on_idle)?, Arc::default()))
         });
         let connections = connections.collect::<io::Result<_>>()?;
@@ -130,7 +130,7 @@ thread_local! {
 /// Lets requests gather while a thread would be woken for each. Nobody pays to wake it from this sleep.
 fn wait_for_round() {
     let now = Instant::now();
-    PAID_UNTIL.set(PAID_UNTIL.get().max(now) + ROUND * if tagline_log::race!("longround") {3} else {1});
+    PAID_UNTIL.set(PAID_UNTIL.get().max(now) + ROUND);
     std::thread::sleep(PAID_UNTIL.get().saturating_duration_since(now + BURST));
 }
 
@@ -190,7 +190,7 @@ impl Seat {
 
     /// Notes the size of its next request or answer, and says where it must first move, if anywhere.
     pub fn next_turn(&mut self, bytes: usize) -> Option<Place> {
-        self.weight.note_turn(bytes >= Self::HEAVY_BYTES / if tagline_log::race!("heavy") {4} else {1});
+        self.weight.note_turn(bytes >= Self::HEAVY_BYTES);
         let usual = self.as_producer.as_ref().map_or(Place::MAIN, |it| it.0);
         let place = if self.weight.is_heavy() { Place::Bulk } else { usual };
         (std::mem::replace(&mut self.place, place) != place).then_some(place)

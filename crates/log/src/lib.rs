@@ -69,12 +69,3 @@ pub use validation::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);
-
-/// A switch of the race.
-#[macro_export]
-macro_rules! race {
-    ($word:literal) => {{
-        static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("RACE").is_ok_and(|it| it.contains($word)));
-        *IS_SET
-    }};
-}

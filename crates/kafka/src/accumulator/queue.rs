@@ -198,7 +198,7 @@ impl<R> Queue<R> {
     /// Whether it can send nothing more until it has an answer.
     pub fn is_blocked(&self) -> bool {
         let is_merged = |last: &InFlight| last.item_lens.len() < last.batches.len();
-        self.in_flight.back().is_some_and(is_merged) && !tagline_log::race!("pipeline")
+        self.in_flight.back().is_some_and(is_merged)
             || self.in_flight.len() >= MAX_COMMANDS_IN_FLIGHT
     }
 
@@ -286,7 +286,6 @@ impl<R> Queue<R> {
         match self.priority {
             Priority::Urgent => Duration::ZERO,
             Priority::Normal => NORMAL_LINGER,
-            Priority::Bulk if tagline_log::race!("short") => NORMAL_LINGER,
             Priority::Bulk => BULK_LINGER,
         }
     }
@@ -302,7 +301,7 @@ impl<R> Queue<R> {
             Priority::Urgent => URGENT_MERGE_BATCHES,
             Priority::Normal | Priority::Bulk => 2,
         };
-        let as_columns = !tagline_log::race!("nocols") && self.is_input && self.priority != Priority::Urgent;
+        let as_columns = self.is_input && self.priority != Priority::Urgent;
         let (mut items, mut lens) = (Vec::new(), Vec::new());
         while let [first, ..] = batches {
             let rest = batches.iter().map(|waiting| &waiting.batch);

@@ -123,7 +123,7 @@ impl<'a, 'f> Packer<'a, 'f> {
         caller.feeds_job.fetch_or(input_priority.is_some(), Relaxed);
         self.validator.is_input = input_priority.is_some();
         self.validator.as_columns =
-            priority != Priority::Urgent && !tagline_log::race!("nocols") && found.is_some_and(|it| !it.has_append_time);
+            priority != Priority::Urgent && found.is_some_and(|it| !it.has_append_time);
         let codec =
             found.and_then(|it| caller.codecs.lock().get(&it.space).copied()).unwrap_or_default();
         Destination {
