@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_batch::BatchBuilder;
+use tagline_batch::{BatchBuilder, ColumnBuilder, Compression, Unpacker};
 use tagline_log::{
     Answer, CallId, Command, Event, ProducerSequence, PublishItem, Query, Refusal, Session, Stamp,
     Tag, Topology,
@@ -126,6 +126,10 @@ impl Producer {
                 batch.push(0, None, Some(&serde_json::to_vec(event).expect("a payment is JSON")));
             }
             batch.finish(None, &mut data);
+            // A partition has batches of both forms.
+            if first % 2 == 1 {
+                data = as_columns(&data).unwrap_or(data);
+            }
             let serial = ProducerSequence { source: 1, epoch: 0, first: first as u32, owner: 0 };
             PublishItem::new(tag, events.len() as u32, Some(serial), data.into())
         };
@@ -205,4 +209,13 @@ impl Program for Producer {
         }
         false
     }
+}
+
+/// A batch as a broker stores it for a job, if it fits.
+fn as_columns(batch: &[u8]) -> Option<Vec<u8>> {
+    let (mut columns, mut data) = (ColumnBuilder::default(), Vec::new());
+    Unpacker::new()
+        .validate_with(tagline_batch::Batch::parse(batch).ok()?, |it| columns.push(it))
+        .ok()?;
+    columns.finish(Compression::None, None, &mut data).then_some(data)
 }

@@ -7,10 +7,12 @@ use kafka_protocol::messages::TopicName;
 use kafka_protocol::records::{Record, RecordBatchDecoder};
 use tagline_batch::{BatchBuilder, Compression, Producer};
 
-use crate::harness::{Cluster, persist};
+use crate::configs::set_for;
+use crate::harness::{Cluster, persist, until};
 use crate::wire::*;
 
 const COUNT: i64 = 200;
+const KEYS: i64 = 300;
 
 fn bids() -> TopicName {
     TopicName("bids".into())
@@ -27,7 +29,7 @@ fn bid(offset: i64, ts: i64) -> String {
 fn batch_at(first: i64, start_ms: i64, producer: Producer) -> Vec<u8> {
     let (mut builder, mut bytes) = (BatchBuilder::new(Compression::Zstd), Vec::new());
     for offset in first..first + COUNT {
-        let (key, value) = (offset.to_be_bytes(), bid(offset, start_ms + offset));
+        let (key, value) = ((offset % KEYS).to_be_bytes(), bid(offset, start_ms + offset));
         builder.push_with_headers(
             start_ms + offset,
             Some(&key),
@@ -48,7 +50,7 @@ fn decode(mut bytes: Bytes) -> Vec<Record> {
 }
 
 #[test]
-fn fetches_searches_by_time_and_the_command_line_get_the_exact_records() {
+fn fetches_searches_by_time_the_command_line_and_compaction_get_the_exact_records() {
     let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
     cluster.cli().run(&["job", "start", "billing", "--partitions", "1"]).unwrap();
     let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
@@ -72,9 +74,15 @@ fn fetches_searches_by_time_and_the_command_line_get_the_exact_records() {
     let mut request = list_offsets(start_ms + 250);
     request.topics[0].name = bids();
     assert_eq!(wire.call(&request).unwrap().topics[0].partitions[0].offset, 250);
-    let printed = cluster.cli().run(&["stream", "read", "bids"]).unwrap();
-    assert!(
-        (0..2 * COUNT).all(|offset| printed.contains(&bid(offset, start_ms + offset))),
-        "{printed}"
-    );
+    let printed = || {
+        let text = cluster.cli().run(&["stream", "read", "bids"]).unwrap_or_default();
+        Vec::from_iter(text.lines().map(String::from))
+    };
+    let sent_from = |first| Vec::from_iter((first..2 * COUNT).map(|it| bid(it, start_ms + it)));
+    assert_eq!(printed(), sent_from(0));
+
+    cluster.cli().run(&["job", "remove", "billing", "--yes"]).unwrap();
+    set_for(&mut wire, "bids", "cleanup.policy", "compact");
+    set_for(&mut wire, "bids", "max.compaction.lag.ms", 1);
+    until(|| Ok(printed() == sent_from(2 * COUNT - KEYS)));
 }

@@ -16,12 +16,16 @@ use crate::harness::{Cluster, until};
 use crate::wire::*;
 
 pub fn set(wire: &mut Wire, name: &'static str, value: impl ToString) {
+    set_for(wire, TOPIC, name, value);
+}
+
+pub fn set_for(wire: &mut Wire, topic: &'static str, name: &'static str, value: impl ToString) {
     let config = AlterableConfig::default()
         .with_name(name.into())
         .with_value(Some(value.to_string().into()));
     let resource = AlterConfigsResource::default()
         .with_resource_type(2)
-        .with_resource_name(TOPIC.into())
+        .with_resource_name(topic.into())
         .with_configs(vec![config]);
     let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
     wire.send_frame(&encode(0, &request).unwrap()).unwrap();
