@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use bytes::BytesMut;
 use tagline_log::Slice;
 
-use super::{Allowance, label, restore};
+use super::{Allowance, label};
 
 /// A boundary between batches.
 #[derive(Clone, Copy, Debug)]
@@ -54,14 +54,12 @@ impl Buffer {
         if slice.mark.offset > self.end_offset() {
             *self = Self::starting_at(slice.mark.offset);
         }
-        let restored = (slice.data.len() <= capacity).then(|| restore(&slice.data)).flatten();
-        let data = restored.as_deref().unwrap_or(&slice.data);
-        if data.len() > capacity {
+        if slice.data.len() > capacity {
             *self = Self::starting_at(slice.mark.end_offset());
             return;
         }
         let at = self.bytes.len();
-        self.bytes.extend_from_slice(data);
+        self.bytes.extend_from_slice(&slice.data);
         label(&mut self.bytes[at..], &slice.mark);
         let end = Edge { offset: slice.mark.end_offset(), byte: self.base + self.bytes.len() };
         self.end = end;

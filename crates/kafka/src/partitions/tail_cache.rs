@@ -12,6 +12,7 @@ use bytes::BytesMut;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use tagline_batch::Batch;
 use tagline_log::{
     Client, Cursor, Failure, Order, Position, ReadSpec, Reader, ShardId, Slice, Stamp, Start, Tag,
     TagInfo,
@@ -20,8 +21,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use super::Allowance;
 use super::buffer::Buffer;
+use super::{Allowance, restore};
 
 /// A tail may grow while all together hold less than this, and is always allowed an equal share
 /// of it. So they never hold twice as much for longer than a sweep or two.
@@ -197,7 +198,7 @@ impl TailCache {
             tokio::select! {
                 () = &mut refreshing => {}
                 batch = reader.next() => match batch {
-                    Ok(Some(batch)) => self.push(&batch.slices),
+                    Ok(Some(batch)) => self.take_in(batch.slices).await,
                     Ok(None) | Err(_) => break,
                 },
                 _ = sweeps.tick() => if !self.sweep(&tags) { break },
@@ -223,15 +224,32 @@ impl TailCache {
         }
     }
 
-    fn push(&self, slices: &[Slice]) {
+    /// Columns are rebuilt on another thread and outside the lock, so that no other consumer waits for that.
+    async fn take_in(&self, slices: Vec<Slice>) {
+        if !slices.iter().any(|it| Batch::parse(&it.data).is_ok_and(Batch::is_columnar)) {
+            return self.push(slices.iter().map(|it| (it, it.data.len())));
+        }
+        let cache = self.clone();
+        let rebuilding = tokio::task::spawn_blocking(move || {
+            for mut slice in slices {
+                let stored_bytes = slice.data.len();
+                slice.data = restore(&slice.data).map_or(slice.data, Into::into);
+                cache.push([(&slice, stored_bytes)]);
+            }
+        });
+        drop(rebuilding.await);
+    }
+
+    /// Each slice comes with the size that it is stored in.
+    fn push<'a>(&self, slices: impl IntoIterator<Item = (&'a Slice, usize)>) {
         let mut state = self.state.lock();
         let share = TOTAL_BYTES / state.tails.len();
-        for slice in slices {
+        for (slice, stored_bytes) in slices {
             let spare = TOTAL_BYTES.saturating_sub(state.held_bytes);
             state.change(slice.tag, |tail| {
                 let capacity = (tail.buffer.held_bytes() + spare).max(share).min(MAX_TAIL_BYTES);
                 tail.buffer.push(slice, if tail.is_wanted() { capacity } else { 0 });
-                let total_bytes = slice.mark.bytes_before + slice.data.len() as u64;
+                let total_bytes = slice.mark.bytes_before + stored_bytes as u64;
                 tail.total_bytes = tail.total_bytes.max(total_bytes);
                 tail.end_stamp = tail.end_stamp.max(slice.mark.stamp);
                 tail.wake();
