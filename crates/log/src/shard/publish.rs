@@ -14,7 +14,6 @@ impl ShardState {
         effects: &mut Effects<'a>,
     ) -> Vec<Result<Published, Refusal>> {
         self.begin_record();
-        items.iter().for_each(|item| self.producers.prefetch(item.tag, &item.parts));
         let (mut producers, mut sent_back) =
             (std::mem::take(&mut self.producers), FxHashSet::default());
         let publish = |item: PublishItem<&'a [u8]>| {

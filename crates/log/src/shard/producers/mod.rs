@@ -102,17 +102,6 @@ impl Producers {
         Self { limits, ..Self::default() }
     }
 
-    /// Brings the windows of these parts into the cache. A fleet's windows take far more than that
-    /// holds, and here their misses overlap, where judging would wait for each in turn.
-    pub fn prefetch(&self, tag: Tag, parts: &[ProducerBatch]) {
-        for &part in parts {
-            if let Some(window) = self.active.get(&key_of(part)).and_then(|it| it.windows.get(&tag))
-            {
-                window.prefetch(part);
-            }
-        }
-    }
-
     /// Judges an item that declares `time_ms`, and has `settle` store it or not. It is remembered if
     /// it was new and stored. Doing both at once takes one lookup. Call [`Self::limit_windows`] first.
     #[inline]

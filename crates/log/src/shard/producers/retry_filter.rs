@@ -50,12 +50,6 @@ impl RetryFilter {
         Self { unlisted: Filter { words: [u64::MAX; 3], peak_ms }, ..Self::default() }
     }
 
-    /// Reads from each cache line of its list.
-    #[inline]
-    pub fn prefetch(&self) {
-        std::hint::black_box(self.listed.iter().step_by(3).flatten().count());
-    }
-
     pub fn may_include(&self, checksum: NonZeroU32, time_ms: u64) -> bool {
         self.listed.iter().flatten().any(|it| it.checksum == checksum)
             || self.unlisted.may_include(checksum, time_ms)

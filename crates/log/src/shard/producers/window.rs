@@ -1,7 +1,6 @@
 //! What a shard remembers of one producer on one tag: in full as a [`Window`], or in a few bytes as
 //! part of a [`Summary`].
 
-use std::hint::black_box;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
@@ -177,16 +176,6 @@ impl Window {
     fn has_lost_batches(&self) -> bool {
         let known: u64 = self.batches.iter().map(|batch| u64::from(batch.count)).sum();
         self.batches[BATCHES - 1].count == 0 && known < u64::from(self.stored)
-    }
-
-    /// Reads from each cache line that recording the part will change.
-    #[inline]
-    pub fn prefetch(&self, part: ProducerBatch) {
-        let counts = self.batches.iter().fold(0, |all, it| all ^ it.count);
-        black_box((self.next ^ counts, self.peak_ms, self.only_batch));
-        if part.via.is_some() {
-            self.unanswered.iter().for_each(RetryFilter::prefetch);
-        }
     }
 
     /// Takes the part's sequence numbers, if they are the next ones of the present epoch.
