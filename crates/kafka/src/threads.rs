@@ -22,7 +22,7 @@ const PRODUCERS_ON_MAIN: usize = 8;
 const LIGHT_TURNS: u32 = 64;
 
 /// A thread that has only producers wakes no more often than this on average, beyond a burst.
-const ROUND: Duration = Duration::from_micros(300);
+const ROUND: Duration = Duration::from_micros(900);
 const BURST: Duration = Duration::from_millis(10);
 
 /// Where a broker's work can run.
