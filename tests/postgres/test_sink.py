@@ -138,7 +138,7 @@ class SinkTest(unittest.TestCase):
             self.prepare(name, "n int PRIMARY KEY CHECK (n < 9), t varchar(2) UNIQUE DEFERRABLE INITIALLY DEFERRED")
             self.cluster.run(*self.command("--rejects", f"{name}-rejects", *options))
             values = [{"n": 1, "t": "a"}, "not json", {"n": "x"}, {"n": 2}, {"n": 9}, {"n": 3, "t": "long"}, {"n": 4, "t": "a"},
-                      {"n": 5, "t": "\0"}, None, {"N": 6}, {"n": 7}]
+                      {"n": 5, "t": "\0"}, None, {"m": 6}, {"n": 7}]
             self.send(*[(None, value) for value in values])
             self.expect([(1, "a"), (2, None), (7, None)])
             rejects = [json.loads(record["value"]) for record in self.cluster.records(f"{name}-rejects")]
