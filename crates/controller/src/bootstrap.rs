@@ -114,13 +114,38 @@ pub fn genesis(
             loads[next] += 1;
             chosen.push(next);
         }
-        (ShardId(shard), Placement::new(chosen.into_iter().map(|at| ring[at].id).collect()))
+        chosen
     };
+    let mut groups = Vec::from_iter((0..=shards).map(&mut place));
+    even_out(&mut groups[1..], &Vec::from_iter(ring.iter().map(|it| it.rack.as_str())));
+    let placement =
+        |group: Vec<usize>| Placement::new(group.iter().map(|&at| ring[at].id).collect());
     Ok(Topology {
         version: 1,
         lineage: Vec::new(),
         raised_format: Some(format::newest()).filter(|&it| it > format::WIRE_VERSION).unwrap_or(0),
-        shards: (0..=shards).map(&mut place).collect(),
+        shards: (0..=shards).map(ShardId).zip(groups.into_iter().map(placement)).collect(),
         nodes: ring.iter().map(|it| (it.id, it.address.clone())).collect(),
     })
+}
+
+/// Moves followers until no node has two data replicas more than one that could take its place. The control
+/// shard's replicas have been counted so far, but they carry next to nothing.
+fn even_out(groups: &mut [Vec<usize>], racks: &[&str]) {
+    let mut loads = vec![0; racks.len()];
+    groups.iter().flatten().for_each(|&node| loads[node] += 1);
+    for group in groups {
+        for seat in 1..group.len() {
+            let old = group[seat];
+            let mates = |node: usize| {
+                group.iter().filter(|&&it| it != old && racks[it] == racks[node]).count()
+            };
+            let is_better = |&new: &usize| {
+                loads[new] + 1 < loads[old] && mates(new) <= mates(old) && !group.contains(&new)
+            };
+            if let Some(new) = (0..racks.len()).find(is_better) {
+                (loads[old], loads[new], group[seat]) = (loads[old] - 1, loads[new] + 1, new);
+            }
+        }
+    }
 }

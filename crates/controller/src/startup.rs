@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::{
-    ClusterId, ClusterIdentity, DataDirState, Founding, Identity, NodeId, NodeInfo, Topology,
+    ClusterId, ClusterIdentity, DataDirState, Founding, Identity, NodeId, NodeInfo, ShardId,
+    Topology,
 };
 
 /// A node that needs only a second opinion asks this many others, however large the cluster.
@@ -196,9 +197,7 @@ impl Startup {
     /// Starts for the first time in a cluster that exists, unless `--create` describes another.
     fn enter(&self, folder: &DataDirState, cluster: ClusterIdentity, topology: Topology) -> Step {
         if self.genesis.as_ref().is_some_and(|first| !has_grown_from(first, &topology)) {
-            Step::Refuse(format!(
-                "cluster {cluster} was created with other founders, --shards or --replicas"
-            ))
+            Step::Refuse(format!("cluster {cluster} was created with other founders or --replicas"))
         } else if *folder == DataDirState::Damaged {
             Step::Start(cluster, Some(topology))
         } else {
@@ -241,10 +240,18 @@ fn clusters_that_have_run(
     clusters
 }
 
-/// Whether `topology` began as `first`. It may have been given more shards since.
+/// Whether `topology` can have begun with the founders and replicas of `first`. How many shards they were
+/// given, and where, depends on the build that created the cluster.
 fn has_grown_from(first: &Topology, topology: &Topology) -> bool {
-    let shards = topology.shards.values().take(first.shards.len());
-    shards.map(|place| &place.founders).eq(first.shards.values().map(|place| &place.founders))
+    [ShardId::CONTROL, ShardId(1)].iter().all(|shard| {
+        let places = first.shards.get(shard).zip(topology.shards.get(shard));
+        places.map(|(own, theirs)| (&own.founders, &theirs.founders)).is_some_and(
+            |(own, theirs)| {
+                (own.first(), own.len()) == (theirs.first(), theirs.len())
+                    && theirs.iter().all(|node| first.nodes.contains_key(node))
+            },
+        )
+    })
 }
 
 pub(crate) fn describe<'a>(

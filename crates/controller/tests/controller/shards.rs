@@ -204,6 +204,18 @@ fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_a
     }
 }
 
+#[test]
+fn where_every_node_leads_each_has_three_data_replicas() {
+    for (nodes, racks) in [(6, 3), (8, 4), (12, 3), (12, 4), (24, 4), (32, 4)] {
+        let founder = |id| format!("{id}=host:{id}@{}", id % racks).parse().unwrap();
+        let topology = genesis(&Vec::from_iter((1..=nodes).map(founder)), nodes, 3).unwrap();
+        let replicas = || topology.shards.values().skip(1).flat_map(|place| &place.replicas);
+        let count = |node| replicas().filter(|&it| it == node).count();
+        let counts = Vec::from_iter(topology.nodes.keys().map(count));
+        assert_eq!(counts, vec![3; nodes.into()], "{racks} racks");
+    }
+}
+
 /// A node sends this edit at each start at which the topology does not list it.
 #[test]
 fn a_removed_node_that_is_switched_on_cannot_enrol_itself_again() {

@@ -12,6 +12,8 @@ use crate::graph::Graph;
 
 /// For a job that is told neither number, and finds no stream to go by.
 const DEFAULT_PARTITIONS: u32 = 4;
+/// More tasks than this on a shard would each commit less at a time, and the shard could not feed them all.
+const MAX_DEFAULT_TASKS_PER_SHARD: u32 = 4;
 /// The tasks of a later stage, in every hundred of a large job. They only see what is shuffled.
 const LATER_STAGE_PERCENT: u32 = 12;
 /// From this many shards on, later stages have some to themselves. Their machines then hear from
@@ -25,6 +27,8 @@ pub(super) struct Planner<'a> {
     /// The shards that the first stage may use, and those for the later ones.
     first_shards: Vec<ShardId>,
     later_shards: Vec<ShardId>,
+    /// How many tasks of the first stage each of its shards gets by default.
+    tasks_per_shard: u32,
     /// Each stream that the job uses, in the order that the plan will have.
     pub streams: BTreeMap<&'a str, Use>,
 }
@@ -56,7 +60,8 @@ impl<'a> Planner<'a> {
             (_, shards) if shards.is_empty() => unfit("the cluster has no shards yet".into()),
             (_, shards) => {
                 let (first_shards, later_shards) = divide(shards, graph.stages(), &streams);
-                Ok(Self { graph, first_shards, later_shards, streams })
+                let tasks_per_shard = threads_per_machine(catalog).min(MAX_DEFAULT_TASKS_PER_SHARD);
+                Ok(Self { graph, first_shards, later_shards, tasks_per_shard, streams })
             }
         }
     }
@@ -116,7 +121,9 @@ impl<'a> Planner<'a> {
         };
         // By default, the fewest that give the first stage a task for each partition.
         let tasks = tasks.unwrap_or_else(|| {
-            let first = partitions.unwrap_or(DEFAULT_PARTITIONS.max(shards)).max(inputs);
+            let first = partitions
+                .unwrap_or(DEFAULT_PARTITIONS.max(shards * self.tasks_per_shard))
+                .max(inputs);
             let mut totals =
                 (first.max(stages)..MAX_TASKS).filter(|&it| it - (stages - 1) * later(it) >= first);
             totals.next().unwrap_or(MAX_TASKS)
@@ -206,6 +213,19 @@ impl<'a> Planner<'a> {
         let placed = || Use { access: Access::Write, homes: Some(homes.to_vec()) };
         self.streams.extend(streams.map(|name| (name, placed())));
     }
+}
+
+/// The threads of the median machine's workers. A shard's tasks run beside its leader, so that many can work
+/// at once. It is one if there is a single machine, whose threads all shards share.
+fn threads_per_machine(catalog: &Catalog) -> u32 {
+    let mut machines = BTreeMap::<&str, u32>::new();
+    for worker in catalog.workers.values() {
+        let threads = machines.entry(&worker.host).or_default();
+        *threads = threads.saturating_add(worker.threads);
+    }
+    let mut threads = Vec::from_iter(machines.into_values());
+    threads.sort_unstable();
+    if threads.len() < 2 { 1 } else { threads[threads.len() / 2].max(1) }
 }
 
 /// The shards for the first stage and for the later ones. Both get all of them in a small cluster,

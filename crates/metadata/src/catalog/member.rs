@@ -76,4 +76,7 @@ pub struct Worker {
     /// The newest format that its build can work in.
     #[serde(with = "FieldSince::<19>")]
     pub newest_format: u32,
+    /// How many threads run its tasks. Zero if its build did not say.
+    #[serde(with = "FieldSince::<19>")]
+    pub threads: u32,
 }

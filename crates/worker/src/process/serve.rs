@@ -99,6 +99,8 @@ impl WorkerArgs {
         let listening = listening.transpose()?.filter(|it| !it.ip().is_unspecified());
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let folder = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
+        let threads = self.threads.map_or_else(cores, usize::from);
         let worker = tagline_metadata::Worker {
             name: self.name.unwrap_or_else(|| format!("{host}-{}", std::process::id())),
             incarnation: rand::random(),
@@ -106,14 +108,13 @@ impl WorkerArgs {
             rack: self.rack.unwrap_or_else(|| host.clone()),
             address: listening.map_or_else(|| host.clone(), |it| it.to_string()),
             host,
+            threads: threads as u32,
             pid: std::process::id(),
             dir: self.dir.map(|dir| dir.display().to_string()).unwrap_or_default(),
             codes: definitions.iter().map(Definition::code).chain(connector_codes).collect(),
             certificate_expiry_s: membership.as_ref().and_then(Membership::expiry_s),
         };
-        let cores = || std::thread::available_parallelism().map_or(1, |it| it.get().min(4));
         let (reports, all_reports) = mpsc::channel(REPORTS);
-        let threads = self.threads.map_or_else(cores, usize::from);
         let gauge = ProcessBudget::new(
             self.memory.map_or_else(|| machine_memory_bytes() / 4 * 3, |it| it.0),
         );
