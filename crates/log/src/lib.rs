@@ -69,14 +69,3 @@ pub use validation::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);
-
-/// A switch for a race.
-#[macro_export]
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |it| it.parse().expect("a number"))
-        });
-        *VALUE
-    }};
-}

@@ -46,12 +46,12 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            proposals_in_flight: tagline_log::switch!("INFLIGHT", 8) as usize,
+            proposals_in_flight: 8,
             proposal_slack_bytes: 32 << 10,
             round_interval: Duration::from_millis(1),
             proposal_bytes: 2 << 20,
             value_log_bytes: 40 << 10,
-            near_round_trip: Duration::from_micros(tagline_log::switch!("NEAR", 400)),
+            near_round_trip: Duration::from_micros(400),
             backlog_bytes: 64 << 20,
             apply_job_bytes: 256 << 10,
             page_bytes: 1 << 20,

@@ -271,9 +271,6 @@ fn subscribe(link: &mut TaskSession<'_>, task: &Task, feed: InputGroup) -> Readi
 fn push_interval(link: &TaskSession<'_>, task: &Task) -> Duration {
     match task.upstream_shards().min(link.session.topology().nodes.len()) {
         ..MIN_LIMITED_SENDERS => Duration::ZERO,
-        senders => {
-            Duration::from_secs(senders as u64)
-                / tagline_log::switch!("PUSHES", SHUFFLE_PACKETS_PER_SECOND.into()) as u32
-        }
+        senders => Duration::from_secs(senders as u64) / SHUFFLE_PACKETS_PER_SECOND,
     }
 }

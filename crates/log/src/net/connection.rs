@@ -121,9 +121,6 @@ impl FramedConnection {
 
     pub fn accepted(Socket(layers): Socket) -> Result<Self, WireError> {
         Ok(match layers {
-            Layers::Plain(wire) if crate::switch!("DELACK", 0) == 1 => {
-                Self::split(DelayedAck(wire.into_tcp()?))
-            }
             Layers::Plain(wire) => Self::tcp(wire.into_tcp()?),
             Layers::Tls(stream) => Self::split(stream),
         })

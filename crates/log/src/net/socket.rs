@@ -24,9 +24,6 @@ const PROBES: u32 = 3;
 /// nothing is owed would be kept for ever, with its subscriptions and its seat.
 pub fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    if crate::switch!("CUBIC", 0) == 1 {
-        sockopt::set_tcp_congestion(socket, "cubic")?;
-    }
     sockopt::set_tcp_keepidle(socket, IDLE_TIME)?;
     sockopt::set_tcp_keepintvl(socket, PROBE_TIME)?;
     sockopt::set_tcp_keepcnt(socket, PROBES)?;
