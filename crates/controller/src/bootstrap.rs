@@ -100,6 +100,10 @@ pub fn genesis(
     let leader_of = |shard: u16| usize::from(shard) % ring.len();
     let mut loads = vec![0; ring.len()];
     (0..=shards).for_each(|shard| loads[leader_of(shard)] += 1);
+    // Where all lead alike, on racks of one size, the next nodes of the ring are the even choice.
+    // Going by the loads would count the control shard's replicas, which carry next to nothing.
+    let is_regular =
+        usize::from(shards) % ring.len() == 0 && racks.values().min() == racks.values().max();
     let mut place = |shard: u16| {
         let mut chosen = vec![leader_of(shard)];
         let control = || control_replicas(replicas, ring.iter().map(|it| it.rack.as_str()));
@@ -108,44 +112,20 @@ pub fn genesis(
             let onward = (0..ring.len()).map(|step| (chosen[0] + step) % ring.len());
             let mates =
                 |at: usize| chosen.iter().filter(|&&it| ring[it].rack == ring[at].rack).count();
-            let cost = |&at: &usize| (mates(at), loads[at], at <= usize::from(shards));
+            let load = |at: usize| if is_regular { 0 } else { loads[at] };
+            let cost = |&at: &usize| (mates(at), load(at), at <= usize::from(shards));
             let next = onward.filter(|at| !chosen.contains(at)).min_by_key(cost);
             let next = next.expect("there are at least as many founders as replicas");
             loads[next] += 1;
             chosen.push(next);
         }
-        chosen
+        (ShardId(shard), Placement::new(chosen.into_iter().map(|at| ring[at].id).collect()))
     };
-    let mut groups = Vec::from_iter((0..=shards).map(&mut place));
-    even_out(&mut groups[1..], &Vec::from_iter(ring.iter().map(|it| it.rack.as_str())));
-    let placement =
-        |group: Vec<usize>| Placement::new(group.iter().map(|&at| ring[at].id).collect());
     Ok(Topology {
         version: 1,
         lineage: Vec::new(),
         raised_format: Some(format::newest()).filter(|&it| it > format::WIRE_VERSION).unwrap_or(0),
-        shards: (0..=shards).map(ShardId).zip(groups.into_iter().map(placement)).collect(),
+        shards: (0..=shards).map(&mut place).collect(),
         nodes: ring.iter().map(|it| (it.id, it.address.clone())).collect(),
     })
-}
-
-/// Moves followers until no node has two data replicas more than one that could take its place. The control
-/// shard's replicas have been counted so far, but they carry next to nothing.
-fn even_out(groups: &mut [Vec<usize>], racks: &[&str]) {
-    let mut loads = vec![0; racks.len()];
-    groups.iter().flatten().for_each(|&node| loads[node] += 1);
-    for group in groups {
-        for seat in 1..group.len() {
-            let old = group[seat];
-            let mates = |node: usize| {
-                group.iter().filter(|&&it| it != old && racks[it] == racks[node]).count()
-            };
-            let is_better = |&new: &usize| {
-                loads[new] + 1 < loads[old] && mates(new) <= mates(old) && !group.contains(&new)
-            };
-            if let Some(new) = (0..racks.len()).find(is_better) {
-                (loads[old], loads[new], group[seat]) = (loads[old] - 1, loads[new] + 1, new);
-            }
-        }
-    }
 }
