@@ -29,6 +29,8 @@ const BASE: u64 = 250;
 const STAGE_FACTOR: i64 = 2;
 /// While the mean task takes less than this, a resource counts for less too.
 const SIGNIFICANT: Usage = [10, 16 << 20];
+/// A task with this much state is large. A dozen take one machine about half a second to read.
+const LARGE_BYTES: u64 = 4 << 20;
 
 /// Thousandths of a core, and bytes of memory.
 pub(crate) type Usage = [u64; 2];
@@ -98,7 +100,7 @@ impl Weights {
         self.measured.extend(words.values().flat_map(|word| word.usage.iter().copied()));
         self.measured.retain(|task, _| catalog.assignments.contains_key(task));
         let smoothed = self.smoothed(catalog);
-        let large = smoothed.iter().filter(|(_, [_, bytes])| *bytes >= SIGNIFICANT[1]);
+        let large = smoothed.iter().filter(|(_, [_, bytes])| *bytes >= LARGE_BYTES);
         self.large = large.map(|(&task, _)| task).collect();
         let fresh = relative(smoothed);
         let basis = relative(self.measured.clone());

@@ -36,7 +36,7 @@ const REVIEW_BLOCKS: usize = 4;
 const SMALL_STORE_SHARE: u64 = 8;
 /// Beside a large store that is fetched on demand, the others decide how much a takeover replays. Each
 /// is then renewed after this many times its size.
-const RECENT_MULTIPLE: u64 = 24;
+const RECENT_MULTIPLE: u64 = 12;
 
 /// A part of the changelog that one of the task's stores waits for.
 #[derive(Clone, Copy, Debug)]

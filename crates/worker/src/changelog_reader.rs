@@ -107,7 +107,8 @@ impl ChangelogReader {
             let slice = self.queue.pop_front().expect("just refilled");
             if let Some(through) = self.last_only.take() {
                 let from = task.recent_start(&slice)?.map_or(Start::Earliest, starting_at);
-                self.read_from(link, from, through, Source::Follower);
+                let source = through.map_or(Source::Follower, |_| Source::AnyReplica);
+                self.read_from(link, from, through, source);
                 self.from_recent = Some(through);
                 continue;
             }

@@ -7,9 +7,16 @@ use tagline_state::Fetch;
 use super::changelog_reader::starting_at;
 use super::task_session::TaskSession;
 
-/// How many reads a task has under way. Indexes are large and blocks are small.
-const MAX_INDEX_READS: usize = 12;
-const MAX_BLOCK_READS: usize = 64;
+/// How many reads a task has under way, and which replicas serve them.
+#[derive(Clone, Copy)]
+pub(super) struct Reads(usize, Source);
+
+/// Nobody waits for a standby's indexes, and entering them at full speed would delay the tasks beside it.
+pub(super) const STANDBY_INDEXES: Reads = Reads(2, Source::Follower);
+/// Events wait for those of a takeover. They are large, so all replicas' links are used.
+pub(super) const TAKEOVER_INDEXES: Reads = Reads(12, Source::AnyReplica);
+/// A block is small and holds up events, so it comes from the leader, like the task's input.
+pub(super) const BLOCKS: Reads = Reads(64, Source::Leader);
 /// How much one turn takes in.
 const TURN_BYTES: usize = 128 << 10;
 
@@ -61,13 +68,13 @@ impl Fetcher {
         Ok(())
     }
 
-    /// Starts reads for what the task wants. Indexes are history, which followers serve. A block holds
-    /// up events, so it comes from the leader, like the task's input.
-    pub fn send(&mut self, link: &mut TaskSession<'_>, task: &mut Task, is_running: bool) {
-        let (most, source) = match is_running {
-            true => (MAX_BLOCK_READS, Source::Leader),
-            false => (MAX_INDEX_READS, Source::Follower),
-        };
+    /// Starts reads for what the task wants.
+    pub fn send(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+        Reads(most, source): Reads,
+    ) {
         while self.reads.len() < most
             && let Some(fetch) = task.poll_fetch()
         {

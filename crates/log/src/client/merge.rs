@@ -89,6 +89,8 @@ pub enum Source {
     /// Some tens of milliseconds behind and rate-limited, but out of the leader's way, and on a
     /// connection apart from the session's other traffic.
     Follower,
+    /// The same, but reads are shared out among the leader too. It is for history that events are waiting for.
+    AnyReplica,
 }
 
 /// The next slices of a read. A record's slices are never split between batches.

@@ -63,7 +63,7 @@ impl Session {
         let Some(merge) = self.reads.get_mut(&read) else { return };
         let node = match merge.spec.source {
             Source::Leader => self.router.leader(shard),
-            Source::Follower => self.router.follower(shard, read.0, merge.inlets[&shard].failures),
+            source => self.router.replica(shard, source, read.0, merge.inlets[&shard].failures),
         };
         let Some(node) = node else { return self.retry(work, false) };
         let Some(subscription) = merge.resume(shard) else { return };
@@ -89,7 +89,7 @@ impl Session {
         };
         let merge = self.reads.get_mut(&read).expect("a closed read has no subscriptions");
         // A follower's slices have a connection of their own, so its live one would seem idle.
-        if merge.spec.source == Source::Follower {
+        if merge.spec.source != Source::Leader {
             self.router.expect_news(node);
         }
         let guests = merge.accept(shard, delivery, slices);
@@ -110,7 +110,7 @@ impl Session {
             false
         };
         let at_once = match end {
-            EndReason::Moved(_) if merge.spec.source == Source::Follower => false,
+            EndReason::Moved(_) if merge.spec.source != Source::Leader => false,
             EndReason::Moved(hint) => self.router.redirect(shard, node, hint),
             EndReason::Trimmed(tag) => fail(ReadError::Trimmed(tag)),
             EndReason::Forbidden => fail(ReadError::Forbidden),
@@ -154,7 +154,7 @@ impl Session {
             self.router.send(node, Request::Nudge(id, stamp));
             self.router.expect_news(node);
             // A follower knows only the frontier that is in the log.
-            if source == Source::Follower {
+            if source != Source::Leader {
                 self.start_call(shard, Command::Advance(stamp).into(), Purpose::Nudge);
             }
         }

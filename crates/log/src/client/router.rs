@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::Transmit;
 use super::keepalive::{Expectation, NodeKeepalive, Step};
+use super::{Source, Transmit};
 use crate::protocol::{Request, RequestId};
 use crate::{NodeId, ShardId, Timeline, Topology};
 
@@ -123,14 +123,22 @@ impl Router {
     }
 
     /// A replica to read from: the `turn`th of the followers, then the leader, and so on around.
-    pub fn follower(&mut self, shard: ShardId, spread: u64, turn: u64) -> Option<NodeId> {
+    /// `spread` picks the first among those that `source` prefers.
+    pub fn replica(
+        &mut self,
+        shard: ShardId,
+        source: Source,
+        spread: u64,
+        turn: u64,
+    ) -> Option<NodeId> {
         let leader = self.leader(shard)?;
         let replicas = self.topology.shards.get(&shard)?.replicas.iter().copied();
         let mut nodes: Vec<_> = replicas.filter(|&n| n != leader && self.is_usable(n)).collect();
         let first = spread as usize % nodes.len().max(1);
         nodes.rotate_left(first);
         nodes.push(leader);
-        Some(nodes[turn as usize % nodes.len()])
+        let skipped = if source == Source::AnyReplica { spread } else { 0 };
+        Some(nodes[(skipped + turn) as usize % nodes.len()])
     }
 
     /// Notes that `node` does not lead. True if the hint is worth following without a pause.

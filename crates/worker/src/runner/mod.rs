@@ -35,7 +35,7 @@ use self::stopwatch::Stopwatch;
 use super::backpressure::Sample;
 use super::changelog_reader::ChangelogReader;
 use super::cpu::TaskCpu;
-use super::fetcher::Fetcher;
+use super::fetcher::{self, Fetcher};
 use super::run_queue::Need;
 use super::running_task::RunningTask;
 use super::task_session::TaskSession;
@@ -406,7 +406,7 @@ impl Runner {
                 if has_caught_up && self.report.phase != Phase::Following {
                     task.fetch_indexes();
                     self.fetcher.receive(link, task)?;
-                    self.fetcher.send(link, task, false);
+                    self.fetcher.send(link, task, fetcher::STANDBY_INDEXES);
                     if !task.is_fetching() {
                         self.report.phase = Phase::Following;
                     }
@@ -427,7 +427,7 @@ impl Runner {
             }
             State::Indexing => {
                 self.fetcher.receive(link, task)?;
-                self.fetcher.send(link, task, false);
+                self.fetcher.send(link, task, fetcher::TAKEOVER_INDEXES);
                 if task.is_fetching() {
                     return Ok(());
                 }
@@ -445,7 +445,7 @@ impl Runner {
             State::Running(live, _) => {
                 self.fetcher.receive(link, task)?;
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
-                self.fetcher.send(link, task, true);
+                self.fetcher.send(link, task, fetcher::BLOCKS);
             }
             State::Waiting(_) | State::Stopped(_) => unreachable!("it has no task then"),
         }
