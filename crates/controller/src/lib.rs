@@ -21,6 +21,7 @@ mod replica_moves;
 mod replica_placement;
 mod restore;
 pub mod retention;
+mod spare_workers;
 mod stalls;
 pub mod startup;
 mod task_moves;
@@ -48,6 +49,7 @@ use last_heartbeat::LastHeartbeat;
 use liveness::Liveness;
 use policy_rollout::PolicyRollout;
 use replica_placement::ReplicaPlacer;
+use spare_workers::{SLOWING_DIVISOR, Spares};
 use stalls::Stalls;
 use task_placement::{PlacementInputs, Placer};
 use weights::Weights;
@@ -58,10 +60,6 @@ pub use catalog_writer::PendingEntry;
 pub const TICK: Duration = Duration::from_millis(25);
 /// The time between a worker's beats while any task has work.
 const BEAT: Duration = Duration::from_millis(100);
-
-/// Once all workers are idle, the time between beats grows by this part of the time that passes. A
-/// worker looks for another controller if a beat is kept much longer than the one before.
-const SLOWING_DIVISOR: u32 = 8;
 /// In a large cluster beats are spaced out, to keep to this many a second in all.
 const BEATS_PER_SECOND: u32 = 5000;
 /// So many beats may always be answered in one tick.
@@ -95,6 +93,7 @@ pub struct Controller {
     healer: ReplicaPlacer,
     hangs: Hangs,
     stalls: Stalls,
+    spares: Spares,
     enforcement: PolicyRollout,
     weights: Weights,
     sick_hosts: DegradedHosts,
@@ -124,6 +123,7 @@ impl Controller {
             names: catalog.workers.iter().map(|(&id, it)| (it.name.clone(), id)).collect(),
             hangs: Hangs::new(now, &catalog),
             stalls: Stalls::default(),
+            spares: Spares::default(),
             enforcement: PolicyRollout::new(&catalog),
             roll: AssignmentIndex::new(catalog.clone()),
             scribe: CatalogWriter::new(catalog),
@@ -286,7 +286,12 @@ impl Controller {
         if !beat.idle {
             self.busy_at = now;
         }
-        let interval = self.beat_interval(now);
+        let mut interval = self.beat_interval(now);
+        if Spares::is_settled(beat) && self.roll.jobs_run_by(id).is_empty() {
+            interval = interval.max(self.spares.interval(now, id, self.words.len()));
+        } else {
+            self.spares.remove(id);
+        }
         let is_alive = |&node| self.healer.is_alive(self.scribe.ahead(), node);
         let misses_any = beat.missed_nodes.iter().any(is_alive);
         if self.liveness.heard(now, id, interval)
@@ -373,6 +378,7 @@ impl Controller {
             }
             self.words.retain(|id, _| !lost.contains(id));
             lost.iter().for_each(|&id| self.hangs.forget(id));
+            lost.iter().for_each(|&id| _ = self.spares.remove(id));
             lost.iter().for_each(|&id| _ = self.cut_workers.forget(id));
             self.stir(now);
         }
@@ -513,6 +519,10 @@ impl Controller {
         if saved.workers.get(&id).is_some_and(|it| it.incarnation == held.incarnation)
             && let Some(duties) = self.roll.news(id, held.version, &held.jobs)
         {
+            // It may have been given a task, and must show at once that it is there to run it.
+            if self.spares.remove(id) {
+                self.liveness.expect_by(id, self.prompted + BEAT);
+            }
             self.answer(id, Reply::Duties { version, duties });
         }
     }

@@ -134,6 +134,11 @@ impl Liveness {
         self.workers.entry(id).and_modify(|watch| watch.expected = watch.expected.max(now));
     }
 
+    /// Brings the worker's next beat forward.
+    pub fn expect_by(&mut self, id: WorkerId, at: Duration) {
+        self.workers.entry(id).and_modify(|watch| watch.expected = watch.expected.min(at));
+    }
+
     pub fn hung_up(&mut self, now: Duration, id: WorkerId) {
         if let Some(watch) = self.workers.get_mut(&id) {
             watch.hung_up.get_or_insert(now);

@@ -84,6 +84,7 @@ impl Controller {
     /// Drops all but the name of a worker that the catalog no longer has.
     pub(super) fn drop_worker(&mut self, id: WorkerId) {
         self.words.remove(&id);
+        self.spares.remove(id);
         self.hangs.forget(id);
         self.cut_workers.forget(id);
         self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));

@@ -423,3 +423,23 @@ fn a_worker_that_stays_away_for_an_hour_is_forgotten_although_no_other_joins() {
     world.run(millis(70_000));
     assert_eq!(world.catalog.workers.len(), 2);
 }
+
+#[test]
+fn spare_workers_beat_slowly_and_one_that_froze_keeps_a_task_no_longer_than_another_would() {
+    for phase in (0..500).step_by(50) {
+        let mut world = World::with_job(100, 10, 0);
+        world.run(millis(5000));
+        let beats = world.beats;
+        world.run(millis(1000));
+        assert!(world.beats - beats <= 10 * 10 + 90 * 2 + 20, "{}", world.beats - beats);
+
+        world.run(millis(phase));
+        let (spares, runners): (Vec<_>, Vec<_>) = (0..100).partition(|&at| world.loads()[at] == 0);
+        // The next in line for a task is the first spare.
+        world.workers[spares[0]].frozen = true;
+        world.kill(runners[0]);
+        world.run(millis(550));
+        let running = (0..100).filter(|&at| at != spares[0]).map(|at| world.running(at).len());
+        assert_eq!(running.sum::<usize>(), 10, "at phase {phase}");
+    }
+}
