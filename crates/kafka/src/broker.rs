@@ -11,6 +11,7 @@ use tagline_log::{ShardId, Tag};
 use tagline_metadata::{Catalog, Stream};
 
 use crate::accumulator::Accumulator;
+use crate::answer_pacer::AnswerPacer;
 use crate::groups::Coordinators;
 use crate::headroom::{BACKGROUND_BYTES, Headroom};
 use crate::host::{Host, PATIENCE};
@@ -28,6 +29,7 @@ pub struct Broker {
     /// How many clients have connected so far.
     pub(crate) connections: AtomicU64,
     pub(crate) answers: ResponseBudget,
+    pub(crate) answer_pacer: AnswerPacer,
     pub(crate) requests: RequestBudget,
     pub(crate) leaders: LeaderCache,
     /// Of each shard, the last term that this node has led and leads no more.
@@ -49,6 +51,7 @@ impl Broker {
             headroom,
             connections: AtomicU64::default(),
             answers: ResponseBudget::new(),
+            answer_pacer: AnswerPacer::new(),
             requests: RequestBudget::default(),
             leaders: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),

@@ -10,8 +10,9 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tagline_log::{ConnectionPermit, RequestReader, Socket};
 use tokio::io::{AsyncRead, AsyncWriteExt};
-use tokio::time::{Instant, interval_at, timeout};
+use tokio::time::{Instant, interval_at, sleep_until, timeout};
 
+use crate::answer_pacer::Pace;
 use crate::api::{self, ClientContext};
 use crate::broker::Broker;
 use crate::error::CloseReason;
@@ -111,7 +112,7 @@ pub async fn serve(
     mut stream: Socket,
     slot: ConnectionPermit,
     caller: &ClientContext<'_>,
-    Broker { answers, requests, host, .. }: &Broker,
+    Broker { answers, answer_pacer, requests, host, .. }: &Broker,
 ) -> Result<std::convert::Infallible, CloseReason> {
     let (mut share, mut seat) = (requests.share(), Seat::new());
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
@@ -120,7 +121,7 @@ pub async fn serve(
     // What its fetch session and its open requests take of the node's budget for them.
     let mut held_bytes = 0;
     let mut idle_check = interval_at(Instant::now() + IDLE, IDLE);
-    let mut was_active = false;
+    let (mut was_active, mut pace, mut next_answer) = (false, Pace::default(), None);
     loop {
         // A request that could not start is not read on, so it never waits with a reservation.
         let is_backed_up = loop {
@@ -154,13 +155,19 @@ pub async fn serve(
         tokio::select! {
             biased;
             () = share.evicted() => return Err(CloseReason::Largest),
-            Some(first) = answers.within(in_flight.next()) => {
+            () = async { sleep_until(next_answer.unwrap_or_else(Instant::now)).await }, if next_answer.is_some() => {
+                next_answer = None;
+            }
+            Some(first) = answers.within(in_flight.next()), if next_answer.is_none() => {
+                if only_produces && !caller.library.lock().is_librdkafka() {
+                    next_answer = answer_pacer.next_answer(&mut pace, first.0, 1 + in_flight.len());
+                }
                 let (mut output, mut next) = (Rope::default(), Some(first));
                 while let Some((len, request_bytes, answer)) = next {
                     bytes_in_flight -= len;
                     held_bytes -= request_bytes;
                     output.append(answer?);
-                    next = in_flight.next().now_or_never().flatten();
+                    next = next_answer.is_none().then(|| in_flight.next().now_or_never()?).flatten();
                 }
                 if only_produces {
                     share.set_producing(in_flight.len(), bytes_in_flight);

@@ -9,6 +9,7 @@
 //! batches go on to the log through the `accumulator`.
 
 mod accumulator;
+mod answer_pacer;
 mod api;
 mod broker;
 mod cluster_survey;

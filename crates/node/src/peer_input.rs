@@ -105,6 +105,11 @@ impl Node {
         self.context.health.clients = contact;
     }
 
+    /// Notes whether the node's machine is small and has no CPU to spare. Only a hint, of the same kind.
+    pub fn handle_cpu_shortage(&mut self, is_short: bool) {
+        self.context.health.vitals.is_cpu_bound = is_short;
+    }
+
     /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.
     pub fn handle_peer_lost(&mut self, peer: NodeId) {
         for replica in self.replicas.values_mut() {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tagline_log::NodeId;
+use tagline_log::net::CpuTime;
 use tagline_log::net::connection_limit::Connections;
 use tagline_log::net::tcp_info::{Endpoints, SockDiag, TcpInfo};
 use tagline_node::health::PERIOD_TICKS;
@@ -21,6 +22,11 @@ const MAX_LOOKUPS: usize = 16;
 const SILENT_ROUNDS_TO_LOOK: [u64; 6] = [3, 4, 6, 10, 20, 60];
 /// Clients count as served for this long after a request.
 const SERVING_ROUNDS: u64 = 60;
+/// On a machine with more cores than this, a disk's thread seldom waits long for one.
+const SMALL_MACHINE_CORES: usize = 2;
+/// Such a machine is short of CPU while it has less than this share to spare, over so many rounds.
+const BUSY_SPARE_SHARE: f64 = 0.3;
+const CPU_ROUNDS: u64 = 3;
 
 pub(crate) struct LinkMonitor {
     /// None where the kernel does not tell. Links then count as well.
@@ -28,6 +34,8 @@ pub(crate) struct LinkMonitor {
     peers: BTreeMap<NodeId, PeerLink>,
     connections: Arc<Connections>,
     clients: ClientContact,
+    /// The last reading, on a small machine.
+    cpu_time: Option<CpuTime>,
     ticks: u64,
 }
 
@@ -44,7 +52,9 @@ impl LinkMonitor {
             tracing::warn!(%error, "cannot read TCP's counters, so packet loss will go unnoticed");
         });
         let (peers, clients) = Default::default();
-        Self { kernel: kernel.ok(), peers, connections, clients, ticks: 0 }
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+        let cpu_time = CpuTime::read().filter(|_| cores <= SMALL_MACHINE_CORES);
+        Self { kernel: kernel.ok(), peers, connections, clients, cpu_time, ticks: 0 }
     }
 
     /// Notes which connection is now the live one to `peer`.
@@ -62,6 +72,13 @@ impl LinkMonitor {
             self.look_at_peers(node);
             self.look_at_clients();
             node.handle_client_contact(self.clients);
+        }
+        if self.ticks.is_multiple_of(CPU_ROUNDS * PERIOD_TICKS)
+            && let Some(before) = self.cpu_time
+            && let Some(now) = CpuTime::read()
+        {
+            self.cpu_time = Some(now);
+            node.handle_cpu_shortage(now.spare_share_since(before) < BUSY_SPARE_SHARE);
         }
     }
 

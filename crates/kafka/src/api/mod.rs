@@ -84,7 +84,7 @@ pub struct ClientContext<'a> {
     /// None only if the broker is not secured.
     login: Option<Login>,
     /// What it has said that it is built on.
-    library: Mutex<Library>,
+    pub(crate) library: Mutex<Library>,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
     /// The priority of the most urgent stream that it has produced to, as a number.

@@ -3,6 +3,7 @@
 mod address_book;
 pub mod connection;
 pub mod connection_limit;
+mod cpu_time;
 mod delayed_ack;
 mod encoder;
 pub mod frame;
@@ -22,6 +23,7 @@ mod traffic;
 pub use connection::ConnectError;
 pub use connection_limit::ADMISSION_TIME;
 pub use connection_limit::{ConnectionPermit, MAX_STRANGERS_PER_HOST};
+pub use cpu_time::CpuTime;
 pub use frame::WireError;
 pub use handoff::*;
 pub use node_info::{Founding, InitCall, InitRequest, NodeInfo};

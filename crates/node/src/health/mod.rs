@@ -38,6 +38,9 @@ const TIMES_WORSE: u32 = 3;
 /// and only one that has all but stopped should give way.
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
 const SLOW_SYNC_MS: u16 = 8;
+/// The floor on a machine that is short of CPU while its peers' are not. A sync's time includes the
+/// waits for a core, and on small machines it is the lead that fills them, wherever it goes.
+const CPU_BOUND_SLOW_SYNC_MS: u16 = 100;
 /// Readers who have waited out so many whole periods would be far better served by a peer.
 const CRAWLING_PERIODS: u32 = 15;
 /// A read that has been the oldest for so many periods is taken to hang.
@@ -86,6 +89,8 @@ pub(crate) struct HealthReport {
     /// Set if it is sick only for its clients' sake. Commits can then count on it as on any other.
     is_only_unreachable: bool,
     pub has_hung_read: bool,
+    /// Whether its machine is small, and has no CPU to spare.
+    pub is_cpu_bound: bool,
 }
 
 #[derive(Default)]
@@ -168,7 +173,10 @@ impl Health {
         let is_worse = |own: u16, floor: u16, vital: fn(&HealthReport) -> u16| {
             !is_excused && is_far_worse(own, median(peers, vital), floor)
         };
+        let is_busier =
+            self.vitals.is_cpu_bound && median(peers, |peer| peer.is_cpu_bound.into()) == 0;
         let is_slow = sync_ms
+            .filter(|&own_ms| !is_busier || own_ms >= CPU_BOUND_SLOW_SYNC_MS)
             .is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms))
             || self.vitals.has_hung_read && median(peers, |peer| peer.has_hung_read.into()) == 0;
         // A few losses may be chance, but they are enough to show that known loss goes on.

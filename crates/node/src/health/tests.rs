@@ -87,3 +87,20 @@ fn a_node_whose_syncs_hang_gives_way_whoever_else_is_sick_but_one_that_is_only_s
     assert_eq!(after_waiting(Duration::from_millis(500)), None);
     assert_eq!(after_waiting(Duration::from_secs(3)), Some(Symptom::SlowDisk));
 }
+
+#[test]
+fn a_leader_that_fills_its_small_machine_is_sick_only_if_its_syncs_are_very_slow() {
+    let symptom = |is_cpu_bound, sync_ms| {
+        let mut health = Health::default();
+        health.vitals.is_cpu_bound = is_cpu_bound;
+        for period in 1..=10 {
+            let (start, written) = (Duration::from_secs(period), WriteSeq::MAX);
+            health.sync_time.observe(start, written, WriteSeq::default());
+            health.sync_time.observe(start + Duration::from_millis(sync_ms), written, written);
+            health.end_period(period * PERIOD_TICKS, &[HealthReport::default(); 2]);
+        }
+        health.symptom
+    };
+    let slow = Some(Symptom::SlowDisk);
+    assert_eq!([symptom(false, 20), symptom(true, 20), symptom(true, 150)], [slow, None, slow]);
+}

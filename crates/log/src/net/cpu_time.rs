@@ -1,0 +1,33 @@
+//! How much CPU the machine has to spare, by the kernel's counts.
+
+/// The machine's CPU time so far, in the kernel's ticks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTime {
+    /// When nothing wanted to run.
+    pub idle: u64,
+    /// When something did, and the host of a virtual machine ran something else.
+    pub withheld: u64,
+    /// All of it.
+    pub total: u64,
+}
+
+impl CpuTime {
+    /// The present counts, unless the kernel does not tell.
+    pub fn read() -> Option<Self> {
+        let text = std::fs::read_to_string("/proc/stat").ok()?;
+        let fields = text.lines().next()?.split_whitespace().skip(1).take(8);
+        let ticks = Vec::from_iter(fields.map_while(|field| field.parse::<u64>().ok()));
+        let [_user, _nice, _system, idle, disk_wait, _irq, _softirq, withheld] = ticks[..] else {
+            return None;
+        };
+        Some(Self { idle: idle + disk_wait, withheld, total: ticks.iter().sum() })
+    }
+
+    /// The share of the time since `before` that could have been used for more work. A host that is
+    /// withholding time would hardly have granted all that seems idle, so as much again is taken off.
+    pub fn spare_share_since(self, before: Self) -> f64 {
+        let withheld = self.withheld.saturating_sub(before.withheld);
+        let spare = self.idle.saturating_sub(before.idle).saturating_sub(withheld);
+        spare as f64 / self.total.saturating_sub(before.total).max(1) as f64
+    }
+}
