@@ -31,6 +31,7 @@ type options struct {
 	// This machine runs the producers whose number leaves the remainder `share` when divided by `shares`.
 	share, shares      int64
 	spellFrom, spellTo int
+	judges, sends      bool
 	timeline           bool
 	quickFailover      bool
 	apartFrom          int
@@ -66,6 +67,8 @@ func parseOptions() *options {
 		_, err := fmt.Sscanf(text, "%d/%d", &o.share, &o.shares)
 		return err
 	})
+	flag.BoolVar(&o.judges, "judge", true, "with --share 0/N: judge; turn it off where another machine does")
+	flag.BoolVar(&o.sends, "send", true, "turn it off on a machine that only judges")
 	flag.Func("spell", "`FROM-TO`: also report on these seconds alone, and on when bids had caught up after them", func(text string) error {
 		_, err := fmt.Sscanf(text, "%d-%d", &o.spellFrom, &o.spellTo)
 		return err
@@ -84,6 +87,7 @@ func parseOptions() *options {
 	require(0 <= o.share && o.share < o.shares && o.shares <= o.producers, "--share I/N needs I < N <= --producers")
 	require(!o.misplace || o.sender == "" && o.encodeAhead == 0, "--misplace works only with franz-go")
 	require(o.encodeAhead == 0 || o.encodeAhead > 0 && o.sender == "", "--encode-ahead must be positive, and takes no --sender")
+	require(o.sends || o.share == 0 && o.judges && o.startMs != 0, "--send=false is for the judge, and needs --start")
 	require(o.shares == 1 || o.startMs != 0, "--share needs --start")
 	require(0 <= o.spellFrom && o.spellFrom <= o.spellTo && o.spellTo <= o.seconds, "--spell must lie within --seconds")
 	if o.clickLinger >= 0 {
@@ -104,14 +108,16 @@ func main() {
 	go collectGarbage()
 
 	t := &trial{options: o, recipe: newRecipe(o)}
-	if o.encodeAhead > 0 {
+	if !o.sends {
+		t.fleet = noFleet{}
+	} else if o.encodeAhead > 0 {
 		t.fleet = newEncodedFleet(o, t.recipe, &t.overdue)
 	} else if o.sender == "" {
 		t.fleet = newFranzFleet(o, t.recipe, &t.overdue, &t.steps)
 	} else {
 		t.fleet = newExternalFleet(o, t.recipe)
 	}
-	if o.share == 0 {
+	if o.share == 0 && o.judges {
 		t.judge = newJudge(o, t.recipe)
 	}
 	if t.now() > 0 {

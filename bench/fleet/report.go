@@ -81,6 +81,9 @@ func (t *trial) wholeFleet(own int64) int64 {
 
 func (t *trial) reportSending(samples []progress) sending {
 	o := t.options
+	if !o.sends {
+		return sending{Rate: o.rate, Held: true}
+	}
 	from, to := samples[o.warmup], samples[o.seconds]
 	events := to.events() - from.events()
 	s := sending{Rate: o.rate, PerSecond: t.wholeFleet(events) / int64(o.seconds-o.warmup),

@@ -30,6 +30,12 @@ type fleet interface {
 	progress() progress
 }
 
+// noFleet is the fleet of a machine that only judges.
+type noFleet struct{}
+
+func (noFleet) run()               {}
+func (noFleet) progress() progress { return progress{} }
+
 type progress struct {
 	acked     [streamCount]int64
 	wireBytes int64
