@@ -25,6 +25,8 @@ const SHARED_PERIODS: u32 = 4096;
 const SILENCE: Duration = Duration::from_secs(1);
 /// No turn is put off for longer, so that no client's request times out.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+/// A turn takes no more than the rate allows in this time.
+const LONGEST_TURN: Duration = Duration::from_millis(40);
 /// Less than this is in nobody's way.
 pub const BACKGROUND_BYTES: usize = 64 << 10;
 
@@ -82,10 +84,12 @@ impl Headroom {
         self.period_end = now + PERIOD;
     }
 
-    /// The most that one turn of background traffic should take now.
+    /// The most that one turn of background traffic should take now. It gets what the rate has allowed
+    /// since the last was paid for, or a client with long round trips would never come near that rate.
     pub fn turn_bytes(&self, now: Instant) -> usize {
-        let in_period = (self.bytes_per_second * PERIOD.as_secs_f64()) as usize;
-        if now < self.urgent_until { in_period / 4 } else { usize::MAX }
+        let unused = now.saturating_duration_since(self.paid_until).clamp(PERIOD / 4, LONGEST_TURN);
+        let bytes = (self.bytes_per_second * unused.as_secs_f64()) as usize;
+        if now < self.urgent_until { bytes } else { usize::MAX }
     }
 
     /// Counts background traffic, and says how long it must wait.
@@ -153,6 +157,15 @@ mod tests {
     fn background_traffic_gets_about_what_does_no_harm_and_never_starves() {
         let rates = [0.0, 300.0, 1e6].map(rate_beside_urgent_input);
         assert!(matches!(rates, [30..35, 200..300, 850..2000]), "{rates:?}");
+    }
+
+    #[test]
+    fn a_reader_that_comes_seldom_gets_larger_turns() {
+        let start = Instant::now();
+        let mut headroom = Headroom::new(start);
+        headroom.note_commit(start, MS);
+        let turns = [1, 30, 500].map(|ms| headroom.turn_bytes(start + ms * MS) / 1000);
+        assert_eq!(turns, [160, 960, 1280]);
     }
 
     #[test]

@@ -73,8 +73,8 @@ async fn take_history(broker: &Broker, session: &mut Session, budget: &mut Budge
     let is_little = lacking_bytes <= LITTLE_BYTES;
     let mut backlog_bytes = usize::MAX;
     if !is_little {
-        broker.yield_to_urgent_input(BACKGROUND_BYTES).await;
         backlog_bytes = broker.headroom.lock().turn_bytes(Instant::now());
+        broker.yield_to_urgent_input(BACKGROUND_BYTES).await;
     }
     // A batch is read whole, however little the client asks for.
     let most_bytes = budget.bytes.max(reads.len().min(CONCURRENT_READS) * MAX_BATCH_BYTES);
