@@ -66,10 +66,10 @@ pub(crate) fn control_replicas<'a>(data: usize, racks: impl Iterator<Item = &'a 
 /// A leader's packets hardly depend on its load, and every producer and every receiver of a shuffle
 /// talks to every leader. So a large cluster gets one shard for each *cell* of three nodes, which
 /// replicate only among themselves, and leaves five nodes for the control shard. In a
-/// small one the links are few anyway, and every node leads.
+/// smaller one the links are few anyway, and a leader's bytes are the limit, so every node leads.
 pub fn default_shards(nodes: usize) -> u16 {
     let cells = nodes.saturating_sub(5) / 3;
-    nodes.clamp(4, 12).max(cells).min(ShardId::MAX.0.into()) as u16
+    nodes.clamp(4, 32).max(cells).min(ShardId::MAX.0.into()) as u16
 }
 
 /// The control shard and so many data shards on these founders: each shard's replicas on as many

@@ -3,14 +3,13 @@
 
 use std::time::Duration;
 
-use tagline_controller::default_shards;
 use tagline_sim::{PacketCost, Purpose, ms};
 
-/// The fewest machines whose ledgers get shards of their own, with 40,000 clicks a second.
+/// The fewest cells whose ledgers get shards of their own, with 40,000 clicks a second.
 fn fleet() -> PacketCost {
     PacketCost {
         machines: 53,
-        shards: default_shards(53),
+        shards: 16,
         events_per_machine: 38_000,
         packet_time: Duration::from_micros(50),
         length: ms(300),
