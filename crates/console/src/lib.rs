@@ -122,7 +122,7 @@ impl From<InspectError> for Problem {
             InspectError::NotRetained { .. } => StatusCode::GONE,
             InspectError::Unreadable(_) => StatusCode::INTERNAL_SERVER_ERROR,
             InspectError::NeedsCode(_) => StatusCode::NOT_IMPLEMENTED,
-            InspectError::Log(_) => StatusCode::SERVICE_UNAVAILABLE,
+            InspectError::Log(_) | InspectError::Rescaling => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self(status, error.to_string())
     }

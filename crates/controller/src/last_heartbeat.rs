@@ -1,9 +1,9 @@
 //! What placement needs of a worker's last beat.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_metadata::protocol::WorkerHeartbeat;
-use tagline_metadata::{JobId, Phase, TaskId, TaskReport};
+use tagline_metadata::{HandoverReport, JobId, Phase, TaskId, TaskReport};
 
 use super::weights::Usage;
 
@@ -18,6 +18,8 @@ pub(crate) struct LastHeartbeat {
     pub failing: BTreeSet<(JobId, u32)>,
     /// What its running tasks take.
     pub usage: Vec<(TaskId, Usage)>,
+    /// What its tasks say of their jobs' rescales.
+    pub handovers: BTreeMap<TaskId, HandoverReport>,
     /// Whether it waits to be rid of its tasks, so that it can stop.
     pub is_leaving: bool,
 }
@@ -33,7 +35,9 @@ impl LastHeartbeat {
             let bytes = report.memory_bytes.max(report.state_bytes);
             Some((*task, [millicores.into(), bytes.min(MAX_BYTES)]))
         });
+        let handovers = beat.reports.iter().filter_map(|it| Some((it.0, it.1.handover.clone()?)));
         Self {
+            handovers: handovers.collect(),
             usage: usage.collect(),
             following: that(|it| it.phase == Phase::Following && it.hang.is_none()).collect(),
             failing: that(|it| it.error.is_some()).map(|(task, it)| (task.job, it)).collect(),

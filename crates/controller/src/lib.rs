@@ -19,6 +19,7 @@ mod policy_rollout;
 mod registration;
 mod replica_moves;
 mod replica_placement;
+mod rescales;
 mod restore;
 pub mod retention;
 mod spare_workers;
@@ -49,6 +50,7 @@ use last_heartbeat::LastHeartbeat;
 use liveness::Liveness;
 use policy_rollout::PolicyRollout;
 use replica_placement::ReplicaPlacer;
+use rescales::Rescales;
 use spare_workers::{SLOWING_DIVISOR, Spares};
 use stalls::Stalls;
 use task_placement::{PlacementInputs, Placer};
@@ -93,6 +95,7 @@ pub struct Controller {
     healer: ReplicaPlacer,
     hangs: Hangs,
     stalls: Stalls,
+    rescales: Rescales,
     spares: Spares,
     enforcement: PolicyRollout,
     weights: Weights,
@@ -123,6 +126,7 @@ impl Controller {
             names: catalog.workers.iter().map(|(&id, it)| (it.name.clone(), id)).collect(),
             hangs: Hangs::new(now, &catalog),
             stalls: Stalls::default(),
+            rescales: Rescales::default(),
             spares: Spares::default(),
             enforcement: PolicyRollout::new(&catalog),
             roll: AssignmentIndex::new(catalog.clone()),
@@ -266,6 +270,7 @@ impl Controller {
                 | Edit::UpgradeJob { .. }
                 | Edit::RollBackJob { .. }
                 | Edit::EvolveJob { .. }
+                | Edit::RescaleJob { .. }
         ) {
             self.place_at = Some(now);
         }
@@ -406,7 +411,8 @@ impl Controller {
             self.place(now, &hung);
         }
         self.scribe.stage(self.hangs.forgive(now));
-        let steps = self.healer.handle_tick(now, self.scribe.ahead());
+        let mut steps = self.healer.handle_tick(now, self.scribe.ahead());
+        steps.extend(self.rescales.handle_tick(now, self.scribe.ahead(), &self.words));
         if !steps.is_empty() {
             self.scribe.stage(steps);
             self.place_at = Some(now);

@@ -88,7 +88,7 @@ impl Moves {
         if seats.iter().any(|seat| seat.is_outdated) {
             // Later stages go first, since an old receiver may have to wait if a new sender precedes it.
             wanted.reverse();
-        } else if scene.calm && wanted.is_empty() {
+        } else if scene.calm && wanted.is_empty() && !scene.is_rescaling() {
             wanted = self.even_out(seats, near, pool);
         }
         for (task, to) in wanted {

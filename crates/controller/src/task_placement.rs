@@ -139,6 +139,11 @@ impl PlacementInputs<'_> {
         self.words.get(&worker).is_some_and(|word| word.is_leaving)
     }
 
+    /// Loads are misleading while a job has two generations of tasks.
+    pub fn is_rescaling(&self) -> bool {
+        self.catalog.jobs.values().any(|job| job.running && job.lineage.rescale.is_some())
+    }
+
     pub fn wants_out(&self, worker: WorkerId) -> bool {
         self.is_draining(worker) || self.is_leaving(worker)
     }

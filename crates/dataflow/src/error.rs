@@ -33,6 +33,11 @@ pub enum TaskError {
          --reprocess once that part of the stream has been trimmed"
     )]
     GivenUp(String),
+    #[error(
+        "state {0:?} has an entry under a key that its task does not handle, although the job promises \
+         otherwise with `divide_by_key` or `divide_by`. Call the rescale off with `tagline job rescale --cancel`"
+    )]
+    MisplacedEntry(String),
     #[error("a batch cannot be read: {0}")]
     Batch(#[from] tagline_batch::BatchError),
     #[error(transparent)]

@@ -26,7 +26,7 @@ pub use protocol::{SizeReport, StreamSize};
 
 pub use admin::{Admin, AdminError, NotRunning};
 pub use catalog::*;
-pub use edit::{Addition, Edit, Evolution, Rejection, check_name};
+pub use edit::{Addition, Edit, Evolution, Rejection, RescalePlan, check_name};
 pub use entry::Entry;
 pub use input_report::{Incident, Incidents, InputReport, PartitionWatermark};
 pub use partitioning::{KeyPlacement, Partitioner};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_log::NodeId;
 
-use crate::{InputReport, Job, JobId, TaskId};
+use crate::{HandoverReport, InputReport, Job, JobId, TaskId};
 
 /// Everything that one worker should be doing. It stops whatever is not listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +100,8 @@ pub struct TaskReport {
     pub missed_nodes: BTreeSet<NodeId>,
     /// How many slices of its changelog it has read. It is kept up only while it is restoring.
     pub restored_slices: u64,
+    /// Set if its job has been rescaled, unless the log may not have all that the task has done.
+    pub handover: Option<HandoverReport>,
 }
 
 /// Says that a task is on a thread that has stopped turning.

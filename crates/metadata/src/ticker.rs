@@ -99,9 +99,10 @@ impl Ticker {
     /// Starts a round for each job that is due one, and whose last round has ended.
     pub fn handle_tick(&mut self, catalog: &Catalog) {
         self.periods += 1;
-        self.clocks.retain(|id, _| catalog.jobs.contains_key(id));
-        // A connector has no state to let go, and would never trim its ticks.
-        for job in catalog.jobs.values().filter(|job| job.plan.connector.is_none()) {
+        self.clocks.retain(|id, _| catalog.jobs.get(id).is_some_and(|job| !job.is_outgoing()));
+        // A connector has no state to let go, and would never trim its ticks. Generations share a clock.
+        let jobs = catalog.jobs.values().filter(|job| !job.is_outgoing());
+        for job in jobs.filter(|job| job.plan.connector.is_none()) {
             let clock = self.clocks.entry(job.id).or_default();
             let is_due = self.periods.is_multiple_of(periods(clock.rounds_without_input));
             if is_due && clock.round.unanswered == 0 {

@@ -42,6 +42,8 @@ pub enum Subject {
     Age,
     /// A job whose upgrades change what it stores, and are rolled back or finalized at any moment.
     Releases,
+    /// One of those jobs, which is given more or fewer tasks again and again.
+    Rescale,
     /// Idempotent producers, on shards that soon forget them.
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
@@ -108,6 +110,7 @@ impl SeededRun {
                     | Subject::Bulk
                     | Subject::State
                     | Subject::Releases
+                    | Subject::Rescale
                     | Subject::Forwarding
                     | Subject::Grace
                     | Subject::Age
@@ -134,13 +137,13 @@ impl SeededRun {
             Subject::Producers => {
                 producer_eviction::play(&mut world, &history).map(|()| Vec::new())
             }
-            Subject::Age => jobs::age::play(&mut world),
+            Subject::Age => jobs::age::play(&mut world, false),
             Subject::Links => jobs::cut_links::play(&mut world),
             Subject::Retention => retention::play(&mut world),
             Subject::Compaction => retention::compaction::play(&mut world),
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
-            Subject::Backup => jobs::live_backup::play(&mut world),
+            Subject::Backup => jobs::live_backup::play(&mut world, false),
             Subject::Recovery => recovery::play(&mut world, &history),
             Subject::Room => full_disks::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job
@@ -148,6 +151,7 @@ impl SeededRun {
             | Subject::Bulk
             | Subject::State
             | Subject::Releases
+            | Subject::Rescale
             | Subject::Grace
             | Subject::Forwarding => jobs::play(&mut world, self.subject),
         }));

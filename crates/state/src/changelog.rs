@@ -16,8 +16,9 @@
 
 use std::cell::RefMut;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
-use tagline_log::{Position, Stamp};
+use tagline_log::{Position, Stamp, Tag};
 
 use super::block_store::{BlockStore, Span};
 use super::{Memory, SharedStore, Sizes};
@@ -25,6 +26,8 @@ use crate::changed::ChangedStores;
 use crate::encoding::{DecodeError, put, put_bytes, take};
 
 const FIRST_ADDED_STORE: usize = 1 << 24;
+/// The number of the store in which a task notes its part in a rescale. Any reader can thus find it.
+const HANDOVER_STORE: usize = FIRST_ADDED_STORE - 1;
 /// What any marker may spend on renewals, however little else it carries.
 const BASE_RENEWAL_BYTES: usize = 4 << 10;
 /// Most commits touch only the stores that have changed. All are reviewed after so many commits, or after
@@ -43,6 +46,17 @@ const RECENT_MULTIPLE: u64 = 12;
 pub struct Fetch {
     store: usize,
     pub span: Span,
+    /// What the commits of that span call the store.
+    pub logged_as: usize,
+    /// The earlier task's changelog that has the span, unless the task's own does.
+    pub ancestor: Option<Tag>,
+}
+
+impl Fetch {
+    /// The same from an earlier task's changelog, whose commits call the store by this number.
+    pub fn from_ancestor(self, changelog: Tag, logged_as: usize) -> Self {
+        Self { ancestor: Some(changelog), logged_as, ..self }
+    }
 }
 
 /// The places from which a store needs the changelog, and from which it needs it replayed.
@@ -65,6 +79,8 @@ pub struct Changelog {
     changed: ChangedStores,
     /// How many of those come before any that upgrades have added.
     first_stores: usize,
+    /// The index of the [handover's store](Changelog::with_handover_store).
+    handover_store: Option<usize>,
     /// The numbers of those that are arenas.
     arenas: Vec<usize>,
     sizes: Sizes,
@@ -109,6 +125,7 @@ impl Changelog {
             stores,
             changed,
             first_stores,
+            handover_store: None,
             arenas,
             sizes,
             needed_from: 0,
@@ -120,6 +137,28 @@ impl Changelog {
             scratch: Vec::new(),
             is_partial: false,
         }
+    }
+
+    /// The same with one more store, whose number is the same in every task. It is no arena.
+    pub fn with_handover_store(mut self, store: SharedStore) -> Self {
+        let (handover_store, mut added) =
+            (Some(self.stores.len()), self.stores.split_off(self.first_stores));
+        added.push(store);
+        Self { handover_store, is_partial: self.is_partial, ..Self::new(self.stores, added) }
+    }
+
+    /// Has a replay give the deltas of some stores to their stand-ins instead.
+    pub fn replace(&mut self, mut stand_in: impl FnMut(&SharedStore) -> Option<SharedStore>) {
+        for store in &mut self.stores {
+            *store = stand_in(store).unwrap_or_else(|| store.clone());
+        }
+        self.arenas.retain(|&number| self.stores[number].borrow_mut().as_arena().is_some());
+    }
+
+    /// What commits call this arena.
+    pub fn number_of(&self, arena: &SharedStore) -> Option<usize> {
+        let index = self.arenas.iter().find(|&&it| Rc::ptr_eq(&self.stores[it], arena))?;
+        Some(self.logged_number(*index))
     }
 
     /// For replaying only a task's first store.
@@ -140,11 +179,20 @@ impl Changelog {
 
     /// What commits call the store with this index.
     fn logged_number(&self, index: usize) -> usize {
+        if Some(index) == self.handover_store {
+            return HANDOVER_STORE;
+        }
         index.checked_sub(self.first_stores).map_or(index, |added| FIRST_ADDED_STORE + added)
     }
 
-    fn logged_as(&self, number: usize) -> Option<&SharedStore> {
-        let (first, added) = self.stores.split_at(self.first_stores);
+    /// The store that commits call by this number.
+    pub fn logged_as(&self, number: usize) -> Option<&SharedStore> {
+        let (stores, handover) =
+            self.stores.split_at(self.handover_store.unwrap_or(self.stores.len()));
+        if number == HANDOVER_STORE {
+            return handover.first();
+        }
+        let (first, added) = stores.split_at(self.first_stores);
         number.checked_sub(FIRST_ADDED_STORE).map_or(first.get(number), |at| added.get(at))
     }
 
@@ -275,7 +323,10 @@ impl Changelog {
 
     /// The next thing that a store wants read.
     pub fn poll_fetch(&self) -> Option<Fetch> {
-        let of = |&store: &usize| Some(Fetch { store, span: self.arena(store).poll_fetch()? });
+        let of = |&store: &usize| {
+            let (span, logged_as) = (self.arena(store).poll_fetch()?, self.logged_number(store));
+            Some(Fetch { store, span, logged_as, ancestor: None })
+        };
         self.arenas.iter().find_map(of)
     }
 
@@ -284,7 +335,7 @@ impl Changelog {
         let mut deltas = Vec::new();
         for commit in commits {
             parse(&mut commit.as_ref(), |store, delta| {
-                deltas.extend((store == self.logged_number(fetch.store)).then_some(delta));
+                deltas.extend((store == fetch.logged_as).then_some(delta));
                 Ok(())
             })?;
         }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use super::{SharedStore, Store};
 use crate::changed::ChangeFlag;
 use crate::encoding::DecodeError;
+use crate::store_copy::CopySource;
 
 /// A store that passes over its old deltas, and keeps none of them from being trimmed.
 pub fn dropped_store() -> SharedStore {
@@ -26,6 +27,12 @@ impl Store for Dropped {
     fn apply(&mut self, _: u64, _: &[u8]) -> Result<(), DecodeError> {
         Ok(())
     }
+
+    fn copy_delta(&mut self, _: &mut CopySource, _: &[u8]) -> Result<(), DecodeError> {
+        Ok(())
+    }
+
+    fn clear(&mut self) {}
 
     fn live_bytes(&self) -> u64 {
         0

@@ -34,6 +34,7 @@ pub mod round_trip;
 pub mod schema;
 mod slots;
 mod spill;
+mod store_copy;
 mod table;
 mod time_queue;
 mod untyped_table;
@@ -70,6 +71,7 @@ pub use memory::Unavailable;
 pub use memory::{Budget, Memory, Sizes};
 pub use queues::Queues;
 pub use spill::Evictor;
+pub use store_copy::{CopySource, KeyFilter, StoreCopy};
 pub use table::{Hint, Table, Warmer};
 pub use time_queue::TimeQueue;
 pub use untyped_table::UntypedTable;
@@ -91,7 +93,13 @@ pub trait Store {
     /// Applies a delta that was logged at `place`.
     fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), DecodeError>;
 
-    /// Called after the last delta is applied, before the first change is made.
+    /// Makes the changes of another store's delta as its own: see [`StoreCopy`].
+    fn copy_delta(&mut self, source: &mut CopySource, delta: &[u8]) -> Result<(), DecodeError>;
+
+    /// Removes every entry, so that a copy can start again.
+    fn clear(&mut self);
+
+    /// Called after the last delta is applied, before the first change is made, and again after a copy.
     fn resume(&mut self) {}
 
     /// What it would take to log every live entry.

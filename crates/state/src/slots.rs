@@ -19,6 +19,7 @@ use crate::changed::ChangeFlag;
 use crate::cpu::{equal_keys, prefetch_whole};
 use crate::encoding::{Data, DecodeError, put, put_bytes, take};
 use crate::schema::codec::{Codec, Form};
+use crate::store_copy::CopySource;
 
 const CHANGE: u64 = 0;
 const WHOLE: u64 = 1;
@@ -375,6 +376,39 @@ impl<V: Data> Store for Slots<V> {
         }
         self.oldest();
         Ok(())
+    }
+
+    fn copy_delta(&mut self, source: &mut CopySource, mut delta: &[u8]) -> Result<(), DecodeError> {
+        let (mut slot, mut form) = (0_u32, Form::FIRST);
+        while !delta.is_empty() {
+            let head: u64 = take(&mut delta)?;
+            if head & 3 == FORM {
+                form = Form((head >> 2).try_into().map_err(|_| DecodeError)?);
+                continue;
+            }
+            slot = u32::try_from(u64::from(slot) + (head >> 2)).map_err(|_| DecodeError)?;
+            source.slots.resize(source.slots.len().max(slot as usize + 1), None);
+            let copy = &mut source.slots[slot as usize];
+            let key: Option<&[u8]> = (head & 3 == WHOLE).then(|| take(&mut delta)).transpose()?;
+            let is_over = |it: &mut u32| head & 3 != CHANGE && key != Some(self.key(*it));
+            if let Some(old) = copy.take_if(is_over) {
+                self.remove(old);
+            }
+            if head & 3 == REMOVE {
+                continue;
+            }
+            let value = self.codec.take(form, &mut delta)?;
+            match (*copy, key) {
+                (Some(own), _) => *self.value_mut(own) = value,
+                (None, Some(key)) if (source.keeps)(key) => *copy = Some(self.insert(key, value)),
+                (None, _) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn clear(&mut self) {
+        Vec::from_iter(self.occupied()).into_iter().for_each(|slot| drop(self.remove(slot)));
     }
 
     fn resume(&mut self) {

@@ -14,6 +14,7 @@ use crate::changed::ChangeFlag;
 use crate::encoding::{Data, DecodeError, Time, put, recall};
 use crate::round_trip::assert_readable;
 use crate::schema::codec::Codec;
+use crate::store_copy::CopySource;
 
 /// How many entries ahead of the one that is taken out the cache is filled.
 const LOOKAHEAD: usize = 2;
@@ -286,8 +287,17 @@ impl<K: Data, V: Data + Default> Store for TimeQueue<K, V> {
         self.slots.apply(place, delta)
     }
 
+    fn copy_delta(&mut self, source: &mut CopySource, delta: &[u8]) -> Result<(), DecodeError> {
+        self.slots.copy_delta(source, delta)
+    }
+
+    fn clear(&mut self) {
+        self.slots.clear();
+    }
+
     fn resume(&mut self) {
         self.slots.resume();
+        (self.due, self.sorted, self.len) = Default::default();
         for slot in self.slots.occupied() {
             self.due.entry(recall(self.slots.key(slot))).or_default().push_back(slot);
             self.len += 1;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tagline_dataflow::task::{Task, TaskError};
 use tagline_log::{
-    Cursor, Position, ReadError, ReadKey, ReadSpec, ShardId, Slice, Source, Stamp, Start, Tag,
+    Answer, CallId, Cursor, Failure, Position, Query, ReadError, ReadKey, ReadSpec, ShardId, Slice,
+    Source, Stamp, Start, Tag, TagInfo,
 };
 
 use super::task_session::TaskSession;
@@ -30,6 +31,44 @@ pub(super) struct ChangelogReader {
     last_only: Option<Option<Stamp>>,
     /// The same, while the read that starts there has given nothing.
     from_recent: Option<Option<Stamp>>,
+}
+
+/// Where a changelog ended when somebody began to follow it, which must be reached to count as caught up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    Asked(CallId),
+    Known(Stamp),
+}
+
+impl Goal {
+    pub fn ask(link: &mut TaskSession<'_>, tag: Tag) -> Self {
+        Self::Asked(link.query(tag.anchor(), Query::Describe(vec![tag])))
+    }
+
+    /// Takes the answer to its question. Gives the stamp of the last marker, unless the tag has moved on.
+    pub fn handle_answer(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        result: &Result<Answer, Failure>,
+    ) -> Option<Stamp> {
+        let info = match result {
+            Ok(Answer::Tags(infos)) => infos.first(),
+            _ => None,
+        };
+        if let Some(&TagInfo { tag, moved_to: Some(home), .. }) = info {
+            *self = Self::Asked(link.query(home, Query::Describe(vec![tag])));
+            return None;
+        }
+        let last = info.and_then(|it| it.last).unwrap_or_default().stamp;
+        *self = Self::Known(last);
+        Some(last)
+    }
+
+    pub fn cancel(self, link: &mut TaskSession<'_>) {
+        if let Self::Asked(call) = self {
+            link.cancel(call);
+        }
+    }
 }
 
 /// Where a read starts whose first slice has this stamp, on whichever shard.
@@ -68,6 +107,28 @@ impl ChangelogReader {
     pub fn read(&mut self, link: &mut TaskSession<'_>, through: Option<Stamp>, source: Source) {
         let from = self.applied.map_or(Start::Earliest, |it| Start::After(Cursor::after(it)));
         self.read_from(link, from, through, source);
+    }
+
+    /// Goes on following the changelog, but gets each marker as soon as it is saved.
+    pub fn read_without_delay(&mut self, link: &mut TaskSession<'_>) {
+        self.close(link);
+        let from = self.applied.map_or(Start::Earliest, |it| Start::After(Cursor::after(it)));
+        self.read = Some(link.read(ReadSpec { from, ..ReadSpec::new([self.tag]) }));
+    }
+
+    /// A [turn](ChangelogReader::turn) of a read without end. Says whether it has caught up.
+    pub fn follow(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+        goal: Goal,
+    ) -> Result<bool, TaskError> {
+        self.turn(link, task)?;
+        // It ends only if a restore has undone the marker that it asked for.
+        if self.is_over() {
+            return Err(TaskError::Lost(self.tag));
+        }
+        Ok(matches!(goal, Goal::Known(goal) if goal <= self.applied.unwrap_or_default().stamp))
     }
 
     /// Reads the last marker, and then from where that says that the recent ones start.

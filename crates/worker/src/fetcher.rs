@@ -25,6 +25,7 @@ pub(super) struct Fetcher {
     reads: Vec<(ReadKey, Fetch, Vec<Slice>)>,
     /// Whether some read may have something that has not been taken.
     has_backlog: bool,
+    has_asked_for_indexes: bool,
 }
 
 impl Fetcher {
@@ -79,9 +80,28 @@ impl Fetcher {
             && let Some(fetch) = task.poll_fetch()
         {
             let (from, through) = (starting_at(fetch.span.from), Some(fetch.span.through));
-            let spec = ReadSpec { from, through, source, ..ReadSpec::new([task.changelog()]) };
+            let spec = ReadSpec {
+                from,
+                through,
+                source,
+                ..ReadSpec::new([fetch.ancestor.unwrap_or(task.changelog())])
+            };
             self.reads.push((link.read(spec), fetch, Vec::new()));
         }
+    }
+
+    /// Goes on getting the indexes of a task that has replayed up to a last marker. Says whether it has all.
+    pub fn fetch_indexes(
+        &mut self,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+    ) -> Result<bool, TaskError> {
+        if !std::mem::replace(&mut self.has_asked_for_indexes, true) {
+            task.fetch_indexes();
+        }
+        self.receive(link, task)?;
+        self.send(link, task, STANDBY_INDEXES);
+        Ok(!task.is_fetching())
     }
 
     pub fn close(&mut self, link: &mut TaskSession<'_>) {

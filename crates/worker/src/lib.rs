@@ -13,6 +13,7 @@ mod cpu;
 mod earliest_read;
 mod fetcher;
 mod gap_check;
+mod inheritance;
 mod log_maintenance;
 pub mod process;
 mod run_queue;
@@ -161,6 +162,8 @@ impl Worker {
                     // its report was dropped, and it has no claim whose change would bring another.
                     if duty == AssignedTask::Standby {
                         self.reported.remove(&task);
+                    } else if runner.is_rescaling() {
+                        self.wake(task);
                     }
                     continue;
                 }
@@ -286,6 +289,7 @@ impl Worker {
             for task in Vec::from_iter(self.runners.keys().copied()) {
                 self.runners.get_mut(&task).expect("just listed").handle_lost_connection();
                 self.wake(task);
+                self.review(task);
             }
         }
         let lost = session.shards_lost();

@@ -69,8 +69,9 @@ impl Reading {
                     match earliest {
                         Some(earliest) => earliest.restart(link, error),
                         None => {
-                            let spec =
+                            let mut spec =
                                 ReadSpec { from: Start::Earliest, ..spec(link, task, self.feed) };
+                            spec.tag_starts.retain(|tag, _| !tag.is_ticks());
                             *earliest = Some(EarliestRead::start(link, spec).into());
                         }
                     }
@@ -244,8 +245,10 @@ fn spec(link: &TaskSession<'_>, task: &Task, feed: InputGroup) -> ReadSpec {
     let (tags, cursor) = task.subscription(feed);
     let order = if feed.is_ordered() { Order::Ordered } else { Order::Ahead };
     let push_interval = push_interval(link, task);
+    let tag_starts = task.separate_starts(feed);
     ReadSpec {
-        from: Start::After(cursor),
+        from: if tag_starts.is_some() { Start::Earliest } else { Start::After(cursor) },
+        tag_starts: tag_starts.unwrap_or_default(),
         order,
         window_bytes: WINDOW_BYTES,
         push_interval,

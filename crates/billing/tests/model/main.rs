@@ -100,7 +100,7 @@ fn pass_age(job: &mut Rehearsal, model: &mut Model, ms: i64) {
     model.age += ms;
 }
 
-fn play(seed: u64) {
+fn play(seed: u64, rescales: bool) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let attribution = pick(rng, &[0, 1_000, 30_000, 30_000, 600_000, i64::MAX / 1000 * 1000]);
     let lateness = pick(rng, &[0, 1_000, 5_000, 200_000]);
@@ -158,6 +158,9 @@ fn play(seed: u64) {
                     pick(rng, &[1, 1_000, 1_000, 10_000, 10_000, 60_000]),
                 );
             }
+            if rescales && !cluster.job().is_rescaling() && rng.random_ratio(longest_batch, 100) {
+                cluster.job().rescale(rng.random_range(1..=9)).unwrap();
+            }
             cluster.run(rng.random_range(0..20 * longest_batch));
         }
         if rng.random_ratio(longest_burst.max(longest_batch), 2_000) {
@@ -182,7 +185,15 @@ fn play(seed: u64) {
 fn odd_traffic_is_billed_by_the_contract_in_any_schedule() {
     for seed in 0..12 {
         println!("seed {seed}");
-        play(seed);
+        play(seed, false);
+    }
+}
+
+#[test]
+fn odd_traffic_is_billed_by_the_contract_through_any_number_of_rescales() {
+    for seed in 100..106 {
+        println!("seed {seed}");
+        play(seed, true);
     }
 }
 

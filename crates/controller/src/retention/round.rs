@@ -133,6 +133,7 @@ impl<C: Cluster> Round<'_, C> {
         *delays = failed;
         trims.retain(|(tag, ..)| !delays.contains_key(tag));
         trims.extend(remnants);
+        trims.extend(tags.iter().filter_map(|info| self.trim_abandoned(info)));
         for some in trims.chunks(MAX_OPERATION_TAGS) {
             let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };
             self.cluster.call(self.shard, expire.into()).await?;
@@ -209,8 +210,15 @@ impl<C: Cluster> Round<'_, C> {
         overtaken.into_iter().map(|it| (it.tag, it.trimmed, 0)).collect()
     }
 
+    /// The trim that empties a tag of a job's earlier generation.
+    fn trim_abandoned(&self, info: &TagInfo) -> Option<Trim> {
+        let last = info.last.filter(|last| last.stamp > info.trimmed)?;
+        self.catalog.is_abandoned(info.tag).then_some((info.tag, last.stamp, 0))
+    }
+
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {
-        let needless = |holder| self.catalog.is_removed(JobId::of_holder(holder));
+        let is_abandoned = !info.holds.is_empty() && self.catalog.is_abandoned(info.tag);
+        let needless = |holder| is_abandoned || self.catalog.is_removed(JobId::of_holder(holder));
         info.holds.iter().filter(|it| needless(it.0)).map(|it| (it.0, info.tag)).collect()
     }
 

@@ -3,10 +3,12 @@
 //! Such timers first wait in queues, which can overflow to disk. Each becomes a plain timer once it is
 //! old enough. Forwarded events do not come in the order of their births, so each period of age has a queue.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use tagline_state::encoding::{partition_hash, spell};
 use tagline_state::{Grace, Key, Moment, Queues, Time, TimeQueue};
 
 use super::timers::Timers;
@@ -34,12 +36,7 @@ impl<K: Key> AgedTimers<K> {
     pub fn set(&mut self, key: &K, time: Time) {
         let young = &mut *self.0.borrow_mut();
         let birth = Birth(young.moment.get().birth);
-        let period = birth.0 / PERIOD_MS;
-        if young.queues.numbers(&period).is_empty() {
-            young.periods.borrow_mut().entry(period, &());
-        }
-        young.queues.push(&period, (birth, key.clone(), time));
-        young.next_birth = young.next_birth.min(birth);
+        young.push(birth, key.clone(), time);
         young.note_birth(birth);
     }
 
@@ -91,6 +88,30 @@ impl<K: Key> YoungTimers<K> {
         let backdated = Rc::new(RefCell::new(TimeQueue::new()));
         let periods = Rc::new(RefCell::new(TimeQueue::new()));
         Self { queues, periods, backdated, timers, grace, moment, grace_start, next_birth }
+    }
+
+    fn push(&mut self, birth: Birth, key: K, time: Time) {
+        let period = birth.0 / PERIOD_MS;
+        if self.queues.numbers(&period).is_empty() {
+            self.periods.borrow_mut().entry(period, &());
+        }
+        self.queues.push(&period, (birth, key, time));
+        self.next_birth = self.next_birth.min(birth);
+    }
+
+    /// Queues those of a parent's timers whose keys have a hash that `has` accepts.
+    pub fn inherit(own: &dyn Any, parent: &dyn Any, has: &dyn Fn(u32) -> bool) {
+        let [own, parent] = [own, parent]
+            .map(|it| it.downcast_ref::<RefCell<Self>>().expect("the graphs are alike"));
+        let (mut timers, mut text) = (Vec::new(), Vec::new());
+        parent.borrow().queues.items.for_each(|place, timer| {
+            spell(&mut text, &timer.1);
+            timers.extend(has(partition_hash(&text)).then(|| (place, timer.clone())));
+        });
+        timers.sort_unstable_by_key(|&(place, _)| place);
+        timers
+            .into_iter()
+            .for_each(|(_, (birth, key, time))| own.borrow_mut().push(birth, key, time));
     }
 
     /// Takes the lane's settled age, and says whether the first timer is old enough at that.

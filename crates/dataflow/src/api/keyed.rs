@@ -30,6 +30,12 @@ impl<K: Key, T: 'static> Keyed<K, T> {
     /// Two such streams that are joined must have been written with the same partitioner, and the
     /// job is refused unless they have the same number of partitions.
     pub fn already_partitioned(self) -> Self {
+        self.stream.graph.borrow_mut().rekeyed_stages.insert(self.stream.stage);
+        self.still_partitioned()
+    }
+
+    /// The same where the key is the one that brought the events together.
+    pub(crate) fn still_partitioned(self) -> Self {
         Self { shuffle: None, ..self }
     }
 

@@ -19,6 +19,7 @@ use super::timers::{Side, TimerSignals, Timers};
 use super::upkeep::Upkeep;
 use crate::graph::batch::{Row, RunAhead};
 use crate::graph::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
+use crate::graph::division::Division;
 use crate::graph::{Downstream, Due, Graph, Operator, OperatorContext};
 use crate::watermark::{Watermark, millis};
 
@@ -136,6 +137,17 @@ pub struct State<K> {
     warmers: Vec<Warmer>,
     floors: Vec<Rc<RefCell<Floor>>>,
     pub(crate) moment: Rc<Cell<Moment>>,
+    /// Its stores that have keys of its own type, by their places in the graph, and how each could be divided.
+    keyed_stores: Vec<(usize, Division)>,
+    is_divided_by_key: bool,
+    maps: Vec<Map>,
+}
+
+/// A table, queues or an expiring map, and the places in the graph of its stores.
+struct Map {
+    name: String,
+    keys: TypeId,
+    places: std::ops::Range<usize>,
 }
 
 impl<K: Key> State<K> {
@@ -145,6 +157,7 @@ impl<K: Key> State<K> {
         let overflow = self.add_overflow(&mut table);
         self.keep::<Q, V>("a table", name, table.store(), table.view());
         self.keep_overflow(overflow);
+        self.note_map::<Q>(name, 1);
         self.warmers.extend((TypeId::of::<Q>() == TypeId::of::<K>()).then(|| table.warmer()));
         table
     }
@@ -156,9 +169,10 @@ impl<K: Key> State<K> {
         self.keep::<Q, V>("queues", name, queues.items.store(), queues.view());
         self.keep_overflow(overflow);
         let overflow = self.add_overflow(&mut queues.spans);
-        let (name, spans) = (format!("{name} spans"), &queues.spans);
-        self.keep::<Q, ()>("queues", &name, spans.store(), spans.view());
+        let spans = &queues.spans;
+        self.keep::<Q, ()>("queues", &format!("{name} spans"), spans.store(), spans.view());
         self.keep_overflow(overflow);
+        self.note_map::<Q>(name, 2);
         queues
     }
 
@@ -184,6 +198,8 @@ impl<K: Key> State<K> {
         let floor = Floor::new(arena.clone());
         let (name, offers) = (format!("{name} floor"), &floor.offers);
         self.keep::<OfferKey, Offer>("a floor", &name, offers.store(), offers.view());
+        let reason = "is one for all keys of a task, as `expiring_once` has it";
+        self.graph.borrow_mut().divide_last(Division::Impossible(reason));
         self.floors.push(Rc::new(RefCell::new(floor)));
         Expiring::new(arena, self.floors.last().cloned(), self.moment.clone())
     }
@@ -212,6 +228,7 @@ impl<K: Key> State<K> {
         self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
         self.followed.push(self.clock.clone());
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
+        self.note_map::<Q>(name, 1);
         self.arenas.push(arena.clone());
         arena
     }
@@ -237,12 +254,17 @@ impl<K: Key> State<K> {
     pub fn aged_timers(&mut self, name: &str, timers: Timers<K>) -> AgedTimers<K> {
         self.graph.borrow_mut().read_age(self.stage);
         let grace = self.graph.borrow().grace.clone();
+        let first = self.graph.borrow().stores.len();
         let young = YoungTimers::new(self.queues(name), timers, grace, self.moment.clone());
         let (periods, view) = (young.periods.clone(), TimeQueue::view(young.periods.clone()));
         self.keep::<(), ()>("timers", &format!("{name} periods"), periods, view);
         let (name, agenda) = (format!("{name} backdated"), young.backdated.clone());
         self.keep::<(K, Time), ()>("timers", &name, agenda.clone(), TimeQueue::view(agenda));
         let young = Rc::new(RefCell::new(young));
+        let queued = Division::AtHandover(young.clone(), YoungTimers::<K>::inherit);
+        let divisions =
+            [queued, Division::Derived, Division::Derived, Division::by_timed_key::<K>()];
+        self.keyed_stores.extend((first..).zip(divisions));
         self.young_timers.push(young.clone());
         AgedTimers(young)
     }
@@ -251,8 +273,48 @@ impl<K: Key> State<K> {
     pub fn chores(&mut self, name: &str) -> Chores<K> {
         let agenda = Rc::new(RefCell::new(TimeQueue::new()));
         self.keep::<K, ()>("chores", name, agenda.clone(), TimeQueue::view(agenda.clone()));
+        self.may_divide_last(Division::by_timed_key::<K>());
         self.chores.push(Chores(agenda.clone()));
         Chores(agenda)
+    }
+
+    /// Promises that while the process handles a key, it sets timers and chores only for that key, and uses
+    /// only that key in each map whose keys are of its own key type.
+    ///
+    /// After a shuffle, `tagline job rescale` can then give each key's state to the key's new task. Without
+    /// the promise, that stage keeps its number of tasks.
+    pub fn divide_by_key(&mut self) {
+        self.is_divided_by_key = true;
+    }
+
+    /// Promises that each entry of the state with this name is used only while the process handles the key
+    /// that `key_of` gives for it. That state must have been made already, with keys of type `Q`.
+    pub fn divide_by<Q: Data>(&mut self, name: &str, key_of: impl Fn(Q) -> K + 'static) {
+        let (mut graph, division) = (self.graph.borrow_mut(), Division::by(key_of));
+        let found = self.maps.iter().filter(|it| it.name == name && it.keys == TypeId::of::<Q>());
+        let places = Vec::from_iter(found.flat_map(|it| it.places.clone()));
+        if places.is_empty() {
+            let keys = std::any::type_name::<Q>();
+            graph.refusal = Some(format!(
+                "divide_by names {name:?}, but the process has no such map with keys of type {keys}"
+            ));
+        }
+        places.iter().for_each(|&place| graph.stores[place].division = division.clone());
+        self.keyed_stores.retain(|(place, _)| !places.contains(place));
+    }
+
+    /// Notes how the store that was kept last is divided, if the process [allows that](State::divide_by_key).
+    fn may_divide_last(&mut self, division: Division) {
+        self.keyed_stores.push((self.graph.borrow().stores.len() - 1, division));
+    }
+
+    /// Notes that the last `stores` stores are one map, all of whose keys start with a `Q`.
+    fn note_map<Q: Data>(&mut self, name: &str, stores: usize) {
+        let end = self.graph.borrow().stores.len();
+        let (keys, places) = (TypeId::of::<Q>(), end - stores..end);
+        let keyed = places.clone().filter(|_| keys == TypeId::of::<K>());
+        self.keyed_stores.extend(keyed.map(|place| (place, Division::by(|key: K| key))));
+        self.maps.push(Map { name: name.into(), keys, places });
     }
 
     /// Makes a process, and asks for its events in the order of the clocks that its state follows.
@@ -266,6 +328,7 @@ impl<K: Key> State<K> {
         let agenda = Rc::new(RefCell::new(TimeQueue::new()));
         self.followed.push(clock.clone());
         self.keep::<K, ()>("timers", name, agenda.clone(), TimeQueue::view(agenda.clone()));
+        self.may_divide_last(Division::by_timed_key::<K>());
         let signals = self.signals.clone();
         let own = Timers { agenda: agenda.clone(), clock: clock.clone(), signals: signals.clone() };
         self.timers.push(own);
@@ -526,8 +589,14 @@ impl<K: Key, T: Data> Keyed<K, T> {
             floors: Vec::new(),
             warmers: Vec::new(),
             moment: Rc::default(),
+            keyed_stores: Vec::new(),
+            is_divided_by_key: false,
+            maps: Vec::new(),
         };
         let process = make(&mut state);
+        for (place, division) in state.keyed_stores.drain(..).filter(|_| state.is_divided_by_key) {
+            state.graph.borrow_mut().stores[place].division = division;
+        }
         let State { graph, followed, signals, timers, chores, arenas, evictors, .. } = state;
         followed.iter().for_each(|clock| graph.borrow_mut().read_time(clock, 1));
         graph

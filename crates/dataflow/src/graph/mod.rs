@@ -7,6 +7,7 @@
 pub(crate) mod batch;
 pub(crate) mod blocked_events;
 mod context;
+pub(crate) mod division;
 pub(crate) mod forward;
 pub(crate) mod inline_watermarks;
 pub(crate) mod input_meter;
@@ -35,6 +36,7 @@ use crate::initial_values::InitialGaps;
 use crate::message::{Message, WatermarkCap};
 use crate::replay::InputSpan;
 use crate::watermark::Watermark;
+use division::Division;
 use forward::{Forward, Mover};
 use input_meter::InputMeter;
 use shuffle::Shuffle;
@@ -171,6 +173,9 @@ pub struct NamedStore {
     pub view: View,
     /// How many shuffles the job had declared before it.
     pub shuffles_before: usize,
+    pub division: Division,
+    /// Whether it is a plain table, whose entries never expire.
+    pub is_table: bool,
 }
 
 impl NamedStore {
@@ -195,6 +200,8 @@ pub struct Graph {
     /// The stages that have only one task, since events pass through them between two shuffles, or since they
     /// send a serial one.
     pub narrow_stages: BTreeSet<usize>,
+    /// The stages in which the job takes events to be partitioned by a key, without shuffling them by it.
+    pub(crate) rekeyed_stages: BTreeSet<usize>,
     pub outputs: Vec<Output>,
     /// One for each output, until the job's function has returned.
     pub(crate) detours: Vec<Detour>,
@@ -255,7 +262,17 @@ impl Graph {
         self.types.push((format!("{subject} value"), StoredType::of::<V>()));
         self.constants.push((subject, format!("{kind}, number {number} in stage {stage}")));
         let (name, shuffles_before) = (name.into(), self.shuffles.len());
-        self.stores.push(NamedStore { stage, name, store, overflow: None, view, shuffles_before });
+        let (division, is_table) = (Division::UNDECLARED, kind == "a table");
+        self.stores.push(NamedStore {
+            stage,
+            name,
+            store,
+            overflow: None,
+            view,
+            shuffles_before,
+            division,
+            is_table,
+        });
     }
 
     /// Notes that something in this stage waits for age.

@@ -16,6 +16,9 @@ use crate::watermark::Watermark;
 pub(crate) type Receiver =
     Box<dyn Fn(Option<&mut OperatorContext>, &mut &[u8]) -> Result<(), DecodeError>>;
 
+/// Takes the same from the front of a slice, and gives the hash by which it was sent.
+pub(crate) type Router = Box<dyn Fn(&OperatorContext, &mut &[u8]) -> Result<u32, DecodeError>>;
+
 /// A way from every task of one stage to every task of a later one.
 pub struct Shuffle {
     pub from: usize,
@@ -36,6 +39,7 @@ pub struct Shuffle {
     /// The least watermark of all senders, as of the events that have been pushed on.
     pub received: Watermark,
     pub receive: Receiver,
+    pub hash_next: Router,
     pub event: StoredType,
     pub codec: Codec,
     /// Set by the task, since it depends on how many senders there are.

@@ -45,6 +45,9 @@ pub enum InspectError {
     /// Only a program that has the job's code can answer it.
     #[error("{0}; ask with `PROGRAM state JOB --key KEY`, in a program that has the job")]
     NeedsCode(String),
+    /// Some of the state is on its way to new tasks.
+    #[error("the job is being rescaled; ask again when that is over")]
+    Rescaling,
     /// A shard did not answer.
     #[error(transparent)]
     Log(#[from] Failure),

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use serde_json::value::RawValue;
-use tagline_log::{Client, Failure, Position, ShardId, Tag, TagInfo};
+use tagline_log::{Client, Failure, Position, ReadSpec, ShardId, Tag, TagInfo};
 use tagline_metadata::Job;
-use tagline_state::Time;
+use tagline_state::{Fetch, Time};
 
 use super::{InspectError, as_text, replay};
 use crate::api::Definition;
@@ -21,6 +22,8 @@ use crate::task::{Task, TaskError};
 
 /// How often the present is tried for, if the job trims it away while it is being read.
 const ATTEMPTS: usize = 3;
+/// How many parts of old changelogs are read at once for each task.
+const READS_AT_ONCE: usize = 4;
 
 /// Which state is wanted.
 #[derive(Clone, Debug, Default)]
@@ -73,7 +76,10 @@ pub async fn state(
     job: &Arc<Job>,
     query: &StateQuery,
 ) -> Result<StateView, InspectError> {
-    let wiring = Rc::new(PlannedJob::new(job.clone())?);
+    let mut wiring = Rc::new(PlannedJob::new(job.clone())?);
+    if let Some(ancestry) = wiring.ancestry.as_ref().filter(|_| !job.is_on_duty(0)) {
+        wiring = ancestry.old.clone();
+    }
     let mut view = StateView { position: Position::default(), entries: Vec::new() };
     for stage in choose_stages(&wiring, query)? {
         view = read_stage(client, definition, &wiring, stage, query).await?;
@@ -184,7 +190,16 @@ async fn read_task(
     if markers == 0 && has_trimmed(client, changelog).await? {
         return Err(not_retained());
     }
+    if task.is_inheriting() {
+        return Err(not_retained());
+    } else if task.is_closed() {
+        return Err(InspectError::Rescaling);
+    }
+    task.fetch_indexes();
+    fetch_inherited(client, &mut task).await.map_err(explain)?;
     task.resume(0, None).map_err(explain)?;
+    task.load_all_state();
+    fetch_inherited(client, &mut task).await.map_err(explain)?;
     let entry = |(store, (key, until_ms, value))| StateEntry {
         store,
         task: Some(name.clone()),
@@ -194,6 +209,28 @@ async fn read_task(
     };
     let entries = task.view(stage, query.key.as_deref()).into_iter();
     Ok(entries.filter(|(store, _)| query.wants(store)).map(entry).collect())
+}
+
+/// Gives a task that has replayed all of its changelog what it has asked for of its ancestors'.
+async fn fetch_inherited(client: &Client, task: &mut Task) -> Result<(), TaskError> {
+    let own = task.changelog();
+    let read = async |fetch: Fetch| {
+        let tag = fetch.ancestor.unwrap_or(own);
+        let (tag_starts, through) =
+            ([(tag, fetch.span.from.previous())].into(), Some(fetch.span.through));
+        let mut reader = client.reader(ReadSpec { tag_starts, through, ..ReadSpec::new([tag]) });
+        let mut slices = Vec::new();
+        while let Some(batch) = reader.next().await? {
+            slices.extend(batch.slices);
+        }
+        Ok::<_, TaskError>((fetch, slices))
+    };
+    let reads = Vec::from_iter(std::iter::from_fn(|| task.poll_fetch()).map(read));
+    let mut reads = futures::stream::iter(reads).buffered(READS_AT_ONCE);
+    while let Some((fetch, slices)) = reads.try_next().await? {
+        task.supply(fetch, &slices)?;
+    }
+    Ok(())
 }
 
 async fn has_trimmed(client: &Client, changelog: Tag) -> Result<bool, Failure> {

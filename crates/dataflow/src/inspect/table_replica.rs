@@ -3,9 +3,13 @@
 //! It has only what was committed. A marker commits a change together with the outputs that show it. So a
 //! copy that has [reached](TableReplica::has_reached) the marker that was a task's last when a question came
 //! is behind nothing that any consumer had read by then.
+//!
+//! During a rescale it follows both generations. A key is with an old task until that closes, and then with a
+//! new one as soon as that has taken over.
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use tagline_log::{Position, Slice, Stamp, Tag};
 use tagline_metadata::Job;
 use tagline_state::UntypedTable;
@@ -17,7 +21,7 @@ use tagline_state::schema::untyped::UntypedValue;
 use super::InspectError;
 use crate::evolution::TablePlaces;
 use crate::plan::PlannedJob;
-use crate::task::StoreReader;
+use crate::task::{HandoverStore, StoreReader};
 
 const LIKELY_OWNERS: usize = 1 << 16;
 
@@ -36,16 +40,24 @@ pub struct Found {
     pub position: Position,
 }
 
-/// Its tasks are numbered from zero within their stage.
+/// Its tasks are numbered from zero within their stage. During a rescale the old ones follow.
 pub struct TableReplica {
     keys: Shape,
     values: Shape,
-    first_task: u32,
+    /// Each task's number, by its changelog.
+    numbers: FxHashMap<Tag, usize>,
     tasks: Vec<(StoreReader, Vec<UntypedTable>)>,
     /// By a hash of its key, the task in which an entry was last found. It spares a search of all of them.
     likely_owners: Vec<u32>,
     needed_bytes: u64,
     memory_bytes: usize,
+    handovers: Vec<TaskHandover>,
+}
+
+struct TaskHandover {
+    store: HandoverStore,
+    /// The new tasks that an old one hands over to.
+    children: Vec<u32>,
 }
 
 impl TableReplica {
@@ -72,22 +84,49 @@ impl TableReplica {
         }
         let (planned, places) =
             (PlannedJob::new(job.clone())?, TablePlaces::new(job, name, values.clone())?);
-        let indexes = planned.layout.stages[state.stage].indexes();
-        let tasks = indexes.clone().map(|index| {
-            let (changelog, tables) = places.of_task(&planned, index);
-            (StoreReader::new(job.changelog(index), changelog), tables)
-        });
-        let (tasks, likely_owners) = (Vec::from_iter(tasks), vec![0; LIKELY_OWNERS]);
-        let memory_bytes = tasks.iter().map(|(_, tables)| memory_of(tables)).sum();
-        Ok(Self {
+        let (numbers, tasks, handovers) = Default::default();
+        let likely_owners = vec![0; LIKELY_OWNERS];
+        let mut replica = Self {
             keys,
             values,
-            first_task: indexes.start,
+            numbers,
             tasks,
+            handovers,
             likely_owners,
             needed_bytes: 0,
-            memory_bytes,
-        })
+            memory_bytes: 0,
+        };
+        let old = planned.ancestry.iter().map(|it| (&*it.old, &it.children[state.stage][..]));
+        for (generation, children) in [(&planned, &[][..])].into_iter().chain(old) {
+            for (number, index) in generation.layout.stages[state.stage].indexes().enumerate() {
+                let ((changelog, tables), tag) =
+                    (places.of_task(generation, index), generation.changelog(index));
+                let store = HandoverStore::new(&generation.job);
+                replica.numbers.insert(tag, replica.tasks.len());
+                replica.memory_bytes += memory_of(&tables);
+                replica.tasks.push((
+                    StoreReader::new(tag, changelog.with_handover_store(store.store())),
+                    tables,
+                ));
+                let children = children.get(number).cloned().unwrap_or_default();
+                replica.handovers.push(TaskHandover { store, children });
+            }
+        }
+        Ok(replica)
+    }
+
+    /// Whether each of a task's children has taken over.
+    fn takeovers(&self, task: usize) -> impl Iterator<Item = bool> {
+        self.handovers[task]
+            .children
+            .iter()
+            .map(|&it| !self.handovers[it as usize].store.is_inheriting())
+    }
+
+    /// Whether a task's entries are the job's, as far as the copy has come.
+    fn is_current(&self, task: usize) -> bool {
+        let store = &self.handovers[task].store;
+        !(store.is_inheriting() || store.is_closed() || self.takeovers(task).any(|it| it))
     }
 
     /// Each task's changelog. It needs all that is retained of them.
@@ -97,19 +136,25 @@ impl TableReplica {
 
     /// Takes the next slice of one of those. After an error the copy is of no more use.
     pub fn apply(&mut self, slice: &Slice) -> Result<(), InspectError> {
-        let (reader, tables) = &mut self.tasks[(slice.tag.index() - self.first_task) as usize];
+        let task = self.numbers[&slice.tag];
+        let (reader, tables) = &mut self.tasks[task];
         self.needed_bytes -= reader.needed_bytes();
         self.memory_bytes -= memory_of(tables);
         reader.apply(slice)?;
         self.needed_bytes += reader.needed_bytes();
         self.memory_bytes += memory_of(tables);
-        Ok(())
+        let TaskHandover { store, children } = &self.handovers[task];
+        if children.is_empty() && store.is_closed() { Err(InspectError::Rescaling) } else { Ok(()) }
     }
 
-    /// Whether it has all of a task's entries, as of the marker with this stamp or a later one.
+    /// Whether it has all of a task's entries, as of the marker with this stamp or a later one. Those of a
+    /// task that has closed must be with its children.
     pub fn has_reached(&self, task: usize, stamp: Stamp) -> bool {
-        let reader = &self.tasks[task].0;
-        reader.position.stamp >= stamp && reader.is_whole()
+        let (reader, is_old) = (&self.tasks[task].0, !self.handovers[task].children.is_empty());
+        match is_old && !self.is_current(task) {
+            true => self.takeovers(task).all(|it| it),
+            false => reader.position.stamp >= stamp && reader.is_whole(),
+        }
     }
 
     /// How much of the changelogs the stage's state depends on. The table is no larger than that.
@@ -131,15 +176,20 @@ impl TableReplica {
 
     /// A task that has an entry for the key, so far.
     pub fn owner(&mut self, key: &[u8]) -> Option<usize> {
-        let likely = &mut self.likely_owners[partition_hash(key) as usize % LIKELY_OWNERS];
-        let mut candidates = [*likely as usize].into_iter().chain(0..self.tasks.len());
-        let owner =
-            candidates.find(|&task| self.tasks[task].1.iter_mut().any(|it| it.get(key).is_some()));
-        owner.inspect(|&task| *likely = task as u32)
+        let place = partition_hash(key) as usize % LIKELY_OWNERS;
+        let mut candidates =
+            [self.likely_owners[place] as usize].into_iter().chain(0..self.tasks.len());
+        let owner = candidates.find(|&task| {
+            self.tasks[task].1.iter_mut().any(|it| it.get(key).is_some()) && self.is_current(task)
+        });
+        owner.inspect(|&task| self.likely_owners[place] = task as u32)
     }
 
     /// That task's entry for the key.
     pub fn get(&mut self, task: usize, key: &[u8]) -> Result<Option<Found>, InspectError> {
+        if !self.is_current(task) {
+            return Ok(None);
+        }
         let (reader, tables) = &mut self.tasks[task];
         let bytes = match tables.iter_mut().find_map(|table| table.get(key)) {
             None => return Ok(None),

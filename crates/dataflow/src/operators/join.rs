@@ -82,8 +82,10 @@ impl<K: Key, L: Data> Keyed<K, L> {
         name: &str,
         rows: Keyed<K, R>,
     ) -> Stream<(L, Option<R>)> {
-        self.connect(rows)
-            .process(|state| TableJoin { rows: state.table(name).on_demand(), events: PhantomData })
+        self.connect(rows).process(|state| {
+            state.divide_by_key();
+            TableJoin { rows: state.table(name).on_demand(), events: PhantomData }
+        })
     }
 }
 
@@ -100,12 +102,10 @@ struct Buckets<K, T> {
 
 impl<K: Key, T: Data> Buckets<K, T> {
     fn new(state: &mut State<K>, name: &str, width: Time, reach: Time, grace: &Grace) -> Self {
-        Self {
-            events: state.expiring_lists(name, reach.max(0)),
-            width,
-            reach,
-            grace: grace.clone(),
-        }
+        let events = state.expiring_lists(name, reach.max(0));
+        state.divide_by_key();
+        state.divide_by(name, |(key, _): (K, Time)| key);
+        Self { events, width, reach, grace: grace.clone() }
     }
 
     /// The watermark from which only late events can pair with one of this time.

@@ -33,7 +33,8 @@ impl<K: Key, A: Data + Default> LateEvents<K, A> {
     ) -> (Self, Stream<(K, Time, A)>) {
         let (agenda, name) =
             (Rc::new(RefCell::new(TimeQueue::new())), format!("{name} late events"));
-        let released = events.emit_when_due(agenda.clone(), &name, width, Owner::Other, None);
+        let released =
+            events.emit_when_due::<K, _, _>(agenda.clone(), &name, width, Owner::Other, None);
         (Self(agenda), released.map(|((key, time, ..), partial)| (key, time, partial)))
     }
 

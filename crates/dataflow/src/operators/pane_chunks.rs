@@ -3,7 +3,7 @@
 //! A pane is committed as state while it grows, and no code of the job lies between it and its shuffle.
 //! If it could be too large for that, no new version could get past it. So a large one travels in
 //! pieces. They are sent in one commit, and a sender's events keep their order, so the receiver only has
-//! to keep the pieces of one pane for each sender.
+//! to keep the pieces of one pane for each sender and tag.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,8 @@ use tagline_state::schema::codec::{Codec, Form};
 use tagline_state::{Data, Key, Table};
 
 use crate::api::Stream;
-use crate::graph::InputGroup;
+use crate::graph::division::Division;
+use crate::graph::{InputGroup, OperatorContext};
 
 /// A pane over this size is cut into pieces of this size.
 const PIECE_BYTES: usize = 1 << 20;
@@ -33,6 +34,11 @@ enum PaneChunk<P> {
         left: u32,
         bytes: Bytes,
     },
+}
+
+/// Sets a piece apart from those in other tags. After a rescale, one sender's may come in several at once.
+fn piece_number(step: &OperatorContext, left: u32) -> u32 {
+    left + (step.origin.map_or(0, |origin| origin.tag.index() % (1 << 16) + 1) << 14)
 }
 
 pub(super) fn hash_of(text: &mut Vec<u8>, key: &impl Key) -> u32 {
@@ -91,15 +97,21 @@ impl<K: Key, A: Data> Stream<(K, A)> {
         let (name, graph) = (format!("pieces of {name}"), &parcels.graph);
         let place = (parcels.stage, "a table", name.as_str());
         graph.borrow_mut().keep::<(u32, u32), Bytes>(place, pieces.store(), pieces.view());
+        graph.borrow_mut().divide_last(Division::Transient);
         let panes = parcels.sibling();
         let outlet = panes.outlet.clone();
         parcels.outlet.attach_in_order(move |step, parcel| match parcel {
             PaneChunk::Whole(pane) => outlet.push(step, pane),
             PaneChunk::Piece { sender, left, bytes, .. } if left > 0 => {
-                pieces.insert(&(sender, left), bytes);
+                pieces.insert(&(sender, piece_number(step, left)), bytes);
             }
             PaneChunk::Piece { key_hash, sender, bytes, .. } => {
-                let earlier = (1..).map_while(|left| pieces.remove(&(sender, left)));
+                let earlier = (1..).map_while(|left| {
+                    // Format 18 has the bare number.
+                    pieces
+                        .remove(&(sender, piece_number(step, left)))
+                        .or_else(|| pieces.remove(&(sender, left)))
+                });
                 let mut all = Vec::from_iter([bytes].into_iter().chain(earlier));
                 all.extend((key_hash & HAS_FORM == 0).then_some(Bytes::from(&FIRST_FORM_HEAD[..])));
                 all.reverse();

@@ -17,6 +17,7 @@ use std::rc::Rc;
 use tagline_state::{Key, Table, Time};
 
 use crate::api::Stream;
+use crate::graph::division::Division;
 use crate::graph::{Graph, OperatorContext};
 use crate::watermark::Watermark;
 
@@ -51,6 +52,7 @@ impl<K: Key> RowWatermarks<K> {
                     table.store(),
                     table.view(),
                 );
+                graph.divide_last(Division::by(|(_, _, key): Place<K>| key));
                 *this.0.borrow_mut() = Some(table);
             }
         }));

@@ -33,9 +33,9 @@ impl<K: Key, T: Data> Keyed<K, T> {
         name: &str,
         handle: impl Fn(&mut S, T, &mut Out<'_, U>) + 'static,
     ) -> Stream<U> {
-        self.process(|state| Scan {
-            states: state.table(name).on_demand(),
-            handle: Box::new(handle),
+        self.process(|state| {
+            state.divide_by_key();
+            Scan { states: state.table(name).on_demand(), handle: Box::new(handle) }
         })
     }
 }

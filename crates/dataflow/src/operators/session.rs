@@ -65,12 +65,15 @@ impl<K: Key, T: 'static> Sessions<K, T> {
             add(&mut run.value, event);
         });
         let panes = panes.map(|(key, (run, _))| (key, run));
-        let keyed = panes.key_by(|(key, _): &(K, _)| key.clone()).already_partitioned();
-        keyed.process(|state| Sessionize {
-            open: state.table(name),
-            ends: state.timers(&format!("{name} ends")),
-            width,
-            merge: Box::new(merge),
+        let keyed = panes.key_by(|(key, _): &(K, _)| key.clone()).still_partitioned();
+        keyed.process(|state| {
+            state.divide_by_key();
+            Sessionize {
+                open: state.table(name),
+                ends: state.timers(&format!("{name} ends")),
+                width,
+                merge: Box::new(merge),
+            }
         })
     }
 

@@ -20,6 +20,7 @@ use super::pane_chunks::hash_of;
 use super::row_watermarks::RowWatermarks;
 use crate::api::{Keyed, Stream};
 use crate::graph::blocked_events::MAX_DEFERRED_DUE;
+use crate::graph::division::Division;
 use crate::graph::{Downstream, Due, Operator, OperatorContext};
 use crate::watermark::{Owner, Watermark, floor, gcd, millis};
 
@@ -98,7 +99,8 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let (waiting, released) =
             may_wait.then(|| LateEvents::behind(&stream, &name, width)).unzip();
         let input = released.as_ref().map_or_else(|| stream.sibling::<()>(), Stream::sibling);
-        let panes = input.emit_when_due(agenda.clone(), &name, width, Owner::Panes, pace);
+        let panes =
+            input.emit_when_due::<K, _, _>(agenda.clone(), &name, width, Owner::Panes, pace);
         let panes = panes.map(|(key, partial)| (key, (partial, None)));
         let end_of = move |time| floor(time, width).saturating_add(width);
         if let Some(released) = released {
@@ -141,7 +143,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         });
         match self.shuffle {
             Some(_) => panes.shuffle_panes(&name),
-            None => panes.key_by(|(key, _): &(K, _)| key.clone()).already_partitioned().shuffled(),
+            None => panes.key_by(|(key, _): &(K, _)| key.clone()).still_partitioned().shuffled(),
         }
     }
 }
@@ -177,11 +179,12 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         let add = move |partial: &mut A, _, event| add(partial, event);
         let panes = keyed.panes(name, width, late_event, add);
         let agenda = Rc::new(RefCell::new(TimeQueue::new()));
-        let mut windows = panes.emit_when_due(agenda.clone(), name, width, Owner::Rows, None);
+        let mut windows =
+            panes.emit_when_due::<K, _, _>(agenda.clone(), name, width, Owner::Rows, None);
         let further = Rc::new(RefCell::new(LateFirings::new()));
         let stamps = RowWatermarks::new();
         if !merges_late_events {
-            let rows = panes.emit_when_due(
+            let rows = panes.emit_when_due::<K, _, _>(
                 further.clone(),
                 &format!("{name} rows of late events"),
                 width,
@@ -249,8 +252,8 @@ fn new_row<'a, K: Key, A: Data + Default>(
 
 impl<T: 'static> Stream<T> {
     /// The entries of an agenda that is filled from this stream, each emitted when it is due. The
-    /// watermark may come only in steps of `width`.
-    pub(crate) fn emit_when_due<K: Data, A: Data + Default>(
+    /// watermark may come only in steps of `width`. The agenda's keys start with the events' key, a `Q`.
+    pub(crate) fn emit_when_due<Q: Key, K: Data, A: Data + Default>(
         &self,
         agenda: Rc<RefCell<TimeQueue<K, A>>>,
         name: &str,
@@ -277,6 +280,7 @@ impl<T: 'static> Stream<T> {
         let mut graph = self.graph.borrow_mut();
         let (kind, view) = (format!("panes of {width} ms"), TimeQueue::view(agenda.clone()));
         graph.keep::<K, A>((self.stage, &kind, name), agenda, view);
+        graph.divide_last(Division::by_timed_key::<Q>());
         graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
         next
     }

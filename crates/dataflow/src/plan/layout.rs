@@ -12,6 +12,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ use super::outline::Outline;
 use crate::api::Definition;
 use crate::error::TaskError;
 use crate::graph::outbox::Destinations;
+use crate::watermark::gcd;
 
 /// What the planner tells the workers, in [`Plan::layout`](tagline_metadata::Plan::layout).
 #[derive(Serialize, Deserialize)]
@@ -65,8 +67,26 @@ impl Stage {
         if self.tasks <= partitions {
             return self.owners[partition as usize];
         }
-        let sharers = (self.tasks - partition).div_ceil(partitions);
-        partition + share % sharers * partitions
+        partition + share % self.sharers(partition) * partitions
+    }
+
+    /// For each of its tasks, the tasks of the same stage in the `old` generation that have some of its keys.
+    pub fn parents(&self, old: &Self) -> Vec<Vec<u32>> {
+        let mut parents = vec![BTreeSet::new(); self.tasks as usize];
+        for partition in 0..self.partitions() {
+            let [ours, theirs] = [self, old].map(|it| it.sharers(partition));
+            // The pairs of owners repeat after that many groups.
+            for share in 0..ours / gcd(ours.into(), theirs.into()) as u32 * theirs {
+                let group = KeyGroup { partition, share };
+                parents[self.owner_of(group) as usize].insert(old.owner_of(group));
+            }
+        }
+        parents.into_iter().map(Vec::from_iter).collect()
+    }
+
+    /// How many tasks have this partition.
+    fn sharers(&self, partition: u32) -> u32 {
+        (self.tasks.max(self.partitions()) - partition).div_ceil(self.partitions())
     }
 
     /// A task's partitions, in order. There is at least one.
@@ -91,11 +111,41 @@ pub struct PlannedJob {
     pub job: Arc<Job>,
     pub layout: Layout,
     binding: OnceCell<Result<Binding, TaskError>>,
+    /// Set if it is the new generation of a rescale.
+    pub(crate) ancestry: Option<Ancestry>,
+}
+
+/// Which tasks of a job's old generation become which of the new.
+pub(crate) struct Ancestry {
+    pub old: Rc<PlannedJob>,
+    /// By stage, and then by a new task's number in it: the numbers of its parents.
+    pub parents: Vec<Vec<Vec<u32>>>,
+    /// The same the other way round.
+    pub children: Vec<Vec<Vec<u32>>>,
+}
+
+impl Ancestry {
+    fn new(old: Job, new: &Layout) -> Result<Self, DecodeError> {
+        let old = Rc::new(PlannedJob::new(old.into())?);
+        let (mut parents, mut children) = (Vec::new(), Vec::new());
+        for (stage, before) in new.stages.iter().zip(&old.layout.stages) {
+            let (its_parents, mut its_children) =
+                (stage.parents(before), vec![Vec::new(); before.tasks as usize]);
+            for (child, parents) in (0..).zip(&its_parents) {
+                parents.iter().for_each(|&parent| its_children[parent as usize].push(child));
+            }
+            parents.push(its_parents);
+            children.push(its_children);
+        }
+        Ok(Self { old, parents, children })
+    }
 }
 
 impl PlannedJob {
     pub fn new(job: Arc<Job>) -> Result<Self, DecodeError> {
-        Ok(Self { layout: take(&mut &job.plan.layout[..])?, job, binding: OnceCell::new() })
+        let layout = take(&mut &job.plan.layout[..])?;
+        let ancestry = job.predecessor().map(|old| Ancestry::new(old, &layout)).transpose()?;
+        Ok(Self { layout, job, binding: OnceCell::new(), ancestry })
     }
 
     /// How the code from which its tasks are made fits the job's state.
@@ -126,6 +176,15 @@ impl PlannedJob {
     /// On how many shards the plan puts the tasks with these indices.
     pub fn shards_of(&self, tasks: Range<u32>) -> usize {
         BTreeSet::from_iter(tasks.map(|index| self.changelog(index).anchor())).len()
+    }
+
+    /// How many lanes of a stage can have events to send.
+    pub fn senders(&self, stage: usize) -> usize {
+        let inputs = self.job.plan.streams.iter().filter(|it| it.access == Access::Read);
+        match stage {
+            0 => inputs.map(|it| it.homes.len()).max().unwrap_or(0),
+            _ => self.layout.stages[stage].tasks as usize,
+        }
     }
 
     /// How many partitions one of the job's streams has.

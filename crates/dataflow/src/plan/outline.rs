@@ -59,7 +59,8 @@ impl Outline {
         outline
     }
 
-    pub(crate) fn draw(graph: &Graph) -> Self {
+    /// The outline of a job that is made of this.
+    pub fn draw(graph: &Graph) -> Self {
         let stage = |number: usize| {
             let default = if number == 0 { "read".into() } else { format!("stage{number}") };
             let inlets = graph.inlets.iter().filter(|_| number == 0);

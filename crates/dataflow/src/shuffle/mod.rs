@@ -17,21 +17,44 @@
 mod forward;
 mod inline_watermarks;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
-use tagline_state::encoding::{partition_hash, put, spell_key, take};
+use tagline_state::encoding::{DecodeError, partition_hash, put, spell_key, take};
 use tagline_state::schema::codec::{Codec, Form};
 use tagline_state::schema::stored_type::StoredType;
-use tagline_state::{Data, Key};
+use tagline_state::{Data, Key, Time};
 
 use crate::api::Stream;
 use crate::graph::shuffle::{Shuffle, ShuffleMode};
-use crate::graph::{InputGroup, OperatorContext};
+use crate::graph::{InputGroup, OperatorContext, StreamRecord};
 use crate::watermark::Watermark;
 
 /// Comes before an event's form, unless that is the first. An input record starts with 0 or 1.
 const FORM_FOLLOWS: u8 = 2;
+
+/// What comes between a shuffled event and its header.
+struct EventHead {
+    time: Time,
+    form: Form,
+    record: Option<StreamRecord>,
+    stamp: Option<Time>,
+}
+
+impl EventHead {
+    /// Takes that of an event of the shuffle that has this clock.
+    #[inline(always)]
+    fn take(clock: &Watermark, input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let time = take(input)?;
+        let form = match input.first() {
+            Some(&FORM_FOLLOWS) => take::<(u8, _)>(input)?.1,
+            _ => Form::FIRST,
+        };
+        let record = take(input)?;
+        let stamp = if clock.needs_stamps() { Some(take(input)?) } else { None };
+        Ok(Self { time, form, record, stamp })
+    }
+}
 
 impl<T: Data> Stream<T> {
     /// The same events in stage `to`, each in the task that has its partition.
@@ -63,7 +86,7 @@ impl<T: Data> Stream<T> {
         codec: Codec,
         feed: InputGroup,
         is_keyed: bool,
-        mut hash_of: impl FnMut(&OperatorContext, &T) -> u32 + 'static,
+        hash_of: impl FnMut(&OperatorContext, &T) -> u32 + 'static,
     ) -> Self {
         let received = Watermark::behind(vec![self.clock.clone()]);
         let number = self.graph.borrow().shuffles.len();
@@ -82,13 +105,7 @@ impl<T: Data> Stream<T> {
         };
         let (outlet, clock, decoder) = (next.outlet.clone(), received.clone(), codec.clone());
         let receive = Box::new(move |step: Option<&mut OperatorContext>, input: &mut &[u8]| {
-            let time = take(input)?;
-            let form = match input.first() {
-                Some(&FORM_FOLLOWS) => take::<(u8, _)>(input)?.1,
-                _ => Form::FIRST,
-            };
-            let record = take(input)?;
-            let stamp = if clock.needs_stamps() { Some(take(input)?) } else { None };
+            let EventHead { time, form, record, stamp } = EventHead::take(&clock, input)?;
             let event = decoder.take(form, input)?;
             if let Some(step) = step {
                 step.origin.iter_mut().for_each(|it| (it.record, it.stamp) = (record, stamp));
@@ -97,6 +114,12 @@ impl<T: Data> Stream<T> {
                 outlet.preview(&event);
             }
             Ok(())
+        });
+        let hash_of = Rc::new(RefCell::new(hash_of));
+        let (hasher, clock, decoder) = (hash_of.clone(), received.clone(), codec.clone());
+        let hash_next = Box::new(move |step: &OperatorContext, input: &mut &[u8]| {
+            let form = EventHead::take(&clock, input)?.form;
+            Ok(hasher.borrow_mut()(step, &decoder.take(form, input)?))
         });
         let link = Rc::<OnceCell<ShuffleMode>>::default();
         self.graph.borrow_mut().shuffles.push(Shuffle {
@@ -111,12 +134,13 @@ impl<T: Data> Stream<T> {
             sent: self.clock,
             received: received.clone(),
             receive,
+            hash_next,
             event: StoredType::of::<T>(),
             codec: codec.clone(),
             link: link.clone(),
         });
         self.outlet.attach_in_order(move |step, event| {
-            let (hash, time) = (hash_of(step, &event), step.time);
+            let (hash, time) = (hash_of.borrow_mut()(step, &event), step.time);
             let record = step.origin.and_then(|origin| origin.record);
             let link = link.get().expect("a task links its shuffles");
             let stamp = received.needs_stamps().then(|| step.stamp(&link.stamps));

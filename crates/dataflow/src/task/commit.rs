@@ -82,7 +82,7 @@ impl Task {
     }
 
     fn commit_due(&self) -> Option<Duration> {
-        if !self.markers.has_room() || self.step.is_deferring() {
+        if !self.markers.has_room() || self.step.is_deferring() || self.handover.has_ended() {
             return None;
         } else if self.is_blocked() {
             return Some(Duration::ZERO);
@@ -95,7 +95,7 @@ impl Task {
         changes.into_iter().chain(watermark).chain(progress).min().map(|due| due.max(next_commit))
     }
 
-    fn commit(&mut self, now: Duration) {
+    pub(super) fn commit(&mut self, now: Duration) {
         let (mut outputs, cadence) = (self.step.outbox.take(), &mut self.cadence);
         if now >= cadence.next_watermark {
             for announcer in self.announcers.iter_mut().filter(|it| it.has_news()) {

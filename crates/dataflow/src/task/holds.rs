@@ -122,7 +122,7 @@ impl Task {
 
     /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
     pub fn sweep(&mut self) -> Option<HoldsAndTrims> {
-        if !self.markers.is_saved_to(self.pinning.withheld_until) {
+        if !self.is_confirmed() || self.handover.has_ended() {
             return None;
         }
         let ready = self.pinning.prepared.take_if(|(place, _)| self.markers.is_saved_to(*place));
@@ -144,6 +144,11 @@ impl Task {
         self.pinning.watermarks.clear();
     }
 
+    /// Whether that marker, if it was asked for, has been saved.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.markers.is_saved_to(self.pinning.withheld_until)
+    }
+
     /// Called just before a commit.
     pub(super) fn save_trim_point(&mut self) {
         let (now, history) = (self.pinning.running_time, self.lanes[0].graph.history);
@@ -156,18 +161,27 @@ impl Task {
         if std::mem::take(&mut self.pinning.is_wanted) {
             self.pinning.prepared_at = Some(self.markers.end());
             self.pinning.prepared = Some((self.markers.end(), self.pins()));
+            self.prepare_handover_report();
         }
     }
 
     fn pins(&mut self) -> HoldsAndTrims {
         let (stages, number) = self.wiring.locate(self.id.index);
-        let cursors: BTreeMap<_, _> = self.feeds().map(|it| (it, self.inputs.cursor(it))).collect();
+        let cursors: BTreeMap<_, _> =
+            self.inputs.queues.keys().map(|&it| (it, self.inputs.cursor(it))).collect();
         let mut pins = HoldsAndTrims::default();
+        let old_tags =
+            Vec::from_iter(self.inputs.roles.keys().copied().filter(|&it| self.is_old(it)));
         self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
-            let stamp = cursors[&feed].on(shard);
+            let mut stamp = cursors[&feed].on(shard);
+            if self.inputs.is_inherited((tag, shard), reached) {
+                stamp = stamp.max(reached.stamp.previous());
+            }
             let own = (shard, self.id.holder(), tag, stamp);
             match input {
+                // Other tasks read it too, and it is deleted when the rescale ends.
+                _ if old_tags.contains(&tag) => {}
                 // The stream's retention trims it, and the hold keeps that behind the job.
                 Input::Source { .. } => pins.holds.push(own),
                 Input::Events { .. } | Input::Forwarded(_) => pins.trims.push((shard, tag, stamp)),
@@ -197,6 +211,7 @@ impl Task {
             (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
         let trim = self.pinning.delay(self.lanes[0].graph.history, trim);
         pins.trims.extend(trim.map(|it| (it.shard, tag, it.stamp)));
+        self.pin_ancestors(&mut pins);
         pins
     }
 }

@@ -63,11 +63,12 @@ pub(super) struct Inputs {
     pub roles: FxHashMap<Tag, (InputGroup, Input)>,
     /// For each feed that has tags, the slices that have been taken from the log and not finished.
     pub queues: BTreeMap<InputGroup, VecDeque<Slice>>,
-    /// No entry is ever removed.
     pub reached: Table<(Tag, ShardId), InputPosition>,
     /// Where `reached` has the entries that have been used.
     places: FxHashMap<(Tag, ShardId), Hint>,
     pub backlogs: Table<Tag, Backlog>,
+    /// The stamps of the positions that it took over in a rescale, as far as it may not have passed them.
+    pub inherited: BTreeMap<(Tag, ShardId), Stamp>,
     /// See [`Progress::consumed`](tagline_metadata::lag::Progress::consumed).
     pub consumed: u64,
     /// Whether the feeds have been emptied to be read again, and the driver has not heard.
@@ -88,6 +89,7 @@ impl Inputs {
             places: FxHashMap::default(),
             consumed: 0,
             backlogs: Table::new(),
+            inherited: BTreeMap::new(),
             is_rewound: false,
             gaps,
             first_offsets: BTreeMap::new(),
@@ -137,6 +139,18 @@ impl Inputs {
         self.queues.entry(feed).or_default();
     }
 
+    /// Forgets a tag. The feeds must be rewound after this.
+    pub fn remove(&mut self, tag: Tag) {
+        let mut inputs = Vec::new();
+        self.reached.for_each(|input, _| inputs.extend((input.0 == tag).then_some(input)));
+        for input in inputs {
+            self.reached.remove(&input);
+            self.places.remove(&input);
+            self.inherited.remove(&input);
+        }
+        self.roles.remove(&tag);
+    }
+
     /// Empties the feeds, so that they are read again from their cursors.
     pub fn rewind(&mut self) {
         self.queues.values_mut().for_each(VecDeque::clear);
@@ -176,7 +190,7 @@ impl Inputs {
         let (mut cursor, limit) =
             (Cursor::default(), self.backlog_start(feed).unwrap_or(Stamp::MAX));
         self.reached.for_each(|(tag, shard), reached| {
-            if self.is_in(tag, feed) {
+            if self.is_in(tag, feed) && !self.is_inherited((tag, shard), reached) {
                 cursor.advance(Position { stamp: reached.stamp.min(limit).previous(), shard });
             }
         });

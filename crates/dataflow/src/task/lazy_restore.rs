@@ -21,6 +21,7 @@ impl Task {
     /// Has a task that has no state yet use a worker's budget and cache.
     pub fn attach(&mut self, memory: &Memory) {
         self.changelog.attach(memory);
+        self.handover.memory = memory.clone();
     }
 
     /// Whether it has any store that is fetched on demand.
@@ -48,9 +49,9 @@ impl Task {
         self.changelog.arenas().for_each(|mut arena| arena.fetch_indexes());
     }
 
-    /// The next part of its changelog that it wants read.
+    /// The next part of its changelog, or of an ancestor's, that it wants read.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.changelog.poll_fetch()
+        self.changelog.poll_fetch().map(|fetch| self.route(fetch))
     }
 
     /// Whether it has asked for anything that it has not been given.
@@ -63,7 +64,7 @@ impl Task {
         self.lanes.iter_mut().for_each(|lane| lane.wake = Some(Duration::ZERO));
         self.restored_slices += slices.len() as u64;
         let is_enough = self.changelog.supply(fetch, &commits_in(slices)?)?;
-        is_enough.then_some(()).ok_or(TaskError::Lost(self.changelog()))
+        is_enough.then_some(()).ok_or(TaskError::Lost(fetch.ancestor.unwrap_or(self.changelog())))
     }
 
     /// Moves some state to the cache if the worker is over its budget. A task that is written to does

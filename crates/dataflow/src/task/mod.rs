@@ -12,7 +12,9 @@ mod clock_jump;
 mod commit;
 mod delayed_trims;
 mod forwarding;
+mod handover;
 mod holds;
+mod inherited_positions;
 mod inline_watermarks;
 mod inputs;
 mod lazy_restore;
@@ -36,7 +38,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_log::{Cursor, ShardId, Slice, Tag};
+use tagline_log::{Cursor, Position, ShardId, Slice, Tag};
 use tagline_metadata::TaskId;
 use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, Changelog, Shown, Table, Time, Viewer};
@@ -52,6 +54,7 @@ use aging::Aging;
 use clock_jump::ClockJumpCheck;
 use commit::CommitPolicy;
 use forwarding::Forwarding;
+use handover::Handover;
 use holds::HoldTracker;
 use inputs::{Input, Inputs};
 use marker::Markers;
@@ -64,6 +67,7 @@ use watermarks::{WatermarkMerger, WatermarkSender, stagger};
 pub use crate::error::TaskError;
 pub use crate::graph::Origin;
 pub(crate) use crate::graph::outbox::Part;
+pub(crate) use handover::HandoverStore;
 pub use holds::HoldsAndTrims;
 pub(crate) use offset_reader::OffsetReader;
 pub(crate) use store_reader::StoreReader;
@@ -84,6 +88,7 @@ pub struct Task {
     /// The watermark of each shuffle whose events bring watermarks of their own.
     received: Table<usize, Time>,
     forwarding: Option<Forwarding>,
+    handover: Handover,
     changelog: Changelog,
     markers: Markers,
     cadence: CommitPolicy,
@@ -97,6 +102,7 @@ pub struct Task {
     suspect: Option<Origin>,
     /// How many slices of its changelog it has replayed or fetched.
     pub restored_slices: u64,
+    last_replayed: Position,
 }
 
 impl Task {
@@ -176,6 +182,8 @@ impl Task {
         let stores = stores.chain([pinning.saved_trims.store()]).chain(aging.stores());
         let changelog =
             Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect(), added);
+        let handover = Handover::new(*definition, &wiring.job);
+        let changelog = changelog.with_handover_store(handover.store());
         let streams = &wiring.job.plan.streams;
         let place = |output: &Output| {
             streams.iter().position(|it| it.name == output.stream).ok_or(DecodeError)
@@ -211,6 +219,7 @@ impl Task {
             suspect: None,
             reading_lane: None,
             restored_slices: 0,
+            last_replayed: Position::default(),
             wiring,
             lanes,
             inputs,
@@ -219,9 +228,23 @@ impl Task {
             gatherers,
             received,
             forwarding,
+            handover,
             changelog,
             pinning,
         })
+    }
+
+    pub fn id(&self) -> TaskId {
+        self.id
+    }
+
+    pub(crate) fn wiring(&self) -> &Rc<PlannedJob> {
+        &self.wiring
+    }
+
+    /// The position of the last marker that it has replayed.
+    pub(crate) fn last_replayed(&self) -> Position {
+        self.last_replayed
     }
 
     pub fn changelog(&self) -> Tag {
@@ -242,15 +265,27 @@ impl Task {
         if !self.markers.is_next(slice) {
             return Err(self.diverged(slice.tag, slice.shard));
         }
-        self.restored_slices += 1;
+        (self.restored_slices, self.last_replayed) = (self.restored_slices + 1, slice.position());
         Ok(self.markers.replay(slice, &mut self.changelog)?)
     }
 
     /// Ends the replay. `suspect` is the record at which the last instance failed, if any.
     pub fn resume(&mut self, instance: u64, suspect: Option<Origin>) -> Result<(), TaskError> {
+        self.note_inherited_blocks();
         self.markers.resume(instance, &self.changelog)?;
         self.changelog.resume();
         self.inputs.consumed = self.markers.progress().consumed;
+        self.inherit_trims();
+        self.suspect = suspect;
+        self.cadence.is_opening = instance == 1;
+        if self.resume_handover()? {
+            self.start();
+        }
+        Ok(())
+    }
+
+    /// Sets its clocks, and whatever else follows from what its stores have.
+    fn start(&mut self) {
         self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
         for lane in &mut self.lanes {
             lane.sorters.iter_mut().for_each(Sorter::resume);
@@ -267,14 +302,10 @@ impl Task {
         });
         self.resume_aging();
         self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
-        self.inherit_trims();
-        self.suspect = suspect;
-        self.cadence.is_opening = instance == 1;
-        Ok(())
     }
 
     pub fn feeds(&self) -> impl Iterator<Item = InputGroup> {
-        self.inputs.queues.keys().copied()
+        self.inputs.queues.keys().copied().filter(|_| !self.handover.is_paused())
     }
 
     /// The tags of a feed, and where to go on reading them. Slices may be offered again.
@@ -315,16 +346,19 @@ impl Task {
 
     /// The tags that it shuffles to.
     pub fn destinations(&self) -> Vec<Tag> {
+        let watermarks = self.announcers.iter().map(|announcer| announcer.tag);
+        self.event_destinations().chain(watermarks).chain(self.aging.destinations()).collect()
+    }
+
+    /// Those of them that get its events.
+    fn event_destinations(&self) -> impl Iterator<Item = Tag> {
         let (stages, _) = self.wiring.locate(self.id.index);
         let graph = &self.lanes[0].graph;
         let shuffles = graph.shuffles.iter().enumerate().filter(|&(at, _)| graph.carrier(at) == at);
-        let events =
-            shuffles.filter(|(_, it)| stages.contains(&it.from)).flat_map(|(shuffle, it)| {
-                let tasks = 0..self.wiring.layout.stages[it.to].tasks;
-                tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
-            });
-        let watermarks = self.announcers.iter().map(|announcer| announcer.tag);
-        events.chain(watermarks).chain(self.aging.destinations()).collect()
+        shuffles.filter(move |(_, it)| stages.contains(&it.from)).flat_map(move |(shuffle, it)| {
+            let tasks = 0..self.wiring.layout.stages[it.to].tasks;
+            tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
+        })
     }
 
     /// On how many shards the plan puts the tasks of earlier stages.
@@ -356,7 +390,10 @@ impl Task {
 
     /// The same without the tags of watermarks, which are not records to be behind with.
     pub fn record_offsets(&self) -> impl Iterator<Item = ((Tag, ShardId), u64)> {
-        self.offsets().into_iter().filter(|((tag, _), _)| self.inputs.roles[tag].1.has_records())
+        let counts = |tag| self.inputs.roles[&tag].1.has_records() && !self.is_old(tag);
+        self.offsets()
+            .into_iter()
+            .filter(move |&((tag, _), _)| counts(tag) && !self.handover.is_paused())
     }
 
     /// The least watermark that matters among its inputs, and the partition that has it, if one
@@ -403,7 +440,10 @@ impl Task {
     }
 
     pub fn name_of(&self, tag: Tag) -> String {
-        match self.inputs.roles[&tag].1 {
+        let Some(&(_, input)) = self.inputs.roles.get(&tag) else {
+            return format!("an input from before a rescale (tag {tag})");
+        };
+        match input {
             Input::Source { lane, inlet } => {
                 format!("{} partition {}", self.lanes[lane].graph.inlets[inlet].stream, tag.index())
             }

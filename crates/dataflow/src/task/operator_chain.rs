@@ -8,7 +8,6 @@ use std::panic::resume_unwind;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_metadata::Access;
 use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, ProgressCounter, Time, Unavailable};
 
@@ -60,7 +59,7 @@ impl OperatorChain {
             let (members, carrier) = (graph.members(shuffle.group), graph.carrier(at));
             let carried =
                 Vec::from_iter(members.iter().filter(|&&it| graph.carrier(it) == carrier));
-            let is_alone = carried.len() == members.len() && senders(wiring, shuffle.from) == 1;
+            let is_alone = carried.len() == members.len() && wiring.senders(shuffle.from) == 1;
             if is_alone {
                 shuffle.received.note_lone_sender();
             }
@@ -232,15 +231,6 @@ fn release(
         let (shuffle, event, origin) = sorter.pop(&graph.key_warmer);
         step.origin = Some(origin);
         (graph.shuffles[shuffle].receive)(Some(step), &mut &event.0[..])?;
-    }
-}
-
-/// How many lanes of a stage can have events to send.
-fn senders(wiring: &PlannedJob, stage: usize) -> usize {
-    let inputs = wiring.job.plan.streams.iter().filter(|it| it.access == Access::Read);
-    match stage {
-        0 => inputs.map(|it| it.homes.len()).max().unwrap_or(0),
-        _ => wiring.layout.stages[stage].tasks as usize,
     }
 }
 

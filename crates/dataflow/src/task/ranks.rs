@@ -20,6 +20,7 @@ const MAX_MOVED_COUNTS: usize = 64;
 pub(super) type Times = SmallVec<[Time; 2]>;
 
 /// An event as it was shuffled. It is stored as any string of bytes is.
+#[derive(Clone)]
 pub(super) struct EventBytes(pub SmallVec<[u8; 64]>);
 
 impl Serialize for EventBytes {

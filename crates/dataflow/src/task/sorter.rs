@@ -12,6 +12,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use tagline_state::encoding::DecodeError;
 use tagline_state::{BlockStore, Evictor, Hint, SharedStore, Table, Time};
 
 use super::Origin;
@@ -20,7 +21,7 @@ use crate::graph::Graph;
 use crate::graph::key_warmer::KeyWarmer;
 use crate::watermark::Watermark;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Waiting {
     /// Its carrier, and its sender's number.
     sender: (usize, u32),
@@ -102,6 +103,24 @@ impl Sorter {
     /// The clock for the watermarks that a shuffle's senders announce, if it is one of the group.
     pub fn announced(&self, shuffle: usize) -> Option<&Watermark> {
         self.members.iter().find(|it| it.shuffle == shuffle).map(|it| &it.announced)
+    }
+
+    /// Before it resumes, takes those of a parent's waiting events that pass a test of their shuffle, their
+    /// sender and their bytes.
+    pub fn inherit(
+        &mut self,
+        parent: &Self,
+        mut is_own: impl FnMut(usize, u32, &[u8]) -> Result<bool, DecodeError>,
+    ) -> Result<(), DecodeError> {
+        let mut events = std::collections::BTreeMap::new();
+        parent.waiting.for_each(|arrival, waiting| events.extend([(arrival, waiting.clone())]));
+        for waiting in events.into_values() {
+            if is_own(waiting.shuffle, waiting.sender.1, &waiting.event.0)? {
+                self.waiting.insert_new(&self.next_arrival, waiting);
+                self.next_arrival += 1;
+            }
+        }
+        Ok(())
     }
 
     pub fn resume(&mut self) {

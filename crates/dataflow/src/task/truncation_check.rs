@@ -56,7 +56,7 @@ impl TruncationCheck {
 impl Task {
     /// What a read of this feed must start with, if it starts at the feed's cursor.
     pub fn overlap(&self, feed: InputGroup) -> TruncationCheck {
-        if self.inputs.backlog_start(feed).is_some() {
+        if self.inputs.backlog_start(feed).is_some() || self.inputs.lacks_cursor(feed) {
             return TruncationCheck::default();
         }
         let mut records = BTreeMap::new();
@@ -72,6 +72,9 @@ impl Task {
     /// Learns of offsets that never had records, so that it does not take those for lost.
     pub fn note_gaps(&mut self, news: &[(Tag, OffsetGaps)]) {
         news.iter().for_each(|(tag, gaps)| self.inputs.gaps.entry(*tag).or_default().merge(gaps));
+        if !news.is_empty() {
+            self.recount_consumed();
+        }
     }
 
     /// The partitions that these slices would have it start, with their first stamps.

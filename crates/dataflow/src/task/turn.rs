@@ -24,6 +24,9 @@ impl Task {
     /// Processes some of what it was offered, then some of what event time has made due.
     pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), TaskError> {
         let last_turn = std::mem::replace(&mut self.step.now, now);
+        if self.handover.is_under_way() && !self.handover_turn(now)? {
+            return Ok(());
+        }
         self.require_state_to_move();
         // Paced work that has only just fallen due is not left over.
         let is_behind =
@@ -93,6 +96,12 @@ impl Task {
 
     /// When it next has work for a turn, if it is offered nothing more.
     pub(super) fn turn_due(&self) -> Option<Duration> {
+        if self.handover.is_under_way() {
+            let due = self.handover_due();
+            if due.is_some() || self.handover.is_paused() {
+                return due;
+            }
+        }
         match (self.is_blocked() || self.step.is_deferring(), self.has_backlog()) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
@@ -156,6 +165,7 @@ impl Task {
             (end, self.cadence.is_forced) = (suspect.offset, true);
         }
 
+        let is_for_handover = self.is_for_handover(input, slice);
         let lane = &mut self.lanes[input.lane()];
         lane.wake = Some(Duration::ZERO);
         let step = &mut self.step;
@@ -167,6 +177,9 @@ impl Task {
         let mut uncapped = None;
         step.origin = Some(Origin::new(tag, shard, offset));
         match input {
+            _ if is_for_handover => {
+                offset += self.receive_for_handover(input, slice, start..end)?
+            }
             Input::Source { inlet, .. } if !lane.graph.span.contains(mark.logged_ms) => {
                 let clock = &lane.graph.inlets[inlet].clock;
                 if lane.graph.span.has_ended_by(mark.logged_ms) {
@@ -213,6 +226,7 @@ impl Task {
                 self.lanes[input.lane()].enter(input.lane(), step);
             }
         }
+        let step = &mut self.step;
         settle(&self.lanes[input.lane()].graph, step);
         step.fuel = fuel.saturating_sub(allowance - step.fuel);
         if matches!(input, Input::Forwarded(_)) {
@@ -222,7 +236,7 @@ impl Task {
             return Ok((0, false));
         }
         self.meter.note_slice();
-        if input.has_records() {
+        if input.has_records() && !self.is_old(tag) {
             self.meter.note_records(offset - start);
             self.inputs.consumed +=
                 self.inputs.count(tag, reached.map_or(0, |it| it.offset)..offset);

@@ -116,6 +116,13 @@ impl WatermarkMerger {
         self.latest.store()
     }
 
+    /// The watermark of each sender.
+    pub fn by_sender(&self) -> Vec<Time> {
+        let mut watermarks = vec![Time::MIN; self.senders as usize];
+        self.latest.for_each(|sender, &watermark| watermarks[sender as usize] = watermark);
+        watermarks
+    }
+
     pub fn resume(&mut self, step: &mut OperatorContext) {
         let mut known = Vec::new();
         self.latest.for_each(|_, &watermark| known.push(watermark));

@@ -4,6 +4,7 @@ mod age;
 #[cfg(test)]
 mod format_18;
 mod lookup;
+mod rescale;
 mod scheduler;
 mod services;
 mod turn;
@@ -17,7 +18,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
 use tagline_log::{
-    ClockLead, NodeId, Placement, Position, ShardId, Slice, SliceMeta, Stamp, Tag, Topology,
+    ClockLead, HolderId, NodeId, Placement, Position, ShardId, Slice, SliceMeta, Stamp, Tag,
+    Topology,
 };
 use tagline_metadata::{Catalog, Change, Edit, Settings};
 use tagline_state::encoding::partition_hash;
@@ -88,6 +90,8 @@ pub struct Rehearsal {
 struct Reader {
     task: Task,
     feeds: Vec<(InputGroup, Vec<Tag>, Stamp)>,
+    /// Whether it has been told that it has caught up with its parents.
+    is_ready: bool,
 }
 
 impl Reader {
@@ -103,6 +107,7 @@ struct Tail {
     slices: VecDeque<Slice>,
     end_offset: u64,
     total_bytes: u64,
+    holds: BTreeMap<HolderId, Stamp>,
 }
 
 impl Rehearsal {
@@ -291,10 +296,11 @@ impl Rehearsal {
     pub fn step(&mut self) -> bool {
         let before = self.stamp;
         let mut tasks = std::mem::take(&mut self.tasks);
-        for (index, reader) in tasks.iter_mut().enumerate() {
+        for reader in &mut tasks {
+            self.follow_parents(reader, usize::MAX).unwrap_or_else(|fault| panic!("{fault}"));
             self.offer(reader);
             supply(&self.log, &mut reader.task).unwrap_or_else(|fault| panic!("{fault}"));
-            if self.turn(index, reader).unwrap_or_else(|fault| panic!("{fault}")) {
+            if self.turn(reader).unwrap_or_else(|fault| panic!("{fault}")) {
                 self.offer(reader);
             }
             let task = &mut reader.task;
@@ -312,7 +318,9 @@ impl Rehearsal {
         let due = |task: &Task| task.is_fetching().then_some(self.now).or(task.due());
         let due = tasks.iter().filter_map(|reader| due(&reader.task)).min();
         self.tasks = tasks;
-        if self.stamp == before {
+        if self.advance_rescale() {
+            return true;
+        } else if self.stamp == before {
             self.now = self.now.max(due.unwrap_or_default());
         }
         due.is_some() || self.stamp > before
@@ -320,14 +328,17 @@ impl Rehearsal {
 
     /// Loses all that the tasks have not committed, and restores them from their changelogs.
     pub fn crash(&mut self) {
-        let restore = |index| self.take_over(self.follower(index)?);
-        let tasks = (0..self.wiring.job.plan.tasks.len() as u32).map(restore);
+        let outgoing = self.wiring.ancestry.iter().map(|ancestry| &ancestry.old);
+        let all = outgoing
+            .chain([&self.wiring])
+            .flat_map(|it| it.job.tasks().map(move |task| (it, task.0)));
+        let tasks = all.map(|(wiring, task)| self.take_over(self.follower(wiring, task.index)?));
         self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));
     }
 
     /// A new task that has replayed its changelog, as a standby has.
-    fn follower(&self, index: u32) -> Result<Task, TaskError> {
-        let mut task = Task::new(&self.definition, self.wiring.clone(), index)?;
+    fn follower(&self, wiring: &Rc<PlannedJob>, index: u32) -> Result<Task, TaskError> {
+        let mut task = Task::new(&self.definition, wiring.clone(), index)?;
         task.attach(&self.memory);
         let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
         let last = changelog.clone().next_back();
@@ -341,7 +352,8 @@ impl Rehearsal {
         task.fetch_indexes();
         supply(&self.log, &mut task)?;
         task.resume(1, None)?;
-        let mut reader = Reader { task, feeds: Vec::new() };
+        task.follow_rescale(&self.catalog.jobs[&task.id().job]);
+        let mut reader = Reader { task, feeds: Vec::new(), is_ready: false };
         reader.subscribe();
         Ok(reader)
     }
@@ -359,7 +371,9 @@ impl Rehearsal {
     /// How many bytes of changelog the tasks need now, which is the most that a
     /// [crash](Rehearsal::crash) would replay.
     pub fn changelog_bytes(&self) -> usize {
-        let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
+        let own = self.tasks.iter().map(|reader| reader.task.changelog());
+        let tags = own.chain(self.wiring.job.lineage.changelogs.iter().copied());
+        let tails = tags.filter_map(|tag| self.log.get(&tag));
         tails.flat_map(|tail| &tail.slices).map(|slice| slice.data.len()).sum()
     }
 
@@ -400,7 +414,7 @@ impl Rehearsal {
         tag.unwrap_or_else(|| panic!("the job has no partition {partition} of a stream {stream}"))
     }
 
-    fn offer(&self, Reader { task, feeds }: &mut Reader) {
+    fn offer(&self, Reader { task, feeds, .. }: &mut Reader) {
         for (feed, tags, offered) in feeds {
             if !task.reads(*feed) {
                 continue;

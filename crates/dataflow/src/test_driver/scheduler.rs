@@ -3,12 +3,13 @@
 //! [`Rehearsal::step`] offers every task all of its input and saves each marker at once. Here each feed,
 //! fetch and marker takes its own time, one task can fail alone, and a standby can take over.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_log::{Position, Slice, Stamp};
+use tagline_metadata::TaskId;
 use tagline_state::Fetch;
 
 use super::services::{answer, supply, tell_of_clocks, trim};
@@ -24,6 +25,8 @@ pub struct Scheduler {
     crashes_per_mille: u32,
     /// One for each task.
     pending: Vec<Pending>,
+    /// The task of each of those.
+    ids: Vec<TaskId>,
 }
 
 /// What is on its way between one task and the log.
@@ -40,7 +43,8 @@ impl Scheduler {
     /// Takes a job whose tasks are to crash after so many of a thousand markers, and now and then besides.
     pub fn new(job: Rehearsal, seed: u64, crashes_per_mille: u32) -> Self {
         let pending = job.tasks.iter().map(|_| Pending::default()).collect();
-        Self { job, rng: SmallRng::seed_from_u64(seed), crashes_per_mille, pending }
+        let ids = job.tasks.iter().map(|reader| reader.task.id()).collect();
+        Self { ids, job, rng: SmallRng::seed_from_u64(seed), crashes_per_mille, pending }
     }
 
     /// The job, to send records to. Anything that runs it needs [`Scheduler::drained`] instead.
@@ -50,6 +54,7 @@ impl Scheduler {
 
     /// The job, once nothing is on its way to or from the log.
     pub fn drained(&mut self) -> &mut Rehearsal {
+        self.follow_tasks();
         for index in 0..self.pending.len() {
             while self.save(index) | self.acknowledge(index) {}
             while self.answer_fetch(index).unwrap_or_else(|fault| panic!("{fault}")) {}
@@ -60,13 +65,39 @@ impl Scheduler {
     /// Makes so many things happen.
     pub fn run(&mut self, actions: u32) {
         for _ in 0..actions {
+            if self.job.wiring.job.lineage.clock_space.is_some() && self.rng.random_ratio(1, 20) {
+                self.job.advance_rescale();
+            }
+            self.follow_tasks();
             let index = self.rng.random_range(0..self.pending.len());
             self.act(index).unwrap_or_else(|fault| panic!("{fault}"));
         }
     }
 
+    /// Keeps up with a rescale, which adds and removes tasks.
+    fn follow_tasks(&mut self) {
+        let ids = self.job.tasks.iter().map(|reader| reader.task.id());
+        if !ids.clone().eq(self.ids.iter().copied()) {
+            let mut pending = BTreeMap::from_iter(self.ids.drain(..).zip(self.pending.drain(..)));
+            self.ids.extend(ids);
+            self.pending.extend(self.ids.iter().map(|id| pending.remove(id).unwrap_or_default()));
+        }
+    }
+
+    /// Gives a task that has yet to take over some of its parents' markers. It starts again if a trim was faster.
+    fn follow_parents(&mut self, index: usize) -> Result<(), TaskError> {
+        let mut reader = self.job.tasks.remove(index);
+        let followed = self.job.follow_parents(&mut reader, 1 << self.rng.random_range(0..5));
+        self.job.tasks.insert(index, reader);
+        match followed {
+            Err(TaskError::Diverged { .. }) => self.crash(index),
+            followed => followed,
+        }
+    }
+
     fn act(&mut self, index: usize) -> Result<(), TaskError> {
         match self.rng.random_range(0..100) {
+            0..30 if self.job.tasks[index].feeds.is_empty() => self.follow_parents(index)?,
             0..30 => self.offer(index),
             30..55 => self.turn(index)?,
             55..65 => _ = self.answer_fetch(index)?,
@@ -88,7 +119,7 @@ impl Scheduler {
 
     /// Offers one feed some of its next records.
     fn offer(&mut self, index: usize) {
-        let Reader { task, feeds } = &mut self.job.tasks[index];
+        let Reader { task, feeds, .. } = &mut self.job.tasks[index];
         let at = self.rng.random_range(0..feeds.len());
         let (feed, tags, offered) = &mut feeds[at];
         if !task.wants(*feed) {
@@ -108,7 +139,7 @@ impl Scheduler {
 
     fn turn(&mut self, index: usize) -> Result<(), TaskError> {
         let mut reader = self.job.tasks.remove(index);
-        if self.job.turn(index, &mut reader)? {
+        if self.job.turn(&mut reader)? {
             self.pending[index] = Pending::default();
         }
         self.job.tasks.insert(index, reader);
@@ -154,7 +185,9 @@ impl Scheduler {
                 replayed => Some(replayed.map(|()| task)),
             }
         });
-        let mut task = followed.unwrap_or_else(|| self.job.follower(index as u32))?;
+        let running = &self.job.tasks[index].task;
+        let mut task =
+            followed.unwrap_or_else(|| self.job.follower(running.wiring(), running.id().index))?;
         task.fetch_indexes();
         supply(&self.job.log, &mut task)?;
         task.spill();
@@ -164,9 +197,13 @@ impl Scheduler {
 
     /// May replace the task, by its standby or afresh.
     fn maybe_crash(&mut self, index: usize) -> Result<(), TaskError> {
-        if !self.rng.random_ratio(self.crashes_per_mille, 1000) {
-            return Ok(());
+        match self.rng.random_ratio(self.crashes_per_mille, 1000) {
+            true => self.crash(index),
+            false => Ok(()),
         }
+    }
+
+    fn crash(&mut self, index: usize) -> Result<(), TaskError> {
         self.pending[index].standby.take_if(|_| self.rng.random());
         self.follow(index)?;
         let (task, _) = std::mem::take(&mut self.pending[index]).standby.expect("it has followed");

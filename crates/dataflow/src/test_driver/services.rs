@@ -21,7 +21,7 @@ pub(super) fn answer(
     task: &mut Task,
     fetch: Fetch,
 ) -> Result<(), TaskError> {
-    let slices = &log[&task.changelog()].slices;
+    let slices = &log[&fetch.ancestor.unwrap_or(task.changelog())].slices;
     let start = slices.partition_point(|slice| slice.mark.stamp < fetch.span.from);
     let wanted = slices.range(start..).take_while(|it| it.mark.stamp <= fetch.span.through);
     task.supply(fetch, &Vec::from_iter(wanted.cloned()))
@@ -43,9 +43,14 @@ pub(super) fn tell_of_clocks(clocks: ShardClocks, task: &mut Task) {
 
 /// Only changelogs are trimmed, so that a crash replays no more than on a cluster.
 pub(super) fn trim(log: &mut BTreeMap<Tag, Tail>, task: &mut Task) {
-    let trims = task.sweep().into_iter().flat_map(|pins| pins.trims);
-    for (_, tag, stamp) in trims.filter(|trim| trim.1 == task.changelog()) {
-        let slices = &mut log.entry(tag).or_default().slices;
+    let Some(pins) = task.sweep() else { return };
+    for (_, holder, tag, stamp) in pins.holds {
+        let held = log.entry(tag).or_default().holds.entry(holder).or_default();
+        *held = stamp.max(*held);
+    }
+    for (_, tag, stamp) in pins.trims.into_iter().filter(|trim| !trim.1.is_shared()) {
+        let Tail { slices, holds, .. } = log.entry(tag).or_default();
+        let stamp = holds.values().fold(stamp, |least, &held| least.min(held));
         slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));
     }
 }

@@ -8,9 +8,9 @@ use super::{Reader, Rehearsal};
 use crate::task::{Task, TaskError};
 
 impl Rehearsal {
-    /// Gives the task with this index a turn. Says whether it had to start again with all of its state
+    /// Gives a task a turn. Says whether it had to start again with all of its state
     /// instead, as it would on a worker.
-    pub(super) fn turn(&mut self, index: usize, reader: &mut Reader) -> Result<bool, TaskError> {
+    pub(super) fn turn(&mut self, reader: &mut Reader) -> Result<bool, TaskError> {
         let turn = AssertUnwindSafe(|| reader.task.turn(self.now, &mut self.unpacker));
         let panic = match catch_unwind(turn) {
             Ok(outcome) => return outcome.map(|()| false),
@@ -21,11 +21,13 @@ impl Rehearsal {
             Some(why) => panic!("{why}"),
             None => resume_unwind(panic),
         }
-        let mut task = Task::new(&self.definition, self.wiring.clone(), index as u32)?;
+        let mut task =
+            Task::new(&self.definition, reader.task.wiring().clone(), reader.task.id().index)?;
         task.attach(&self.memory);
         let mut changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
         changelog.try_for_each(|slice| task.replay(slice))?;
         *reader = self.take_over(task)?;
+        reader.task.load_all_state();
         Ok(true)
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tagline_log::{FieldSince, HolderId, ShardId, Tag, WriterId};
 
-use crate::{ConnectorSecret, Release, WorkerId};
+use crate::{ConnectorSecret, Lineage, Release, WorkerId};
 
 /// The most tasks that one job can have.
 pub const MAX_TASKS: u32 = 20_000;
@@ -156,6 +156,9 @@ pub struct Job {
     /// How upgrades have changed what it stores, for its workers to read. Empty until one has.
     #[serde(with = "FieldSince::<19>")]
     pub schema_history: Vec<u8>,
+    /// What it has from before a rescale.
+    #[serde(with = "FieldSince::<19>")]
+    pub lineage: Lineage,
 }
 
 impl Job {
@@ -176,11 +179,13 @@ impl Job {
             revision,
             previous: _,
             schema_history,
+            lineage: _,
         } = self;
         (*id, stream_spaces, *first_space, *revision)
             == (other.id, &other.stream_spaces, other.first_space, other.revision)
             && *schema_history == other.schema_history
-            && Plan { standbys: other.plan.standbys, ..plan.clone() } == other.plan
+            && Plan { name: other.plan.name.clone(), standbys: other.plan.standbys, ..plan.clone() }
+                == other.plan
     }
 
     /// Whether it can go on with `next`, or else what stops that. It can go back one release,
@@ -212,7 +217,7 @@ impl Job {
 
     /// The tag that has the readings of its [age clock](crate::ticker).
     pub fn ticks(&self) -> Tag {
-        Tag::ticks(self.first_space)
+        Tag::ticks(self.lineage.clock_space.unwrap_or(self.first_space))
     }
 
     /// The partitions that one of its tasks reads, or those that it writes.

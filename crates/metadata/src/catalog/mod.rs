@@ -8,6 +8,7 @@ mod change;
 mod cleanup;
 mod connector;
 mod job;
+mod lineage;
 mod locations;
 mod member;
 mod policy;
@@ -29,6 +30,7 @@ pub use change::Change;
 pub use cleanup::{Cleanup, CleanupPolicy};
 pub use connector::ConnectorSecret;
 pub use job::*;
+pub use lineage::*;
 pub use member::*;
 pub use policy::Subject;
 pub use release::*;
@@ -167,7 +169,7 @@ impl Catalog {
 
     /// The job of this name.
     pub fn job(&self, name: &str) -> Option<&Arc<Job>> {
-        self.jobs.values().find(|job| job.plan.name == name)
+        self.jobs.values().find(|job| job.plan.name == name && !job.is_outgoing())
     }
 
     /// The jobs, running or stopped, that use this stream, and how.
@@ -211,14 +213,15 @@ impl Catalog {
     pub fn is_dead_space(&self, space: u32) -> bool {
         (FIRST_SPACE..self.next_space()).contains(&space)
             && !self.stream_spaces.contains_key(&space)
-            && !self.jobs.values().any(|job| job.spaces().contains(&space))
+            && !self.jobs.values().flat_map(|job| job.live_spaces()).any(|it| it.contains(&space))
     }
 
     /// Every space for which [`Catalog::is_dead_space`] holds.
     pub fn dead_spaces(&self) -> Spaces {
         let streams = self.stream_spaces.keys().map(|&space| space..space + 1);
-        let live =
-            Spaces::from(Vec::from_iter(streams.chain(self.jobs.values().map(|it| it.spaces()))));
+        let live = Spaces::from(Vec::from_iter(
+            streams.chain(self.jobs.values().flat_map(|it| it.live_spaces())),
+        ));
         let starts = [FIRST_SPACE].into_iter().chain(live.ranges().iter().map(|it| it.end));
         let ends = live.ranges().iter().map(|it| it.start).chain([self.next_space()]);
         Vec::from_iter(starts.zip(ends).map(|(start, end)| start.max(FIRST_SPACE)..end)).into()

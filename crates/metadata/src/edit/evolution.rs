@@ -28,7 +28,7 @@ impl Catalog {
         schema_history: &[u8],
         step: Evolution,
     ) -> Result<Job, Rejection> {
-        let mut job = self.known_job(name)?;
+        let mut job = self.upgradable_job(name)?;
         let is_behind =
             |(task, _)| self.assignments.get(&task).is_some_and(|it| it.revision != job.revision);
         if job.plan.release == *release && job.schema_history == schema_history {

@@ -66,9 +66,26 @@ impl Catalog {
             revision,
             previous,
             schema_history,
+            lineage: earlier.map(|job| job.lineage.clone()).unwrap_or_default(),
         };
+        changes.extend(self.outgoing(&job).map(|old| Job { running: true, ..old }.into()));
         changes.push(job.into());
         Ok(changes)
+    }
+
+    pub(super) fn stop_job(&self, name: &str) -> Result<Vec<Change>, Rejection> {
+        let job = self.known_job(name)?;
+        let generations = self.outgoing(&job).into_iter().chain([job]);
+        Ok(generations.map(|job| Job { running: false, ..job }.into()).collect())
+    }
+
+    /// The job of this name, unless some of its old tasks have yet to hand over in a rescale.
+    pub(super) fn upgradable_job(&self, name: &str) -> Result<Job, Rejection> {
+        let job = self.known_job(name)?;
+        match job.lineage.rescale.as_ref().is_none_or(|rescale| rescale.is_handed_over) {
+            true => Ok(job),
+            false => Err(Rejection::Rescaling(name.into())),
+        }
     }
 
     pub(super) fn upgrade_job(
@@ -77,7 +94,7 @@ impl Catalog {
         from: (JobId, u32),
         release: &Release,
     ) -> Result<Job, Rejection> {
-        let mut job = self.known_job(name)?;
+        let mut job = self.upgradable_job(name)?;
         if from != (job.id, job.revision) && job.plan.release != *release {
             return Err(Rejection::Outdated(name.into()));
         }
@@ -117,7 +134,8 @@ impl Catalog {
             let former_owner = Some(job.plan.name.clone());
             Stream { owner: None, former_owner, ..Stream::clone(stream) }.into()
         });
-        freed.chain([Change::JobGone(job.id)]).collect()
+        let generations = self.outgoing(job).map(|old| old.id).into_iter().chain([job.id]);
+        freed.chain(generations.map(Change::JobGone)).collect()
     }
 
     /// Refuses these outputs to a new job if a removed job has written any of them.
@@ -140,7 +158,7 @@ impl Catalog {
         self.job(name).map(|job| Job::clone(job)).ok_or_else(|| Rejection::UnknownJob(name.into()))
     }
 
-    fn check_plan(&self, plan: &Plan) -> Result<(), Rejection> {
+    pub(super) fn check_plan(&self, plan: &Plan) -> Result<(), Rejection> {
         check_name(&plan.name)?;
         for used in &plan.streams {
             check_name(&used.name)?;
@@ -224,8 +242,10 @@ fn check_resumable(job: &Job, plan: &Plan) -> Result<(), String> {
     }
     if job.plan != comparable {
         return Err(format!(
-            "it exists in another shape, of {} tasks; leave out --tasks and --partitions to resume it",
-            job.plan.tasks.len()
+            "it exists in another shape, of {} tasks; leave out --tasks and --partitions to resume it, \
+             and give it other tasks with `tagline job rescale {}`",
+            job.plan.tasks.len(),
+            plan.name
         ));
     }
     Ok(())

@@ -11,6 +11,7 @@ mod evolution;
 mod formats;
 mod jobs;
 mod nodes;
+mod rescale;
 mod streams;
 mod users;
 
@@ -23,6 +24,7 @@ use tagline_log::{NodeId, ShardId};
 use crate::catalog::Subject;
 pub use additions::Addition;
 pub use evolution::Evolution;
+pub use rescale::RescalePlan;
 
 use crate::{
     Catalog, Change, Job, JobId, Limit, MAX_PARTITIONS, Movable, Node, Plan, Release, Setting,
@@ -119,6 +121,17 @@ pub enum Edit {
     },
     /// Has the cluster use this format from now on, which ends the way back to older builds.
     RaiseFormat(u32),
+    /// Has a job go on from its state with other tasks. The controller sees that through.
+    RescaleJob {
+        /// The job's name.
+        name: String,
+        /// Its id and revision when the plan was made. If they have changed, it is refused.
+        from: (JobId, u32),
+        /// The new tasks.
+        plan: RescalePlan,
+    },
+    /// Calls off the rescale of the job of this name, unless a task has been told to hand over.
+    CancelRescale(String),
 }
 
 impl Edit {
@@ -208,6 +221,15 @@ pub enum Rejection {
     /// An upgrade cannot be finalized while some tasks have not had it.
     #[error("some tasks of job {0} still run its earlier version; see `tagline job show {0}`")]
     RollingOut(String),
+    /// The job cannot have other tasks, or not now.
+    #[error("the job cannot be rescaled: {0}")]
+    Unscalable(String),
+    /// The edit must wait until a rescale is over.
+    #[error("job {0} is being rescaled; wait for that to end, which `tagline job show {0}` shows")]
+    Rescaling(String),
+    /// It is too late to call a rescale off.
+    #[error("the tasks of job {0} have begun to hand over; let that end, and then rescale it back")]
+    HandingOver(String),
     /// No worker has the code to which a running job is to be upgraded.
     #[error("no worker has {0}; start some first")]
     NoWorker(String),
@@ -278,7 +300,9 @@ impl Catalog {
             Edit::StartJob { plan, input_retention, keeps_standbys, reprocess } => {
                 return self.start_job(plan, *input_retention, *keeps_standbys, *reprocess);
             }
-            Edit::StopJob(name) => Job { running: false, ..self.known_job(name)? }.into(),
+            Edit::StopJob(name) => return self.stop_job(name),
+            Edit::RescaleJob { name, from, plan } => return self.rescale_job(name, *from, plan),
+            Edit::CancelRescale(name) => return self.cancel_rescale(name),
             Edit::RemoveJob(name) => return Ok(self.remove_job(&self.known_job(name)?)),
             Edit::Configure(changes) => {
                 let settings = self.settings.clone().with(changes);

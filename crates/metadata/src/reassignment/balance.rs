@@ -38,7 +38,7 @@ impl Catalog {
                 carried.extend(party.inputs.iter().copied());
                 stages.entry(&plan.streams).or_default().push((name, party));
             }
-            families.extend(stages.into_values());
+            families.extend(stages.into_values().filter(|_| job.lineage.rescale.is_none()));
         }
         let (mut narrow, shards) = (LoadClass::new(), self.data_shards().len());
         for stream in self.streams.values() {

@@ -95,6 +95,10 @@ impl Catalog {
 
     pub(crate) fn start_move(&self, what: &Movable, to: ShardId) -> Result<Change, Rejection> {
         let party = self.party_of(what)?;
+        let job = party.tasks.first().map(|task| &self.jobs[&task.job]);
+        if let Some(job) = job.filter(|job| job.lineage.rescale.is_some()) {
+            return Err(Rejection::Rescaling(job.plan.name.clone()));
+        }
         let (from, is_barred) = (party.home, party.has_been_on(self, to));
         let moving = party.into_move(self, to);
         let reason = if !self.data_shards().contains(&to) {

@@ -136,6 +136,7 @@ impl NodeReplies {
                 revision: job.revision,
                 previous_version: job.previous.as_ref().map(|it| it.code.version),
                 rollout_failure: self.rollout_failure(job),
+                is_rescaling: job.lineage.rescale.is_some(),
                 running: job.running,
                 params: job.plan.release.params.clone(),
                 tasks: job.plan.tasks.len(),

@@ -159,6 +159,8 @@ pub struct JobStatus {
     pub previous_version: Option<u32>,
     /// Why its rollout has halted, if it has.
     pub rollout_failure: Option<String>,
+    /// Whether it is being rescaled. Its old tasks are listed as a job of their own meanwhile.
+    pub is_rescaling: bool,
     /// Whether it should be running.
     pub running: bool,
     /// Its parameters.

@@ -22,11 +22,12 @@ impl Status {
         let failed = rows.filter(|(_, row)| row.report.error.is_some()).map(|(task, _)| task);
         let leaders = self.shards.iter().filter(|shard| shard.leader.is_some());
         let led = BTreeSet::from_iter(leaders.map(|shard| shard.id));
+        let is_on_duty = |task: &TaskId| catalog.jobs[&task.job].is_on_duty(task.index);
         let has_leader = |task: &TaskId| {
             led.contains(&catalog.home(catalog.jobs[&task.job].changelog(task.index)))
         };
         let tasks = catalog.jobs.values().flat_map(|job| job.tasks()).map(|(task, _)| task);
-        let tasks = Vec::from_iter(tasks.filter(has_leader));
+        let tasks = Vec::from_iter(tasks.filter(has_leader).filter(is_on_duty));
         let quiet = quiet_tasks(client, catalog, &tasks, BELIEVED_FOR).await;
         if quiet.values().any(|it| *it == Err(Refusal::Forbidden.into())) {
             self.warnings.push(
@@ -37,7 +38,7 @@ impl Status {
             return;
         }
         let idle = quiet.iter().filter(|(_, it)| **it == Ok(true)).map(|(&task, _)| task);
-        let doubted = BTreeSet::from_iter(failed.filter(has_leader).chain(idle));
+        let doubted = BTreeSet::from_iter(failed.filter(has_leader).filter(is_on_duty).chain(idle));
         let lags = measure(client, catalog, &Vec::from_iter(doubted.iter().copied())).await;
         let is_confirmed = |task: &TaskId| {
             lags.contains_key(task)

@@ -13,6 +13,7 @@ use tagline_stream::{AgedTimers, Job, Out, Process, State, Stream, Table, Time, 
 use super::Deployment;
 use super::growth::Grower;
 use super::job::Payment;
+use super::rescale::Rescaler;
 use super::trial::{Manager, draw_setup};
 use crate::check::{Verdict, require};
 use crate::final_check::expect;
@@ -82,7 +83,7 @@ pub(super) fn with_deadlines(job: &mut Job, payments: Stream<Payment>) -> Stream
     payments
 }
 
-pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
+pub(crate) fn play(world: &mut World, is_rescaled: bool) -> Result<Vec<Breach>, Breach> {
     FIRINGS.take();
     let mut nemesis = Nemesis::new(world);
     if world.rng.random_ratio(2, 3) {
@@ -93,6 +94,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let (mut ticker, mut deposed) = (deployment.start_ticker(world), Vec::new());
     let (mut manager, mut grower) = (Manager::new(world, deployment), Grower::default());
     let mut saved = Vec::new();
+    let rescaler = is_rescaled.then(|| Rescaler::new(world, true));
 
     let end = ms(world.rng.random_range(15_000..30_000));
     while world.now() < end {
@@ -103,6 +105,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
             let nodes = nemesis.operator.survivors(world).collect();
             grower.meddle(world, deployment, nodes);
         }
+        rescaler.iter().for_each(|it| _ = it.meddle(world, deployment));
         // One that was deposed ends the round that it had begun, however much later.
         if world.rng.random_bool(0.001) {
             world.client(ticker).is_held = true;

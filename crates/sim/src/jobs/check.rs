@@ -12,7 +12,8 @@ use crate::world::{Appends, Fences};
 use crate::{Breach, Promise};
 
 pub(super) struct Run<'a> {
-    pub job: &'a Job,
+    /// The job's generations.
+    pub jobs: Vec<&'a Job>,
     pub input: Vec<Vec<Payment>>,
     pub output: Output,
     pub fences: &'a Fences,
@@ -73,8 +74,14 @@ fn accounts_follow_their_partitions(run: &Run) -> Verdict {
 
 fn only_the_latest_instance_writes(run: &Run) -> Verdict {
     for (&(tag, _), (entry, position)) in &run.output.entries {
-        let writer = owner(run.job, tag).writer();
-        let fence = run.fences.range(..(writer, *position)).next_back();
+        let last_fence = |writer| {
+            run.fences
+                .range(..(writer, *position))
+                .next_back()
+                .filter(|((fenced, _), _)| *fenced == writer)
+        };
+        let writers = run.jobs.iter().flat_map(|job| owners(job, tag)).map(TaskId::writer);
+        let fences = Vec::from_iter(writers.filter_map(last_fence));
         // A successor delivers the outputs of a staged commit, which bear the name of their maker.
         let has_delivered = |worker| {
             let json = serde_json::to_vec(entry).expect("an entry is JSON");
@@ -83,15 +90,15 @@ fn only_the_latest_instance_writes(run: &Run) -> Verdict {
         };
         let is_from = |worker| worker == entry.author || has_delivered(worker);
         require!(
-            fence.is_some_and(|(&(fenced, _), &worker)| fenced == writer && is_from(worker)),
-            "{entry:?} is at {position}, where the last fence and its worker are {fence:?}"
+            fences.iter().any(|&(_, &worker)| is_from(worker)),
+            "{entry:?} is at {position}, where the last fences and their workers are {fences:?}"
         );
     }
     Ok(())
 }
 
-/// The task that writes an output partition.
-fn owner(job: &Job, tag: Tag) -> TaskId {
-    let mut later = job.tasks().filter(|(_, task)| !task.name.starts_with("read"));
-    later.find(|(_, task)| task.partitions.contains(&tag.index())).expect("a task writes it").0
+/// The tasks that write an output partition. Only a rescale gives one to several.
+fn owners(job: &Job, tag: Tag) -> impl Iterator<Item = TaskId> {
+    let later = job.tasks().filter(|(_, task)| !task.shuffles.is_empty());
+    later.filter(move |(_, task)| task.partitions.contains(&tag.index())).map(|(task, _)| task)
 }

@@ -19,6 +19,7 @@ pub(crate) mod live_backup;
 mod packet_cost;
 mod producer;
 mod releases;
+mod rescale;
 mod threads;
 mod ticker;
 mod trial;
@@ -66,6 +67,8 @@ pub struct Setup {
 pub struct Deployment {
     catalog: Catalog,
     job: Arc<Job>,
+    /// Its generations before each rescale.
+    former_jobs: Vec<Arc<Job>>,
     producer: ClientId<Producer>,
     consumer: ClientId<Consumer>,
     /// What each living worker should be doing, which it may not have been told.
@@ -150,6 +153,7 @@ impl Deployment {
         Self {
             catalog,
             job,
+            former_jobs: Vec::new(),
             producer,
             consumer,
             duties: BTreeMap::new(),
@@ -163,9 +167,11 @@ impl Deployment {
         self.job.changelog(task.index)
     }
 
-    /// The job's tasks: first those that read payments, then those that keep accounts.
+    /// The job's tasks: first those that read payments, then those that keep accounts. During a rescale
+    /// the old ones follow.
     pub fn tasks(&self) -> Vec<TaskId> {
-        self.job.tasks().map(|(task, _)| task).collect()
+        let outgoing = self.catalog.outgoing(&self.job);
+        self.job.tasks().chain(outgoing.iter().flat_map(Job::tasks)).map(|(task, _)| task).collect()
     }
 
     /// Starts a worker with no duties.
@@ -242,9 +248,11 @@ impl Deployment {
     /// Tells a worker its duties. A paused one acts on them when it wakes, however old they are.
     pub fn brief(&self, world: &mut World, worker: WorkerId) {
         let (tasks, jobs) = (self.duties[&worker].clone(), [(self.job.id, self.job.clone())]);
+        let outgoing = self.job.lineage.rescale.as_ref().map(|it| it.from.id);
+        let outgoing = outgoing.map(|id| (id, self.catalog.jobs[&id].clone()));
         let duties = AssignedTasks {
             tasks,
-            jobs: jobs.into(),
+            jobs: jobs.into_iter().chain(outgoing).collect(),
             asked_at: world.now(),
             ..AssignedTasks::default()
         };
@@ -281,14 +289,15 @@ impl Deployment {
     }
 
     /// Tells every worker its duties, waits for all output, and judges it.
-    pub fn finish(self, world: &mut World) -> Vec<Breach> {
+    pub fn finish(mut self, world: &mut World) -> Vec<Breach> {
         self.close_input(world);
         self.duties.keys().for_each(|&worker| self.brief(world, worker));
-        let ending = self.drain(world);
+        let ending = self.finish_rescale(world).and_then(|()| self.drain(world));
         let input = world.client(self.producer).sent.clone();
         let output = std::mem::take(&mut world.client(self.consumer).output);
         let (fences, appends) = (world.fences(), world.appends());
-        let run = check::Run { job: &self.job, input, output, fences, appends };
+        let jobs = self.former_jobs.iter().chain([&self.job]).map(|job| &**job).collect();
+        let run = check::Run { jobs, input, output, fences, appends };
         let mut breaches = check::judge(&run);
         breaches.extend(match ending {
             Ok(replayed) if replayed == run.output => None,

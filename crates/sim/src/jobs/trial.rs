@@ -11,15 +11,33 @@ use tagline_metadata::AssignedTask;
 
 use super::growth::Grower;
 use super::releases::Releaser;
+use super::rescale::Rescaler;
 use super::{Deployment, Setup, WorkerId};
 use crate::final_check::expect;
 use crate::nemesis::Nemesis;
 use crate::{Breach, RecordingClient, SharedHistory, Subject, World, ms};
 
 const WORKERS: usize = 3;
+/// What [`Subject::Rescale`] adds rescales to.
+const RESCALED: [Subject; 9] = [
+    Subject::Age,
+    Subject::Backup,
+    Subject::Job,
+    Subject::Growth,
+    Subject::Bulk,
+    Subject::State,
+    Subject::Forwarding,
+    Subject::Grace,
+    Subject::Releases,
+];
 
 pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
+    let is_rescaled = subject == Subject::Rescale;
+    let subject =
+        if is_rescaled { RESCALED[world.rng.random_range(0..RESCALED.len())] } else { subject };
     let is_growing = match subject {
+        Subject::Age => return super::age::play(world, is_rescaled),
+        Subject::Backup => return super::live_backup::play(world, is_rescaled),
         Subject::State | Subject::Forwarding | Subject::Releases => world.rng.random_ratio(1, 3),
         _ => !matches!(subject, Subject::Job | Subject::Grace),
     };
@@ -44,6 +62,7 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();
     let mut releaser = (subject == Subject::Releases).then(|| Releaser::new(world));
+    let rescaler = is_rescaled.then(|| Rescaler::new(world, true));
     let ticker = (subject == Subject::Grace).then(|| manager.deployment.start_ticker(world));
 
     // State goes some seconds after its age is over.
@@ -53,6 +72,11 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         nemesis.torment(world);
         manager.meddle(world);
         releaser.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
+        if rescaler.as_ref().is_some_and(|it| it.meddle(world, &mut manager.deployment)) {
+            ticker
+                .iter()
+                .for_each(|&it| world.client(it).catalog = manager.deployment.catalog.clone());
+        }
         if is_growing {
             let nodes = nemesis.operator.survivors(world).collect();
             grower.meddle(world, &mut manager.deployment, nodes);

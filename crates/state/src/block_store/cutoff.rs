@@ -119,6 +119,17 @@ impl Clocks {
         }
     }
 
+    /// Takes on readings that let nothing go which any of `others` holds.
+    pub fn follow_slowest<'a>(&mut self, others: impl Iterator<Item = &'a Self> + Clone) {
+        let Some(slowest) = others.clone().min_by_key(|it| it.watermark) else { return };
+        (self.watermark, self.cutoff) = (slowest.watermark, slowest.cutoff);
+        (self.samples, self.logs_samples) = (slowest.samples.clone(), true);
+        for Cutoff { expiry, born } in others.map(|it| it.cutoff) {
+            self.cutoff.expiry = self.cutoff.expiry.min(expiry);
+            self.cutoff.born = self.cutoff.born.min(born);
+        }
+    }
+
     /// Writes all but the watermark.
     pub fn put(&mut self, out: &mut Vec<u8>) {
         let Cutoff { expiry, born } = self.cutoff;

@@ -16,12 +16,14 @@ use tagline_log::Position;
 use super::blocks::{Body, UNLOGGED};
 use super::cutoff::LoggedClocks;
 use super::entry::{Header, entry_at, header_bytes};
+use super::handover::INHERITED;
 use super::sealed_index::SealedIndex;
 use super::{BlockStore, Span};
 use crate::Store;
 use crate::changed::ChangeFlag;
 use crate::encoding::{DecodeError, Time, put, put_bytes, take, take_bytes};
 use crate::schema::codec::Codec;
+use crate::store_copy::CopySource;
 
 /// A block is closed early once it is spread over this many times its size of changelog, which
 /// bounds what fetching it reads.
@@ -74,7 +76,7 @@ impl Unlogged {
 type Piece<'a> = (u64, usize, &'a [u8]);
 
 pub(super) struct Delta<'a> {
-    first: u64,
+    pub first: u64,
     pub seal: Option<SealedIndex<'a>>,
     pieces: &'a [u8],
 }
@@ -137,7 +139,7 @@ impl BlockStore {
     /// The place and position of the marker in which each block starts, if that is saved.
     pub fn block_starts(&self) -> impl Iterator<Item = (u64, Position)> {
         let starts = self.ring.iter().map(|(_, block)| (block.summary.place, block.summary.from));
-        starts.filter(|&(_, from)| from != Position::default())
+        starts.filter(|&(place, from)| place != INHERITED && from != Position::default())
     }
 
     /// Applies one piece, and says whether it was of any use.
@@ -236,6 +238,14 @@ impl Store for BlockStore {
         // A standby has no turns in which to do this.
         (0..steps).take_while(|_| self.cool()).for_each(drop);
         Ok(())
+    }
+
+    fn copy_delta(&mut self, source: &mut CopySource, delta: &[u8]) -> Result<(), DecodeError> {
+        self.copy_entries(source, delta)
+    }
+
+    fn clear(&mut self) {
+        self.remove_all();
     }
 
     fn resume(&mut self) {

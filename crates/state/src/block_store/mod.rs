@@ -23,6 +23,7 @@ mod entry;
 mod expiry;
 mod fetch;
 mod fingerprints;
+mod handover;
 mod run;
 mod sealed_index;
 #[cfg(test)]
@@ -49,6 +50,7 @@ use sealed_index::SealedIndexes;
 pub use cutoff::ExpireBy;
 pub(crate) use entry::Entry;
 pub(crate) use fetch::Span;
+pub(crate) use handover::CopiedBlocks;
 
 /// A map of bytes whose entries are appended to blocks, which need not stay in memory.
 pub struct BlockStore {

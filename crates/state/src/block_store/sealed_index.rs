@@ -30,7 +30,7 @@ pub(super) struct SealedIndex<'a> {
     /// the step from the number or stamp before it.
     earlier: Vec<(u64, u64, u64)>,
     /// The number after its last block.
-    end: u64,
+    pub end: u64,
     /// Each block's summary, and its fingerprints in four bytes each.
     #[serde(borrow)]
     blocks: Vec<(Summary, Fingerprints<'a>)>,
@@ -83,12 +83,19 @@ pub(super) struct SealedIndexes {
     last_place: Option<u64>,
     /// How many blocks the next delta's index is to have, if it is to have one.
     planned: Option<usize>,
+    /// See [`SealedIndexes::demand`].
+    demanded: Option<u64>,
     has_reserved: bool,
 }
 
 impl SealedIndexes {
     pub fn is_planned(&self) -> bool {
         self.planned.is_some()
+    }
+
+    /// Has the next delta get an index, of all blocks before `end` that have none. They must be closed and saved.
+    pub fn demand(&mut self, end: u64) {
+        self.demanded = Some(end);
     }
 
     pub fn forget_before(&mut self, first: u64) {
@@ -122,6 +129,10 @@ impl BlockStore {
     /// Decides whether the commit at `place` gets an index.
     pub(super) fn plan_seal(&mut self, place: u64) {
         let (live, sizes) = (self.ring.live(), self.ring.memory.sizes());
+        if let Some(end) = self.seals.demanded.take() {
+            self.seals.planned = Some(self.seals.unsealed.partition_point(|it| it.0 < end));
+            return;
+        }
         let Some(recent_from) = self.recent_from().filter(|_| self.seals.unsaved.is_none()) else {
             return;
         };

@@ -7,6 +7,7 @@ mod config;
 mod disk_check;
 mod lookup;
 mod replay;
+mod rescale;
 mod start;
 mod state;
 mod time;
@@ -22,6 +23,7 @@ use tagline_worker::process::watchdog::runtime;
 use crate::Definition;
 
 pub use config::parse_with_config;
+pub use rescale::RescaleArgs;
 pub use start::StartArgs;
 pub use state::StateArgs;
 pub use tagline_worker::WorkerArgs;
@@ -45,13 +47,17 @@ enum Command {
     Worker(WorkerArgs),
     /// Start a job, or resume a stopped one, and wait until its tasks run
     Start(StartArgs),
+    /// Say which tasks `start` would give a job, and change nothing
+    Plan(StartArgs),
     /// Have a job go on from its state with this program's code, or with other parameters
     Upgrade(UpgradeArgs),
+    /// Give a job more or fewer tasks, while it runs
+    Rescale(RescaleArgs),
     /// Show a job's committed state, now or as of a position
     State(StateArgs),
 }
 
-/// The whole of a program's `main`: gives it `worker`, `start`, `upgrade` and `state`.
+/// The whole of a program's `main`: gives it `worker`, `start`, `upgrade`, `rescale` and `state`.
 ///
 /// ```no_run
 /// # use tagline_stream::{Definition, Job};
@@ -86,6 +92,14 @@ fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyho
             }
             Command::Upgrade(args) => {
                 println!("{}", args.upgrade(&cluster.connect().await?, definitions).await?);
+                Ok(())
+            }
+            Command::Rescale(args) => {
+                println!("{}", args.rescale(&cluster.connect().await?, definitions).await?);
+                Ok(())
+            }
+            Command::Plan(args) => {
+                println!("{}", args.plan(&cluster.connect().await?, definitions).await?);
                 Ok(())
             }
             Command::Start(args) => {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan};
+use tagline_dataflow::graph::Graph;
+use tagline_dataflow::inspect::Outline;
+use tagline_metadata::{Admin, AdminError, Catalog, Change, Edit, Plan, TaskPlan};
 
 use super::replay::{ReplayArgs, check_outputs_are_free};
 use crate::{Definition, JobSpec, Replay};
@@ -14,7 +16,7 @@ use crate::{Definition, JobSpec, Replay};
 const EDITS_AT_ONCE: usize = 32;
 const POLL_PAUSE: Duration = Duration::from_millis(10);
 
-/// The arguments of `tagline job start`.
+/// The arguments of `tagline job start` and `tagline job plan`.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct StartArgs {
     /// The kind of job
@@ -73,10 +75,10 @@ impl StartArgs {
         let revision = |catalog: &Catalog| catalog.job(name).map(|job| job.revision);
         let mut catalog = admin.catalog().await?;
         // What the job had is filled in here, so an upgrade in between makes the plan out of date.
-        let plan = loop {
+        let (plan, notes) = loop {
             let planned_from = revision(&catalog);
             match self.submit(name, admin, definitions, catalog).await {
-                Ok(plan) => break plan,
+                Ok(planned) => break planned,
                 Err(error) if matches!(error.downcast_ref(), Some(AdminError::Rejected(_))) => {
                     catalog = admin.catalog().await?;
                     if revision(&catalog) == planned_from {
@@ -87,36 +89,51 @@ impl StartArgs {
             }
         };
         let tasks = plan.tasks.len();
-        let widths = BTreeSet::from_iter(plan.streams.iter().map(|it| it.homes.len()));
-        let partitions = Vec::from_iter(widths.iter().map(usize::to_string)).join(" or ");
         let bar = ProgressBar::new(tasks as u64);
         admin.await_job(name, *self.wait, |running| bar.set_position(running as u64)).await?;
         bar.finish_and_clear();
         let tasks = if tasks == 1 { "1 task is".into() } else { format!("{tasks} tasks are") };
-        let plural = if partitions == "1" { "" } else { "s" };
-        let span = self.replay.describe();
-        Ok(format!("started {name}: {tasks} running, on {partitions} partition{plural}{span}"))
+        let (partitions, span) = (describe_partitions(&plan), self.replay.describe());
+        Ok(format!("started {name}: {tasks} running, on {partitions}{span}{notes}"))
     }
 
-    /// Plans the job from `catalog`, and gives the plan once the controller has taken it.
-    async fn submit(
+    /// Says which tasks [starting](StartArgs::start) the job would give it, and changes nothing.
+    pub async fn plan(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
+        let (name, mut catalog) =
+            (self.name.as_ref().unwrap_or(&self.kind), admin.catalog().await?);
+        let (definition, spec, graph) = self.resolve(name, admin, definitions, &catalog).await?;
+        while let Some(edit) =
+            definition.fitting(&spec, &catalog).context("the job cannot start")?.first()
+        {
+            catalog.judge(edit)?.iter().for_each(|change| catalog.apply(change));
+            catalog.apply(&Change::MoveEnded(catalog.version, true));
+        }
+        let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
+        let stage_of =
+            |task: &TaskPlan| task.name.rsplit_once('-').map(|(stage, _)| stage.to_owned());
+        let stages = plan.tasks.chunk_by(|a, b| stage_of(a) == stage_of(b)).map(|tasks| {
+            let shards = BTreeSet::from_iter(tasks.iter().map(|task| task.home)).len();
+            let stage = stage_of(&tasks[0]).unwrap_or_default();
+            format!(
+                "\n  stage {stage}: {} on {}",
+                counted(tasks.len(), "task"),
+                counted(shards, "shard")
+            )
+        });
+        let stages = String::from_iter(stages.filter(|_| plan.tasks.len() > 1));
+        let (tasks, notes) = (counted(plan.tasks.len(), "task"), describe_narrow_stages(&graph));
+        Ok(format!("{name} would run as {tasks}, on {}{stages}{notes}", describe_partitions(&plan)))
+    }
+
+    /// The job's code, how it is to be started, and what that builds. What it had is filled in from `catalog`.
+    async fn resolve(
         &self,
         name: &str,
         admin: &Admin,
         definitions: &[Definition],
-        catalog: Catalog,
-    ) -> anyhow::Result<Plan> {
-        let Self {
-            kind,
-            partitions,
-            tasks,
-            standbys,
-            params,
-            input_retention,
-            reprocess,
-            wait,
-            ..
-        } = self.clone();
+        catalog: &Catalog,
+    ) -> anyhow::Result<(Definition, JobSpec, Graph)> {
+        let Self { kind, partitions, tasks, standbys, params, reprocess, .. } = self.clone();
         let newest = Definition::find(definitions, &kind, None).with_context(|| {
             let kinds: BTreeSet<_> = definitions.iter().map(Definition::kind).collect();
             let kinds = Vec::from_iter(kinds).join(", ");
@@ -125,18 +142,32 @@ impl StartArgs {
         let earlier = catalog.job(name).map(|job| job.plan.clone()).unwrap_or_default();
         let version = Some(earlier.release.code.version);
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
-        let (keeps_standbys, standbys) = (standbys.is_none(), standbys.unwrap_or(earlier.standbys));
+        let standbys = standbys.unwrap_or(earlier.standbys);
         let build = |params: &_| definition.build(params).context("the job cannot start");
         let mut params = definition.inherit(&earlier.release.params, params);
-        self.replay.check(name, &build(&params)?, admin, &catalog).await?;
+        self.replay.check(name, &build(&params)?, admin, catalog).await?;
         params.extend(self.replay.replay().params());
         let graph = build(&params)?;
-        check_outputs_are_free(name, &graph, &catalog)?;
+        check_outputs_are_free(name, &graph, catalog)?;
         let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         if !reprocess {
             // The controller checks this too, but only after the outputs have been grown or moved.
             catalog.check_no_old_results(graph.outputs.iter().map(|it| it.stream.as_str()))?;
         }
+        Ok((definition, spec, graph))
+    }
+
+    /// Plans the job from `catalog`. Gives the plan once the controller has taken it, with any notes on it.
+    async fn submit(
+        &self,
+        name: &str,
+        admin: &Admin,
+        definitions: &[Definition],
+        catalog: Catalog,
+    ) -> anyhow::Result<(Plan, String)> {
+        let (definition, spec, graph) = self.resolve(name, admin, definitions, &catalog).await?;
+        let (&Self { input_retention, reprocess, wait, .. }, keeps_standbys) =
+            (self, self.standbys.is_none());
         let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));
         let catalog =
             fitted.await.context("the job's outputs are still being moved; try again")??;
@@ -145,8 +176,27 @@ impl StartArgs {
         admin
             .edit(Edit::StartJob { plan: plan.clone(), input_retention, keeps_standbys, reprocess })
             .await?;
-        Ok(plan)
+        Ok((plan, describe_narrow_stages(&graph)))
     }
+}
+
+fn counted(count: usize, what: &str) -> String {
+    format!("{count} {what}{}", if count == 1 { "" } else { "s" })
+}
+
+fn describe_partitions(plan: &Plan) -> String {
+    let widths = BTreeSet::from_iter(plan.streams.iter().map(|it| it.homes.len()));
+    let partitions = Vec::from_iter(widths.iter().map(usize::to_string)).join(" or ");
+    format!("{partitions} partition{}", if partitions == "1" { "" } else { "s" })
+}
+
+/// A line for each stage that is held to one task.
+fn describe_narrow_stages(graph: &Graph) -> String {
+    let stages = Outline::draw(graph).stages.into_iter().enumerate();
+    let narrow = stages.filter_map(|(number, stage)| Some((stage.name, graph.why_narrow(number)?)));
+    narrow
+        .map(|(name, why)| format!("\n  stage {name} is held to one task, because {why}"))
+        .collect()
 }
 
 /// Grows and moves the job's outputs until they suit it, and gives the catalog in which they do.

@@ -58,7 +58,7 @@ impl UpgradeArgs {
     ) -> anyhow::Result<String> {
         let name = &self.job.name;
         for _ in 0..MAX_ATTEMPTS {
-            let job = find(admin, name).await?;
+            let job = self.job.find_after_handover(admin).await?;
             let definition = self.definition(&job, definitions)?;
             let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
             let (rollout, code) =
@@ -72,7 +72,9 @@ impl UpgradeArgs {
             }
             params.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
             match submit(admin, &rollout).await {
-                Err(AdminError::Rejected(Rejection::Outdated(_))) => sleep(POLL).await,
+                Err(AdminError::Rejected(Rejection::Outdated(_) | Rejection::Rescaling(_))) => {
+                    sleep(POLL).await
+                }
                 version => {
                     let done = self.job.follow(admin, version?, &code, &params).await?;
                     return Ok(done + &describe(&rollout, name));
@@ -141,11 +143,27 @@ fn describe(rollout: &Rollout, name: &str) -> String {
 }
 
 impl RolloutArgs {
+    /// The job, once its new tasks have taken over, if it is being rescaled.
+    async fn find_after_handover(&self, admin: &Admin) -> anyhow::Result<Job> {
+        let deadline = Instant::now() + *self.wait;
+        loop {
+            let job = find(admin, &self.name).await?;
+            if job.lineage.rescale.as_ref().is_none_or(|rescale| rescale.is_handed_over) {
+                return Ok(job);
+            }
+            ensure!(
+                job.running && Instant::now() < deadline,
+                Rejection::Rescaling(self.name.clone())
+            );
+            sleep(POLL).await;
+        }
+    }
+
     /// Has the job go on with the release that it had before, and gives a line that says so.
     ///
     /// It fails if an upgrade comes in between, since that is not the one that was to be undone.
     pub async fn roll_back(self, admin: &Admin) -> anyhow::Result<String> {
-        let job = find(admin, &self.name).await?;
+        let job = self.find_after_handover(admin).await?;
         let rollout = Rollout::rollback(&job)?;
         let Release { code, params, .. } = job.previous.as_ref().expect("it can be rolled back");
         let version = admin.edit(rollout.edit.clone()).await?;
@@ -154,7 +172,7 @@ impl RolloutArgs {
 
     /// Has the job stop writing its state in the earlier form too, and gives a line that says so.
     pub async fn finalize(self, admin: &Admin) -> anyhow::Result<String> {
-        let (job, name) = (find(admin, &self.name).await?, &self.name);
+        let (job, name) = (self.find_after_handover(admin).await?, &self.name);
         let Some(rollout) = Rollout::finalize(&job)? else {
             return Ok(format!("{name} has no change of its state to finalize"));
         };
@@ -203,9 +221,9 @@ impl RolloutArgs {
             } else if let Some(error) = replaced.find_map(|it| it.report.error.as_ref()) {
                 // It showed only once every task had been replaced, so nothing was left to halt.
                 bail!("{code} fails: {error}. {remedy}");
-            } else if done == tasks {
+            } else if now.is_some_and(|it| done == it.tasks) {
                 bar.finish_and_clear();
-                return Ok(format!("all {tasks} tasks of {name} run {code}"));
+                return Ok(format!("all {done} tasks of {name} run {code}"));
             }
             ensure!(
                 began.elapsed() < **wait,

@@ -22,6 +22,7 @@ mod oversized_panes;
 mod planning;
 mod records;
 mod replay;
+mod rescaling;
 mod state;
 mod stored_types;
 mod upgrades;

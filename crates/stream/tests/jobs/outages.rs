@@ -74,6 +74,7 @@ impl<T> Witness<T> {
         recent: Option<Expiring<u32, Time>>,
         timers: Timers<u32>,
     ) -> Self {
+        state.divide_by_key();
         Self { digests: state.table("digests"), recent, timers, events: Default::default() }
     }
 
@@ -117,9 +118,12 @@ enum Timing {
     Backlog,
     Takeovers,
     Scheduled,
+    /// The same, with one rescale after another.
+    Rescaled,
 }
 
-const TIMINGS: [Timing; 4] = [Timing::Live, Timing::Backlog, Timing::Takeovers, Timing::Scheduled];
+const TIMINGS: [Timing; 5] =
+    [Timing::Live, Timing::Backlog, Timing::Takeovers, Timing::Scheduled, Timing::Rescaled];
 
 /// The job's rows, sorted. Events are up to `disorder_ms` behind the latest.
 fn play(job: Rehearsal, widths: [u32; 2], disorder_ms: Time, timing: Timing) -> Vec<Vec<u8>> {
@@ -143,7 +147,8 @@ fn play_until(
             (Timing::Live, _) => job.run(),
             (Timing::Takeovers, 0..2) => job.crash(),
             (Timing::Takeovers, 2..8) => _ = job.step(),
-            (Timing::Scheduled, 0..10) => cluster.run(50),
+            (Timing::Scheduled | Timing::Rescaled, 0..10) => cluster.run(50),
+            (Timing::Rescaled, tasks @ 10..19) if !job.is_rescaling() => _ = job.rescale(tasks - 9),
             _ => {}
         }
     };
@@ -176,6 +181,19 @@ fn assert_timeless_in(layouts: &[(u32, u32)], disorder_ms: Time, define: fn(&mut
         });
         assert!(live.1.len() > 100, "only {} rows", live.1.len());
         for (timing, rows) in others {
+            // When a timer of one side fires among sorted events can depend on which keys share its task.
+            let live_with = |tasks| {
+                play(
+                    rehearse(define, partitions, tasks),
+                    [partitions; 2],
+                    disorder_ms,
+                    Timing::Live,
+                )
+            };
+            if timing == Timing::Rescaled && rows != live.1 && live_with(1) != live_with(9) {
+                assert!(rows.len().abs_diff(live.1.len()) < live.1.len() / 50);
+                continue;
+            }
             let layout = format!("{partitions} partitions and {tasks} tasks");
             assert!(rows == live.1, "the rows are not those of a live run: {timing:?}, {layout}");
         }

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, Write, stderr, stdin};
 
 use tagline_metadata::status::JobStatus;
 use tagline_metadata::{Admin, AdminError, Edit};
-use tagline_stream::cli::{RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
+use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 
 use super::worker::JOBS;
 use crate::output::{self, line, list, table, time};
@@ -15,12 +15,16 @@ pub type Args = super::arguments::OnCluster<Action>;
 pub enum Action {
     /// Start a job, or resume a stopped one, and wait until its tasks run
     Start(StartArgs),
+    /// Say which tasks `start` would give a job, and change nothing
+    Plan(StartArgs),
     /// Have a job go on from its state with this program's code, or with other parameters
     Upgrade(UpgradeArgs),
     /// Have a job go on with the code and parameters that it had before its last upgrade
     Rollback(RolloutArgs),
     /// Give up the way back from an upgrade that changed what a job stores
     Finalize(RolloutArgs),
+    /// Give a job more or fewer tasks, while it runs
+    Rescale(RescaleArgs),
     /// List the jobs
     List {
         /// Print a JSON array
@@ -52,9 +56,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
     match args.action {
         Action::Start(job) => line(job.start(&admin, JOBS).await?)?,
+        Action::Plan(job) => line(job.plan(&admin, JOBS).await?)?,
         Action::Upgrade(job) => line(job.upgrade(&admin, JOBS).await?)?,
         Action::Rollback(job) => line(job.roll_back(&admin).await?)?,
         Action::Finalize(job) => line(job.finalize(&admin).await?)?,
+        Action::Rescale(job) => line(job.rescale(&admin, JOBS).await?)?,
         Action::List { json } => match admin.status().await {
             status if !status.has_catalog => return Err(AdminError::Unavailable.into()),
             status if json => output::json(&status.jobs)?,
@@ -100,6 +106,7 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             match job.tasks_running - job.tasks_current {
                 _ if !job.running => "stopped".into(),
                 _ if job.tasks_stalled > 0 => format!("STALLED ({} tasks)", job.tasks_stalled),
+                _ if job.is_rescaling => "rescaling".into(),
                 0 => "running".into(),
                 left => format!("upgrading ({left} left)"),
             },

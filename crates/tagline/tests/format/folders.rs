@@ -157,8 +157,10 @@ pub fn go_on_billing(up: &Up) {
     up.write("clicks", click(4));
     up.write("clicks", click(2));
     up.rows("charges", 4, &[]);
+    up.run("job rescale billing --tasks 7");
     up.write("clicks", click(5));
     up.rows("charges", 5, &[]);
+    up.run("job rescale billing --tasks 4");
     up.show_impression(6);
     let ledger = json!([
         ["c1", 1, 101],

@@ -10,6 +10,7 @@ mod healing;
 mod network;
 mod planned;
 mod proxied_cluster;
+mod rescaling;
 mod rolling_upgrade;
 mod schedule;
 mod slow_sync;

@@ -66,6 +66,9 @@ pub struct Chaos {
     /// With --upgrade: the release to start with [default: this one, without its newest format]
     #[arg(long, value_name = "PROGRAM", requires = "upgrade")]
     old_release: Option<std::path::PathBuf>,
+    /// Also rescale the job, up or down, again and again
+    #[arg(long, conflicts_with_all = ["zombies", "healing", "links"])]
+    rescale: bool,
     /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<std::path::PathBuf>,
@@ -165,6 +168,9 @@ impl Chaos {
                     run.or_object(run.stage.upgrade_all(releases, (seed, duration / 2), tell))
                 });
             }
+            if self.rescale {
+                scope.spawn(|| run.rescale(seed, setup.tasks));
+            }
             run.play(&schedule);
         });
         let faults = run.faults.into_inner();
@@ -225,6 +231,11 @@ impl Run<'_> {
     fn grow(&self, seed: u64) {
         let tell = |command: &str| println!("{:7.2} s  {command}", self.trial.now().as_secs_f64());
         self.or_object(self.stage.grow(seed, || self.trial.is_sending(), tell));
+    }
+
+    fn rescale(&self, seed: u64, tasks: u32) {
+        let tell = |outcome: &str| println!("{:7.2} s  {outcome}", self.trial.now().as_secs_f64());
+        self.or_object(self.stage.rescale(seed, tasks, || self.trial.is_sending(), tell));
     }
 
     fn follow(&self, track: &[Step]) -> Result<()> {

@@ -10,6 +10,7 @@
 //! so nothing that an earlier instance does can be missed or come later.
 
 mod periodic;
+mod rescale;
 mod rollback;
 mod stopwatch;
 
@@ -24,18 +25,16 @@ use tagline_batch::Unpacker;
 use tagline_dataflow::Definition;
 use tagline_dataflow::plan::PlannedJob;
 use tagline_dataflow::task::{Origin, Task, TaskError};
-use tagline_log::{
-    Answer, CallId, Event, Position, Query, Refusal, ShardId, Source, Stamp, Tag, TagInfo,
-    WriterKey, WriterSpec,
-};
+use tagline_log::{Event, Position, Refusal, ShardId, Source, Tag, WriterKey, WriterSpec};
 use tagline_metadata::{AssignedTask, Job, Phase, TaskReport};
 use tagline_state::{Memory, Unavailable};
 
 use self::stopwatch::Stopwatch;
 use super::backpressure::Sample;
-use super::changelog_reader::ChangelogReader;
+use super::changelog_reader::{ChangelogReader, Goal};
 use super::cpu::TaskCpu;
 use super::fetcher::{self, Fetcher};
+use super::inheritance::Inheritance;
 use super::run_queue::Need;
 use super::running_task::RunningTask;
 use super::task_session::TaskSession;
@@ -72,13 +71,6 @@ enum State {
     Stopped(Duration),
 }
 
-/// Where the changelog ended when a standby began, which it must reach to count as caught up.
-#[derive(Clone, Copy)]
-enum Goal {
-    Asked(CallId),
-    Known(Stamp),
-}
-
 pub(super) struct Runner {
     recipe: TaskFactory,
     /// What the recipe was made from.
@@ -88,6 +80,9 @@ pub(super) struct Runner {
     task: Option<Task>,
     memory: Memory,
     fetcher: Fetcher,
+    inheritance: Inheritance,
+    /// Whether the task's group has been told to change over in a rescale.
+    is_changing_over: bool,
     /// Its job uses keys that it does not announce, so it reads all of its state before it runs.
     reads_all: bool,
     /// Outlives a failure, so that markers from before it are still saved.
@@ -133,6 +128,8 @@ impl Runner {
             task: None,
             memory,
             fetcher: Fetcher::default(),
+            inheritance: Inheritance::default(),
+            is_changing_over: false,
             reads_all: false,
             writer: None,
             backoff: FIRST_BACKOFF,
@@ -157,9 +154,10 @@ impl Runner {
         self.duty
     }
 
-    /// Whether it is a standby that has not caught up yet.
+    /// Whether it is catching up with a changelog, and nobody waits for that.
     pub fn is_building(&self) -> bool {
         matches!(self.state, State::Following(..)) && self.report.phase != Phase::Following
+            || self.inheritance.is_catching_up() && !self.is_changing_over
     }
 
     /// Why it needs its next turn.
@@ -184,7 +182,7 @@ impl Runner {
 
     /// Whether it runs and has committed. While that lasts, only sweeps change its report.
     pub fn is_steady(&self) -> bool {
-        matches!(self.state, State::Running(..)) && self.report.markers > 0
+        matches!(self.state, State::Running(..)) && self.report.markers > 0 && !self.is_rescaling()
     }
 
     pub fn report(&self) -> &TaskReport {
@@ -195,8 +193,9 @@ impl Runner {
     /// Revisions are given out again after a restore, so their numbers are not enough to go by.
     pub fn suits(&mut self, duty: AssignedTask, job: &Arc<Job>) -> bool {
         let is_same = Arc::ptr_eq(&self.job, job) || self.job.has_tasks_of(job);
-        if is_same {
+        if is_same && !Arc::ptr_eq(&self.job, job) {
             self.job = job.clone();
+            self.follow_rescale();
         }
         let is_older = self.job.revision < job.revision && self.job.spaces() == job.spaces();
         is_same && self.report.revision == job.revision
@@ -208,9 +207,7 @@ impl Runner {
     pub fn reassign(&mut self, link: &mut TaskSession<'_>, duty: AssignedTask) {
         match (self.take_state(), duty) {
             (State::Following(replay, goal), AssignedTask::Run { claim }) => {
-                if let Goal::Asked(call) = goal {
-                    link.cancel(call);
-                }
+                goal.cancel(link);
                 self.report.phase = Phase::Restoring;
                 self.take_claim(link, claim, replay);
             }
@@ -244,8 +241,9 @@ impl Runner {
     fn discard(&mut self, link: &mut TaskSession<'_>) {
         self.task = None;
         self.fetcher.close(link);
-        if let State::Following(_, Goal::Asked(call)) = self.state {
-            link.cancel(call);
+        self.inheritance.close(link);
+        if let State::Following(_, goal) = self.state {
+            goal.cancel(link);
         }
         match self.take_state() {
             State::Following(mut replay, _)
@@ -272,10 +270,13 @@ impl Runner {
             }
             (&Event::Readable(read), State::Running(live, _)) => {
                 self.fetcher.handle_readable(read);
+                self.inheritance.handle_readable(read);
                 live.handle_readable(now, link, read);
             }
             (Event::Answered { call, result }, State::Running(live, _)) => {
                 live.handle_answer(link, *call, result);
+                let task = self.task.as_ref().expect("a running task is in memory");
+                self.inheritance.handle_answer(link, task, *call, result);
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 if self.waits_for_claim(link) {
@@ -305,17 +306,7 @@ impl Runner {
                 self.fail(now, link, format!("the log refused a marker: {refusal}"));
             }
             (Event::Answered { result, .. }, State::Following(replay, goal)) => {
-                let info = match result {
-                    Ok(Answer::Tags(infos)) => infos.first(),
-                    _ => None,
-                };
-                *goal = match info {
-                    Some(&TagInfo { tag, moved_to: Some(home), .. }) => {
-                        Goal::Asked(link.query(home, Query::Describe(vec![tag])))
-                    }
-                    _ => Goal::Known(info.and_then(|it| it.last).unwrap_or_default().stamp),
-                };
-                if let Goal::Known(last) = *goal {
+                if let Some(last) = goal.handle_answer(link, result) {
                     replay.read_recent(link, last, None);
                 }
             }
@@ -344,8 +335,12 @@ impl Runner {
                 None => self.fail(now, link, format!("panicked: {}", message(&*panic))),
             },
         }
-        if let (Phase::Restoring, Some(task)) = (self.report.phase, &self.task) {
+        if let (Phase::Restoring, Some(task)) = (self.report.phase, &mut self.task) {
             self.report.restored_slices = task.restored_slices;
+            self.report.restored_slices += task.parents().map(|it| it.restored_slices).sum::<u64>();
+        }
+        if self.is_rescaling() {
+            self.report_handover();
         }
     }
 
@@ -359,6 +354,7 @@ impl Runner {
                 (replay.has_backlog() || is_fetching).then_some(now)
             }
             State::Indexing | State::Running(..) if self.fetcher.has_backlog() => Some(now),
+            State::Running(..) if self.inheritance.has_backlog(self.task.as_ref()?) => Some(now),
             State::Indexing => None,
             State::Running(live, _) => live.due(self.task.as_ref()?),
         }
@@ -374,6 +370,7 @@ impl Runner {
 
     fn is_replaying(&self) -> bool {
         match &self.state {
+            State::Running(..) if self.inheritance.is_under_way() => true,
             State::Following(..) | State::Fencing(_) => true,
             State::Restoring(replay, _) => !replay.is_over(),
             State::Waiting(_) | State::Indexing | State::Running(..) | State::Stopped(_) => false,
@@ -396,20 +393,13 @@ impl Runner {
         };
         match &mut self.state {
             State::Following(replay, goal) => {
-                replay.turn(link, task)?;
-                // A standby's read ends only if a restore has undone the marker that it asked for.
-                if replay.is_over() {
-                    return Err(TaskError::Lost(task.changelog()));
-                }
-                let applied = replay.applied().unwrap_or_default().stamp;
-                let has_caught_up = matches!(*goal, Goal::Known(goal) if goal <= applied);
-                if has_caught_up && self.report.phase != Phase::Following {
-                    task.fetch_indexes();
-                    self.fetcher.receive(link, task)?;
-                    self.fetcher.send(link, task, fetcher::STANDBY_INDEXES);
-                    if !task.is_fetching() {
-                        self.report.phase = Phase::Following;
-                    }
+                // A task that has yet to take over in a rescale has logged none of its indexes.
+                if replay.follow(link, task, *goal)?
+                    && self.report.phase != Phase::Following
+                    && !task.is_inheriting()
+                    && self.fetcher.fetch_indexes(link, task)?
+                {
+                    self.report.phase = Phase::Following;
                 }
             }
             State::Fencing(replay) => replay.turn(link, task)?,
@@ -432,20 +422,32 @@ impl Runner {
                     return Ok(());
                 }
                 task.resume(self.report.instance, self.suspect)?;
+                if self.reads_all {
+                    task.load_all_state();
+                    self.fetcher.send(link, task, fetcher::BLOCKS);
+                }
+                self.inheritance = Inheritance::open(link, task);
                 task.count(now, &mut self.report);
                 let mut live = RunningTask::open(link, task);
                 // When a job starts, one task on each shard has it join, and the others find it
                 // done.
-                if self.report.instance > 1 || task.is_pioneer() {
+                if self.report.instance > 1 || task.is_pioneer() || task.is_inheriting() {
                     live.join(link, task, self.writer.expect("it has fenced"));
                 }
                 self.state = State::Running(live, now);
                 (self.report.phase, self.stopwatch.indexed) = (Phase::Running, now);
+                self.follow_rescale();
             }
             State::Running(live, _) => {
+                if self.inheritance.is_under_way() {
+                    self.inheritance.turn(link, task, self.is_changing_over)?;
+                }
                 self.fetcher.receive(link, task)?;
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
                 self.fetcher.send(link, task, fetcher::BLOCKS);
+                if self.inheritance.is_under_way() && !task.is_inheriting() {
+                    self.inheritance.close(link);
+                }
             }
             State::Waiting(_) | State::Stopped(_) => unreachable!("it has no task then"),
         }
@@ -473,9 +475,7 @@ impl Runner {
         match self.duty {
             AssignedTask::Run { claim } => self.fence(link, claim, replay),
             AssignedTask::Standby => {
-                // It must first learn which marker is the last.
-                let call = link.query(tag.anchor(), Query::Describe(vec![tag]));
-                self.state = State::Following(replay, Goal::Asked(call));
+                self.state = State::Following(replay, Goal::ask(link, tag));
             }
         }
         Ok(())

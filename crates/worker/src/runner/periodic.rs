@@ -58,6 +58,7 @@ impl Runner {
             self.report.held_by = watermark.and_then(|it| it.1);
         }
         pins.into_iter().for_each(|pins| janitor.pin(pins));
+        self.report_handover();
     }
 
     /// Has the changelog trimmed for earlier instances, if the marker that was just saved allows it.

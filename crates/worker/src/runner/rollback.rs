@@ -23,7 +23,7 @@ use crate::task_session::TaskSession;
 impl Runner {
     /// Notes that a connection has broken. The task needs a turn after this.
     pub fn handle_lost_connection(&mut self) {
-        self.has_lost_connection = true;
+        (self.has_lost_connection, self.report.handover) = (true, None);
         match (&self.state, &mut self.task) {
             (&State::Stopped(until), _) => self.state = State::Waiting(until),
             (State::Running(..), Some(task)) => task.confirm_with_marker(),

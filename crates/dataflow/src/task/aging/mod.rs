@@ -8,10 +8,12 @@
 mod senders;
 mod ticks;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
+use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, SharedStore, Table, Time};
 
 use super::inputs::{Input, Inputs};
@@ -101,6 +103,21 @@ impl Aging {
         Ok(self.announcers.iter().any(|it| it.lane == index && it.is_due(lane.age)))
     }
 
+    /// The settled age that each sender has given in such a tag.
+    pub fn settled_by_sender(&self, tag: Tag) -> Vec<Time> {
+        self.senders.settled(tag)
+    }
+
+    /// Takes a settled age as if a sender had given it in such a tag.
+    pub fn note_settled(&mut self, tag: Tag, sender: u32, age: Time) -> Result<(), DecodeError> {
+        self.senders.note(tag, sender, age)
+    }
+
+    /// Has the next commit keep the lanes' ages.
+    pub fn note_unsaved(&mut self) {
+        self.is_saved = false;
+    }
+
     /// Called just before a commit. Gives the slices that announce the task's age.
     pub fn commit(&mut self, lanes: &[OperatorChain]) -> impl Iterator<Item = Part> {
         if !std::mem::replace(&mut self.is_saved, true) {
@@ -119,6 +136,28 @@ impl Task {
     /// The job's grace.
     pub fn grace(&self) -> std::time::Duration {
         std::time::Duration::from_millis(self.lanes[0].graph.grace.get() as u64)
+    }
+
+    /// Saves ages from which it can resume in place of these tasks. Nothing then seems older than it did to any.
+    pub(super) fn inherit_age(&mut self, parents: &[&Task]) {
+        let (mut ages, mut all_ticks) = (BTreeMap::<usize, (Time, Time)>::new(), Vec::new());
+        for parent in parents {
+            let (mut ticks, mut stages) = Default::default();
+            parent
+                .aging
+                .saved
+                .for_each(|(), it| (ticks, stages) = (it.ticks.clone(), it.stages.clone()));
+            for (at, stage) in parent.wiring.locate(parent.id.index).0.enumerate() {
+                let (logged, settled) = Vec::as_slice(&stages).get(at).copied().unwrap_or_default();
+                let age = ages.entry(stage).or_insert((logged, settled));
+                *age = (age.0.max(logged), age.1.min(settled));
+            }
+            all_ticks.push((ticks, &parent.inputs));
+        }
+        let stages = self.wiring.locate(self.id.index).0.map(|stage| ages[&stage]).collect();
+        self.aging
+            .saved
+            .insert(&(), Saved { ticks: Ticks::inherit(&self.inputs, &all_ticks), stages });
     }
 
     pub(super) fn resume_aging(&mut self) {

@@ -98,13 +98,22 @@ impl Senders {
 
     pub fn receive(&mut self, slice: &Slice, lane: &mut OperatorChain) -> Result<(), DecodeError> {
         let (sender, logged, settled): (u32, Time, Time) = take(&mut &slice.data[..])?;
-        let shuffle = self.shuffles.iter_mut().find(|it| it.tag == slice.tag).ok_or(DecodeError)?;
+        lane.raise_age(Age { logged, ..lane.age });
+        self.note(slice.tag, sender, settled)
+    }
+
+    /// The settled age of each sender to this tag.
+    pub fn settled(&self, tag: Tag) -> Vec<Time> {
+        self.shuffles.iter().filter(|it| it.tag == tag).flat_map(|it| it.settled.clone()).collect()
+    }
+
+    pub fn note(&mut self, tag: Tag, sender: u32, settled: Time) -> Result<(), DecodeError> {
+        let shuffle = self.shuffles.iter_mut().find(|it| it.tag == tag).ok_or(DecodeError)?;
         let known = shuffle.settled.get_mut(sender as usize).ok_or(DecodeError)?;
         if settled > *known {
             (*known, self.has_news) = (settled, true);
-            self.saved.insert(&(slice.tag, sender), settled);
+            self.saved.insert(&(tag, sender), settled);
         }
-        lane.raise_age(Age { logged, ..lane.age });
         Ok(())
     }
 

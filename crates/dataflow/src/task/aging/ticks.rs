@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{ShardId, Slice, Stamp};
+use tagline_log::{ShardId, Slice, Stamp, Tag};
 use tagline_metadata::ticker::Reading;
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{Age, Time};
@@ -52,11 +52,35 @@ impl Ticks {
 
     /// The last tick that every partition has been read up to.
     fn slowest(&self, inputs: &Inputs) -> Option<Passed> {
-        let passed = inputs.partitions().map(|(tag, feed)| {
-            let home = || inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
-            let last = self.last.get(&feed)?;
-            if feed.is_ordered() { last.values().max() } else { last.get(&home()) }
-        });
-        passed.map(|it| it.copied().unwrap_or_default()).min()
+        inputs.partitions().map(|(tag, feed)| self.passed(inputs, tag, feed)).min()
     }
+
+    /// The last tick that one partition has been read up to.
+    fn passed(&self, inputs: &Inputs, partition: Tag, feed: InputGroup) -> Passed {
+        let last = self.last.get(&feed).and_then(|last| match feed.is_ordered() {
+            true => last.values().max(),
+            false => last.get(&home(inputs, partition)),
+        });
+        last.copied().unwrap_or_default()
+    }
+
+    /// The ticks of a task that has taken its partitions from tasks with these ticks and inputs.
+    pub fn inherit(inputs: &Inputs, parents: &[(Self, &Inputs)]) -> Self {
+        let bound = parents.iter().map(|(ticks, _)| ticks.bound).max().unwrap_or_default();
+        let passed = inputs.partitions().flat_map(|(tag, feed)| {
+            let readers = parents.iter().filter(move |(_, inputs)| inputs.roles.contains_key(&tag));
+            readers.map(move |(ticks, inputs)| ticks.passed(inputs, tag, feed))
+        });
+        let (slowest, mut ticks) =
+            (passed.min().unwrap_or_default(), Self { bound, ..Self::default() });
+        for (tag, feed) in inputs.partitions() {
+            ticks.last.entry(feed).or_default().insert(home(inputs, tag), slowest);
+        }
+        ticks
+    }
+}
+
+/// The shard on which a partition was last read.
+fn home(inputs: &Inputs, partition: Tag) -> ShardId {
+    inputs.furthest(partition).map_or(partition.anchor(), |(_, home)| home)
 }

@@ -291,6 +291,29 @@ fn receive_items(
 }
 
 impl Task {
+    /// Saves what it needs to resume in place of these tasks, which had all moved their state. Summaries
+    /// stand still from now until every new task has reported.
+    pub(super) fn inherit_forwarding(&mut self, parents: &[&Task]) {
+        let Some(forwarding) = &mut self.forwarding else { return };
+        forwarding.enter(Phase::Running, &mut self.lanes);
+        let summaries = parents.iter().filter_map(|it| it.forwarding.as_ref()).map(|parent| {
+            let mut summary = None;
+            parent.known.for_each(|subject, progress| {
+                if matches!(subject, Subject::All) {
+                    summary = Some(progress.clone());
+                }
+            });
+            summary
+        });
+        let least = summaries.collect::<Option<Vec<_>>>().into_iter().flatten().reduce(
+            |mut least, other| {
+                least.merge(&other, Ordering::Less);
+                least
+            },
+        );
+        least.into_iter().for_each(|least| forwarding.known.insert(&Subject::All, least));
+    }
+
     /// Whether it takes this feed's slices yet. Only what is forwarded comes before state has moved.
     pub fn reads(&self, feed: InputGroup) -> bool {
         feed == InputGroup::Forwarded || !self.is_moving_state()

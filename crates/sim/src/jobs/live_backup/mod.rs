@@ -19,6 +19,7 @@ use tagline_metadata::{CATALOG_TAG, Entry};
 use self::recorder::Recorder;
 use super::Deployment;
 use super::consumer::Consumer;
+use super::rescale::Rescaler;
 use super::trial::{Manager, draw_setup};
 use crate::final_check::expect;
 use crate::nemesis::Nemesis;
@@ -28,7 +29,7 @@ const MAX_SHARDS: usize = 5;
 /// Where the consumer commits the end of what it has read of each partition.
 const OFFSETS: Tag = Tag::local(ShardId(1), 1, 0);
 
-pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
+pub(crate) fn play(world: &mut World, is_rescaled: bool) -> Result<Vec<Breach>, Breach> {
     let mut nemesis = Nemesis::new(world);
     if world.rng.random_ratio(2, 3) {
         nemesis.go_easy(world);
@@ -44,6 +45,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let reader = world.launch(|it, seed| Consumer::new(it, seed, &job, Source::Leader));
     let coordinator = world.launch(|it, seed| Recorder::new(it, seed, WriterId(101), OFFSETS));
     let mut backups = Backups::new(world);
+    let rescaler = is_rescaled.then(|| Rescaler::new(world, false));
 
     let end = ms(world.rng.random_range(3000..7000));
     let mut cold_copy_at = world.rng.random_ratio(1, 3).then(|| world.up_to(end));
@@ -62,6 +64,11 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
         }
         let nodes = nemesis.operator.survivors(world).collect();
         controller.meddle(world, &mut manager.deployment, nodes);
+        if let Some(rescaler) = rescaler.as_ref().filter(|_| controller.has_saved(world))
+            && rescaler.meddle(world, &mut manager.deployment)
+        {
+            controller.save(world, &manager.deployment);
+        }
         for _ in 0..world.rng.random_range(0..4) {
             let partition = world.rng.random_range(0..setup.partitions);
             let account = world.rng.random_range(0..40);

@@ -1,0 +1,124 @@
+//! State that stays in the changelogs of earlier generations, until it has expired.
+//!
+//! A task fetches those blocks as it does its own, from the changelog that has them. Several tasks may depend
+//! on one old changelog. So each of its arenas has a hold there, which rises as that arena's blocks expire, and
+//! the task that has the first of them trims.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::{HolderId, Position, Stamp, Tag};
+use tagline_state::{BlockStore, Fetch};
+
+use super::parents::Parent;
+use crate::task::{HoldsAndTrims, Task, TaskError};
+
+/// An earlier task that had one of this task's arenas.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Ancestor {
+    /// What this task's commits call the arena.
+    arena: usize,
+    changelog: Tag,
+    /// What that changelog's commits call it.
+    logged_as: usize,
+    /// The closing marker.
+    last: Position,
+    /// If this task trims that changelog, all the arenas that have holds on it.
+    holders: Vec<usize>,
+}
+
+impl Task {
+    /// Takes over its parents' arenas that stay behind, and gives the tasks that had them.
+    pub(super) fn take_over_arenas(&self, parents: &[Parent]) -> Result<Vec<Ancestor>, TaskError> {
+        let mut ancestors = Vec::new();
+        for Parent { task, arenas, bequeathed, .. } in parents {
+            if !task.changelog.arenas().all(|arena| arena.is_restored()) {
+                return Err(TaskError::Lost(task.changelog()));
+            }
+            let mut earlier = task.handover.store.read(|saved| saved.ancestors.clone());
+            earlier.retain(|it| self.wiring.job.lineage.changelogs.contains(&it.changelog));
+            for (ours, theirs) in arenas {
+                let numbers = self.changelog.number_of(ours).zip(task.changelog.number_of(theirs));
+                let (arena, logged_as) = numbers.expect("both are arenas");
+                let older = earlier.iter().filter(|it| it.arena == logged_as);
+                ancestors.extend(older.map(|it| Ancestor { arena, ..it.clone() }));
+                let holders =
+                    if bequeathed[0] == logged_as { bequeathed.clone() } else { Vec::new() };
+                let (changelog, last) = (task.changelog(), task.last_replayed);
+                ancestors.push(Ancestor { arena, changelog, logged_as, last, holders });
+                let (mut ours, mut theirs) = (ours.borrow_mut(), theirs.borrow_mut());
+                let (ours, theirs) =
+                    ours.as_arena().zip(theirs.as_arena()).expect("both are arenas");
+                ours.take_over(theirs);
+            }
+        }
+        Ok(ancestors)
+    }
+
+    /// Shows `look` the arena of an ancestor, unless an upgrade has dropped it.
+    fn with_arena<T>(
+        &self,
+        ancestor: &Ancestor,
+        look: impl FnOnce(&mut BlockStore) -> T,
+    ) -> Option<T> {
+        self.changelog.logged_as(ancestor.arena)?.borrow_mut().as_arena().map(look)
+    }
+
+    /// Tells each arena which of the blocks that a replay has found are not in the task's own changelog.
+    pub(in crate::task) fn note_inherited_blocks(&self) {
+        self.handover.store.read(|saved| {
+            for ancestor in &saved.ancestors {
+                self.with_arena(ancestor, |arena| arena.note_inherited(ancestor.last.stamp));
+            }
+        });
+    }
+
+    /// The same fetch, from the changelog that has its span.
+    pub(in crate::task) fn route(&self, fetch: Fetch) -> Fetch {
+        let has_span =
+            |it: &&Ancestor| it.arena == fetch.logged_as && fetch.span.from <= it.last.stamp;
+        self.handover.store.read(|saved| match saved.ancestors.iter().find(has_span) {
+            Some(ancestor) => fetch.from_ancestor(ancestor.changelog, ancestor.logged_as),
+            None => fetch,
+        })
+    }
+
+    /// The first marker of an ancestor that is still needed, if any is.
+    fn first_needed(&self, ancestor: &Ancestor) -> Option<Stamp> {
+        let first = self.with_arena(ancestor, |arena| arena.first_inherited())?;
+        first.filter(|&stamp| stamp <= ancestor.last.stamp)
+    }
+
+    pub(super) fn needed_changelogs(&self) -> BTreeSet<Tag> {
+        self.handover.store.read(|saved| {
+            let needed = saved.ancestors.iter().filter(|it| self.first_needed(it).is_some());
+            needed.map(|ancestor| ancestor.changelog).collect()
+        })
+    }
+
+    /// Adds what lets the log forget the expired parts of old changelogs. During a rescale there is nothing,
+    /// since some task may have yet to read one of them.
+    pub(in crate::task) fn pin_ancestors(&self, pins: &mut HoldsAndTrims) {
+        let Some(kept) = self.handover.kept_changelogs.as_ref().filter(|it| !it.is_empty()) else {
+            return;
+        };
+        let ancestors = self.handover.store.read(|saved| saved.ancestors.clone());
+        for ancestor in ancestors.iter().filter(|it| kept.contains(&it.changelog)) {
+            let &Ancestor { changelog, logged_as, last, ref holders, .. } = ancestor;
+            let hold = |arena: usize, stamp| (last.shard, HolderId(arena as u64), changelog, stamp);
+            let needless_through = self.first_needed(ancestor).map_or(last.stamp, Stamp::previous);
+            pins.holds.push(hold(logged_as, needless_through));
+            pins.holds.extend(holders.iter().map(|&arena| hold(arena, Stamp::ZERO)));
+            pins.trims.extend(holders.first().map(|_| (last.shard, changelog, last.stamp)));
+        }
+    }
+
+    /// Has a task that has just resumed fetch every block that its own changelog lacks, before it does
+    /// anything else. That is for a job that uses keys which it has not announced.
+    pub fn load_all_state(&mut self) {
+        if !self.handover.is_paused() {
+            self.changelog.arenas().for_each(|mut arena| arena.fetch_all());
+            self.handover.is_loading = self.is_fetching();
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! A task's part in a rescale, which replaces all of a job's tasks by a new generation.
+//!
+//! ```text
+//! old task:  running ──────────────────────► Closed
+//!               │ changelog                    │ closing marker
+//! new task:     └──► inheriting ───────────────┴──► Draining ──► Settled
+//! ```
+//!
+//! A new task's *parents* are the old tasks that have some of its partitions or keys. It [follows](parents)
+//! their changelogs while they run. Each parent closes with a last marker, which ends every tag that it sends
+//! to. Once all have, the task [takes over](takeover) from exactly there. It sends only to new tasks, but also
+//! reads [what is left](old_inputs) in its parents' tags, until all old senders have closed. Large state that
+//! expires stays in [the old changelogs](ancestors).
+
+mod ancestors;
+mod old_inputs;
+mod parents;
+mod takeover;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tagline_log::{ShardId, Stamp, Tag};
+use tagline_metadata::{HandoverReport, HandoverStep, Job};
+use tagline_state::{Memory, SharedStore, Store, Table};
+
+use super::{Part, Task, TaskError};
+use crate::api::Definition;
+use crate::graph::division::Division;
+use ancestors::Ancestor;
+use old_inputs::OldSenders;
+use parents::Parent;
+
+/// The slice with which a task ends each tag that it shuffles to. Any event is longer.
+const CLOSING: &[u8] = &[0];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    /// Its stores have only a partial copy of its parents' state. It is not saved as such: a task of a job
+    /// that has been rescaled is in this phase until it has saved another.
+    Inheriting,
+    Draining,
+    /// A task of a job that has never been rescaled starts in this phase.
+    #[default]
+    Settled,
+    Closed,
+}
+
+/// What a task saves of its handovers.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    phase: Phase,
+    /// The tags of the old generation that it still reads.
+    old_tags: BTreeSet<Tag>,
+    /// How many senders have ended each tag of shuffled events.
+    closings: BTreeMap<Tag, u32>,
+    /// See [`Inputs::inherited`](super::inputs::Inputs::inherited).
+    positions: BTreeMap<(Tag, ShardId), Stamp>,
+    /// Oldest first.
+    ancestors: Vec<Ancestor>,
+}
+
+/// Says where in its life a task is, to anyone who follows its changelog.
+pub(crate) struct HandoverStore {
+    table: Table<(), Saved>,
+    is_rescaled: bool,
+}
+
+impl HandoverStore {
+    pub fn new(job: &Job) -> Self {
+        Self { table: Table::of_own_types(), is_rescaled: job.lineage.clock_space.is_some() }
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.table.store()
+    }
+
+    fn read<T>(&self, look: impl Fn(&Saved) -> T) -> T {
+        let mut found = None;
+        self.table.for_each(|(), saved| found = Some(look(saved)));
+        let phase = if self.is_rescaled { Phase::Inheriting } else { Phase::Settled };
+        found.unwrap_or_else(|| look(&Saved { phase, ..Saved::default() }))
+    }
+
+    /// Whether the task has yet to take over, so that its state is still with its parents.
+    pub fn is_inheriting(&self) -> bool {
+        self.read(|saved| saved.phase) == Phase::Inheriting
+    }
+
+    /// Whether the task has handed over, so that its state will change only in its children.
+    pub fn is_closed(&self) -> bool {
+        self.read(|saved| saved.phase) == Phase::Closed
+    }
+}
+
+pub(super) struct Handover {
+    definition: Definition,
+    pub memory: Memory,
+    store: HandoverStore,
+    /// The saved one, once the task has resumed.
+    phase: Phase,
+    /// Set once it has been told to close, to whether it first takes all that its senders have sent.
+    closes: Option<bool>,
+    /// The old changelogs that the catalog keeps, unless a rescale is under way.
+    kept_changelogs: Option<BTreeSet<Tag>>,
+    parents: Vec<Parent>,
+    /// Whether it follows those from their oldest markers, even where it could leave some blocks behind.
+    follows_all: bool,
+    /// Whether it has caught up with them.
+    is_ready: bool,
+    old_senders: OldSenders,
+    /// Set while it does nothing but fetch every block of its state.
+    is_loading: bool,
+    /// What it can report once markers are saved up to some place, and what it reports meanwhile.
+    unsaved_report: Option<(u64, HandoverReport)>,
+    report: Option<HandoverReport>,
+}
+
+impl Handover {
+    pub fn new(definition: Definition, job: &Job) -> Self {
+        Self {
+            definition,
+            memory: Memory::unlimited(),
+            store: HandoverStore::new(job),
+            phase: Phase::Settled,
+            closes: None,
+            kept_changelogs: None,
+            parents: Vec::new(),
+            follows_all: false,
+            is_ready: false,
+            old_senders: OldSenders::default(),
+            is_loading: false,
+            unsaved_report: None,
+            report: None,
+        }
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.store.store()
+    }
+
+    /// Whether the task takes no input, and does nothing for event time.
+    #[inline]
+    pub fn is_paused(&self) -> bool {
+        matches!(self.phase, Phase::Inheriting | Phase::Closed) || self.is_loading
+    }
+
+    /// Whether the task makes no more commits.
+    #[inline]
+    pub fn has_ended(&self) -> bool {
+        self.phase == Phase::Closed
+    }
+
+    /// Whether a turn may have something to do for it.
+    #[inline]
+    pub fn is_under_way(&self) -> bool {
+        self.phase != Phase::Settled || self.closes.is_some() || self.is_loading
+    }
+
+    fn enter(&mut self, phase: Phase) {
+        (self.phase, self.store.table.entry(&()).phase) = (phase, phase);
+    }
+}
+
+impl Task {
+    /// Whether it has yet to take over from its [parents](Task::parents), by the markers that it has had.
+    pub fn is_inheriting(&self) -> bool {
+        self.handover.store.is_inheriting()
+    }
+
+    /// Whether it has handed over to its children, by the same.
+    pub fn is_closed(&self) -> bool {
+        self.handover.store.is_closed()
+    }
+
+    /// Takes note of how far its job's rescale has come, and says whether the task's group has been told
+    /// to change over. The task needs a turn after this.
+    pub fn follow_rescale(&mut self, job: &Job) -> bool {
+        let group = job.started_group(self.id.index);
+        self.handover.closes = group.filter(|_| job.is_outgoing()).map(|group| group.drains);
+        self.handover.kept_changelogs =
+            job.lineage.rescale.is_none().then(|| job.lineage.changelogs.clone());
+        group.is_some()
+    }
+
+    /// Ends a replay. Says whether the task runs.
+    pub(super) fn resume_handover(&mut self) -> Result<bool, TaskError> {
+        self.handover.phase = self.handover.store.read(|saved| saved.phase);
+        match self.handover.phase {
+            Phase::Inheriting => self.begin_inheriting()?,
+            Phase::Closed => {}
+            Phase::Draining | Phase::Settled => {
+                self.inputs.inherited = self.handover.store.read(|saved| saved.positions.clone());
+                let old_tags = self.handover.store.read(|saved| saved.old_tags.clone());
+                self.add_old_inputs(|tag| old_tags.contains(&tag));
+                self.prepare_handover_report();
+            }
+        }
+        Ok(!self.handover.is_paused())
+    }
+
+    /// When [`Task::handover_turn`] next has something to do, unless something is handed to the task first.
+    pub(super) fn handover_due(&self) -> Option<Duration> {
+        let is_due = match self.handover.phase {
+            _ if self.handover.is_loading => !self.is_fetching(),
+            Phase::Inheriting => self.can_take_over(),
+            Phase::Draining => self.is_drained(),
+            Phase::Settled => self.can_close(),
+            Phase::Closed => false,
+        };
+        is_due.then_some(Duration::ZERO)
+    }
+
+    /// Starts a turn by taking the next step of a handover, if that is due. Says whether the turn goes on.
+    pub(super) fn handover_turn(&mut self, now: Duration) -> Result<bool, TaskError> {
+        self.step.outbox.state_bytes = self.changelog.pending_bytes();
+        if self.handover_due().is_none() {
+            return Ok(!self.handover.is_paused());
+        }
+        match self.handover.phase {
+            _ if self.handover.is_loading => self.handover.is_loading = false,
+            Phase::Inheriting => self.take_over(now)?,
+            Phase::Draining => self.settle(now),
+            Phase::Settled | Phase::Closed => self.close(now),
+        }
+        self.inputs.rewind();
+        Ok(false)
+    }
+
+    fn can_close(&self) -> bool {
+        let Some(drains) = self.handover.closes else { return false };
+        let stores = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
+        let mut transient = stores.filter(|it| matches!(it.division, Division::Transient));
+        let is_last = self.lanes[0].stage + 1 == self.wiring.layout.stages.len();
+        let has_entries = |store: &dyn Store| store.live_bytes() > 0 || store.pending_bytes() > 0;
+        let must_wait = self.step.is_deferring()
+            || self.is_moving_state()
+            || transient.any(|it| has_entries(&*it.store.borrow()))
+            || drains && is_last && !self.have_senders_closed(&self.wiring);
+        !must_wait
+    }
+
+    /// The closing marker has a commit to itself. A large commit's outputs follow it in further markers,
+    /// and a child must not write before those.
+    fn close(&mut self, now: Duration) {
+        if self.has_changes() {
+            self.commit(now);
+        }
+        self.handover.enter(Phase::Closed);
+        self.changelog.arenas().for_each(|mut arena| arena.log_clocks());
+        let closing = |tag| Part { tag, count: 1, data: Bytes::from_static(CLOSING) };
+        let closings = Vec::from_iter(self.event_destinations().map(closing));
+        self.markers.commit(&mut self.changelog, closings, self.markers.progress());
+        tracing::debug!(task = ?self.id, "closed for a rescale");
+    }
+
+    /// Called when all that the task has done is in markers.
+    pub(super) fn prepare_handover_report(&mut self) {
+        let step = match self.handover.phase {
+            Phase::Draining => HandoverStep::Draining,
+            Phase::Settled if self.handover.store.is_rescaled => HandoverStep::Settled,
+            _ => return,
+        };
+        let report = HandoverReport { step, changelogs: self.needed_changelogs() };
+        let earlier = self.handover.unsaved_report.replace((self.markers.end(), report));
+        if let Some((_, report)) = earlier.filter(|&(place, _)| self.markers.is_saved_to(place)) {
+            self.handover.report = Some(report);
+        }
+    }
+
+    /// How far it has come, if it is of a job that has been rescaled.
+    pub fn handover_report(&self) -> Option<HandoverReport> {
+        let Handover { phase, is_ready, unsaved_report, report, .. } = &self.handover;
+        if *phase == Phase::Inheriting {
+            let step = if *is_ready { HandoverStep::Ready } else { HandoverStep::Copying };
+            return Some(HandoverReport { step, changelogs: BTreeSet::new() });
+        }
+        let saved = unsaved_report.as_ref().filter(|(place, _)| self.markers.is_saved_to(*place));
+        saved.map(|(_, report)| report).or(report.as_ref()).filter(|_| self.is_confirmed()).cloned()
+    }
+}

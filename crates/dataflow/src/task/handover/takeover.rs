@@ -1,0 +1,136 @@
+//! The one commit by which a new task goes on from its parents' closing markers.
+//!
+//! The job's state is in place by then. What is left is the engine's own: how far each input has been read,
+//! watermarks, ages, and events that wait to be sorted. Where parents differ, the task takes what holds time
+//! back, so that for the keys of a parent that was ahead it is as if time had stood still for a moment.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tagline_state::StoreCopy;
+use tagline_state::encoding::DecodeError;
+
+use super::parents::Parent;
+use super::{Phase, Saved};
+use crate::graph::division::Division;
+use crate::task::{Task, TaskError};
+
+impl Task {
+    pub(super) fn can_take_over(&self) -> bool {
+        let is_over = |it: &Parent| it.task.is_closed() && !it.task.is_fetching();
+        self.handover.is_ready && self.handover.parents.iter().all(is_over)
+    }
+
+    pub(super) fn take_over(&mut self, now: Duration) -> Result<(), TaskError> {
+        let parents = std::mem::take(&mut self.handover.parents);
+        let tasks = Vec::from_iter(parents.iter().map(|parent| &parent.task));
+        let mut saved = Saved { ancestors: self.take_over_arenas(&parents)?, ..Saved::default() };
+        finish_copies(&parents);
+        for parent in &tasks {
+            self.merge_lanes(parent)?;
+            saved.closings.extend(parent.handover.store.read(|it| it.closings.clone()));
+        }
+        saved.old_tags = self.add_old_inputs(|_| true);
+        self.inherit_positions(&tasks);
+        saved.positions = self.inputs.inherited.clone();
+        self.inherit_received_clocks(&tasks);
+        self.inherit_age(&tasks);
+        self.inherit_forwarding(&tasks);
+        self.handover.store.table.insert(&(), saved);
+        self.handover.enter(Phase::Draining);
+
+        self.changelog.resume();
+        self.start();
+        self.inherit_senders(&tasks);
+        self.recount_consumed();
+        self.commit(now);
+        self.prepare_handover_report();
+        tracing::debug!(task = ?self.id, parents = tasks.len(), "took over in a rescale");
+        Ok(())
+    }
+
+    /// Takes its share of a parent's waiting events, and of the state that is merged only now.
+    fn merge_lanes(&mut self, parent: &Task) -> Result<(), DecodeError> {
+        let (_, number) = self.wiring.locate(self.id.index);
+        for lane in parent.lanes.iter().filter(|lane| lane.stage > 0) {
+            let (Some(heir), is_whole) = (self.heir_of(lane), !self.is_regrouped(lane.stage))
+            else {
+                continue;
+            };
+            let (own, step) = (&mut self.lanes[heir], &mut self.step);
+            let has = |hash| self.wiring.layout.stages[lane.stage].task_for(hash) == number;
+            for (ours, theirs) in
+                own.graph.stores.iter().zip(&lane.graph.stores).filter(|_| !is_whole)
+            {
+                if let (Division::AtHandover(ours, merge), Division::AtHandover(theirs, _)) =
+                    (&ours.division, &theirs.division)
+                {
+                    merge(&**ours, &**theirs, &has);
+                }
+            }
+            let senders = &parent.wiring.layout.stages[lane.stage - 1];
+            for (ours, theirs) in own.sorters.iter_mut().zip(&lane.sorters) {
+                ours.inherit(theirs, |shuffle, sender, mut event| {
+                    let shuffle = &own.graph.shuffles[shuffle];
+                    if !(is_whole || shuffle.is_keyed) {
+                        // Such an event goes by the lane that sent it.
+                        let lane = if shuffle.from == 0 {
+                            sender
+                        } else {
+                            senders.partitions_of(sender)[0]
+                        };
+                        step.outbox.writable = Rc::new([lane]);
+                    }
+                    Ok(is_whole || has((shuffle.hash_next)(step, &mut event)?))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Goes on in each input from where the parent that had read the least of it was.
+    fn inherit_positions(&mut self, parents: &[&Task]) {
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for parent in parents {
+            parent
+                .inputs
+                .reached
+                .for_each(|input, &position| found.entry(input).or_default().push(position));
+        }
+        for ((tag, shard), positions) in found {
+            let readers = parents.iter().filter(|it| it.inputs.roles.contains_key(&tag)).count();
+            let is_known = positions.len() == readers && self.inputs.roles.contains_key(&tag);
+            if let Some(least) =
+                positions.into_iter().min_by_key(|it| it.offset).filter(|_| is_known)
+            {
+                self.inputs.set_position(tag, shard, least);
+                self.inputs.inherited.insert((tag, shard), least.stamp);
+            }
+        }
+    }
+
+    fn inherit_received_clocks(&mut self, parents: &[&Task]) {
+        for (number, shuffle) in self.lanes[0].graph.shuffles.iter().enumerate() {
+            let receives = |task: &Task| task.lanes.iter().any(|lane| lane.stage == shuffle.to);
+            let clocks = parents.iter().filter(|it| receives(it)).map(|parent| {
+                let mut clock = None;
+                parent
+                    .received
+                    .for_each(|at, &time| clock = clock.or((at == number).then_some(time)));
+                clock
+            });
+            if let Some(least) = clocks.min().flatten().filter(|_| receives(self)) {
+                self.received.insert(&number, least);
+            }
+        }
+    }
+}
+
+fn finish_copies(parents: &[Parent]) {
+    let mut by_target = BTreeMap::<*const (), Vec<_>>::new();
+    for copied in parents.iter().flat_map(|parent| &parent.copies) {
+        by_target.entry(Rc::as_ptr(&copied.target).cast()).or_default().push(copied.copy.borrow());
+    }
+    by_target.values().for_each(|copies| StoreCopy::finish(copies));
+}

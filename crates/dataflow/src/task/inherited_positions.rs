@@ -1,0 +1,51 @@
+//! Reading on from positions that several other tasks had reached.
+//!
+//! A feed is read in the log's order, so the furthest position that a task has reached itself is a cursor for
+//! all of the feed's tags. Positions that it has inherited in a rescale are not: one parent may have been far
+//! ahead of another. Until the task has passed them all, each partition is read from its own position, and each
+//! other tag from its oldest slice.
+
+use std::collections::BTreeMap;
+
+use tagline_log::{ShardId, Stamp, Tag};
+
+use super::Task;
+use super::inputs::{InputPosition, Inputs};
+use crate::graph::InputGroup;
+
+impl Inputs {
+    /// Whether the task has read nothing of its own beyond this position.
+    pub fn is_inherited(&self, input: (Tag, ShardId), position: &InputPosition) -> bool {
+        self.inherited.get(&input) == Some(&position.stamp)
+    }
+
+    /// Whether some position of the feed is further than the task has read itself.
+    pub fn lacks_cursor(&self, feed: InputGroup) -> bool {
+        let mut positions =
+            self.inherited.iter().filter(|((tag, _), _)| self.is_in(*tag, feed)).peekable();
+        positions.peek().is_some() && {
+            let cursor = self.cursor(feed);
+            positions.any(|(&(_, shard), stamp)| cursor.on(shard) < stamp.previous())
+        }
+    }
+
+    pub fn forget_passed_positions(&mut self) {
+        let lacking =
+            Vec::from_iter(self.queues.keys().copied().filter(|&feed| self.lacks_cursor(feed)));
+        self.inherited.retain(|(tag, _), _| lacking.contains(&self.roles[tag].0));
+    }
+}
+
+impl Task {
+    /// If no [cursor](Task::subscription) will do for a feed: the stamps after which some of its tags go on.
+    /// The others are read from their oldest slices. So are its ticks, if they have been trimmed further.
+    pub fn separate_starts(&self, feed: InputGroup) -> Option<BTreeMap<Tag, Stamp>> {
+        self.inputs.lacks_cursor(feed).then(|| {
+            let partitions = self.inputs.partitions().filter(|&(_, its_feed)| its_feed == feed);
+            let start =
+                |tag| self.inputs.furthest(tag).map_or(Stamp::ZERO, |(it, _)| it.stamp.previous());
+            let ticks = self.tick_holds().next().map(|(_, stamp)| (self.wiring.job.ticks(), stamp));
+            partitions.map(|(tag, _)| (tag, start(tag))).chain(ticks).collect()
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! Rescaling a rehearsed job, by the same rules as on a cluster.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tagline_metadata::Change;
+
+use super::services::supply;
+use super::{Reader, Rehearsal};
+use crate::error::PlanError;
+use crate::plan::PlannedJob;
+use crate::task::TaskError;
+
+impl Rehearsal {
+    /// Has the job go on with so many tasks, as `tagline job rescale` does. They take over as it runs. Gives
+    /// what becomes of each stage, in words.
+    pub fn rescale(&mut self, tasks: u32) -> Result<Vec<String>, PlanError> {
+        let job = &self.catalog.jobs[&self.wiring.job.id];
+        let rescaling = self.definition.rescale(job, tasks, &self.catalog)?;
+        let changes =
+            self.catalog.judge(&rescaling.edit).map_err(|it| PlanError::Unfit(it.to_string()))?;
+        self.change_catalog(&changes);
+        for index in 0..tasks {
+            let task = self.follower(&self.wiring, index).and_then(|task| self.take_over(task));
+            self.tasks.push(task.unwrap_or_else(|fault| panic!("{fault}")));
+        }
+        Ok(rescaling.stages)
+    }
+
+    /// Whether some tasks from before the last [rescale](Rehearsal::rescale) are still there.
+    pub fn is_rescaling(&self) -> bool {
+        self.wiring.job.lineage.rescale.is_some()
+    }
+
+    /// Does what the controller would about a rescale. Says whether there was anything.
+    pub(super) fn advance_rescale(&mut self) -> bool {
+        let reports =
+            self.tasks.iter().filter_map(|it| Some((it.task.id(), it.task.handover_report()?)));
+        let reports = BTreeMap::from_iter(reports);
+        let changes = self.catalog.advance_rescale(&self.wiring.job, |task| reports.get(&task));
+        if !changes.is_empty() {
+            self.change_catalog(&changes);
+        }
+        !changes.is_empty()
+    }
+
+    fn change_catalog(&mut self, changes: &[Change]) {
+        let catalog = &mut self.catalog;
+        changes.iter().for_each(|change| catalog.apply(change));
+        let job = catalog.job(&self.wiring.job.plan.name).expect("it is never removed").clone();
+        self.wiring = Rc::new(PlannedJob::new(job).expect("the layout was written here"));
+        self.log
+            .retain(|&tag, _| !catalog.is_dead_space(tag.space()) && !catalog.is_abandoned(tag));
+        self.tasks.retain(|reader| catalog.jobs.contains_key(&reader.task.id().job));
+        for Reader { task, .. } in &mut self.tasks {
+            task.follow_rescale(&catalog.jobs[&task.id().job]);
+        }
+    }
+
+    /// Gives a task that has yet to take over up to `most` markers of each of its parents.
+    pub(super) fn follow_parents(&self, reader: &mut Reader, most: usize) -> Result<(), TaskError> {
+        let task = &mut reader.task;
+        let count = task.parents().count();
+        let may_start_late =
+            Vec::from_iter((0..count).map(|it| task.needs_only_recent_markers_of(it)));
+        let mut has_all = count > 0;
+        for (parent, may_start_late) in task.parents().zip(may_start_late) {
+            let Some(markers) = self.log.get(&parent.changelog()).map(|it| &it.slices) else {
+                continue;
+            };
+            let mut new =
+                markers.iter().filter(|it| it.mark.stamp > parent.last_replayed().stamp).count();
+            // Only a replay that keeps up can be sure that no trim overtakes it.
+            let mut most = most;
+            if parent.restored_slices == 0 {
+                let last = markers.back().filter(|_| may_start_late);
+                let start = last.map(|last| parent.recent_start(last)).transpose()?.flatten();
+                (new, most) =
+                    (markers.iter().filter(|it| Some(it.mark.stamp) >= start).count(), usize::MAX);
+            }
+            markers
+                .range(markers.len() - new..)
+                .take(most)
+                .try_for_each(|slice| parent.replay(slice))?;
+            parent.fetch_indexes();
+            supply(&self.log, parent)?;
+            has_all &= new <= most;
+        }
+        if has_all
+            && !std::mem::replace(&mut reader.is_ready, true)
+            && !task.note_parents_followed()?
+        {
+            reader.is_ready = false;
+            return self.follow_parents(reader, most);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! What a job has from before a rescale, and a rescale that is under way.
+//!
+//! A rescale replaces all of a job's tasks by a new *generation*. That is a [`Job`] with an id and spaces of its
+//! own, which takes the name. The old generation stays listed beside it until it has handed everything over,
+//! and is then deleted like any job, but for the spaces that its successor still needs.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tagline_log::Tag;
+
+use crate::{Catalog, Job, JobId, Plan, TaskPlan};
+
+/// All that rescales have added to a job. It is empty until the first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The first space of its first generation, which still has its ticks.
+    pub clock_space: Option<u32>,
+    /// The changelogs of deleted generations that still have some of its state.
+    pub changelogs: BTreeSet<Tag>,
+    /// While one is under way, both generations have the same.
+    pub rescale: Option<Rescale>,
+}
+
+/// A rescale that is under way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rescale {
+    /// The old generation.
+    pub from: Generation,
+    /// The new one.
+    pub to: JobId,
+    /// All tasks of both, in the order in which they change over.
+    pub groups: Vec<HandoverGroup>,
+    /// How many of those have been told to.
+    pub started: usize,
+    /// Whether all new tasks have taken over. They may still be reading what the old ones sent.
+    pub is_handed_over: bool,
+}
+
+/// What sets a job's earlier generation apart from the job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    /// Its [`Job::id`].
+    pub id: JobId,
+    /// Its [`Job::first_space`].
+    pub first_space: u32,
+    /// Its [`Plan::tasks`].
+    pub tasks: Vec<TaskPlan>,
+    /// Its [`Plan::layout`].
+    pub layout: Vec<u8>,
+}
+
+/// Old tasks that close at the same time, because some new task waits for all of its parents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandoverGroup {
+    /// The last stage that it has tasks of. It waits until the groups of later stages are done.
+    pub stage: usize,
+    /// The indexes of the old tasks.
+    pub parents: Vec<u32>,
+    /// The indexes of the new ones.
+    pub children: Vec<u32>,
+    /// Whether its parents in the job's last stage first take all that their senders have sent.
+    pub drains: bool,
+}
+
+/// How far a task of a new generation has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HandoverStep {
+    /// It is reading its parents' state.
+    Copying,
+    /// It has caught up with them, and waits for them to close.
+    Ready,
+    /// It has taken over, and also reads what the old tasks sent each other.
+    Draining,
+    /// It has had all of that.
+    Settled,
+}
+
+/// What a task of a job that has been rescaled says of that. It says only what the log has saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandoverReport {
+    /// How far it has come.
+    pub step: HandoverStep,
+    /// The changelogs of earlier tasks that still have some of its state.
+    pub changelogs: BTreeSet<Tag>,
+}
+
+impl Job {
+    /// Whether it is the old generation of a rescale.
+    pub fn is_outgoing(&self) -> bool {
+        self.lineage.rescale.as_ref().is_some_and(|rescale| rescale.from.id == self.id)
+    }
+
+    /// The old generation, if this is the new one of a rescale.
+    pub fn predecessor(&self) -> Option<Self> {
+        let rescale = self.lineage.rescale.as_ref().filter(|rescale| rescale.to == self.id)?;
+        let Generation { id, first_space, tasks, layout } = rescale.from.clone();
+        let plan = Plan { tasks, layout, ..self.plan.clone() };
+        let clock_space = self.lineage.clock_space.filter(|&space| space != first_space);
+        let lineage = Lineage { clock_space, ..Lineage::default() };
+        Some(Self { id, first_space, plan, lineage, ..self.clone() })
+    }
+
+    /// The group of its task with this index, once that has been told to change over.
+    pub fn started_group(&self, index: u32) -> Option<&HandoverGroup> {
+        let Rescale { groups, started, .. } = self.lineage.rescale.as_ref()?;
+        groups.iter().take(*started).find(|group| match self.is_outgoing() {
+            true => group.parents.contains(&index),
+            false => group.children.contains(&index),
+        })
+    }
+
+    /// Whether its task with this index is surely the one that should be processing its input.
+    pub fn is_on_duty(&self, index: u32) -> bool {
+        match self.is_outgoing() {
+            true => self.started_group(index).is_none(),
+            false => self.lineage.rescale.as_ref().is_none_or(|rescale| rescale.is_handed_over),
+        }
+    }
+
+    /// Its own spaces, and those that it keeps of earlier generations.
+    pub fn live_spaces(&self) -> impl Iterator<Item = Range<u32>> {
+        let Lineage { clock_space, changelogs, .. } = &self.lineage;
+        let kept = changelogs.iter().map(|tag| tag.space()).chain(*clock_space);
+        kept.map(|space| space..space + 1).chain([self.spaces()])
+    }
+}
+
+impl Catalog {
+    /// Whether a tag is of a deleted generation, and lives on only because something else in its space is needed.
+    pub fn is_abandoned(&self, tag: Tag) -> bool {
+        let is_in = |spaces: Range<u32>| spaces.contains(&tag.space());
+        let is_kept_by =
+            |job: &Job| job.lineage.clock_space.is_some() && job.live_spaces().any(is_in);
+        let is_needed_by = |job: &Job| is_in(job.spaces()) || job.lineage.changelogs.contains(&tag);
+        !tag.is_ticks()
+            && self.stream_in(tag.space()).is_none()
+            && !self.jobs.values().any(|job| is_needed_by(job))
+            && self.jobs.values().any(|job| is_kept_by(job))
+    }
+}

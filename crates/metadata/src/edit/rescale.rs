@@ -1,0 +1,201 @@
+//! The rules for starting a [rescale](crate::Rescale), calling it off, and taking it step by step to its end.
+
+use std::collections::BTreeSet;
+
+use tagline_log::Tag;
+
+use super::Rejection;
+use crate::{
+    Catalog, Change, Generation, HandoverGroup, HandoverReport, HandoverStep, Job, JobId, Lineage,
+    Plan, Rescale, Stream, TaskId, TaskPlan,
+};
+
+/// What the old generation adds to the job's name. No other name can have it.
+const OUTGOING_SUFFIX: &str = " (old tasks)";
+/// A stage changes over in about this many parts, so that its new tasks do not all start at once.
+const WAVES: usize = 16;
+
+/// A job's next generation, as a program that has the job's code works it out.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct RescalePlan {
+    /// Its [`Plan::tasks`].
+    pub tasks: Vec<TaskPlan>,
+    /// Its [`Plan::layout`].
+    pub layout: Vec<u8>,
+    /// Its [`Rescale::groups`].
+    pub groups: Vec<HandoverGroup>,
+}
+
+impl Catalog {
+    pub(super) fn rescale_job(
+        &self,
+        name: &str,
+        from: (JobId, u32),
+        next: &RescalePlan,
+    ) -> Result<Vec<Change>, Rejection> {
+        let old = self.known_job(name)?;
+        if from != (old.id, old.revision) {
+            return Err(Rejection::Outdated(name.into()));
+        }
+        self.check_rescalable(&old)?;
+        let RescalePlan { tasks, layout, groups } = next.clone();
+        let (id, first_space) = (self.next_job(), self.next_space());
+        let plan = Plan { tasks, layout, ..old.plan.clone() };
+        self.check_plan(&plan).map_err(|error| match error {
+            Rejection::InvalidPlan(reason) => Rejection::Unscalable(reason),
+            error => error,
+        })?;
+        self.check_groups(&old, &plan, &groups)?;
+        if first_space > Tag::MAX_SPACE - plan.spaces {
+            return Err(Rejection::Full);
+        }
+        let (tasks, layout) = (old.plan.tasks.clone(), old.plan.layout.clone());
+        let from = Generation { id: old.id, first_space: old.first_space, tasks, layout };
+        let rescale = Rescale { from, to: id, groups, started: 0, is_handed_over: false };
+        let mut old = Job { lineage: Lineage { rescale: Some(rescale), ..old.lineage }, ..old };
+        let lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
+        let new = Job { id, plan, first_space, lineage, ..old.clone() };
+        old.plan.name += OUTGOING_SUFFIX;
+        Ok(self.pass_outputs(old.id, id).chain([old.into(), new.into()]).collect())
+    }
+
+    /// Refuses a rescale while something else is changing the job's tasks.
+    pub fn check_rescalable(&self, job: &Job) -> Result<(), Rejection> {
+        let name = || job.plan.name.clone();
+        let is_behind =
+            |(task, _)| self.assignments.get(&task).is_some_and(|it| it.revision != job.revision);
+        let mut moving = self.moves().flat_map(|(_, what)| &what.tags);
+        let reason = if job.lineage.rescale.is_some() {
+            return Err(Rejection::Rescaling(name()));
+        } else if job.tasks().any(is_behind) {
+            return Err(Rejection::RollingOut(name()));
+        } else if job.plan.connector.is_some() {
+            "it is a sink, whose tasks are fixed when it is created"
+        } else if moving.any(|tag| job.spaces().contains(&tag.space())) {
+            "one of its tasks is being moved to another shard; try again when that is over"
+        } else {
+            return Ok(());
+        };
+        Err(Rejection::Unscalable(reason.into()))
+    }
+
+    /// Each task must be in one group, and a new task on the shard where its parents are now.
+    fn check_groups(
+        &self,
+        old: &Job,
+        new: &Plan,
+        groups: &[HandoverGroup],
+    ) -> Result<(), Rejection> {
+        let covers = |side: fn(&HandoverGroup) -> &Vec<u32>, plan: &Plan| {
+            let mut indexes = Vec::from_iter(groups.iter().flat_map(side).copied());
+            indexes.sort_unstable();
+            indexes.into_iter().eq(0..plan.tasks.len() as u32)
+        };
+        let is_in_place = |group: &HandoverGroup| {
+            let homes = group.parents.iter().map(|&it| self.home(old.changelog(it)));
+            let planned = group.children.iter().map(|&it| new.tasks[it as usize].home);
+            BTreeSet::from_iter(homes) == planned.collect()
+        };
+        let is_sound = covers(|it| &it.parents, &old.plan)
+            && covers(|it| &it.children, new)
+            && groups.iter().all(is_in_place)
+            && self.check_homes(new).is_ok();
+        is_sound.then_some(()).ok_or_else(|| Rejection::Outdated(new.name.clone()))
+    }
+
+    pub(super) fn cancel_rescale(&self, name: &str) -> Result<Vec<Change>, Rejection> {
+        let new = self.known_job(name)?;
+        let Some(mut old) = self.outgoing(&new) else {
+            return Err(Rejection::Outdated(name.into()));
+        };
+        if old.lineage.rescale.take().is_some_and(|rescale| rescale.started > 0) {
+            return Err(Rejection::HandingOver(name.into()));
+        }
+        old.plan.name = new.plan.name;
+        let outputs = self.pass_outputs(new.id, old.id);
+        Ok(outputs.chain([Change::JobGone(new.id), old.into()]).collect())
+    }
+
+    fn pass_outputs(&self, from: JobId, to: JobId) -> impl Iterator<Item = Change> {
+        let outputs = self.streams.values().filter(move |stream| stream.owner == Some(from));
+        outputs.map(move |stream| Stream { owner: Some(to), ..Stream::clone(stream) }.into())
+    }
+
+    /// The old generation of a job that is being rescaled.
+    pub fn outgoing(&self, job: &Job) -> Option<Job> {
+        self.jobs.get(&job.lineage.rescale.as_ref()?.from.id).map(|old| Job::clone(old))
+    }
+
+    /// The next step of a job's rescale, or of letting go of its old changelogs, given what its tasks say.
+    pub fn advance_rescale<'a>(
+        &self,
+        job: &Job,
+        report_of: impl Fn(TaskId) -> Option<&'a HandoverReport>,
+    ) -> Vec<Change> {
+        let Lineage { changelogs, rescale, .. } = &job.lineage;
+        if job.is_outgoing() || rescale.is_none() && changelogs.is_empty() {
+            return Vec::new();
+        }
+        let reports = Vec::from_iter(job.tasks().map(|(task, _)| report_of(task)));
+        let steps = Vec::from_iter(reports.iter().map(|report| report.map(|it| it.step)));
+        if steps.iter().all(|&step| step == Some(HandoverStep::Settled)) {
+            let needed = reports.into_iter().flatten().flat_map(|it| &it.changelogs).copied();
+            return settle(job, needed.collect());
+        }
+        let Some((rescale, mut old)) = rescale.as_ref().zip(self.outgoing(job)) else {
+            return Vec::new();
+        };
+        let started = groups_to_start(rescale, &steps);
+        let is_handed_over = rescale.is_handed_over
+            || steps.iter().all(|&step| step >= Some(HandoverStep::Draining));
+        if (started, is_handed_over) == (rescale.started, rescale.is_handed_over) {
+            return Vec::new();
+        }
+        let mut new = job.clone();
+        old.lineage.rescale = Some(Rescale { started, is_handed_over, ..rescale.clone() });
+        new.lineage.rescale.clone_from(&old.lineage.rescale);
+        vec![old.into(), new.into()]
+    }
+}
+
+/// Deletes the old generation, if there is one, and keeps only the changelogs that are `needed`. Every
+/// worker is sent a job that changes, so later on that waits until it frees a whole space.
+fn settle(job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
+    let Lineage { clock_space, changelogs, rescale } = job.lineage.clone();
+    let spaces = |tags: &BTreeSet<Tag>| BTreeSet::from_iter(tags.iter().map(|it| it.space())).len();
+    let is_due = match &rescale {
+        Some(rescale) => rescale.started == rescale.groups.len(),
+        None => needed.is_subset(&changelogs) && spaces(&needed) < spaces(&changelogs),
+    };
+    if !is_due {
+        return Vec::new();
+    }
+    let lineage = Lineage { clock_space, changelogs: needed, rescale: None };
+    let gone = rescale.map(|rescale| Change::JobGone(rescale.from.id));
+    [Job { lineage, ..job.clone() }.into()].into_iter().chain(gone).collect()
+}
+
+/// How many groups should have been told to change over, if the new tasks have come to these `steps`.
+///
+/// None is until all new tasks are ready, since time stands still for a job that forwards events while its
+/// first stage changes over. Later stages go first, since a new task sends only to new tasks.
+fn groups_to_start(
+    Rescale { groups, started, .. }: &Rescale,
+    steps: &[Option<HandoverStep>],
+) -> usize {
+    let is_at = |group: &HandoverGroup, step| {
+        group.children.iter().all(|&child| steps[child as usize] >= Some(step))
+    };
+    let (begun, waiting) = groups.split_at(*started);
+    let Some(next) = waiting.first() else { return *started };
+    let unfinished = Vec::from_iter(begun.iter().filter(|it| !is_at(it, HandoverStep::Draining)));
+    if begun.is_empty() && !waiting.iter().all(|it| is_at(it, HandoverStep::Ready))
+        || unfinished.iter().any(|it| it.stage != next.stage)
+    {
+        return *started;
+    }
+    let at_once = groups.iter().filter(|it| it.stage == next.stage).count().div_ceil(WAVES);
+    let ready =
+        waiting.iter().take_while(|it| it.stage == next.stage && is_at(it, HandoverStep::Ready));
+    started + ready.take(at_once.saturating_sub(unfinished.len())).count()
+}

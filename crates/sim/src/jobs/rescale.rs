@@ -1,0 +1,198 @@
+//! Rescaling the job at any moment, by the catalog's own rules.
+//!
+//! The controller here goes by reports that may be long out of date, and replaces some task at every step of a
+//! rescale. It also deletes what the catalog lets go of, so a task that still needs that fails.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tagline_log::{Answer, CallId, Command, Event, Query, Session, ShardId, Topology};
+use tagline_metadata::{AssignedTask, Catalog, Change, JobId};
+use tagline_stream::Definition;
+
+use super::Deployment;
+use super::evolving_job::RELEASES;
+use super::job::TALLY;
+use crate::final_check::expect;
+use crate::{Breach, ClientId, Program, World};
+
+impl Deployment {
+    /// Starts a rescale to so many tasks, unless the job cannot have those or must wait. The new tasks go to
+    /// any workers. Nobody is told yet.
+    pub fn rescale(&mut self, world: &mut World, tasks: u32) -> bool {
+        let code = &self.job.plan.release.code;
+        let definition =
+            Definition::find(&[&[TALLY], &RELEASES[..]].concat(), &code.kind, Some(code.version));
+        let rescaling =
+            definition.expect("it is a simulated job").rescale(&self.job, tasks, &self.catalog);
+        let Some(changes) = rescaling.ok().and_then(|it| self.catalog.judge(&it.edit).ok()) else {
+            return false;
+        };
+        self.former_jobs.push(self.job.clone());
+        self.change_generations(&changes);
+        for (task, _) in self.job.clone().tasks() {
+            let &worker = self.duties.keys().choose(&mut world.rng).expect("there are workers");
+            self.assign(task, worker);
+        }
+        true
+    }
+
+    /// Takes the next step that the workers' last reports allow. Says whether there was one.
+    pub fn advance_rescale(&mut self, world: &mut World) -> bool {
+        let running = self.duties.iter().flat_map(|(&worker, duties)| {
+            duties
+                .iter()
+                .filter(|it| *it.1 != AssignedTask::Standby)
+                .map(move |(&task, _)| (worker, task))
+        });
+        let reports = running
+            .filter_map(|(worker, task)| Some((task, self.report(world, worker, task)?.handover?)));
+        let reports = BTreeMap::from_iter(reports);
+        let changes = self.catalog.advance_rescale(&self.job, |task| reports.get(&task));
+        self.change_generations(&changes);
+        !changes.is_empty()
+    }
+
+    /// Whether the job has two generations of tasks.
+    pub fn is_rescaling(&self) -> bool {
+        self.job.lineage.rescale.is_some()
+    }
+
+    fn change_generations(&mut self, changes: &[Change]) {
+        if changes.is_empty() {
+            return;
+        }
+        changes.iter().for_each(|change| self.catalog.apply(change));
+        self.job = self.catalog.job(&self.job.plan.name).expect("it is never removed").clone();
+        for duties in self.duties.values_mut() {
+            duties.retain(|task, _| self.catalog.jobs.contains_key(&task.job));
+        }
+    }
+
+    /// Sees through the rescale that is under way, if one is.
+    pub(super) fn finish_rescale(&mut self, world: &mut World) -> Result<(), Breach> {
+        if !self.is_rescaling() {
+            return Ok(());
+        }
+        expect(world, "the rescale to end", |world| {
+            if self.advance_rescale(world) {
+                self.duties.keys().for_each(|&worker| self.brief(world, worker));
+            }
+            !self.is_rescaling()
+        })
+    }
+}
+
+/// An operator who is never content with the number of tasks.
+pub(super) struct Rescaler {
+    /// The chance of starting a rescale, and that of replacing a task after each of its steps.
+    chance: f64,
+    crash_chance: f64,
+    deleter: Option<ClientId<Deleter>>,
+}
+
+impl Rescaler {
+    /// Unless it `deletes`, old generations stay in the log.
+    pub fn new(world: &mut World, deletes: bool) -> Self {
+        Self {
+            chance: [0.02, 0.1, 1.0][world.rng.random_range(0..3)],
+            crash_chance: [0.0, 0.3, 1.0][world.rng.random_range(0..3)],
+            deleter: deletes.then(|| world.launch(Deleter::new)),
+        }
+    }
+
+    /// Says whether it has changed the catalog.
+    pub fn meddle(&self, world: &mut World, deployment: &mut Deployment) -> bool {
+        let (before, kept) =
+            (deployment.job.plan.tasks.len(), deployment.job.lineage.changelogs.len());
+        let was_rescaling = deployment.is_rescaling();
+        let step = if deployment.advance_rescale(world) {
+            match &deployment.job.lineage.rescale {
+                Some(rescale) if rescale.is_handed_over => "handed over",
+                Some(_) => "a group started",
+                None if was_rescaling => "ended",
+                None => "old changelogs let go",
+            }
+        } else {
+            let (is_wanted, tasks) =
+                (world.rng.random_bool(self.chance), world.rng.random_range(1..=12));
+            match !was_rescaling && is_wanted && deployment.rescale(world, tasks) {
+                false => return false,
+                true if kept > 0 => "began while state was in older changelogs",
+                true if tasks as usize > before => "began upwards",
+                true => "began downwards",
+            }
+        };
+        world.mark(
+            deployment.producer,
+            &format!("rescale: {step}"),
+            deployment.job.plan.tasks.len(),
+        );
+        if world.rng.random_bool(self.crash_chance) {
+            let &task = deployment.tasks().choose(&mut world.rng).expect("a job has tasks");
+            let &worker =
+                deployment.duties.keys().choose(&mut world.rng).expect("there are workers");
+            deployment.assign(task, worker);
+        }
+        if let Some(deleter) = self.deleter.filter(|_| !deployment.is_rescaling()) {
+            world.client(deleter).enforce(&deployment.catalog);
+        }
+        true
+    }
+}
+
+/// Does for a job's old generations what retention would.
+struct Deleter {
+    session: Session,
+    catalog: Catalog,
+    listings: BTreeMap<CallId, ShardId>,
+}
+
+impl Deleter {
+    fn new(topology: Topology, seed: u64) -> Self {
+        let (catalog, listings) = Default::default();
+        Self { session: Session::new(topology, seed), catalog, listings }
+    }
+
+    fn enforce(&mut self, catalog: &Catalog) {
+        self.catalog = catalog.clone();
+        for shard in catalog.data_shards() {
+            self.session.call(shard, Command::Enforce(catalog.policy(shard).into()));
+            self.listings.insert(self.session.call(shard, Query::List), shard);
+        }
+    }
+}
+
+impl Program for Deleter {
+    fn session(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
+    fn advance(&mut self, _: Duration, _: bool) -> bool {
+        while let Some(event) = self.session.poll_event() {
+            if let Event::Answered { call, result: Ok(Answer::Tags(tags)) } = event
+                && let Some(shard) = self.listings.remove(&call)
+            {
+                for info in tags {
+                    let is_abandoned = self.catalog.is_abandoned(info.tag);
+                    let holders = info.holds.iter().map(|&(holder, _)| holder);
+                    let needless = holders.filter(|&it| {
+                        is_abandoned || self.catalog.is_removed(JobId::of_holder(it))
+                    });
+                    let releases = Vec::from_iter(needless.map(|holder| (holder, info.tag)));
+                    if !releases.is_empty() {
+                        self.session.call(shard, Command::Release(releases));
+                    }
+                    if let Some(last) =
+                        info.last.filter(|last| is_abandoned && last.stamp > info.trimmed)
+                    {
+                        self.session.call(shard, Command::Trim(vec![(info.tag, last.stamp)]));
+                    }
+                }
+            }
+        }
+        false
+    }
+}

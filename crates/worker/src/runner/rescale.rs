@@ -1,0 +1,36 @@
+//! What a runner passes between its task and the controller while their job is rescaled.
+
+use tagline_metadata::{HandoverStep, Phase};
+
+use super::{Runner, State};
+
+impl Runner {
+    /// While this lasts, the task needs a turn whenever its job changes.
+    #[inline]
+    pub fn is_rescaling(&self) -> bool {
+        self.job.lineage.rescale.is_some()
+    }
+
+    /// Tells the task how far the rescale has come.
+    pub(super) fn follow_rescale(&mut self) {
+        if let Some(task) = &mut self.task {
+            self.is_changing_over = task.follow_rescale(&self.job);
+        }
+    }
+
+    /// A task that has yet to take over shows as restoring, and then as following.
+    pub(super) fn report_handover(&mut self) {
+        let running = self.task.as_ref().filter(|_| matches!(self.state, State::Running(..)));
+        self.report.handover = running.and_then(|task| task.handover_report());
+        if running.is_some() {
+            self.report.phase = match self.report.handover.as_ref().map(|it| it.step) {
+                Some(HandoverStep::Copying) => Phase::Restoring,
+                Some(HandoverStep::Ready) => Phase::Following,
+                _ => Phase::Running,
+            };
+        }
+        if running.is_some_and(|task| task.is_closed()) {
+            self.report.lag = 0;
+        }
+    }
+}
