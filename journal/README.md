@@ -98,6 +98,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [cost-of-an-event.md](cost-of-an-event.md): what an event costs a task, what made it cheaper, and why operators went on passing single events
 - [operators-take-batches.md](operators-take-batches.md): how operators take batches with no change to any result, and what columns and prefetching after shuffles gain
 - [key-groups.md](key-groups.md): the fixed groups of keys that a rescale can hand over
+- [rescaling.md](rescaling.md): giving a running job other tasks, more partitions or another partitioner
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
 - [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window, and why a node still has one thread
 - [commit-path.md](commit-path.md): sending before applying, direct writes, short time slices, and why io_uring is an option

@@ -1,7 +1,7 @@
 # Key groups are computed from keys, and stored nowhere
 
 A stage's keys are cut into fixed groups, and a shuffle sends each key to its group's task. A group is a function of the key's hash that refines the released routing, so no key moves and no stored byte changes.
-The earlier design, with stores for each group, wrote 1.8% more bytes for billing and up to 42% more for other jobs. Only the groups and the routing are built. Nothing hands a group over yet.
+The earlier design, with stores for each group, wrote 1.8% more bytes for billing and up to 42% more for other jobs. [rescaling.md](rescaling.md) says how groups are handed over, and what became of the list at the end of this page.
 
 ## The problem
 

@@ -1,4 +1,5 @@
-//! Rule 8 at the upgrade from version 1, which kept each event in whichever partition it had been sent to.
+//! Rule 8 at the upgrade from version 1, which kept each event in whichever partition it had been sent to, and
+//! at a rescale that gives ids other own partitions.
 
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Keys, Movable, Out, Packed, State, Table, Time};
@@ -6,6 +7,9 @@ use tagline_stream::{Keys, Movable, Out, Packed, State, Table, Time};
 use crate::events::{Id, Impression};
 use crate::join::{Held, Join, Reason, pack};
 use crate::waiting_clicks::Waiting;
+
+/// Stands for all partitions, as the source of a floor.
+const ANY_PARTITION: u32 = u32::MAX;
 
 /// A piece of the join's state, on its way to another partition.
 #[derive(Serialize, Deserialize)]
@@ -29,10 +33,15 @@ impl OldFloors {
     /// One that was logged after the move began and after its expiry may be old input that is sent again, to
     /// any partition. Any other may be in the backlog of a partition that was far behind the rest, and is
     /// judged by that partition alone, as version 1 would have judged it.
+    ///
+    /// Later versions let nothing go while any partition is behind, so their floors hold for every impression.
     pub fn cover(&mut self, impression: &Impression, expiry: Time) -> bool {
         let mut covering = |key| self.0.get(&key).filter(|it| expiry <= it.0).map(|it| it.1);
         let Some(moved) = covering(None) else { return false };
-        impression.logged > expiry.max(moved) || covering(Some(impression.partition)).is_some()
+        impression.logged > expiry.max(moved)
+            || [impression.partition, ANY_PARTITION]
+                .into_iter()
+                .any(|it| covering(Some(it)).is_some())
     }
 
     fn raise(&mut self, partition: u32, floor: Time, logged: Time) {
@@ -60,7 +69,8 @@ impl Movable for Join {
     }
 
     /// Even a partition that has let nothing go says so, since it may be the first to run this version.
-    fn take_entry_for_all(&mut self, partition: u32) -> Option<Entry> {
+    fn take_entry_for_all(&mut self, partition: u32, was_placed: bool) -> Option<Entry> {
+        let partition = if was_placed { ANY_PARTITION } else { partition };
         Some(Entry::Floor { partition, floor: self.held.take_floor() })
     }
 

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{JobSpec, Partitioner, Rehearsal, Scheduler};
+use tagline_stream::{JobSpec, Partitioner, Rehearsal, RescaleSpec, Scheduler};
 
 const PARTITIONS: u32 = 5;
 const START: i64 = 1_800_000_000_000;
@@ -33,16 +33,29 @@ fn send(job: &mut Rehearsal, stream: &str, partition: u32, value: &Value) {
 fn heartbeats(job: &mut Rehearsal, ts: i64) {
     job.set_log_time(ts);
     for stream in ["bids", "impressions", "clicks"] {
-        (0..PARTITIONS).for_each(|it| send(job, stream, it, &json!({"heartbeat": true, "ts": ts})));
+        (0..job.partitions(stream))
+            .for_each(|it| send(job, stream, it, &json!({"heartbeat": true, "ts": ts})));
     }
 }
 
 /// Five minutes of traffic that is on time. Gives every row, less what depends on the order of charges.
-fn play(job: Rehearsal, [server, tracker]: [Placer; 2], seed: u64) -> Vec<String> {
+fn play(job: Rehearsal, placers: [Placer; 2], seed: u64) -> Vec<String> {
+    play_with(job, placers, seed, |_, _| {})
+}
+
+/// The same with something to be done before each step.
+fn play_with(
+    job: Rehearsal,
+    [server, tracker]: [Placer; 2],
+    seed: u64,
+    mut meddle: impl FnMut(&mut Rehearsal, i64),
+) -> Vec<String> {
     let (mut traffic, mut chance) = (SmallRng::seed_from_u64(1), SmallRng::seed_from_u64(seed));
     let (mut cluster, mut seen) = (Scheduler::new(job, seed, 20), BTreeSet::new());
     for number in 0..STEPS {
         let (job, ts) = (cluster.job(), START + number * STEP_MS);
+        meddle(job, number);
+        let partitions = job.partitions("clicks");
         let clicked = number + traffic.random_range(-120..40);
         let shown =
             json!({"impression_id": number, "advertiser": number % 7, "cpc": number, "ts": ts});
@@ -53,8 +66,8 @@ fn play(job: Rehearsal, [server, tracker]: [Placer; 2], seed: u64) -> Vec<String
         for (stream, placer, id, event) in
             events.into_iter().take(1 + usize::from(seen.insert(clicked)))
         {
-            let keyed = placer.map(|it| it.partition(id.to_string().as_bytes(), PARTITIONS));
-            send(job, stream, keyed.unwrap_or_else(|| chance.random_range(0..PARTITIONS)), &event);
+            let keyed = placer.map(|it| it.partition(id.to_string().as_bytes(), partitions));
+            send(job, stream, keyed.unwrap_or_else(|| chance.random_range(0..partitions)), &event);
         }
         if number % 5 == 0 {
             heartbeats(job, ts);
@@ -63,6 +76,7 @@ fn play(job: Rehearsal, [server, tracker]: [Placer; 2], seed: u64) -> Vec<String
         cluster.run(chance.random_range(0..60));
     }
     let job = cluster.drained();
+    while job.is_rescaling() && job.step() {}
     heartbeats(job, START + 2 * STEPS * STEP_MS);
     job.run();
     job.pass_age(Duration::from_secs(40));
@@ -128,4 +142,71 @@ fn a_job_that_has_caught_up_has_settled_every_click_whose_grace_ended_while_it_w
         // The clicks of 90 s are past their grace. Rule 6 allows a row 30 s, and this allows it 5 s.
         assert!((85 * PARTITIONS..=90 * PARTITIONS).contains(&rows), "seed {seed}: {rows} rows");
     }
+}
+
+fn partitioned_by(partitioner: Partitioner) -> RescaleSpec {
+    RescaleSpec {
+        partitioner: Some(("partitioner".into(), partitioner.to_string())),
+        ..RescaleSpec::default()
+    }
+}
+
+#[test]
+fn another_partitioner_and_more_partitions_change_no_row() {
+    let [murmur2, crc32, _] = Partitioner::ALL.map(Some);
+    let expected = play(start(Partitioner::Murmur2, 1), [murmur2; 2], 0);
+    for (seed, placers) in (0..).zip([[crc32; 2], [None, murmur2], [murmur2; 2]]) {
+        let (mut rng, mut changes) = (SmallRng::seed_from_u64(seed), 0);
+        let meddle = |job: &mut Rehearsal, number| {
+            if number % 100 == 50 && !job.is_rescaling() {
+                changes += 1;
+                let spec = RescaleSpec {
+                    tasks: Some(rng.random_range(1..8)),
+                    input_partitions: Some(job.partitions("clicks") + u32::from(changes % 3 == 0)),
+                    ..partitioned_by(Partitioner::ALL[rng.random_range(0..3)])
+                };
+                job.rescale_with(&spec).unwrap();
+            }
+        };
+        assert!(
+            play_with(start(Partitioner::Murmur2, 4), placers, seed, meddle) == expected,
+            "seed {seed}"
+        );
+        assert!(changes > 3);
+    }
+}
+
+#[test]
+fn an_impression_that_was_let_go_is_not_charged_again_in_its_new_own_partition() {
+    let mut job = start(Partitioner::Murmur2, 7);
+    let show_and_click = |job: &mut Rehearsal| {
+        for id in 0..20 {
+            send(
+                job,
+                "impressions",
+                0,
+                &json!({"impression_id": id, "advertiser": 1, "cpc": 1, "ts": START + id}),
+            );
+            send(
+                job,
+                "clicks",
+                0,
+                &json!({"impression_id": id, "click_id": "c", "ts": START + id}),
+            );
+        }
+        job.take::<Value>("charges").len()
+    };
+    job.set_log_time(START + 20);
+    assert_eq!(show_and_click(&mut job), 20);
+    heartbeats(&mut job, START + 60_000);
+    job.run();
+    job.pass_age(Duration::from_secs(60));
+    job.run();
+    job.rescale_with(&RescaleSpec {
+        input_partitions: Some(8),
+        ..partitioned_by(Partitioner::Crc32)
+    })
+    .unwrap();
+    job.run();
+    assert_eq!((job.partitions("clicks"), show_and_click(&mut job)), (8, 0));
 }

@@ -35,7 +35,7 @@ pub use json::{FlatObject, FlatValue};
 pub use message::{Decoded, LogClocks, Message};
 pub use operators::session::Sessions;
 pub use operators::window::{Window, Windowed};
-pub use plan::JobSpec;
+pub use plan::{JobSpec, RescaleSpec};
 pub use replay::Replay;
 pub use test_driver::{Rehearsal, Scheduler, Written};
 pub use watermark::millis;

@@ -30,7 +30,10 @@ impl<K: Key, T: 'static> Keyed<K, T> {
     /// Two such streams that are joined must have been written with the same partitioner, and the
     /// job is refused unless they have the same number of partitions.
     pub fn already_partitioned(self) -> Self {
-        self.stream.graph.borrow_mut().rekeyed_stages.insert(self.stream.stage);
+        let (graph, stage) = (&self.stream.graph, self.stream.stage);
+        if stage > 0 || graph.borrow().forward_before(&self.stream.clock).is_none() {
+            graph.borrow_mut().rekeyed_stages.insert(stage);
+        }
         self.still_partitioned()
     }
 

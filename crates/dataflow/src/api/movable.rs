@@ -21,7 +21,8 @@ use crate::graph::forward::{ItemHeader, ItemKind, Mover, Pass};
 
 /// A [`Process`] whose state can move between partitions. It is run by [`Keyed::process_movable`].
 ///
-/// This lets a running job be upgraded from [`Keyed::already_partitioned`] to [`Keyed::partitioned_by`].
+/// This lets a running job be upgraded from [`Keyed::already_partitioned`] to [`Keyed::partitioned_by`], and be
+/// rescaled to another partitioner or to inputs with more partitions.
 /// Each partition gives up the entries of the keys that are not its own. No task takes input, and no timer
 /// fires, until all have arrived. Timers and chores are not copied: [`Movable::on_entry`] sets those that
 /// an entry needs, and the old ones find nothing when their time comes.
@@ -35,8 +36,9 @@ pub trait Movable: Process {
     /// Removes the next entry of a key that belongs elsewhere, until it has none.
     fn take_entry(&mut self, key: &Self::Key) -> Option<Self::Entry>;
 
-    /// Removes what belongs to no key, so that every partition gets it, this one included.
-    fn take_entry_for_all(&mut self, _partition: u32) -> Option<Self::Entry> {
+    /// Removes what belongs to no key, so that every partition gets it, this one included. If the state
+    /// `was_placed`, it was kept by the job's earlier partitioning, and not by where producers put each event.
+    fn take_entry_for_all(&mut self, _partition: u32, _was_placed: bool) -> Option<Self::Entry> {
         None
     }
 
@@ -107,10 +109,10 @@ impl<P: Movable> Walk<P> {
         let (mut running, here, kind) = (self.running.borrow_mut(), step.outbox.lane(), self.kind);
         self.pass.take_if(|(begun, _)| *begun != pass);
         let (_, keys) = self.pass.get_or_insert_with(|| {
-            if pass == Pass::Send
+            if let Pass::Send { was_placed } = pass
                 && here < partitions
                 && let Some(entry) =
-                    running.call(step, |process, _| process.take_entry_for_all(here))
+                    running.call(step, |process, _| process.take_entry_for_all(here, was_placed))
             {
                 (0..partitions)
                     .for_each(|partition| send(step, partition, kind, &self.codec, &entry));

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_metadata::{KeyPlacement, Partitioner, Release};
+use tagline_metadata::{KeyPlacement, Partitioner, Plan, Release};
 use tagline_state::Time;
 use tagline_state::schema::codec::Codec;
 use tagline_state::schema::stored_type::StoredType;
@@ -62,7 +62,10 @@ pub enum ItemKind {
 /// One of the two passes over a process's keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pass {
-    Send,
+    /// It says whether each key's state is in what was its own partition until now.
+    Send {
+        was_placed: bool,
+    },
     Reconcile,
 }
 
@@ -94,6 +97,15 @@ impl Graph {
                 stamps: forward.arrived.needs_stamps().then_some(stamps),
             });
         }
+    }
+
+    /// Whether the keys that it checks have other own partitions under one plan than under another.
+    pub(crate) fn places_keys_anew(&self, old: &Plan, new: &Plan) -> bool {
+        let route = |plan: &Plan, forward: &Forward| {
+            let used = plan.streams.iter().find(|it| it.name == self.inlets[forward.inlet].stream);
+            (used.map(|it| it.homes.len()), plan.release.shape.get(Release::FORWARDING).cloned())
+        };
+        self.forwards.iter().any(|forward| route(old, forward) != route(new, forward))
     }
 
     /// What the checks of one inlet's events have lately found.

@@ -70,10 +70,16 @@ impl Stage {
         partition + share % self.sharers(partition) * partitions
     }
 
-    /// For each of its tasks, the tasks of the same stage in the `old` generation that have some of its keys.
-    pub fn parents(&self, old: &Self) -> Vec<Vec<u32>> {
+    /// For each of its tasks, the tasks of the same stage in the `old` generation that have some of its keys. A new
+    /// partition counts as coming from the one whose output it shares.
+    pub fn parents(&self, old: &PlannedJob, stage: usize) -> Vec<Vec<u32>> {
+        let (outputs, old) = (old.output_partitions(), &old.layout.stages[stage]);
         let mut parents = vec![BTreeSet::new(); self.tasks as usize];
-        for partition in 0..self.partitions() {
+        for partition in old.partitions()..self.partitions() {
+            parents[self.owners[partition as usize] as usize]
+                .insert(old.owners[(partition % outputs) as usize]);
+        }
+        for partition in 0..old.partitions() {
             let [ours, theirs] = [self, old].map(|it| it.sharers(partition));
             // The pairs of owners repeat after that many groups.
             for share in 0..ours / gcd(ours.into(), theirs.into()) as u32 * theirs {
@@ -122,29 +128,34 @@ pub(crate) struct Ancestry {
     pub parents: Vec<Vec<Vec<u32>>>,
     /// The same the other way round.
     pub children: Vec<Vec<Vec<u32>>>,
+    /// Whether some input gains partitions.
+    pub has_more_partitions: bool,
 }
 
 impl Ancestry {
-    fn new(old: Job, new: &Layout) -> Result<Self, DecodeError> {
+    fn new(old: Job, job: &Job, new: &Layout) -> Result<Self, DecodeError> {
+        let mut streams = old.plan.streams.iter().zip(&job.plan.streams);
+        let has_more_partitions = streams.any(|(old, new)| old.homes.len() < new.homes.len());
         let old = Rc::new(PlannedJob::new(old.into())?);
         let (mut parents, mut children) = (Vec::new(), Vec::new());
-        for (stage, before) in new.stages.iter().zip(&old.layout.stages) {
+        for (number, (stage, before)) in new.stages.iter().zip(&old.layout.stages).enumerate() {
             let (its_parents, mut its_children) =
-                (stage.parents(before), vec![Vec::new(); before.tasks as usize]);
+                (stage.parents(&old, number), vec![Vec::new(); before.tasks as usize]);
             for (child, parents) in (0..).zip(&its_parents) {
                 parents.iter().for_each(|&parent| its_children[parent as usize].push(child));
             }
             parents.push(its_parents);
             children.push(its_children);
         }
-        Ok(Self { old, parents, children })
+        Ok(Self { old, parents, children, has_more_partitions })
     }
 }
 
 impl PlannedJob {
     pub fn new(job: Arc<Job>) -> Result<Self, DecodeError> {
         let layout = take(&mut &job.plan.layout[..])?;
-        let ancestry = job.predecessor().map(|old| Ancestry::new(old, &layout)).transpose()?;
+        let ancestry =
+            job.predecessor().map(|old| Ancestry::new(old, &job, &layout)).transpose()?;
         Ok(Self { layout, job, binding: OnceCell::new(), ancestry })
     }
 

@@ -12,6 +12,7 @@ pub(crate) mod history;
 mod layout;
 pub(crate) mod outline;
 mod planner;
+mod repartition;
 mod rescale;
 
 use tagline_metadata::{Access, Catalog, Plan, StreamUse, TaskPlan};
@@ -26,7 +27,7 @@ use planner::{Planner, Use, deal};
 
 pub(crate) use layout::Layout;
 pub use layout::PlannedJob;
-pub use rescale::Rescaling;
+pub use rescale::{RescaleSpec, Rescaling};
 
 /// How a job is to be started.
 #[derive(Clone, Debug, Default)]

@@ -14,18 +14,39 @@ use tagline_state::encoding::put;
 
 use super::layout::{Layout, PlannedJob, Stage};
 use super::planner::{Planner, deal};
+use super::repartition::{change_partitioner, grow_inputs};
 use super::unfit;
 use crate::api::Definition;
 use crate::error::PlanError;
 use crate::graph::Graph;
 
+/// What a rescale is to change. The rest stays.
+#[derive(Clone, Debug, Default)]
+pub struct RescaleSpec {
+    /// How many tasks the job has in all.
+    pub tasks: Option<u32>,
+    /// How many partitions each of its inputs has.
+    pub input_partitions: Option<u32>,
+    /// The parameter that names its partitioner, and its value.
+    pub partitioner: Option<(String, String)>,
+}
+
+impl RescaleSpec {
+    /// One that changes only the number of tasks.
+    pub fn tasks(tasks: u32) -> Self {
+        Self { tasks: Some(tasks), ..Self::default() }
+    }
+}
+
 /// A rescale that a job can have.
 #[derive(Clone, Debug)]
 pub struct Rescaling {
-    /// What to ask of the controller.
-    pub edit: Edit,
+    /// What to ask of the controller, unless the job is so already.
+    pub edit: Option<Edit>,
     /// A sentence for each stage, which says what becomes of it.
     pub stages: Vec<String>,
+    /// Whether keys get other own partitions. The job then takes no input while their state is moved.
+    pub moves_state: bool,
 }
 
 /// How many tasks a stage can have, and why no other number.
@@ -38,30 +59,43 @@ struct Rescaler<'a> {
     graph: &'a Graph,
     old: &'a PlannedJob,
     catalog: &'a Catalog,
+    /// The shard of each of the first stage's partitions, new ones included.
+    first_homes: Vec<ShardId>,
 }
 
 impl Definition {
-    /// How `job`, which must run this code, can go on with so many tasks.
+    /// How `job`, which must run this code, can go on as `spec` has it.
     pub fn rescale(
         &self,
         job: &Job,
-        tasks: u32,
+        spec: &RescaleSpec,
         catalog: &Catalog,
     ) -> Result<Rescaling, PlanError> {
         let refusal = |error: &dyn ToString| PlanError::Unfit(error.to_string());
         let old = PlannedJob::new(job.clone().into()).map_err(|it| refusal(&it))?;
         old.bind(self).map_err(|it| refusal(&it))?;
         let graph = self.build(&job.plan.release.params)?;
-        let rescaler = Rescaler { graph: &graph, old: &old, catalog };
+        let (mut plan, tasks) =
+            (job.plan.clone(), spec.tasks.unwrap_or(job.plan.tasks.len() as u32));
+        let owners = old.layout.stages[0].owners.iter();
+        let mut first_homes = Vec::from_iter(owners.map(|&task| catalog.home(job.changelog(task))));
+        if let Some(partitions) = spec.input_partitions {
+            plan.streams = grow_inputs(&old, &graph, partitions, &mut first_homes)?;
+        }
+        if let Some(partitioner) = &spec.partitioner {
+            plan.release = change_partitioner(&old, self, partitioner)?;
+        }
+        let rescaler = Rescaler { graph: &graph, old: &old, catalog, first_homes };
         let bounds = Vec::from_iter((0..graph.stages()).map(|stage| rescaler.bounds(stage)));
         let counts = rescaler.counts(tasks, &bounds)?;
 
         let mut first_task = 0;
         let stages = counts.iter().enumerate().map(|(number, &count)| {
             let before = &old.layout.stages[number];
-            let owners = match count == before.tasks {
+            let homes = rescaler.homes(number);
+            let owners = match (count, homes.len()) == (before.tasks, before.owners.len()) {
                 true => before.owners.clone(),
-                false => deal(&rescaler.homes(number), count),
+                false => deal(&homes, count),
             };
             let next_task = first_task + if tasks == 1 { 0 } else { count };
             Stage {
@@ -71,10 +105,14 @@ impl Definition {
             }
         });
         let new = Layout { stages: stages.collect(), outline: old.layout.outline.clone() };
-        let mut layout = Vec::new();
-        put(&mut layout, &new);
-        let plan =
-            RescalePlan { tasks: rescaler.tasks(&new), groups: rescaler.groups(&new), layout };
+        (plan.tasks, plan.layout) = (rescaler.tasks(&new), Vec::new());
+        put(&mut plan.layout, &new);
+        let is_same = (&plan.layout, &plan.streams, &plan.release)
+            == (&job.plan.layout, &job.plan.streams, &job.plan.release);
+        let gains_senders = old.senders(0) == 1 && plan.streams != job.plan.streams;
+        let (moves_state, groups) =
+            (graph.places_keys_anew(&job.plan, &plan), rescaler.groups(&new, gains_senders));
+        let (name, from) = (job.plan.name.clone(), (job.id, job.revision));
         let describe = |(stage, (Bounds { tasks, reason }, &count)): (usize, (&Bounds, _))| {
             let (name, before) = (rescaler.name(stage), old.layout.stages[stage].tasks);
             match (tasks.start() == tasks.end(), before == count) {
@@ -84,11 +122,12 @@ impl Definition {
             }
         };
         Ok(Rescaling {
-            edit: Edit::RescaleJob {
-                name: job.plan.name.clone(),
-                from: (job.id, job.revision),
-                plan,
-            },
+            edit: (!is_same).then_some(Edit::RescaleJob {
+                name,
+                from,
+                plan: RescalePlan { plan, groups },
+            }),
+            moves_state,
             stages: bounds.iter().zip(&counts).enumerate().map(describe).collect(),
         })
     }
@@ -117,6 +156,9 @@ impl Rescaler<'_> {
 
     /// The same for each of a stage's partitions.
     fn homes(&self, stage: usize) -> Vec<ShardId> {
+        if stage == 0 {
+            return self.first_homes.clone();
+        }
         self.old.layout.stages[stage].owners.iter().map(|&task| self.home(stage, task)).collect()
     }
 
@@ -129,6 +171,7 @@ impl Rescaler<'_> {
         if let Some(reason) = self.why_fixed(stage) {
             return Bounds { tasks: old.tasks..=old.tasks, reason };
         }
+        let partitions = self.homes(stage).len() as u32;
         let shards = BTreeSet::from_iter(self.homes(stage)).len() as u32;
         let mut reasons = Vec::new();
         if shards > 1 {
@@ -141,9 +184,9 @@ impl Rescaler<'_> {
         }
         let is_capped = stage == 0 || self.needs_whole_partitions(stage);
         if is_capped {
-            reasons.push(format!("each task needs a partition, and it has {}", old.partitions()));
+            reasons.push(format!("each task needs a partition, and it has {partitions}"));
         }
-        let most = if is_capped { old.partitions() } else { MAX_TASKS };
+        let most = if is_capped { partitions } else { MAX_TASKS };
         Bounds { tasks: fewest..=most, reason: reasons.join(", and ") }
     }
 
@@ -187,6 +230,12 @@ impl Rescaler<'_> {
 
     /// The tasks of each stage: as a new job would have them, as far as the bounds allow.
     fn counts(&self, tasks: u32, bounds: &[Bounds]) -> Result<Vec<u32>, PlanError> {
+        let old = &self.old.layout.stages;
+        if (tasks as usize, self.first_homes.len())
+            == (self.old.job.plan.tasks.len(), old[0].owners.len())
+        {
+            return Ok(old.iter().map(|stage| stage.tasks).collect());
+        }
         let mut counts = Vec::from_iter(bounds.iter().map(|it| *it.tasks.start()));
         let fewest: u32 = counts.iter().sum();
         let most = bounds.iter().map(|it| it.tasks.end()).sum::<u32>().min(MAX_TASKS);
@@ -202,7 +251,7 @@ impl Rescaler<'_> {
             return unfit(format!("it can have {all}, and not {tasks}{reasons}"));
         }
         let planner = Planner::new(self.graph, self.catalog, &self.old.job.plan.name)?;
-        let usual = planner.size(Some(self.old.layout.stages[0].partitions()), Some(tasks));
+        let usual = planner.size(Some(self.first_homes.len() as u32), Some(tasks));
         let usual = usual.map_or_else(|_| counts.clone(), |(_, usual)| usual);
         for _ in fewest..tasks {
             let open =
@@ -217,8 +266,7 @@ impl Rescaler<'_> {
     fn tasks(&self, new: &Layout) -> Vec<TaskPlan> {
         let mut tasks = Vec::<TaskPlan>::new();
         for (number, stage) in new.stages.iter().enumerate() {
-            let (streams, parents) =
-                (self.streams(number), stage.parents(&self.old.layout.stages[number]));
+            let (streams, parents) = (self.streams(number), stage.parents(self.old, number));
             for (task, parents) in (0..).zip(parents) {
                 let carriers = (0..self.graph.shuffles.len()).filter(|&it| {
                     self.graph.carrier(it) == it && self.graph.shuffles[it].to == number
@@ -272,13 +320,15 @@ impl Rescaler<'_> {
     }
 
     /// The smallest groups in which each new task is with all of its parents, those of later stages first.
-    fn groups(&self, new: &Layout) -> Vec<HandoverGroup> {
+    fn groups(&self, new: &Layout, gains_senders: bool) -> Vec<HandoverGroup> {
         let old = &self.old.layout.stages;
         let mut leaders = Leaders((0..self.old.job.plan.tasks.len() as u32).collect());
         let (mut children, last) = (BTreeMap::new(), old.len() - 1);
-        let drains = last > 0 && new.stages[last].tasks != old[last].tasks && self.must_drain(last);
+        let drains = last > 0
+            && (gains_senders || new.stages[last].tasks != old[last].tasks)
+            && self.must_drain(last);
         for (number, (stage, before)) in new.stages.iter().zip(old).enumerate() {
-            for (child, parents) in stage.indexes().zip(stage.parents(before)) {
+            for (child, parents) in stage.indexes().zip(stage.parents(self.old, number)) {
                 let first = before.first_task + parents[0];
                 let earlier = children.insert(child, (number, first)).map(|(_, parent)| parent);
                 let drained = (drains && number + 1 >= last).then(|| old[last].first_task);

@@ -187,7 +187,7 @@ impl Rehearsal {
 
     /// Adds a JSON record to the partition where Kafka's Java client would put `key`.
     pub fn send(&mut self, stream: &str, key: &str, value: &impl Serialize) {
-        let partitions = self.wiring.layout.stages[0].partitions();
+        let partitions = self.partitions(stream).max(1);
         let value = serde_json::to_vec(value).expect("the value can be written as JSON");
         let record = (Some(key.as_bytes()), Some(&value[..]));
         self.send_batch(stream, partition_hash(key.as_bytes()) % partitions, [record]);
@@ -249,7 +249,7 @@ impl Rehearsal {
     pub fn take_records(&mut self, stream: &str) -> Vec<Written> {
         self.run();
         let mut written = Vec::new();
-        for partition in 0..self.wiring.layout.stages[0].partitions() {
+        for partition in 0..self.partitions(stream).max(1) {
             let tag = self.tag(stream, partition);
             for slice in std::mem::take(&mut self.log.entry(tag).or_default().slices) {
                 let batch = Batch::parse(&slice.data).expect("tasks write sound batches");

@@ -8,19 +8,24 @@ use tagline_metadata::Change;
 use super::services::supply;
 use super::{Reader, Rehearsal};
 use crate::error::PlanError;
-use crate::plan::PlannedJob;
+use crate::plan::{PlannedJob, RescaleSpec};
 use crate::task::TaskError;
 
 impl Rehearsal {
     /// Has the job go on with so many tasks, as `tagline job rescale` does. They take over as it runs. Gives
     /// what becomes of each stage, in words.
     pub fn rescale(&mut self, tasks: u32) -> Result<Vec<String>, PlanError> {
+        self.rescale_with(&RescaleSpec::tasks(tasks))
+    }
+
+    /// The same for a rescale that may also change the partitioner, or the partitions of the inputs.
+    pub fn rescale_with(&mut self, spec: &RescaleSpec) -> Result<Vec<String>, PlanError> {
         let job = &self.catalog.jobs[&self.wiring.job.id];
-        let rescaling = self.definition.rescale(job, tasks, &self.catalog)?;
-        let changes =
-            self.catalog.judge(&rescaling.edit).map_err(|it| PlanError::Unfit(it.to_string()))?;
+        let rescaling = self.definition.rescale(job, spec, &self.catalog)?;
+        let Some(edit) = &rescaling.edit else { return Ok(rescaling.stages) };
+        let changes = self.catalog.judge(edit).map_err(|it| PlanError::Unfit(it.to_string()))?;
         self.change_catalog(&changes);
-        for index in 0..tasks {
+        for index in 0..self.wiring.job.plan.tasks.len() as u32 {
             let task = self.follower(&self.wiring, index).and_then(|task| self.take_over(task));
             self.tasks.push(task.unwrap_or_else(|fault| panic!("{fault}")));
         }
@@ -30,6 +35,11 @@ impl Rehearsal {
     /// Whether some tasks from before the last [rescale](Rehearsal::rescale) are still there.
     pub fn is_rescaling(&self) -> bool {
         self.wiring.job.lineage.rescale.is_some()
+    }
+
+    /// How many partitions one of the job's streams has now.
+    pub fn partitions(&self, stream: &str) -> u32 {
+        self.catalog.stream(stream).map_or(0, |stream| stream.partitions())
     }
 
     /// Does what the controller would about a rescale. Says whether there was anything.

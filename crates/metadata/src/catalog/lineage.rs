@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tagline_log::Tag;
 
-use crate::{Catalog, Job, JobId, Plan, TaskPlan};
+use crate::{Catalog, Job, JobId, Plan};
 
 /// All that rescales have added to a job. It is empty until the first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,10 +45,8 @@ pub struct Generation {
     pub id: JobId,
     /// Its [`Job::first_space`].
     pub first_space: u32,
-    /// Its [`Plan::tasks`].
-    pub tasks: Vec<TaskPlan>,
-    /// Its [`Plan::layout`].
-    pub layout: Vec<u8>,
+    /// Its [`Job::plan`].
+    pub plan: Plan,
 }
 
 /// Old tasks that close at the same time, because some new task waits for all of its parents.
@@ -96,8 +94,7 @@ impl Job {
     /// The old generation, if this is the new one of a rescale.
     pub fn predecessor(&self) -> Option<Self> {
         let rescale = self.lineage.rescale.as_ref().filter(|rescale| rescale.to == self.id)?;
-        let Generation { id, first_space, tasks, layout } = rescale.from.clone();
-        let plan = Plan { tasks, layout, ..self.plan.clone() };
+        let Generation { id, first_space, plan } = rescale.from.clone();
         let clock_space = self.lineage.clock_space.filter(|&space| space != first_space);
         let lineage = Lineage { clock_space, ..Lineage::default() };
         Some(Self { id, first_space, plan, lineage, ..self.clone() })

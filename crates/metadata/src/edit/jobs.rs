@@ -207,6 +207,11 @@ impl Catalog {
             return Ok(Stream { owner, ..Stream::new(&name, space, homes, retention) });
         };
         let rival = stream.owner.filter(|&it| it != id).and_then(|it| self.jobs.get(&it));
+        self.check_not_growing(stream, id)?;
+        let is_growing = self.jobs.get(&id).is_some_and(|job| {
+            job.plan.streams.iter().any(|it| (&it.name, &it.homes) == (&name, &homes))
+        });
+        let homes = if is_growing { stream.homes.clone() } else { homes };
         let reason = if stream.homes.len() != homes.len() {
             format!("stream {name} has {} partitions, not {}", stream.homes.len(), homes.len())
         } else if stream.homes != homes {

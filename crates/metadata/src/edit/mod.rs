@@ -198,7 +198,8 @@ pub enum Rejection {
     /// A job, running or stopped, reads or writes the stream.
     #[error(
         "stream {stream} is in use by job {job}, which could not resume if it were deleted or had \
-         more partitions; to free its space, shorten its retention with `tagline stream alter`"
+         more partitions; `tagline job rescale {job} --input-partitions N` widens its inputs. To free \
+         the stream's space, shorten its retention with `tagline stream alter`"
     )]
     StreamInUse {
         /// The stream.

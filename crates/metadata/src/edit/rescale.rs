@@ -6,8 +6,8 @@ use tagline_log::Tag;
 
 use super::Rejection;
 use crate::{
-    Catalog, Change, Generation, HandoverGroup, HandoverReport, HandoverStep, Job, JobId, Lineage,
-    Plan, Rescale, Stream, TaskId, TaskPlan,
+    Access, Catalog, Change, Generation, HandoverGroup, HandoverReport, HandoverStep, Job, JobId,
+    Lineage, Plan, Rescale, Stream, StreamUse, TaskId,
 };
 
 /// What the old generation adds to the job's name. No other name can have it.
@@ -18,10 +18,8 @@ const WAVES: usize = 16;
 /// A job's next generation, as a program that has the job's code works it out.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct RescalePlan {
-    /// Its [`Plan::tasks`].
-    pub tasks: Vec<TaskPlan>,
-    /// Its [`Plan::layout`].
-    pub layout: Vec<u8>,
+    /// Its [`Job::plan`]. Besides its tasks, its partitioner may differ, and its inputs may have more partitions.
+    pub plan: Plan,
     /// Its [`Rescale::groups`].
     pub groups: Vec<HandoverGroup>,
 }
@@ -38,9 +36,11 @@ impl Catalog {
             return Err(Rejection::Outdated(name.into()));
         }
         self.check_rescalable(&old)?;
-        let RescalePlan { tasks, layout, groups } = next.clone();
+        let RescalePlan { plan, groups } = next.clone();
         let (id, first_space) = (self.next_job(), self.next_space());
-        let plan = Plan { tasks, layout, ..old.plan.clone() };
+        let Plan { release, streams, tasks, layout, .. } = plan;
+        let plan = Plan { release, streams, tasks, layout, ..old.plan.clone() };
+        self.check_growth(&old, &plan)?;
         self.check_plan(&plan).map_err(|error| match error {
             Rejection::InvalidPlan(reason) => Rejection::Unscalable(reason),
             error => error,
@@ -49,12 +49,14 @@ impl Catalog {
         if first_space > Tag::MAX_SPACE - plan.spaces {
             return Err(Rejection::Full);
         }
-        let (tasks, layout) = (old.plan.tasks.clone(), old.plan.layout.clone());
-        let from = Generation { id: old.id, first_space: old.first_space, tasks, layout };
+        let from = Generation { id: old.id, first_space: old.first_space, plan: old.plan.clone() };
         let rescale = Rescale { from, to: id, groups, started: 0, is_handed_over: false };
         let mut old = Job { lineage: Lineage { rescale: Some(rescale), ..old.lineage }, ..old };
         let lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
-        let new = Job { id, plan, first_space, lineage, ..old.clone() };
+        let mut new = Job { id, plan, first_space, lineage, ..old.clone() };
+        if new.plan.release != old.plan.release {
+            (new.revision, new.previous) = (old.revision + 1, None);
+        }
         old.plan.name += OUTGOING_SUFFIX;
         Ok(self.pass_outputs(old.id, id).chain([old.into(), new.into()]).collect())
     }
@@ -77,6 +79,48 @@ impl Catalog {
             return Ok(());
         };
         Err(Rejection::Unscalable(reason.into()))
+    }
+
+    /// The new plan must have the job's streams, but may add partitions to inputs that no other job uses.
+    fn check_growth(&self, old: &Job, new: &Plan) -> Result<(), Rejection> {
+        let is_kept = |(old, new): (&StreamUse, &StreamUse)| {
+            (&old.name, old.access) == (&new.name, new.access)
+                && (new.homes == old.homes
+                    || old.access == Access::Read && new.homes.starts_with(&old.homes))
+        };
+        if old.plan.streams.len() != new.streams.len()
+            || !old.plan.streams.iter().zip(&new.streams).all(is_kept)
+        {
+            return Err(Rejection::Outdated(new.name.clone()));
+        }
+        for stream in self.grown_inputs(new) {
+            if let Some((other, _)) = self.users(&stream).find(|(job, _)| job.id != old.id) {
+                let (stream, other) = (&stream.name, &other.plan.name);
+                return Err(Rejection::Unscalable(format!(
+                    "its input {stream} cannot gain partitions, because job {other} uses it too"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The inputs that have fewer partitions than a plan says, as they will be. They gain those only once the
+    /// new tasks have taken over, since the old ones would let time pass without having read them.
+    fn grown_inputs(&self, plan: &Plan) -> impl Iterator<Item = Stream> {
+        plan.streams.iter().filter_map(|used| {
+            let stream = self.stream(&used.name).filter(|it| it.homes.len() < used.homes.len())?;
+            Some(Stream { homes: used.homes.clone(), ..Stream::clone(stream) })
+        })
+    }
+
+    /// Refuses a stream to other jobs while it is about to gain partitions.
+    pub(super) fn check_not_growing(&self, stream: &Stream, user: JobId) -> Result<(), Rejection> {
+        let is_growing =
+            |job: &Job| self.grown_inputs(&job.plan).any(|it| it.space == stream.space);
+        match self.users(stream).find(|(job, _)| job.id != user && is_growing(job)) {
+            Some((job, _)) => Err(Rejection::Rescaling(job.plan.name.clone())),
+            None => Ok(()),
+        }
     }
 
     /// Each task must be in one group, and a new task on the shard where its parents are now.
@@ -138,7 +182,9 @@ impl Catalog {
         }
         let reports = Vec::from_iter(job.tasks().map(|(task, _)| report_of(task)));
         let steps = Vec::from_iter(reports.iter().map(|report| report.map(|it| it.step)));
-        if steps.iter().all(|&step| step == Some(HandoverStep::Settled)) {
+        if rescale.as_ref().is_none_or(|it| it.is_handed_over)
+            && steps.iter().all(|&step| step == Some(HandoverStep::Settled))
+        {
             let needed = reports.into_iter().flatten().flat_map(|it| &it.changelogs).copied();
             return settle(job, needed.collect());
         }
@@ -147,14 +193,16 @@ impl Catalog {
         };
         let started = groups_to_start(rescale, &steps);
         let is_handed_over = rescale.is_handed_over
-            || steps.iter().all(|&step| step >= Some(HandoverStep::Draining));
+            || started == rescale.groups.len()
+                && steps.iter().all(|&step| step >= Some(HandoverStep::Draining));
         if (started, is_handed_over) == (rescale.started, rescale.is_handed_over) {
             return Vec::new();
         }
         let mut new = job.clone();
         old.lineage.rescale = Some(Rescale { started, is_handed_over, ..rescale.clone() });
         new.lineage.rescale.clone_from(&old.lineage.rescale);
-        vec![old.into(), new.into()]
+        let inputs = self.grown_inputs(&job.plan).filter(|_| is_handed_over);
+        inputs.map(Change::from).chain([old.into(), new.into()]).collect()
     }
 }
 
@@ -163,11 +211,8 @@ impl Catalog {
 fn settle(job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
     let Lineage { clock_space, changelogs, rescale } = job.lineage.clone();
     let spaces = |tags: &BTreeSet<Tag>| BTreeSet::from_iter(tags.iter().map(|it| it.space())).len();
-    let is_due = match &rescale {
-        Some(rescale) => rescale.started == rescale.groups.len(),
-        None => needed.is_subset(&changelogs) && spaces(&needed) < spaces(&changelogs),
-    };
-    if !is_due {
+    let frees_space = needed.is_subset(&changelogs) && spaces(&needed) < spaces(&changelogs);
+    if rescale.is_none() && !frees_space {
         return Vec::new();
     }
     let lineage = Lineage { clock_space, changelogs: needed, rescale: None };

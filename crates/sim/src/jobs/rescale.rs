@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_log::{Answer, CallId, Command, Event, Query, Session, ShardId, Topology};
 use tagline_metadata::{AssignedTask, Catalog, Change, JobId};
-use tagline_stream::Definition;
+use tagline_stream::{Definition, RescaleSpec};
 
 use super::Deployment;
 use super::evolving_job::RELEASES;
@@ -25,9 +25,12 @@ impl Deployment {
         let code = &self.job.plan.release.code;
         let definition =
             Definition::find(&[&[TALLY], &RELEASES[..]].concat(), &code.kind, Some(code.version));
-        let rescaling =
-            definition.expect("it is a simulated job").rescale(&self.job, tasks, &self.catalog);
-        let Some(changes) = rescaling.ok().and_then(|it| self.catalog.judge(&it.edit).ok()) else {
+        let rescaling = definition.expect("it is a simulated job").rescale(
+            &self.job,
+            &RescaleSpec::tasks(tasks),
+            &self.catalog,
+        );
+        let Some(changes) = rescaling.ok().and_then(|it| self.catalog.judge(&it.edit?).ok()) else {
             return false;
         };
         self.former_jobs.push(self.job.clone());

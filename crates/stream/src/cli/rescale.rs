@@ -4,26 +4,35 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
-use tagline_metadata::{Admin, Edit, HandoverStep, Job, JobId, Rejection};
+use tagline_dataflow::plan::Rescaling;
+use tagline_metadata::{Admin, Catalog, Edit, HandoverStep, Job, JobId, Rejection};
 use tokio::time::{Instant, sleep};
 
-use crate::Definition;
+use super::start::parameter;
+use crate::{Definition, RescaleSpec};
 
 const POLL: Duration = Duration::from_millis(250);
 
 /// The arguments of `tagline job rescale`.
 #[derive(Clone, Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
 pub struct RescaleArgs {
     /// The job's name
     name: String,
     /// How many tasks it is to have in all
-    #[arg(long, value_name = "N", required_unless_present = "cancel")]
+    #[arg(long, value_name = "N", group = "change")]
     tasks: Option<u32>,
+    /// How many partitions each of its inputs is to have. They can only be added
+    #[arg(long, value_name = "N", group = "change")]
+    input_partitions: Option<u32>,
+    /// The parameter that names its partitioner, such as partitioner=crc32
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parameter, group = "change")]
+    param: Option<(String, String)>,
     /// Only say what would become of each stage
     #[arg(long)]
     check: bool,
     /// Call off a rescale whose new tasks are still reading the job's state
-    #[arg(long, conflicts_with_all = ["tasks", "check"])]
+    #[arg(long, group = "change", conflicts_with_all = ["tasks", "input_partitions", "param", "check"])]
     cancel: bool,
     /// How long to wait for the new tasks to take over. The rescale goes on after that
     #[arg(long, value_name = "TIME", default_value = "10m")]
@@ -41,21 +50,27 @@ impl RescaleArgs {
         let Some(job) = catalog.job(name) else {
             return Err(admin.job_not_found(name).await.into());
         };
-        let Some(tasks) = self.tasks else { return cancel(admin, job).await };
+        if self.cancel {
+            return cancel(admin, job).await;
+        }
+        let tasks = self.tasks.unwrap_or(job.plan.tasks.len() as u32);
         let counted = if tasks == 1 { "1 task".into() } else { format!("{tasks} tasks") };
-        let (mut version, mut stages) = (catalog.version, String::new());
-        if job.plan.tasks.len() != tasks as usize {
-            catalog.check_rescalable(job)?;
-            let code = &job.plan.release.code;
-            let definition = Definition::find(definitions, &code.kind, Some(code.version)).with_context(|| {
-                format!("this program does not have {code}; use the `rescale` of the program that runs {name}")
-            })?;
-            let rescaling = definition
-                .rescale(job, tasks, &catalog)
-                .map_err(|it| Rejection::Unscalable(it.to_string()))?;
+        let (rescaling, mut version) = (self.plan(job, definitions, &catalog)?, catalog.version);
+        let mut stages = String::new();
+        if let Some(edit) = rescaling.edit {
+            catalog.judge(&edit)?;
             stages.extend(rescaling.stages.iter().map(|stage| format!("\n  {stage}")));
+            stages.extend(
+                rescaling
+                    .moves_state
+                    .then_some("\n  input waits while state moves to its keys' new partitions"),
+            );
+            stages.extend(
+                self.input_partitions
+                    .map(|_| "\n  event time waits until each new partition has had a record"),
+            );
             if !self.check {
-                version = admin.edit(rescaling.edit).await?;
+                version = admin.edit(edit).await?;
             }
         }
         if self.check {
@@ -69,6 +84,27 @@ impl RescaleArgs {
         }
         self.follow(admin, (job.id, version), tasks).await?;
         Ok(format!("{name} runs as {counted}{stages}"))
+    }
+
+    /// A rescale that is under way counts as done, so asking for it again only waits for it.
+    fn plan(
+        &self,
+        job: &Job,
+        definitions: &[Definition],
+        catalog: &Catalog,
+    ) -> anyhow::Result<Rescaling> {
+        let (name, code) = (&self.name, &job.plan.release.code);
+        if job.plan.connector.is_some() {
+            catalog.check_rescalable(job)?;
+        }
+        let definition = Definition::find(definitions, &code.kind, Some(code.version));
+        let definition = definition.with_context(|| {
+            format!("this program does not have {code}; use `rescale {name}` of one that does")
+        })?;
+        let Self { tasks, input_partitions, param: partitioner, .. } = self.clone();
+        let rescaling =
+            definition.rescale(job, &RescaleSpec { tasks, input_partitions, partitioner }, catalog);
+        Ok(rescaling.map_err(|it| Rejection::Unscalable(it.to_string()))?)
     }
 
     /// Waits until the generation that the catalog has had since this version is the job's only one.
@@ -114,5 +150,5 @@ async fn cancel(admin: &Admin, job: &Job) -> anyhow::Result<String> {
         return Ok(format!("{name} is not being rescaled"));
     };
     admin.edit(Edit::CancelRescale(name.clone())).await?;
-    Ok(format!("the rescale is off, and {name} keeps its {} tasks", rescale.from.tasks.len()))
+    Ok(format!("the rescale is off, and {name} keeps its {} tasks", rescale.from.plan.tasks.len()))
 }

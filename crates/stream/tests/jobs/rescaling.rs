@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_stream::{
-    AgedTimers, Budget, Expiring, Job, Memory, Out, Partitioner, Process, Rehearsal, Scheduler,
-    Sink, Sizes, Source, State, Stream, Table, Time,
+    AgedTimers, Budget, Expiring, Job, Memory, Out, Partitioner, Process, Rehearsal, RescaleSpec,
+    Scheduler, Sink, Sizes, Source, State, Stream, Table, Time,
 };
 
 use crate::rehearse;
@@ -246,4 +246,51 @@ fn a_number_of_tasks_that_cannot_be_met_is_refused_with_each_stages_reason() {
 
     job.rescale(3).unwrap();
     assert!(job.rescale(4).unwrap_err().to_string().contains("is being rescaled"));
+}
+
+fn wider(input_partitions: u32) -> RescaleSpec {
+    RescaleSpec { input_partitions: Some(input_partitions), ..RescaleSpec::default() }
+}
+
+#[test]
+fn a_window_waits_for_the_partitions_that_its_input_has_gained() {
+    fn define(job: &mut Job) {
+        let windows =
+            events(job).key_by(|event| event.0).tumbling(Duration::from_secs(1)).count("counts");
+        write(windows.map(|row| (row.key, row.value as Time)));
+    }
+    let send = |job: &mut Rehearsal, partition, time: Time| {
+        job.send_batch("in", partition, [(None, Some(format!("[7,{time}]").as_bytes()))]);
+    };
+    for before in [1, 2] {
+        let mut job = rehearse(define, before, 4);
+        (0..before).for_each(|partition| send(&mut job, partition, 500));
+        job.rescale_with(&wider(3)).unwrap();
+        assert_eq!(job.partitions("in"), before);
+        job.run();
+        (0..before).for_each(|partition| send(&mut job, partition, 1_500));
+        assert_eq!(job.take::<Event>("out"), []);
+        for time in [600, 1_600] {
+            (before..3).for_each(|partition| send(&mut job, partition, time));
+        }
+        assert_eq!(job.take::<Event>("out"), [(7, 3)]);
+    }
+}
+
+#[test]
+fn inputs_gain_no_partitions_if_a_key_would_be_parted_from_its_state() {
+    let refusal = |define, partitions| {
+        rehearse(define, 2, 2).rescale_with(&wider(partitions)).unwrap_err().to_string()
+    };
+    let trusting = |job: &mut Job| {
+        write(events(job).key_by(|it| it.0).already_partitioned().scan("counts", number))
+    };
+    let checking = |job: &mut Job| {
+        write(
+            events(job).key_by(|it| it.0).partitioned_by(Partitioner::Crc32).scan("counts", number),
+        );
+    };
+    assert!(refusal(trusting, 3).contains("first upgrade it to `partitioned_by`"));
+    assert!(refusal(checking, 3).contains("`process_movable`"));
+    assert!(refusal(counts, 1).contains("can only be added"));
 }

@@ -160,7 +160,7 @@ pub fn go_on_billing(up: &Up) {
     up.run("job rescale billing --tasks 7");
     up.write("clicks", click(5));
     up.rows("charges", 5, &[]);
-    up.run("job rescale billing --tasks 4");
+    up.run("job rescale billing --tasks 4 --input-partitions 3 --param partitioner=crc32");
     up.show_impression(6);
     let ledger = json!([
         ["c1", 1, 101],

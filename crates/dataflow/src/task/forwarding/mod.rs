@@ -216,7 +216,12 @@ impl Forwarding {
     }
 
     /// Does a turn's worth of moving state, unless it has to wait for other tasks.
-    fn move_state(&mut self, lanes: &mut [OperatorChain], step: &mut OperatorContext) {
+    fn move_state(
+        &mut self,
+        lanes: &mut [OperatorChain],
+        step: &mut OperatorContext,
+        was_placed: bool,
+    ) {
         step.fuel = MOVE_FUEL;
         let mut finishes = |pass, count: usize| {
             lanes[..count].iter_mut().enumerate().all(|(index, lane)| {
@@ -228,7 +233,7 @@ impl Forwarding {
         };
         let next = match (self.phase, self.phase_of_all()) {
             (own, all) if all < own => return,
-            (Phase::Sending, _) if finishes(Pass::Send, self.lanes) => Phase::Sent,
+            (Phase::Sending, _) if finishes(Pass::Send { was_placed }, self.lanes) => Phase::Sent,
             (Phase::Sent, _) if finishes(Pass::Reconcile, self.lanes) => Phase::Reconciled,
             (Phase::Reconciled, _) => Phase::Running,
             _ => return,
@@ -292,9 +297,12 @@ fn receive_items(
 
 impl Task {
     /// Saves what it needs to resume in place of these tasks, which had all moved their state. Summaries
-    /// stand still from now until every new task has reported.
-    pub(super) fn inherit_forwarding(&mut self, parents: &[&Task]) {
+    /// stand still from now until every new task has reported. If keys get other own partitions, it `moves_state` first.
+    pub(super) fn inherit_forwarding(&mut self, parents: &[&Task], moves_state: bool) {
         let Some(forwarding) = &mut self.forwarding else { return };
+        if moves_state {
+            return forwarding.enter(Phase::Sending, &mut self.lanes);
+        }
         forwarding.enter(Phase::Running, &mut self.lanes);
         let summaries = parents.iter().filter_map(|it| it.forwarding.as_ref()).map(|parent| {
             let mut summary = None;
@@ -349,9 +357,12 @@ impl Task {
 
     /// Ends a turn: moves some state if that is still to do, and notes whether there is progress to report.
     pub(super) fn advance_forwarding(&mut self) {
+        // What the old tasks of a rescale have forwarded must find the state where it was.
+        let moves = self.is_moving_state() && !self.awaits_old_forwards();
+        let was_placed = moves && self.was_repartitioned();
         let Some(forwarding) = &mut self.forwarding else { return };
-        if forwarding.phase < Phase::Running {
-            forwarding.move_state(&mut self.lanes, &mut self.step);
+        if moves {
+            forwarding.move_state(&mut self.lanes, &mut self.step, was_placed);
         }
         let Forwarding { phase, age, lanes, report, .. } = forwarding;
         report.is_outdated = report.is_outdated

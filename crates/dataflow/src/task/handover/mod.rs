@@ -60,6 +60,7 @@ pub(crate) struct Saved {
     positions: BTreeMap<(Tag, ShardId), Stamp>,
     /// Oldest first.
     ancestors: Vec<Ancestor>,
+    is_repartitioned: bool,
 }
 
 /// Says where in its life a task is, to anyone who follows its changelog.

@@ -194,6 +194,10 @@ impl Task {
             (self.lanes[0].graph.shuffles[shuffle].from, self.lanes[0].graph.shuffles[shuffle].to);
         let (ancestry, known) =
             (self.wiring.ancestry.as_ref().ok_or(DecodeError)?, &mut self.handover.old_senders);
+        // An old task cannot speak for partitions that it never had.
+        if from == 0 && ancestry.has_more_partitions {
+            return Ok(());
+        }
         known.entry((tag, sender)).and_modify(|it| *it = time.max(*it)).or_insert(time);
         for &child in ancestry.children[from].get(sender as usize).ok_or(DecodeError)? {
             let parents = ancestry.parents[from][child as usize].iter();
@@ -251,16 +255,17 @@ impl Task {
         })
     }
 
-    /// Whether it has had all that the old generation sent it. The first summary of the new one comes after
-    /// all that was forwarded in the old.
+    /// Whether the old generation may have forwarded it more. The first summary of the new one follows all of that.
+    pub(in crate::task) fn awaits_old_forwards(&self) -> bool {
+        self.barrier_tag(InputGroup::Forwarded)
+            .is_some_and(|tag| self.inputs.furthest(tag).is_none())
+            && self.inputs.tags(InputGroup::Forwarded).into_iter().any(|tag| self.is_old(tag))
+    }
+
+    /// Whether it has had all that the old generation sent it, and has moved any state that had to be.
     pub(super) fn is_drained(&self) -> bool {
-        let was_forwarded_to =
-            || self.inputs.tags(InputGroup::Forwarded).into_iter().any(|tag| self.is_old(tag));
-        let summaries = self.barrier_tag(InputGroup::Forwarded);
-        !self.step.is_deferring()
+        !(self.step.is_deferring() || self.is_moving_state() || self.awaits_old_forwards())
             && self.wiring.ancestry.iter().all(|ancestry| self.have_senders_closed(&ancestry.old))
-            && summaries
-                .is_none_or(|tag| self.inputs.furthest(tag).is_some() || !was_forwarded_to())
     }
 
     /// Stops reading the old generation's tags, so that they can be deleted.

@@ -99,6 +99,8 @@ impl Task {
     }
 
     pub(super) fn begin_inheriting(&mut self) -> Result<(), TaskError> {
+        // Moving state takes all of it, which is best read while the parents still run.
+        self.handover.follows_all |= self.places_keys_anew();
         let wiring = self.wiring.clone();
         let ancestry = wiring.ancestry.as_ref().ok_or(TaskError::Lost(self.changelog()))?;
         let states = self.lanes.iter().flat_map(|lane| &lane.graph.stores);

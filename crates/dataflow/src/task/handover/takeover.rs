@@ -17,6 +17,17 @@ use crate::graph::division::Division;
 use crate::task::{Task, TaskError};
 
 impl Task {
+    /// Whether this rescale gives the keys that the job checks other own partitions.
+    pub(super) fn places_keys_anew(&self) -> bool {
+        let (graph, new) = (&self.lanes[0].graph, &self.wiring.job.plan);
+        self.wiring.ancestry.iter().any(|it| graph.places_keys_anew(&it.old.job.plan, new))
+    }
+
+    /// Whether the rescale that made it did.
+    pub(in crate::task) fn was_repartitioned(&self) -> bool {
+        self.handover.store.read(|saved| saved.is_repartitioned)
+    }
+
     pub(super) fn can_take_over(&self) -> bool {
         let is_over = |it: &Parent| it.task.is_closed() && !it.task.is_fetching();
         self.handover.is_ready && self.handover.parents.iter().all(is_over)
@@ -36,7 +47,8 @@ impl Task {
         saved.positions = self.inputs.inherited.clone();
         self.inherit_received_clocks(&tasks);
         self.inherit_age(&tasks);
-        self.inherit_forwarding(&tasks);
+        saved.is_repartitioned = self.places_keys_anew();
+        self.inherit_forwarding(&tasks, saved.is_repartitioned);
         self.handover.store.table.insert(&(), saved);
         self.handover.enter(Phase::Draining);
 
@@ -46,6 +58,10 @@ impl Task {
         self.recount_consumed();
         self.commit(now);
         self.prepare_handover_report();
+        // Its next turn would otherwise start it again, perhaps before this commit has been sent.
+        if self.was_repartitioned() {
+            self.load_all_state();
+        }
         tracing::debug!(task = ?self.id, parents = tasks.len(), "took over in a rescale");
         Ok(())
     }
