@@ -2,6 +2,7 @@
 //! order the tasks get their input, and wherever they fail.
 
 mod contract;
+mod floors;
 mod hot_id;
 mod join;
 mod outputs;

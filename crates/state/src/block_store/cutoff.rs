@@ -119,6 +119,11 @@ impl Clocks {
         }
     }
 
+    /// Whether a [`Floor`](crate::floor::Floor) has raised the cutoff. No later watermark would do so again.
+    pub fn has_floor(&self) -> bool {
+        self.expire_by == ExpireBy::Floor && self.cutoff.expiry > Cutoff::FIRST.expiry
+    }
+
     /// Takes on readings that let nothing go which any of `others` holds.
     pub fn follow_slowest<'a>(&mut self, others: impl Iterator<Item = &'a Self> + Clone) {
         let Some(slowest) = others.clone().min_by_key(|it| it.watermark) else { return };

@@ -41,6 +41,8 @@ pub(super) struct Unlogged {
     pieces: Vec<(u64, usize, usize)>,
     /// Whether a delta is needed even if it has no pieces.
     has_news: bool,
+    /// The place of the last delta, unless that is to be renewed.
+    last_place: Option<u64>,
     changed: ChangeFlag,
     /// The place of each delta that is not known to be saved, and the blocks that it has pieces of.
     unsaved: VecDeque<(u64, Range<u64>)>,
@@ -131,6 +133,11 @@ impl BlockStore {
         }
     }
 
+    /// The place of its last delta, if it has no blocks but a floor. Only that delta then says where the floor is.
+    pub(super) fn floor_place(&self) -> Option<u64> {
+        self.unlogged.last_place.filter(|_| self.is_empty() && self.clocks.has_floor())
+    }
+
     /// Whether a replay has left no live block unaccounted for.
     pub fn is_restored(&self) -> bool {
         self.ring.iter().all(|(_, block)| !matches!(block.body, Body::Unknown))
@@ -191,6 +198,7 @@ impl Store for BlockStore {
     }
 
     fn write_delta(&mut self, place: u64, out: &mut Vec<u8>) {
+        self.unlogged.last_place = Some(place);
         let live = self.ring.live();
         let has_seal = self.seals.is_planned();
         put(
@@ -220,6 +228,7 @@ impl Store for BlockStore {
         let steps = 2 + 2 * delta.len() / self.sizes().block_bytes;
         let (clocks, mut delta) = Delta::parse(delta)?;
         self.clocks.apply(clocks);
+        self.unlogged.last_place = Some(place);
         self.forget_before(delta.first);
         if self.ring.live().start != delta.first {
             return Err(DecodeError);
@@ -268,11 +277,16 @@ impl Store for BlockStore {
     }
 
     fn oldest(&mut self) -> Option<u64> {
-        let first = self.ring.get(self.ring.live().start)?;
+        let Some(first) = self.ring.get(self.ring.live().start) else { return self.floor_place() };
         Some(first.summary.place).filter(|&place| place != UNLOGGED)
     }
 
     fn renew_oldest(&mut self) -> usize {
+        if self.is_empty() {
+            self.unlogged.last_place = None;
+            self.log_clocks();
+            return 0;
+        }
         let before = self.unlogged.bytes.len();
         match self.retire(self.ring.live().start) {
             true => self.unlogged.bytes.len() - before,

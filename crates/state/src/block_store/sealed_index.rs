@@ -123,7 +123,12 @@ impl BlockStore {
         let SealedIndexes { unsealed, saved, unsaved, last_place, .. } = &self.seals;
         let unsealed = unsealed.front().and_then(|(number, _)| self.ring.get(*number));
         let index = last_place.filter(|_| !saved.is_empty() || unsaved.is_some());
-        unsealed.map(|block| block.summary.place).into_iter().chain(index).min()
+        unsealed
+            .map(|block| block.summary.place)
+            .into_iter()
+            .chain(index)
+            .min()
+            .or(self.floor_place())
     }
 
     /// Decides whether the commit at `place` gets an index.
