@@ -66,6 +66,8 @@ A review names tests as they were then, and some have since been renamed or repl
 - [accumulator.md](accumulator.md): merging a fleet's small batches, and holding back bulk
 - [fetch.md](fetch.md): serving polls from a log that pushes
 - [broker-threads.md](broker-threads.md): which of the Kafka broker's work runs on which thread
+- [cost-of-a-request.md](cost-of-a-request.md): what 100 producers cost the broker, and where their clicks wait
+- [columns.md](columns.md): storing jobs' bulk input as templates and columns
 - [overload.md](overload.md): pacing bulk by the delay of commits and of tasks, and what background work costs
 - [backlogs.md](backlogs.md): reads that last from fetch to fetch, and that yield to urgent input
 - [consumer-groups.md](consumer-groups.md): groups and producer ids without the control shard

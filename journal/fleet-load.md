@@ -28,3 +28,9 @@ had reported 23 to 34 ms. The README has those runs.
 `bench markers --writers 1200 --seconds 60` ended with "the cluster did not answer within 60s". Its writers queued all that was due, without limit, and then had a
 fixed minute for that backlog. They now keep at most a second's records unsaved, while latency still counts from when each was due, and they give up only when nothing
 has been answered for a minute. The rate reported is that of records both saved and read, since readers that fall behind do not slow the writers.
+
+## A load that is encoded beforehand
+
+franz-go took 14 cores to send 4,000,000 events/s. With `--encode-ahead`, the load took 8.6 for 8,000,000, with its consumers and its judge. Encoding a whole run first would need about 3 GB of memory for every ten seconds
+at that rate, so the batches are made only a few seconds ahead. A sender with no limit on open requests would have been simpler, but a shard recognises only the last five batches of such a producer by their checksums.
+So it keeps to five, and encodes waiting batches again as one. It was right through a killed node and a paused one, in one run at 50,000 events/s.
