@@ -22,6 +22,12 @@ Comparisons between such columns bound the two rows' times, and the engine's int
 
 **Rejects share one stream.** An ordinary sink in several stages sends its records through the last of them, and makes its inputs urgent. `write_aside` does neither.
 
+## Checks
+
+`.ci/suites/sql` runs 20 of Nexmark's queries as jobs on 30,000 events, through librdkafka, with two workers and a log leader killed. All equal DuckDB's answers, as do 2,000 random expressions.
+The events are from our own generator, with a stream for each kind and fewer columns. Query 6 needs `OVER`, 12 depends on the log's time, and 13 is not in the suite. Query 5 finds each window's maximum by a second window.
+The expressions found one fault: `--json` gave two columns of one name as two equal keys.
+
 ## What is not known
 
 Nothing has been timed. Sources parse JSON even where the log has columns, and an aggregate that is upserted by its own key is shuffled a second time.

@@ -12,7 +12,8 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
 from charges import TABLE, assert_table_equals_stream, send_clicks
-from servers import Cluster, Postgres
+from local_cluster import Cluster
+from servers import Postgres
 
 # For each partition: each offset that its cursor was seen at, and when it first was.
 Sightings = dict[int, list[tuple[int, float]]]

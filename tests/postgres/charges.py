@@ -6,7 +6,8 @@ import random
 import time
 
 from confluent_kafka import Producer
-from servers import Cluster, Postgres
+from local_cluster import Cluster
+from servers import Postgres
 
 FIELDS = ["click_id", "impression_id", "advertiser", "amount", "seq", "total", "ts"]
 # It has no unique index, so nothing but the sink keeps a row from being there twice.

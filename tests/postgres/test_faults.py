@@ -8,7 +8,8 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 from charges import TABLE, assert_table_equals_stream, send_clicks
-from servers import ROOT, Cluster, Postgres, wait_for
+from local_cluster import ROOT, Cluster, wait_for
+from servers import Postgres
 
 SHAPE = ["--workers", "3", "--worker-threads", "1"]
 RATE, SECONDS = 2_000, 25

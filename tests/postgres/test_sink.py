@@ -11,7 +11,8 @@ from pathlib import Path
 from typing import Any
 
 from confluent_kafka import Producer
-from servers import PASSWORD, ROOT, TAGLINE, Cluster, Postgres, wait_for
+from local_cluster import ROOT, TAGLINE, Cluster, wait_for
+from servers import PASSWORD, Postgres
 
 
 class SinkTest(unittest.TestCase):

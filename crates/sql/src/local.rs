@@ -30,9 +30,18 @@ impl Select {
         limit: Option<usize>,
         is_batch: bool,
     ) -> Self {
-        let fields =
-            columns.iter().map(|it| Field { name: it.name.clone(), ty: it.ty, is_required: false });
-        Self { plan, fields: fields.collect(), limit, is_batch }
+        let mut fields = Vec::<Field>::new();
+        for Column { name, ty, .. } in columns {
+            // Readers of JSON keep only one field of each name.
+            let mut names = [name.clone()].into_iter().chain((0..).map(|it| format!("{name}{it}")));
+            let name = names.find(|name| fields.iter().all(|it| it.name != *name));
+            fields.push(Field {
+                name: name.expect("some name is free"),
+                ty: *ty,
+                is_required: false,
+            });
+        }
+        Self { plan, fields, limit, is_batch }
     }
 
     /// The streams that it reads.

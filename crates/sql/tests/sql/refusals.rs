@@ -76,6 +76,14 @@ fn a_query_past_a_limit_is_refused() {
 }
 
 #[test]
+fn the_columns_of_a_select_get_distinct_names() {
+    let sql = format!("{TABLES} SELECT * FROM t JOIN o ON t.k = o.k");
+    let actions = Session::default().prepare(&sql).unwrap();
+    let [Action::Select(select)] = &actions[..] else { panic!("it selects") };
+    assert_eq!(Vec::from_iter(select.columns()), ["k", "v", "d", "ts", "k0", "v0"]);
+}
+
+#[test]
 fn explain_shows_the_stages_and_the_state_that_has_no_bound() {
     let actions = Session::default()
         .prepare(&format!("{TABLES} EXPLAIN SELECT k, COUNT(*) FROM t WHERE v > 0 GROUP BY k"))
