@@ -13,7 +13,7 @@
 //! A disk that *knows* that it has lost entries is stricter. It lets go of them only if most
 //! replicas are undamaged, so a damaged majority stops its shard rather than forgets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::shard::Members;
 use tagline_log::{LogEnd, NodeId, Placement};
@@ -239,7 +239,13 @@ impl RejoinState {
     /// who may all be gone, or back with empty disks themselves. So it covers the wanted replicas
     /// too, and unless a leader has named the voters, any group that the holders could form.
     fn has_enough(&self, members: &Members, placement: &Placement, heard_leader: bool) -> bool {
-        let groups = || members.groups().iter().chain([&placement.replicas]);
+        // A move ends only once the joint group has been left. The old one can then no longer answer.
+        let has_deleted =
+            |node| placement.former.contains(node) && !placement.replicas.contains(node);
+        let has_moved = placement.leaving.is_empty()
+            && BTreeSet::from_iter(members.new_group()) == BTreeSet::from_iter(&placement.replicas)
+            && members.old_group().iter().any(has_deleted);
+        let groups = || members.groups().iter().filter(|_| !has_moved).chain([&placement.replicas]);
         let doubts = self.doubts(placement.holders());
         let covers_any = doubts == 0 || groups().all(|group| doubts < group.len() / 2);
         groups().all(|group| self.covers(group)) && (heard_leader || covers_any)
@@ -302,5 +308,47 @@ impl RejoinState {
     fn covers(&self, group: &[NodeId]) -> bool {
         let doubts = self.doubts(group.iter().copied());
         doubts == 0 || doubts + usize::from(group.contains(&self.me)) <= group.len() / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::DiskId;
+
+    use super::*;
+
+    /// Node 1 has replaced node 5. No replica knows that this has committed, and nodes 6 and 7 have restarted.
+    #[test]
+    fn a_voter_is_waited_for_only_until_a_move_has_had_it_delete_its_copy() {
+        let [old, new] = [5, 1].map(|other| Vec::from([other, 2, 4, 6, 7].map(NodeId)));
+        let voters = [&new[..], &[NodeId(5)]].concat();
+        let members = Members { joint: Some([old, new.clone()]), ..Members::new(&voters) };
+        let (mut state, end) = (RejoinState::new(NodeId(7), None), LogEnd { term: 5, index: 27 });
+        for &node in &new[..4] {
+            let (is_leader, has_lost, topology_version, stop, outline, upcoming_voters, disks) =
+                Default::default();
+            let (is_sound, members, disk) =
+                (node != NodeId(6), members.clone(), DiskId::drawn(node.0.into()));
+            let reply = RejoinReply {
+                term: 5,
+                is_leader,
+                is_sound,
+                has_lost,
+                end,
+                members,
+                topology_version,
+                stop,
+                outline,
+                upcoming_voters,
+                disk,
+                disks,
+            };
+            state.handle_report(node, 0, reply);
+        }
+        let moving = Placement { leaving: vec![NodeId(5)], ..Placement::new(new) };
+        assert!(!state.has_enough(&members, &moving, false));
+        assert!(state.has_enough(&members, &moving.after_move(), false));
+        state.forget_report(NodeId(2));
+        assert!(!state.has_enough(&members, &moving.after_move(), false));
     }
 }
