@@ -82,9 +82,10 @@ pub struct Args {
     /// The most disk that it may use, such as 500GiB
     #[arg(long, value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
-    /// Whether to write the log past the page cache, and through io_uring where that is allowed. It takes less CPU, and more memory
-    #[arg(long, env = "TAGLINE_IO_URING", value_name = "BOOL", value_parser = clap::builder::BoolishValueParser::new())]
-    #[arg(action = clap::ArgAction::Set, default_value = "true", num_args = 0..=1, default_missing_value = "true")]
+    // At 2,000,000 events/s this saves three nodes about 0.8 cores, and a click 2 ms. It is off because a takeover then
+    // takes twice as long. Turn it on where CPU counts for more than that. See `journal/direct-wal.md`.
+    /// Write the log past the page cache, through io_uring where that is allowed. It takes less CPU but more memory, and slows takeovers
+    #[arg(long, env = "TAGLINE_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
     io_uring: bool,
     /// The most threads that serve Kafka clients. As many again take large requests and answers
     /// [default: by the number of cores]
