@@ -102,7 +102,9 @@ A review names tests as they were then, and some have since been renamed or repl
 - [key-groups.md](key-groups.md): the fixed groups of keys that a rescale can hand over
 - [rescaling.md](rescaling.md): giving a running job other tasks, more partitions or another partitioner
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
-- [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window, and why a node still has one thread
+- [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window
+- [log-threads.md](log-threads.md): paced rounds, followers that apply on other threads, and sockets that move when a node is full
+- [direct-wal.md](direct-wal.md): why a larger copy in memory did not make a direct write-ahead log the default, and how the tests of bad disks reach io_uring
 - [commit-path.md](commit-path.md): sending before applying, direct writes, short time slices, and why io_uring is an option
 - [thrift.md](thrift.md): entries go at once to one follower only
 - [stampede.md](stampede.md): what a takeover does to the tasks around it

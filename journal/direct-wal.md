@@ -1,0 +1,35 @@
+# A direct write-ahead log, tried again
+
+**Decision.** The direct write-ahead log and io_uring stay an option. With a copy of four times as much of the log in memory, a takeover at 2,000,000 events/s still took **778 ms, against 318** through the page cache.
+
+## The problem
+
+[An earlier race](commit-path.md) found that direct writes save a click 3 ms and io_uring saves 0.6 cores. Two things kept them from being the default: takeovers took twice as long, and the tests of bad disks did not reach the ring.
+
+## Takeovers
+
+| option | result |
+| --- | --- |
+| Keep 512 MiB and 15 s of the log in memory, instead of 128 MiB and 5 s | Built. It is not enough: see below. |
+| Have the kernel read each megabyte back into the page cache after it is written | Not built. It would reach as far back as a cached log, and take none of the process's memory, but would add a read of every byte to the disk's load. It is the next thing to race. |
+| Read a task's cold pages in parallel | Not built. By our estimate fifty tasks need tens of thousands of scattered pages, which is over half a second on this disk. |
+| Renew a task's small stores sooner, so that a replay is shorter | Not tried. It adds bytes to every changelog. |
+
+These are single runs on a 32-core machine that ran nothing else. Billing is `bench/billing --rate 2000000 --producers 6 --seconds 14 --warmup 4 --attribution 10s --grace 2s`, and
+recovery is `tagline bench recovery --rate 2000000 --after 12s --attribution 10s`. The two were timed on different hosts and commits.
+
+| write-ahead log | p50 / p99, ms | the nodes' cores | the nodes' memory, MB | recovery, ms |
+| --- | --- | --- | --- | --- |
+| cached, on threads | 18.4 / 56 | 5.3 | 650 | 318 |
+| direct, through io_uring | 16.0 / 36 | 4.5 | 2,424 | 778 |
+
+A direct log on threads recovered in 615 ms, in a run that had no cached one beside it. We made the option the default on that figure, guessing that the cached log had become slower too. It had not, and the default was changed back.
+
+We did not count the copy's misses, so the cause is not proven. A small store is renewed only after 24 times its size has been logged, and we think that reaches further back than the copy.
+The copy also fills with what no takeover reads: published batches, the shards that the node only follows, and the padding of each sync. Even at 200,000 events/s the three nodes came to 1,600 MB.
+
+## Reaching the ring
+
+The tests slow, hang or fail `fdatasync` and `pwrite`, by preloading or by `strace`. Instead of teaching each of them about io_uring, one preloaded library (`testbed/src/chaos/visible_ring.c`) holds each submission back
+until a thread has made those two calls on its file. With the ring in use, five cases of hung disks, the power cuts, `tagline chaos --sick` and the audit's `stall_fsyncs` and `fail_calls` passed.
+Setting `TAGLINE_IO_URING=1` runs any of them that way. CI does so only for the power cuts.
