@@ -1,7 +1,7 @@
 //! Batches of JSON objects, stored as templates and columns.
 //!
 //! The records of a stream nearly always differ only in their scalars. So what they share is stored
-//! once, as a [template](template), and each scalar's values are stored together, as a
+//! once, as a [template], and each scalar's values are stored together, as a
 //! [column](codec). That takes about a third of what lz4 does, and a job reads its fields without
 //! parsing. Every key, value, header and timestamp can be rebuilt exactly.
 //!
