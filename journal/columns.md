@@ -49,7 +49,7 @@ Optional fields are the worst case, since a record tries each template in turn. 
 
 ## The race
 
-`5cd9540a` has both forms, chosen by a variable. Each run was `bench/billing --seconds 13 --warmup 4 --attribution 10s --grace 2s` on 32 cores, and every answer was right.
+`5cd9540a` has both forms, chosen by a variable. Each run was `bench/billing --seconds 13 --warmup 4 --attribution 10s --grace 2s` on 32 cores, with nodes that wrote through io_uring, and every answer was right.
 There was one run of each, but for three with columns from 100 producers. Latencies are p50 / p99 in ms.
 
 | load | form | latency | bytes an event on each replica's disk | cores: brokers, workers |

@@ -17,7 +17,7 @@ and checking and converting records about 20%. The rest was spread over copying,
 
 ## The race
 
-`5cd9540a` has the designs, chosen by a variable, and the script. Each run was `bench/billing --producers 100 --seconds 13 --warmup 4 --attribution 10s --grace 2s` on 32 cores, and every answer was right.
+`5cd9540a` has the designs, chosen by a variable, and the script. Each run was `bench/billing --producers 100 --seconds 13 --warmup 4 --attribution 10s --grace 2s` on 32 cores, with nodes that wrote through io_uring, and every answer was right.
 All rows read requests in place, so **what that gains by itself was not timed.** The first two rows ran in turn.
 
 | design | p50 / p99, ms | a click's acknowledgement, ms | cores: brokers, whole nodes |
