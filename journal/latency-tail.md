@@ -54,7 +54,7 @@ We counted the bursts of 2 ms or more in 20 s of samples, at 150,000 events/s, i
 | the log's | 11 | 1 |
 | the store's | 17 | 0 |
 
-Memory that the allocator has given back and takes again is not prepared. A job's own program has the allocator that its author chose, and does not get this.
+The second run also spent far less time on fresh memory in all, so the host may have been kinder to it. Memory that the allocator has given back and takes again is not prepared. A job's own program has the allocator that its author chose, and does not get this.
 
 ## Closing windows
 
@@ -66,7 +66,21 @@ each of which woke its task. Panes now leave in the order of their receivers, wh
 A thread sent its markers after a round of up to 48 turns, each of up to 512 events for each feed. On an overloaded thread, a profile showed 25 stretches of 36 to 65 ms in a minute with no sample in the network's code.
 A round now ends after 0.4 ms by the clock, whatever made it slow. The sweep over all tasks, once a second, goes in pieces of 0.2 ms. The simulator has no clock, and its rounds have 20 turns.
 
-The separate round for tasks with urgent input is deleted, since it [lost its race](cost-of-a-round.md). Tasks' threads now ask for short time slices, which had the best run of that race.
+The separate round for tasks with urgent input is deleted, since it [lost its race](cost-of-a-round.md). Tasks' threads now ask for short time slices, which had the best run of that race. **None of the changes to windows and rounds was timed by itself.**
+
+## Cold state
+
+With a long grace, half a minute's worth of blocks turns cold at once in every task. Each is written to the cache on the task's thread, which took 57 to 79 µs a block on average.
+While any were left, a turn wrote eight and took only 32 events. With a grace of ten minutes, the p99 on an overloaded machine rose to two or three times its usual value about every five seconds, which is how often blocks were then scanned.
+
+A task now takes one such step in 10 ms, and two for each block that it adds (`dataflow/src/api/cooling_pace.rs`). Work that has only just fallen due no longer limits a turn's events.
+**The gain is not shown.** Side by side on a busy machine, with debug builds and the cache in memory, the p99 was 53 ms before and 48 after, and the worst second's 91 and 67. That is within the noise.
+
+## What the turns are for
+
+We counted the turns of one thread by what they took and gave. At 10,000 events/s for each partition, as at 2,000,000 in all, about 85% ended in a marker with output.
+At a tenth of that, about half did. The rest were for impressions alone, for forwarding's summaries, and for watermarks that nothing waits for, of which a job has 1,000 a second at any size.
+So we were wrong to think that most turns at the full rate could be left out.
 
 ## The load's garbage collector
 
@@ -80,8 +94,8 @@ Go starts a collection just before its limit, and then makes the senders help. T
 
 ## What was not built
 
-- **A cheaper round.** A worker's profile is flat. Making markers takes 11% of it, sending them 8%, receiving and sorting out deliveries about 14%, and the events 50%. Nothing in a round is worth a factor of two.
+- **A cheaper round.** A worker's profile is flat. Making markers takes 11% of it, sending them 8%, receiving and sorting out deliveries about 14%, and the turns themselves 50%. Nothing in a round is worth a factor of two.
   With 400 tasks, nearly every click needs a marker of its own in each stage, so only fewer tasks or a longer wait would give far fewer turns.
 - **Counters that stay out of a click's marker.** Logging all tables is 4.5% of that profile, and counters would need a second cursor.
 - **One feed for each thread and shard,** and **a join that works on input while that commits.**
-- **Writing cold state from another thread.** A task's thread still writes it to the page cache, eight blocks in a turn, and would wait there for a saturated disk.
+- **Writing cold state from another thread.** A task's thread still writes it to the page cache, and would wait there for a saturated disk.
