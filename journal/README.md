@@ -48,6 +48,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
 - [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input
 - [age.md](age.md): no producer's time settles another's events
+- [tables.md](tables.md): an event sees the versions that are before it in the log, and idleness is measured in age
 - [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing
 - [pacing-and-late-events.md](pacing-and-late-events.md): a bill does not depend on how much memory was in use
 - [unreadable-state.md](unreadable-state.md): types that cannot be read back are refused, and each value is checked

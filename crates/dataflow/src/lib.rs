@@ -26,13 +26,14 @@ mod watermark;
 
 pub use api::{
     AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, Out, Process, Reject, Side,
-    Sink, Source, State, Stream, Timers,
+    Sink, Source, State, Stream, TableSource, Timers, VersionedTable,
 };
 pub use error::PlanError;
 pub use evolution::Rollout;
 pub use graph::Params;
 pub use json::{FlatObject, FlatValue};
 pub use message::{Decoded, LogClocks, Message};
+pub use operators::as_of_join::AsOf;
 pub use operators::session::Sessions;
 pub use operators::window::{Window, Windowed};
 pub use plan::{JobSpec, RescaleSpec};

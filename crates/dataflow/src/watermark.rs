@@ -54,6 +54,8 @@ struct WatermarkState {
     leads_to_sorter: Cell<bool>,
     /// Whether a window or a join asks what its partition's watermark was at each event.
     needs_stamps: Cell<bool>,
+    /// Whether a join to a table asks where each event is in the log.
+    needs_positions: Cell<bool>,
     /// Whether the rows of windows and timers must bring stamps too.
     needs_row_stamps: Cell<bool>,
     /// Whether its events reach a sink without waiting in a window.
@@ -81,6 +83,7 @@ impl WatermarkState {
             is_denied_order: Cell::new(false),
             leads_to_sorter: Cell::new(false),
             needs_stamps: Cell::new(false),
+            needs_positions: Cell::new(false),
             needs_row_stamps: Cell::new(false),
             is_prompt: Cell::new(false),
             owner: Owner::Other,
@@ -253,6 +256,18 @@ impl Watermark {
         }
         self.0.needs_stamps.set(true);
         self.0.parents.iter().for_each(Self::demand_stamps);
+    }
+
+    /// Asks that shuffled events bring their positions in the log. A window's rows have none.
+    pub fn demand_positions(&self) {
+        if self.0.owner == Owner::Other {
+            self.0.needs_positions.set(true);
+            self.0.parents.iter().for_each(Self::demand_positions);
+        }
+    }
+
+    pub fn needs_positions(&self) -> bool {
+        self.0.needs_positions.get()
     }
 
     /// Asks for stamps on the rows of the timers before it, and of the nearest windows.

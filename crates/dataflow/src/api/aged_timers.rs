@@ -20,7 +20,7 @@ const PERIOD_MS: Time = 4_000;
 ///
 /// The default is the start of the job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Birth(pub(super) Time);
+pub struct Birth(pub(crate) Time);
 
 /// Timers that no producer can fire early. Made by [`State::aged_timers`](super::process::State::aged_timers).
 ///

@@ -12,6 +12,7 @@ use super::source::Source;
 use super::stream::Stream;
 use crate::error::PlanError;
 use crate::graph::Params;
+use crate::graph::idleness::{Idleness, Quiet};
 use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, Graph};
 use crate::initial_values::InitialGaps;
@@ -133,6 +134,10 @@ impl Job {
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
         let meter = Rc::new(InputMeter::new(self.graph.borrow().grace.clone()));
         let inlet = source.into_inlet(clock, meter, events.outlet.clone(), self.rejects.clone());
+        if let Some(Idleness { saved, .. }) = &inlet.idleness {
+            let subject = (0, "a table", &*format!("idleness of {}", inlet.stream));
+            self.graph.borrow_mut().keep::<(), Quiet>(subject, saved.store(), saved.view());
+        }
         self.graph.borrow_mut().inlets.push(inlet);
         events
     }

@@ -17,6 +17,7 @@ mod sink;
 mod source;
 mod source_batch;
 mod stream;
+mod table_source;
 mod timers;
 mod upkeep;
 
@@ -31,4 +32,5 @@ pub use process::{Out, Process, State};
 pub use sink::Sink;
 pub use source::Source;
 pub use stream::{Either, Stream};
+pub use table_source::{TableSource, VersionedTable};
 pub use timers::{Side, Timers};

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tagline_metadata::Priority;
-use tagline_state::Time;
+use tagline_state::{Table, Time};
 
 use super::columns::{ColumnReader, field_reader, struct_reader};
 use super::framing::from_json_quickly;
 use super::intake::{Decoder, Reject, SourceIntake};
 use super::source_batch::{SourceBatch, TimeOf};
+use crate::graph::idleness::Idleness;
 use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, InputGroup, SourceNode};
 use crate::json::{FlatValue, QuickReader};
@@ -21,8 +22,8 @@ use crate::watermark::{Watermark, millis};
 ///
 /// A partition's watermark is the greatest time in it, less the [lateness](Source::lateness). For
 /// this an event counts as no later than when it was logged, so one producer with a fast clock
-/// cannot close everyone's windows. There is no idleness timeout: a quiet partition holds event
-/// time back until it gets an event or a heartbeat.
+/// cannot close everyone's windows. A quiet partition holds event time back until it gets an event or a
+/// heartbeat, unless the source has an [idle timeout](Source::idle_timeout).
 ///
 /// A leap of the nodes' clocks may be an outage or an error. A record that would carry the watermark over
 /// one waits for up to 30 s, and is capped like those of a [steady](Source::steady) source if the clocks
@@ -33,6 +34,7 @@ pub struct Source<T> {
     read_columns: Option<ColumnReader<T>>,
     time_of: Option<Box<TimeOf<T>>>,
     lateness: Time,
+    idle_timeout: Option<Time>,
     feed: InputGroup,
     priority: Option<Priority>,
     is_steady: bool,
@@ -62,6 +64,7 @@ impl<T: 'static> Source<T> {
             read_columns: None,
             time_of: None,
             lateness: 0,
+            idle_timeout: None,
             feed: InputGroup::Ordered,
             priority: None,
             is_steady: false,
@@ -108,6 +111,16 @@ impl<T: 'static> Source<T> {
         Self { lateness: millis(lateness), ..self }
     }
 
+    /// Lets event time go on in a partition that has had no record for this long. Its watermark then follows the
+    /// log's clock, less the timeout and the lateness. So this is for events that are logged soon after their times.
+    ///
+    /// The timeout is measured in [age](super::job::Job::grace), so a job that is behind or has crashed decides
+    /// as it would have live. A source that is timed by the log can have a timeout of zero, since none of its
+    /// events is ever earlier than the log's clock. The source does not read [ahead](Source::ahead).
+    pub fn idle_timeout(self, timeout: Duration) -> Self {
+        Self { idle_timeout: Some(millis(timeout)), ..self }
+    }
+
     /// Has the watermark follow a leap of the nodes' clocks only at double speed. Producers whose
     /// clocks are wrong along with those then cannot carry it ahead for good.
     ///
@@ -152,12 +165,15 @@ impl<T: 'static> Source<T> {
             read_columns,
             time_of,
             lateness,
+            idle_timeout,
             feed,
             priority,
             is_steady,
             is_provisional,
             is_timed_by_log,
         } = self;
+        // Only the log's order shows that a partition has nothing before a tick.
+        let feed = if idle_timeout.is_some() { InputGroup::Ordered } else { feed };
         let uncapped = Watermark::behind(Vec::new());
         let intake = SourceIntake {
             stream: stream.clone(),
@@ -180,6 +196,12 @@ impl<T: 'static> Source<T> {
             meter,
             feed,
             asked_feed: feed,
+            frontier: None,
+            idleness: idle_timeout.map(|timeout| Idleness {
+                timeout,
+                lateness,
+                saved: Table::new(),
+            }),
             clock,
             uncapped,
             has_probation: !(is_steady || is_timed_by_log),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{ShardId, Tag};
+use tagline_log::{ShardId, Stamp, Tag};
 use tagline_state::{Age, Time};
 
 use super::blocked_events::BlockedEvent;
@@ -26,11 +26,14 @@ pub struct Origin {
     /// Its [birth](OperatorContext::birth), unless it has come through a shuffle.
     #[serde(skip)]
     pub birth: Option<Time>,
+    /// Its [position](OperatorContext::position), or zero if that is not known.
+    #[serde(skip)]
+    pub position: Time,
 }
 
 impl Origin {
     pub(crate) fn new(tag: Tag, shard: ShardId, offset: u64) -> Self {
-        Self { tag, shard, offset, record: None, stamp: None, birth: None }
+        Self { tag, shard, offset, record: None, stamp: None, birth: None, position: 0 }
     }
 
     /// Makes it another record of the same partition.
@@ -39,6 +42,11 @@ impl Origin {
         self.offset = offset;
         self.record.iter_mut().for_each(|record| record.offset = offset);
     }
+}
+
+/// A stamp as a clock can show it.
+pub(crate) fn position_of(stamp: Stamp) -> Time {
+    Time::try_from(stamp.0).unwrap_or(Time::MAX)
 }
 
 /// One record of a stream that the job reads.
@@ -57,6 +65,8 @@ pub struct OperatorContext {
     pub origin: Option<Origin>,
     /// The [stamp](OperatorContext::stamp) of what comes from a window or a timer, or else `Time::MIN`.
     pub row_stamp: Time,
+    /// Nothing that the task has read comes after this [position](OperatorContext::position).
+    pub read_to: Time,
     /// The task's age clock, as of whatever is being pushed.
     pub age: Age,
     /// The worker's monotonic time. It may affect only when things happen.
@@ -95,6 +105,12 @@ impl OperatorContext {
     #[inline]
     pub fn birth(&self) -> Time {
         self.origin.and_then(|origin| origin.birth).unwrap_or(self.age.logged)
+    }
+
+    /// The stamp of the event's input record, which is its place in the log's total order. If it has no such
+    /// record or was forwarded, a place that is not before any record that it was made of.
+    pub fn position(&self) -> Time {
+        self.origin.map(|origin| origin.position).filter(|&it| it > 0).unwrap_or(self.read_to)
     }
 
     /// Takes fuel for one piece of work. If the turn is over, asks for another instead.

@@ -9,6 +9,7 @@ pub(crate) mod blocked_events;
 mod context;
 pub(crate) mod division;
 pub(crate) mod forward;
+pub(crate) mod idleness;
 pub(crate) mod inline_watermarks;
 pub(crate) mod input_meter;
 pub(crate) mod key_sampler;
@@ -41,6 +42,7 @@ use forward::{Forward, Mover};
 use input_meter::InputMeter;
 use shuffle::Shuffle;
 
+pub(crate) use context::position_of;
 pub use context::{OperatorContext, Origin, StreamRecord};
 pub(crate) use operator::Downstream;
 pub use operator::{Due, Operator};
@@ -85,6 +87,9 @@ pub struct SourceNode {
     pub has_probation: bool,
     /// Whether its watermark alone waits for that.
     pub is_provisional: bool,
+    /// If it is read as a table: the [position](OperatorContext::position) below which all of it has been pushed on.
+    pub frontier: Option<Watermark>,
+    pub idleness: Option<idleness::Idleness>,
     pub intake: Box<dyn Intake>,
     /// What the job said with [`Source::priority`](crate::api::Source::priority).
     pub stated_priority: Option<Priority>,
@@ -281,6 +286,15 @@ impl Graph {
         self.last_aged_stage = self.last_aged_stage.max(stage);
     }
 
+    pub fn reads_tables(&self) -> bool {
+        self.inlets.iter().any(|it| it.frontier.is_some())
+    }
+
+    /// Whether a clock shows a table's frontier, and so not event time.
+    pub fn is_frontier(&self, clock: &Watermark) -> bool {
+        self.inlets.iter().flat_map(|it| &it.frontier).any(|it| clock.follows(it))
+    }
+
     /// The streams that a stage writes.
     pub fn written_by(&self, stage: usize) -> impl Iterator<Item = &str> {
         self.outputs.iter().filter(move |it| it.stage == stage).map(|it| it.stream.as_str())
@@ -322,6 +336,9 @@ impl Graph {
             }
             if it.received.needs_stamps() {
                 fact += ", with each event's own";
+            }
+            if it.received.needs_positions() {
+                fact += ", with each event's position in the log";
             }
             if it.is_serial {
                 fact += ", and every rise of them in line";

@@ -1,5 +1,7 @@
 //! Windows, sessions, joins and scans.
 
+pub(crate) mod as_of_join;
+mod delay_line;
 mod join;
 mod late_events;
 mod pane_aggregator;

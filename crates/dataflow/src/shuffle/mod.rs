@@ -9,8 +9,8 @@
 //! again has only one task.
 //!
 //! ```text
-//! slice = (header, time, [2, form], input record, [stamp], event)*
-//! serial slice = (rises | no rises, header, time, [2, form], input record, [stamp], event)*
+//! slice = (header, time, [2, form], input record, [stamp], [position], event)*
+//! serial slice = (rises | no rises, header, time, [2, form], input record, [stamp], [position], event)*
 //! header = [shuffle], [sender], watermark*          see `ShuffleMode`
 //! ```
 
@@ -39,6 +39,7 @@ struct EventHead {
     form: Form,
     record: Option<StreamRecord>,
     stamp: Option<Time>,
+    position: Time,
 }
 
 impl EventHead {
@@ -52,7 +53,8 @@ impl EventHead {
         };
         let record = take(input)?;
         let stamp = if clock.needs_stamps() { Some(take(input)?) } else { None };
-        Ok(Self { time, form, record, stamp })
+        let position = if clock.needs_positions() { take(input)? } else { 0 };
+        Ok(Self { time, form, record, stamp, position })
     }
 }
 
@@ -105,10 +107,12 @@ impl<T: Data> Stream<T> {
         };
         let (outlet, clock, decoder) = (next.outlet.clone(), received.clone(), codec.clone());
         let receive = Box::new(move |step: Option<&mut OperatorContext>, input: &mut &[u8]| {
-            let EventHead { time, form, record, stamp } = EventHead::take(&clock, input)?;
+            let EventHead { time, form, record, stamp, position } = EventHead::take(&clock, input)?;
             let event = decoder.take(form, input)?;
             if let Some(step) = step {
-                step.origin.iter_mut().for_each(|it| (it.record, it.stamp) = (record, stamp));
+                step.origin
+                    .iter_mut()
+                    .for_each(|it| (it.record, it.stamp, it.position) = (record, stamp, position));
                 outlet.push_at(step, time, event);
             } else {
                 outlet.preview(&event);
@@ -144,13 +148,14 @@ impl<T: Data> Stream<T> {
             let record = step.origin.and_then(|origin| origin.record);
             let link = link.get().expect("a task links its shuffles");
             let stamp = received.needs_stamps().then(|| step.stamp(&link.stamps));
+            let position = received.needs_positions().then(|| step.position());
             step.outbox.send(link.carrier, to, hash % link.modulus, |out| {
                 link.put_header(number, out);
                 match codec.form() {
                     Form::FIRST => put(out, &(time, record)),
                     form => put(out, &(time, FORM_FOLLOWS, form, record)),
                 }
-                stamp.iter().for_each(|stamp| put(out, stamp));
+                stamp.iter().chain(&position).for_each(|it| put(out, it));
                 let start = out.len();
                 codec.put(out, &event);
                 out.len() - start

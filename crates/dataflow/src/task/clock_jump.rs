@@ -81,7 +81,7 @@ impl HeldSlice {
     }
 }
 
-fn steady(mark: &SliceMeta) -> Time {
+pub(super) fn steady(mark: &SliceMeta) -> Time {
     (mark.logged_ms as Time).saturating_sub(1000 * Time::from(mark.lead.logged_s))
 }
 

@@ -18,6 +18,7 @@ mod inherited_positions;
 mod inline_watermarks;
 mod inputs;
 mod lazy_restore;
+mod log_time;
 mod lookahead;
 mod marker;
 mod meter;
@@ -46,7 +47,7 @@ use tagline_state::{Age, Changelog, Shown, Table, Time, Viewer};
 use crate::api::Definition;
 use crate::graph::inline_watermarks::InlineWatermarkSender;
 use crate::graph::outbox::Outbox;
-use crate::graph::{InputGroup, NamedStore, OperatorContext, Output, StreamRecord};
+use crate::graph::{InputGroup, NamedStore, OperatorContext, Output, StreamRecord, position_of};
 use crate::plan::PlannedJob;
 use crate::watermark::Watermark;
 use additions::{ShuffleStores, separate_feeds};
@@ -129,7 +130,9 @@ impl Task {
             for (inlet, it) in graph.inlets.iter().enumerate().filter(|_| *stage == 0) {
                 match wiring.job.tag(&it.stream, writable[0]) {
                     Some(tag) => inputs.add(tag, it.feed, Input::Source { lane, inlet }),
-                    None => it.clock.raise(Time::MAX),
+                    None => {
+                        it.frontier.iter().chain([&it.clock]).for_each(|it| it.raise(Time::MAX))
+                    }
                 }
             }
         }
@@ -197,6 +200,7 @@ impl Task {
                 time: Time::MIN,
                 origin: None,
                 row_stamp: Time::MIN,
+                read_to: 0,
                 age: Age::default(),
                 now: Duration::ZERO,
                 fuel: 0,
@@ -301,6 +305,8 @@ impl Task {
             }
         });
         self.resume_aging();
+        self.resume_idleness();
+        self.step.read_to = self.step.read_to.max(position_of(self.last_replayed.stamp));
         self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
     }
 
@@ -402,7 +408,8 @@ impl Task {
         let clock = |input| match input {
             Input::Source { lane, inlet } => Some(&self.lanes[lane].graph.inlets[inlet].clock),
             Input::Watermarks { lane, shuffle } => {
-                Some(&self.lanes[lane].graph.shuffles[shuffle].received)
+                let graph = &self.lanes[lane].graph;
+                Some(&graph.shuffles[shuffle].received).filter(|it| !graph.is_frontier(it))
             }
             Input::Events { .. } | Input::Forwarded(_) => None,
         };

@@ -11,7 +11,7 @@ use tagline_state::Time;
 
 use super::operator_chain::{OperatorChain, settle};
 use super::{Origin, StreamRecord, TaskError};
-use crate::graph::{OperatorContext, Unpacked};
+use crate::graph::{OperatorContext, Unpacked, position_of};
 use crate::message::{Message, WatermarkCap};
 
 /// The most records that are decoded before the first of them is pushed.
@@ -41,6 +41,7 @@ impl SourceSlice<'_> {
         Origin {
             record: Some(record),
             birth: Some(birth),
+            position: position_of(slice.mark.stamp),
             ..Origin::new(slice.tag, slice.shard, offset)
         }
     }

@@ -11,7 +11,7 @@ use super::inputs::{Input, InputPosition};
 use super::operator_chain::settle;
 use super::sources::SourceSlice;
 use super::{Origin, Task, TaskError};
-use crate::graph::InputGroup;
+use crate::graph::{InputGroup, position_of};
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
 const TURN_FUEL: usize = 512;
@@ -39,6 +39,7 @@ impl Task {
         while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
+            let mut position = Time::MIN;
             while self.step.fuel > 0 && !self.is_blocked() {
                 let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
                 else {
@@ -48,12 +49,15 @@ impl Task {
                     self.step.fuel -= 1;
                     continue;
                 }
+                position = position_of(slice.mark.stamp);
+                self.step.read_to = self.step.read_to.max(position);
                 let (done, is_finished) = self.consume(feed, &slice, unpacker)?;
                 (events, self.step.fuel) = (events + done, self.step.fuel.saturating_sub(done + 1));
                 if !is_finished {
                     self.inputs.queues.entry(feed).or_default().push_front(slice);
                 }
             }
+            self.raise_frontiers(feed, position);
         }
         self.step.origin = None;
         self.outputs += self.step.outbox.items() - earlier_items;
@@ -180,7 +184,10 @@ impl Task {
             _ if is_for_handover => {
                 offset += self.receive_for_handover(input, slice, start..end)?
             }
-            Input::Source { inlet, .. } if !lane.graph.span.contains(mark.logged_ms) => {
+            Input::Source { inlet, .. }
+                if !lane.graph.span.contains(mark.logged_ms)
+                    && lane.graph.inlets[inlet].frontier.is_none() =>
+            {
                 let clock = &lane.graph.inlets[inlet].clock;
                 if lane.graph.span.has_ended_by(mark.logged_ms) {
                     clock.raise(Time::MAX);

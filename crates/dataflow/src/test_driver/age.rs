@@ -9,6 +9,9 @@ use super::Rehearsal;
 use crate::task::Part;
 use crate::watermark::millis;
 
+/// One step moves stamps no further than this, so that they cannot run out.
+const LONGEST_WAIT: Duration = Duration::from_hours(24 * 365);
+
 impl Rehearsal {
     /// Makes every record that has been sent so much older. Nothing else does, so without this no
     /// [grace](crate::api::Job::grace) ever ends.
@@ -20,6 +23,22 @@ impl Rehearsal {
         let before_ms = last.map_or(0, |tick| recall::<Reading>(&tick.data).passed_ms);
         let passed_ms = millis(Duration::from_millis(before_ms).saturating_add(by)) as u64;
         put(&mut data, &Reading { passed_ms, bound_ms: passed_ms });
+        if self.reads_tables() {
+            // Their waits are measured in stamps, which a real log takes from its clock.
+            self.stamp = self.stamp.plus(by.min(LONGEST_WAIT).as_nanos() as u64);
+        }
         self.append(vec![Part { tag, count: 1, data: data.into() }]);
+    }
+
+    /// Logs the ticks by which each stage learns how far the job's tables have been read, as a cluster does every second.
+    pub(super) fn tick_for_tables(&mut self) {
+        for _ in 0..if self.reads_tables() { self.wiring.layout.stages.len() } else { 0 } {
+            self.pass_age(Duration::ZERO);
+            while self.step() {}
+        }
+    }
+
+    fn reads_tables(&self) -> bool {
+        self.tasks.iter().any(|reader| reader.task.graph().reads_tables())
     }
 }

@@ -273,6 +273,7 @@ impl Rehearsal {
     /// Runs the job until it has processed and committed everything.
     pub fn run(&mut self) {
         while self.step() {}
+        self.tick_for_tables();
     }
 
     /// Runs the job, and then lets so many seconds pass in which nothing is sent.

@@ -12,6 +12,7 @@ mod grace;
 mod growing;
 mod hidden_types;
 mod history;
+mod idleness;
 mod large_commits;
 mod lookups;
 mod moving_state;
@@ -25,6 +26,7 @@ mod replay;
 mod rescaling;
 mod state;
 mod stored_types;
+mod tables;
 mod upgrades;
 
 use tagline_stream::{Definition, Job, JobSpec, Rehearsal};

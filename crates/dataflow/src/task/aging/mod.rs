@@ -189,6 +189,7 @@ impl Task {
                 return Ok(false);
             }
         }
+        self.time_quiet_partitions(feed, tick)?;
         self.aging.ticks.take(feed, tick)?;
         self.end_quiet_partitions(feed, tick);
         (self.aging.is_saved, self.reading_lane) = (false, None);

@@ -14,6 +14,7 @@ use tagline_state::encoding::DecodeError;
 use super::parents::Parent;
 use super::{Phase, Saved};
 use crate::graph::division::Division;
+use crate::graph::position_of;
 use crate::task::{Task, TaskError};
 
 impl Task {
@@ -40,6 +41,7 @@ impl Task {
         finish_copies(&parents);
         for parent in &tasks {
             self.merge_lanes(parent)?;
+            self.step.read_to = self.step.read_to.max(position_of(parent.last_replayed.stamp));
             saved.closings.extend(parent.handover.store.read(|it| it.closings.clone()));
         }
         saved.old_tags = self.add_old_inputs(|_| true);

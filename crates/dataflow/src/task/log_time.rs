@@ -1,0 +1,68 @@
+//! The clocks that rise with the log itself, even if their partitions get no records: the frontiers of tables,
+//! and the watermarks of sources that have an idle timeout.
+
+use std::time::Duration;
+
+use tagline_log::Slice;
+use tagline_metadata::ticker::Reading;
+use tagline_state::Time;
+use tagline_state::encoding::take;
+
+use super::clock_jump::steady;
+use super::inputs::Input;
+use super::{Task, TaskError};
+use crate::graph::idleness::Tick;
+use crate::graph::{InputGroup, SourceNode};
+
+impl Task {
+    /// Notes that it has taken a slice at this position. Tables are read in the log's order, so every
+    /// version before that in the same feed has been taken too.
+    pub(super) fn raise_frontiers(&mut self, feed: InputGroup, position: Time) {
+        if !self.lanes[0].graph.reads_tables() {
+            return;
+        }
+        for &(its_feed, input) in self.inputs.roles.values() {
+            if let Input::Source { lane, inlet } = input
+                && let Some(frontier) = &self.lanes[lane].graph.inlets[inlet].frontier
+                && its_feed == feed
+            {
+                self.step.raise(frontier, position);
+            }
+        }
+    }
+
+    /// Shows a tick that the task is about to take to the feed's partitions that have an idle timeout.
+    pub(super) fn time_quiet_partitions(
+        &mut self,
+        feed: InputGroup,
+        tick: &Slice,
+    ) -> Result<(), TaskError> {
+        for (&tag, &(its_feed, input)) in &self.inputs.roles {
+            if let Input::Source { lane, inlet } = input
+                && let SourceNode { idleness: Some(idleness), clock, .. } =
+                    &mut self.lanes[lane].graph.inlets[inlet]
+                && its_feed == feed
+            {
+                let (reading, furthest) =
+                    (take::<Reading>(&mut &tick.data[..])?, self.inputs.furthest(tag));
+                idleness.take(Tick {
+                    age: Time::try_from(reading.passed_ms).unwrap_or(Time::MAX),
+                    last_birth: self.aging.birth(),
+                    next_birth: Time::try_from(reading.bound_ms).unwrap_or(Time::MAX),
+                    time: steady(&tick.mark),
+                    is_from_home: furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard,
+                    offset: furthest.map_or(0, |(reached, _)| reached.offset),
+                });
+                clock.raise(idleness.watermark());
+                self.lanes[lane].wake = Some(Duration::ZERO);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn resume_idleness(&mut self) {
+        for inlet in self.lanes.iter_mut().flat_map(|lane| &mut lane.graph.inlets) {
+            inlet.idleness.iter_mut().for_each(|it| inlet.clock.raise(it.watermark()));
+        }
+    }
+}
