@@ -26,7 +26,7 @@ mod watermark;
 
 pub use api::{
     AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, Out, Process, Reject, Side,
-    Sink, Source, State, Stream, TableSource, Timers, VersionedTable,
+    Sink, SortedLists, Source, State, Stream, TableSource, Timers, VersionedTable,
 };
 pub use error::PlanError;
 pub use evolution::Rollout;

@@ -12,7 +12,9 @@ use crate::value::json::{Field, write_object};
 use crate::value::{Row, cast};
 
 /// Age passes in steps of at least this much of the log's time.
-const AGE_STEP_MS: Time = 60_000;
+const AGE_STEP_MS: Time = 100;
+/// Ticks are so far behind the log's time, since the next record may be from a shard whose clock is slower.
+const CLOCK_TOLERANCE_MS: Time = 1_000;
 
 /// A query whose rows are to be shown.
 pub struct Select {
@@ -46,7 +48,12 @@ impl Select {
 
     /// The streams that it reads.
     pub fn streams(&self) -> BTreeSet<&str> {
-        self.plan.root.tables().map(|it| it.stream.as_str()).collect()
+        self.plan
+            .root
+            .tables()
+            .chain(self.plan.root.versioned_tables())
+            .map(|it| it.stream.as_str())
+            .collect()
     }
 
     /// The names of its columns.
@@ -107,13 +114,19 @@ impl LocalRun<'_> {
         logged: Time,
         records: impl IntoIterator<Item = (Option<&'r [u8]>, Option<&'r [u8]>)>,
     ) {
+        self.pass_time(logged);
+        self.job.send_batch(stream, partition, records);
+    }
+
+    /// Says that it has been fed all that was logged before this time.
+    pub fn pass_time(&mut self, logged: Time) {
         let passed_ms = logged - *self.aged_to.get_or_insert(logged);
         if passed_ms >= AGE_STEP_MS {
+            self.job.set_log_time(logged - CLOCK_TOLERANCE_MS);
             self.job.pass_age(Duration::from_millis(passed_ms.unsigned_abs()));
             self.aged_to = Some(logged);
         }
         self.job.set_log_time(logged);
-        self.job.send_batch(stream, partition, records);
     }
 
     /// Says that no more records will come, which closes every window.
@@ -122,6 +135,11 @@ impl LocalRun<'_> {
             (0..*count).for_each(|it| {
                 self.job.send_with_headers(stream, it, (None, None), &[(END_HEADER, None)])
             });
+        }
+        let waits = self.select.plan.root.versioned_tables().filter_map(|it| it.watermark);
+        for (_, wait_ms) in waits {
+            self.job.run();
+            self.job.pass_age(Duration::from_millis(wait_ms.unsigned_abs()));
         }
         self.has_ended = true;
     }

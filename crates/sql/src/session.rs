@@ -200,7 +200,16 @@ impl Session {
 
 fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
     bind::check_limits(&root).map_err(|why| SqlError::new(span, why))?;
-    let tables = Vec::from_iter(root.tables());
+    if let Some(table) =
+        root.versioned_tables().find(|it| root.tables().any(|other| other.stream == it.stream))
+    {
+        let reason = format!(
+            "this query reads {} both with and without FOR SYSTEM_TIME AS OF",
+            table.stream
+        );
+        return refuse(span, reason);
+    }
+    let tables = Vec::from_iter(root.tables().chain(root.versioned_tables()));
     if let Some(table) = tables
         .iter()
         .find(|it| tables.iter().any(|other| other.stream == it.stream && other != *it))

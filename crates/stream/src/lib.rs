@@ -20,7 +20,7 @@ pub use tagline_dataflow::{
     Movable, Out, Params, Process, Reject, Sessions, Side, Sink, Source, State, Stream, Timers,
     Window, Windowed,
 };
-pub use tagline_dataflow::{AsOf, TableSource, VersionedTable};
+pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
 pub use tagline_dataflow::{FlatObject, FlatValue};
 pub use tagline_dataflow::{JobSpec, PlanError, Replay, RescaleSpec};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};

@@ -304,7 +304,7 @@ impl<K: Key> State<K> {
     }
 
     /// Notes how the store that was kept last is divided, if the process [allows that](State::divide_by_key).
-    fn may_divide_last(&mut self, division: Division) {
+    pub(super) fn may_divide_last(&mut self, division: Division) {
         self.keyed_stores.push((self.graph.borrow().stores.len() - 1, division));
     }
 

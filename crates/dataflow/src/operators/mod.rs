@@ -9,4 +9,5 @@ mod pane_chunks;
 mod row_watermarks;
 mod scan;
 pub(crate) mod session;
+mod top_n;
 pub(crate) mod window;

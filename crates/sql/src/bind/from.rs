@@ -7,6 +7,7 @@ use sqlparser::tokenizer::Span;
 
 use super::expr::{Binder, Call};
 use super::join::Joined;
+use super::lookup::LookupJoin;
 use super::{Column, Relation, Tables, Typed, rank, time_of};
 use crate::error::{Result, refuse, refuse_any};
 use crate::expr::Expr;
@@ -23,6 +24,7 @@ pub(super) enum Source {
     Rows(Relation),
     Windows(Windowed),
     Join(Box<Joined>),
+    Lookup(Box<LookupJoin>),
 }
 
 pub(super) struct Windowed {
@@ -53,6 +55,7 @@ impl Source {
         match self {
             Self::Rows(relation) => relation.columns.clone(),
             Self::Windows(windowed) => windowed.columns.clone(),
+            Self::Lookup(join) => join.columns(),
             Self::Join(join) => {
                 let both = join.sides.iter().flat_map(Self::columns);
                 both.map(|it| Column { time: None, is_arrival: false, ..it }).collect()
@@ -65,6 +68,7 @@ impl Source {
         match self {
             Self::Rows(relation) => Ok(rank::filter(relation.node, conditions)),
             Self::Join(join) => join.lower(conditions),
+            Self::Lookup(join) => join.lower(conditions),
             Self::Windows(Windowed {
                 input,
                 windows: Windows::Fixed { size_ms, slide_ms },
@@ -91,6 +95,9 @@ impl Tables {
     }
 
     fn joined(&self, tables: &TableWithJoins) -> Result<Source> {
+        if let TableFactor::Table { version: Some(_), name, .. } = &tables.relation {
+            return refuse(name.span(), "FOR SYSTEM_TIME AS OF is for the table that follows JOIN");
+        }
         tables.joins.iter().try_fold(self.factor(&tables.relation)?, |left, join| {
             let (sides, span) = ([left, self.factor(&join.relation)?], join.relation.span());
             let (is_outer, constraint) = match &join.join_operator {
@@ -110,6 +117,10 @@ impl Tables {
                 JoinConstraint::None => Vec::new(),
                 _ => return refuse(span, "write this join's condition with ON"),
             };
+            if let TableFactor::Table { version: Some(version), .. } = &join.relation {
+                let join = LookupJoin::new(sides, version, is_outer, on, span)?;
+                return Ok(Source::Lookup(Box::new(join)));
+            }
             Ok(Source::Join(Box::new(Joined { sides, is_outer, on, span })))
         })
     }
@@ -121,7 +132,7 @@ impl Tables {
                 alias,
                 args,
                 with_hints,
-                version,
+                version: _,
                 with_ordinality: false,
                 partitions,
                 json_path: None,
@@ -131,14 +142,11 @@ impl Tables {
             } => {
                 refuse_any(
                     name.span(),
-                    &[
-                        ("FOR SYSTEM_TIME AS OF", version.is_some()),
-                        (
-                            "a hint",
-                            with_hints.len() + partitions.len() + index_directives.len() > 0
-                                || args.as_ref().is_some_and(|it| it.settings.is_some()),
-                        ),
-                    ],
+                    &[(
+                        "a hint",
+                        with_hints.len() + partitions.len() + index_directives.len() > 0
+                            || args.as_ref().is_some_and(|it| it.settings.is_some()),
+                    )],
                 )?;
                 match (args, &name.0[..]) {
                     (Some(args), _) => {
@@ -200,7 +208,7 @@ impl Tables {
                 time.span(),
                 format!(
                     "{time} is not the time of these rows. That is a table's WATERMARK column, its PROCTIME() if it has no \
-                 watermark, or the window_time of an aggregate. A join, or a result that changes, has none"
+                 watermark, or the window_time of an aggregate. A join without AS OF, or a result that changes, has none"
                 ),
             );
         }

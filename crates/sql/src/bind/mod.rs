@@ -8,6 +8,7 @@ mod from;
 mod functions;
 mod join;
 mod literal;
+mod lookup;
 mod operators;
 mod rank;
 mod select;

@@ -1,6 +1,7 @@
 //! `CREATE TABLE`, and fitting a result to the table that it is inserted into.
 
 use sqlparser::ast::{self, Ident, Spanned};
+use tagline_stream::millis;
 
 use super::expr::Binder;
 use super::{Column, Relation, literal, resolve, time_of};
@@ -11,6 +12,7 @@ use crate::plan::{Node, Operator, Origin, Table};
 use crate::value::Type;
 use crate::value::json::Field;
 
+const IDLE_TIMEOUT: &str = "scan.watermark.idle-timeout";
 /// Flink's options that say what is so anyway, each with the values that do.
 const IMPLIED_OPTIONS: [(&str, &[&str]); 5] = [
     ("connector", &["kafka", "upsert-kafka"]),
@@ -25,7 +27,7 @@ pub(crate) fn table(
     elements: &[Element],
     options: &[Setting],
 ) -> Result<(Relation, Table)> {
-    let mut table = Table { stream: stream(name, options)?, ..Table::default() };
+    let mut table = with_options(name, options)?;
     let (mut columns, mut keys, mut watermarks) = (Vec::<Column>::new(), Vec::new(), Vec::new());
     for element in elements {
         let (name, ty, is_required, origin) = match element {
@@ -83,26 +85,34 @@ pub(crate) fn table(
     Ok((Relation { node, columns }, table))
 }
 
-fn stream(name: &Ident, options: &[Setting]) -> Result<String> {
-    let mut stream = &name.value;
+fn with_options(name: &Ident, options: &[Setting]) -> Result<Table> {
+    let mut table = Table { stream: name.value.clone(), ..Table::default() };
     for Setting { name, value, span } in options {
         match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
             Some((_, values)) if values.contains(&value.as_str()) => {}
             Some((_, values)) => {
                 return refuse(*span, format!("'{name}' can only be '{}'", values.join("' or '")));
             }
-            None if name == "topic" => stream = value,
+            None if name == "topic" => table.stream.clone_from(value),
+            None if name == IDLE_TIMEOUT => match humantime::parse_duration(value) {
+                // As in Flink, zero turns it off.
+                Ok(timeout) => {
+                    table.idle_timeout_ms =
+                        Some(millis(timeout).unsigned_abs()).filter(|&ms| ms > 0)
+                }
+                Err(_) => return refuse(*span, format!("'{name}' is a duration, such as '30s'")),
+            },
             None => {
                 return refuse(
                     *span,
                     format!(
-                        "'{name}' is not supported. A table needs no options, and 'topic' names its stream"
+                        "'{name}' is not supported. A table needs no options, and can have 'topic' and '{IDLE_TIMEOUT}'"
                     ),
                 );
             }
         }
     }
-    Ok(stream.clone())
+    Ok(table)
 }
 
 fn watermark(columns: &mut [Column], name: &Ident, expr: &ast::Expr) -> Result<(usize, i64)> {

@@ -80,6 +80,11 @@ impl Node {
                     "join {both}, where the second's time is {least} to {most} ms after the first's"
                 ),
             ),
+            Operator::Versions(table) => (false, format!("read the versions of {}", table.stream)),
+            Operator::Lookup(lookup) => {
+                let moment = if lookup.is_by_arrival { "arrival" } else { "time" };
+                (true, format!("join {both}, as of the first's {moment}"))
+            }
             Operator::Join(_) => (true, format!("join {both}")),
             Operator::TopN(top) if top.closes.is_some() => {
                 (true, format!("take the first {} of each key when its window closes", top.limit))

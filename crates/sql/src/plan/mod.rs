@@ -59,6 +59,20 @@ pub(crate) enum Operator {
     Join(Join),
     /// Gives each of a key's first rows, with its number.
     TopN(TopN),
+    /// Pairs each row with one of the versions that are its second input.
+    Lookup(Lookup),
+    /// A table with a primary key, for a lookup.
+    Versions(Table),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lookup {
+    /// Whether a row gets the last version before it in the log, and not the one of its time.
+    pub is_by_arrival: bool,
+    /// Whether a row appears even without a partner.
+    pub is_outer: bool,
+    /// What must hold for a pair, besides equal keys.
+    pub condition: Expr,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +169,14 @@ impl Node {
     /// All that feeds it, and last itself.
     pub fn all(&self) -> Vec<&Self> {
         self.inputs.iter().flat_map(Self::all).chain([self]).collect()
+    }
+
+    /// The table of each of its lookups.
+    pub fn versioned_tables(&self) -> impl Iterator<Item = &Table> {
+        self.all().into_iter().filter_map(|node| match &node.operator {
+            Operator::Versions(table) => Some(table),
+            _ => None,
+        })
     }
 
     /// The table of each of its scans.

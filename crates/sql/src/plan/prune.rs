@@ -17,7 +17,7 @@ impl Node {
 
     fn keep_only(&mut self, mut used: Columns, by_stream: &mut BTreeMap<String, Columns>) {
         match &mut self.operator {
-            Operator::Scan(table) => {
+            Operator::Scan(table) | Operator::Versions(table) => {
                 used.extend(
                     table.primary_key.iter().copied().chain(table.watermark.map(|it| it.0)),
                 );
@@ -39,6 +39,7 @@ impl Node {
                 used = (0..aggregates.len()).collect();
             }
             Operator::Join(join) => used.extend(join.condition.columns()),
+            Operator::Lookup(lookup) => used.extend(lookup.condition.columns()),
             Operator::TopN(top) => {
                 top.has_numbers = used.contains(&(self.width - 1));
                 used.extend(top.order.iter().map(|it| it.column));
@@ -55,7 +56,7 @@ impl Node {
     }
 
     fn prune_scans(&mut self, by_stream: &BTreeMap<String, Columns>) {
-        if let Operator::Scan(table) = &mut self.operator {
+        if let Operator::Scan(table) | Operator::Versions(table) = &mut self.operator {
             let used = &by_stream[&table.stream];
             let unused = table.columns.iter_mut().enumerate().filter(|(at, _)| !used.contains(at));
             unused.for_each(|(_, (_, origin))| *origin = Origin::Unused);

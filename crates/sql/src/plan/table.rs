@@ -10,6 +10,7 @@ use crate::value::{Fault, GroupKey, Row, Value, cast};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Table {
     pub stream: String,
+    pub idle_timeout_ms: Option<u64>,
     pub columns: Vec<(Field, Origin)>,
     /// The column that has each row's time, and how far rows may be out of order.
     pub watermark: Option<(usize, i64)>,

@@ -1,11 +1,10 @@
 //! Grouping without a window. Each change of a group retracts its row, and gives the new one.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Out, Process, Stream, Table};
+use tagline_stream::{Out, Process, SortedLists, Stream, Table};
 
 use super::accumulator::Accumulator;
 use super::flow::{Change, Changes, Flow, KeyedChanges, replacement};
-use super::sorted_rows::SortedRows;
 use crate::plan::{Aggregate, AggregateFunction};
 use crate::value::{GroupKey, Row, Value};
 
@@ -21,14 +20,18 @@ pub(super) fn run(
             let is_extreme =
                 matches!(aggregate.function, AggregateFunction::Min | AggregateFunction::Max);
             (has_retractions && is_extreme)
-                .then(|| SortedRows::new(state, &format!("{name} values {at}")))
+                .then(|| state.sorted_lists(&format!("{name} values {at}")))
         });
-        Grouping {
+        let distinct = format!("{name} distinct values");
+        let grouping = Grouping {
             candidates: candidates.collect(),
             groups: state.table(name).on_demand(),
-            distinct: state.table(&format!("{name} distinct values")),
+            distinct: state.table(&distinct),
             aggregates,
-        }
+        };
+        state.divide_by_key();
+        state.divide_by(&distinct, |(key, _): (GroupKey, (usize, Value))| key);
+        grouping
     })
 }
 
@@ -44,7 +47,7 @@ struct Grouping {
     /// How many rows have each value, for each aggregate of distinct values.
     distinct: Table<(GroupKey, (usize, Value)), i64>,
     /// All values of each extreme that can be retracted, best first.
-    candidates: Vec<Option<SortedRows>>,
+    candidates: Vec<Option<SortedLists<GroupKey, Row>>>,
 }
 
 impl Process for Grouping {
@@ -79,7 +82,7 @@ impl Process for Grouping {
                         AggregateFunction::Min => one.cmp(other),
                         _ => other.cmp(one),
                     };
-                    candidates.apply(key, Change { row: vec![value], weight }, order);
+                    Change { row: vec![value], weight }.apply(candidates, key, order);
                     let best = candidates.first(key, 1).into_iter().flatten().next();
                     group.accumulators[at] = best.map_or(Accumulator::Empty, Accumulator::Extreme);
                 } else if !is_distinct

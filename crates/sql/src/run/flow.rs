@@ -1,9 +1,10 @@
 //! What passes between operators: rows if the result only grows, and otherwise changes.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Either, Keyed, Sink, Stream};
+use tagline_stream::{Either, Keyed, Sink, SortedLists, Stream};
 
 use crate::value::{Fault, GroupKey, Row, Value};
 
@@ -17,6 +18,24 @@ const SHOWN_CHARS: usize = 1000;
 pub(super) struct Change<T = Row> {
     pub row: T,
     pub weight: i8,
+}
+
+impl Change {
+    /// Adds or retracts its row in a key's list. Only equal rows may tie in `order`.
+    pub fn apply(
+        self,
+        lists: &mut SortedLists<GroupKey, Row>,
+        key: &GroupKey,
+        order: impl Fn(&Row, &Row) -> Ordering,
+    ) {
+        if self.weight > 0 {
+            lists.insert(key, self.row, |it, new| order(it, new).is_le());
+        } else {
+            lists
+                .remove(key, |it| order(it, &self.row))
+                .expect("a row is added before it is retracted");
+        }
+    }
 }
 
 /// Changes that take effect together, so that an update is not seen as a deletion and an insertion.

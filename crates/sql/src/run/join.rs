@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Either, Out, Process, Queues, Stream, Time};
+use tagline_stream::{AsOf, Either, Out, Process, Queues, Stream, Time, VersionedTable};
 
 use super::flow::{Change, Changes, Flow, KeyedChanges, Rejected, Rejects};
-use crate::plan::Join;
+use crate::plan::{Join, Lookup};
 use crate::value::{GroupKey, Row, Value};
 
 pub(super) fn within(
@@ -26,6 +26,37 @@ pub(super) fn within(
     ))
 }
 
+/// Its own rows have `width` columns.
+pub(super) fn look_up(
+    rows: Flow,
+    table: VersionedTable<GroupKey, Row>,
+    (keys, width): (usize, usize),
+    Lookup { is_by_arrival, is_outer, condition }: Lookup,
+    name: &str,
+    rejects: &Rejects,
+) -> Flow {
+    let keyed = rows.into_rows().key_by(move |row| GroupKey(row[row.len() - keys..].into()));
+    let as_of = if is_by_arrival { AsOf::LogOrder } else { AsOf::EventTime };
+    let pairs = keyed.left_join_as_of(name, table, as_of).unordered();
+    let judged = pairs.filter_map(move |(mut row, partner)| {
+        let split = row.len() - keys;
+        row.truncate(split);
+        if let Some(partner) = partner {
+            row.extend(partner);
+            match condition.eval(&row).map(|it| it.is_true()) {
+                Ok(true) => return Some(Either::Left(row)),
+                Ok(false) => row.truncate(split),
+                Err(reason) => return Some(Either::Right(Rejected::new(reason, row))),
+            }
+        }
+        row.resize(width, Value::Null);
+        is_outer.then_some(Either::Left(row))
+    });
+    let (joined, rejected) = judged.split();
+    rejects.write(rejected);
+    Flow::Rows(joined)
+}
+
 pub(super) fn run(
     sides: [Flow; 2],
     keys: usize,
@@ -35,10 +66,13 @@ pub(super) fn run(
     rejects: &Rejects,
 ) -> Stream<Changes> {
     let [left, right] = sides.map(|side| side.keyed(keys));
-    let joined = left.connect(right).process(|state| Joining {
-        sides: ["left", "right"].map(|side| state.queues(&format!("{name} {side}"))),
-        join,
-        widths,
+    let joined = left.connect(right).process(|state| {
+        state.divide_by_key();
+        Joining {
+            sides: ["left", "right"].map(|side| state.queues(&format!("{name} {side}"))),
+            join,
+            widths,
+        }
     });
     let (changes, rejected) = joined.split();
     rejects.write(rejected);

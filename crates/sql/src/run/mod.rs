@@ -9,7 +9,6 @@ mod flow;
 mod join;
 mod scan;
 mod sink;
-mod sorted_rows;
 mod top_n;
 mod window;
 
@@ -94,6 +93,21 @@ fn build(node: &Node, is_on_time: bool, scans: &mut Scans, rejects: &Rejects) ->
             let sides = [input(0), input(1)];
             return join::within(sides, keys, least..=most, &scans.next_name());
         }
+        Operator::Lookup(lookup) => {
+            let Operator::Versions(table) = &node.inputs[1].operator else {
+                unreachable!("a lookup's second input is a table's versions")
+            };
+            let (rows, name) = (input(0), scans.next_name());
+            return join::look_up(
+                rows,
+                scans.take_versions(table),
+                (keys, node.width),
+                lookup,
+                &name,
+                rejects,
+            );
+        }
+        Operator::Versions(_) => unreachable!("only a lookup reads them"),
         Operator::Aggregate(aggregates) => {
             aggregate::run(input(0), keys, aggregates, &scans.next_name())
         }

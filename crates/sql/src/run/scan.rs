@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_stream::{Decoded, Job, Message, Out, Process, Source, Time};
+use tagline_stream::{
+    Decoded, Job, Message, Out, Process, Source, TableSource, Time, VersionedTable,
+};
 
 use super::flow::{Changes, Flow, Rejected, Rejects, replacement};
-use crate::plan::{Node, Table};
+use crate::plan::{Node, Operator, Table};
 use crate::value::{Fault, GroupKey, Row};
 
 /// In a query that runs in the client, a record with this header and no value ends its partition.
@@ -17,20 +19,38 @@ type Decoder<T> = fn(&Table, &Message<'_>) -> Result<(T, Time), Fault>;
 pub(super) struct Scans {
     /// A copy of each stream for each of its scans.
     copies: BTreeMap<String, Vec<Flow>>,
+    /// The same for each of its lookups.
+    versions: BTreeMap<String, Vec<VersionedTable<GroupKey, Row>>>,
     operators: usize,
 }
 
 impl Scans {
     pub fn new(job: &mut Job, root: &Node, can_end: bool) -> Self {
         let mut copies = BTreeMap::<_, Vec<Flow>>::new();
+        let has_windows = root.all().iter().any(|it| {
+            matches!(it.operator, Operator::WindowAggregate(..) | Operator::AssignWindows { .. })
+        });
         for table in root.tables() {
             let flows = copies.entry(table.stream.clone()).or_default();
             match flows.pop() {
                 Some(flow) => flows.extend(<[Flow; 2]>::from(flow.branch())),
-                None => flows.push(read(job, table, can_end)),
+                None => flows.push(read(job, table, can_end, has_windows)),
             }
         }
-        Self { copies, operators: 0 }
+        let mut versions = BTreeMap::<_, Vec<VersionedTable<_, _>>>::new();
+        for table in root.versioned_tables() {
+            let all = versions.entry(table.stream.clone()).or_default();
+            let source = TableSource::new(&table.stream, decoder(table, can_end, decode_upsert));
+            match all.pop() {
+                Some(copy) => all.extend(<[_; 2]>::from(copy.branch())),
+                None => all.push(job.read_table(source.wait_for_versions(lateness(table)))),
+            }
+        }
+        Self { copies, versions, operators: 0 }
+    }
+
+    pub fn take_versions(&mut self, table: &Table) -> VersionedTable<GroupKey, Row> {
+        self.versions.get_mut(&table.stream).and_then(Vec::pop).expect("each lookup has a copy")
     }
 
     /// A table's rows. Those that are late go to `late`, if that is given.
@@ -55,32 +75,63 @@ impl Scans {
     }
 }
 
-fn read(job: &mut Job, table: &Table, can_end: bool) -> Flow {
+fn read(job: &mut Job, table: &Table, can_end: bool, has_windows: bool) -> Flow {
     if table.primary_key.is_empty() {
-        return Flow::Rows(job.read(source(table, can_end, Table::decode)));
+        let source = Source::new(&table.stream, decoder(table, can_end, Table::decode));
+        // No row is ever behind the log's clock if that is what times it.
+        let needs_no_timeout = has_windows && table.watermark.is_none();
+        return Flow::Rows(job.read(timed(source, table, needs_no_timeout.then_some(0))));
     }
-    let upserts = job.read(source(table, can_end, |table, message| match message.value {
-        Some(_) => table.decode(message).map(|(row, time)| ((table.key_of(&row), Some(row)), time)),
-        None => Ok(((table.decode_key(message)?, None), message.logged)),
-    }));
+    let source = Source::new(&table.stream, decoder(table, can_end, decode_upsert));
     let name = format!("rows of {}", table.stream);
-    let keyed = upserts.key_by(|(key, _)| key.clone());
-    Flow::Changes(keyed.process(|state| Latest(state.table(&name).on_demand())).unordered())
+    let keyed = job.read(timed(source, table, None)).key_by(|(key, _)| key.clone());
+    let changes = keyed.process(|state| {
+        state.divide_by_key();
+        Latest(state.table(&name).on_demand())
+    });
+    Flow::Changes(changes.unordered())
 }
 
-fn source<T: 'static>(table: &Table, can_end: bool, decode: Decoder<T>) -> Source<T> {
-    let lateness = Duration::from_millis(table.watermark.map_or(0, |(_, ms)| ms.unsigned_abs()));
-    let own = table.clone();
-    let source = Source::new(&table.stream, move |message| {
+fn lateness(table: &Table) -> Duration {
+    Duration::from_millis(table.watermark.map_or(0, |(_, ms)| ms.unsigned_abs()))
+}
+
+fn timed<T: 'static>(
+    source: Source<T>,
+    table: &Table,
+    default_timeout_ms: Option<u64>,
+) -> Source<T> {
+    let source = source.lateness(lateness(table));
+    match table.idle_timeout_ms.or(default_timeout_ms) {
+        Some(ms) => source.idle_timeout(Duration::from_millis(ms)),
+        None => source,
+    }
+}
+
+type Upsert = (GroupKey, Option<Row>);
+
+fn decode_upsert(table: &Table, message: &Message<'_>) -> Result<(Upsert, Time), Fault> {
+    match message.value {
+        Some(_) => table.decode(message).map(|(row, time)| ((table.key_of(&row), Some(row)), time)),
+        None => Ok(((table.decode_key(message)?, None), message.logged)),
+    }
+}
+
+fn decoder<T>(
+    table: &Table,
+    can_end: bool,
+    decode: Decoder<T>,
+) -> impl Fn(&Message<'_>) -> Result<Decoded<T>, Fault> + use<T> {
+    let table = table.clone();
+    move |message| {
         if can_end
             && message.value.is_none()
             && message.headers.into_iter().any(|(name, _)| name == END_HEADER)
         {
             return Ok(Decoded::Heartbeat(Time::MAX));
         }
-        decode(&own, message).map(|(event, time)| Decoded::Event(event, time))
-    });
-    source.lateness(lateness)
+        decode(&table, message).map(|(event, time)| Decoded::Event(event, time))
+    }
 }
 
 /// Turns upserts and deletions into changes.

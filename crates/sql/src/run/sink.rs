@@ -27,10 +27,13 @@ pub(super) fn write(flow: Flow, table: plan::Table, rejects: &Rejects) {
         .flat_map(|changes| by_key(changes, |record| record, String::len))
         .key_by(|(key, _)| key.clone())
         .ahead()
-        .process(|state| Upserts {
-            shown: state.table(&stream).on_demand(),
-            hidden: state.table("rows that share a key").on_demand(),
-            has_retractions,
+        .process(|state| {
+            state.divide_by_key();
+            Upserts {
+                shown: state.table(&stream).on_demand(),
+                hidden: state.table("rows that share a key").on_demand(),
+                has_retractions,
+            }
         })
         .write(
             sink.keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()))

@@ -3,27 +3,29 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use tagline_stream::{Out, Process, Stream, Timers};
+use tagline_stream::{Out, Process, SortedLists, Stream, Timers};
 
 use super::flow::{Change, Changes, Flow, KeyedChanges};
-use super::sorted_rows::SortedRows;
 use crate::plan::{SortKey, TopN};
 use crate::value::{GroupKey, Row, Value};
 
 pub(super) fn run(input: Flow, keys: usize, top: TopN, name: &str) -> Stream<Changes> {
     let has_retractions = input.is_updating();
-    input.keyed(keys).process(|state| Ranking {
-        rows: SortedRows::new(state, name),
-        closings: top.closes.map(|_| state.timers(&format!("{name} closings"))),
-        top,
-        has_retractions,
+    input.keyed(keys).process(|state| {
+        state.divide_by_key();
+        Ranking {
+            rows: state.sorted_lists(name),
+            closings: top.closes.map(|_| state.timers(&format!("{name} closings"))),
+            top,
+            has_retractions,
+        }
     })
 }
 
 struct Ranking {
     top: TopN,
     /// With retractions it has all rows, and otherwise only the first.
-    rows: SortedRows,
+    rows: SortedLists<GroupKey, Row>,
     has_retractions: bool,
     closings: Option<Timers<GroupKey>>,
 }
@@ -72,24 +74,18 @@ impl Process for Ranking {
     fn on_event(&mut self, key: &GroupKey, (_, changes): Self::In, out: &mut Out<'_, Changes>) {
         let TopN { ref order, is_newest_first, limit, closes, .. } = self.top;
         let old = self.rows.first(key, limit);
-        let (mut count, mut is_changed) = (old.len(), false);
+        let mut is_changed = false;
         let precedes = |it: &Row, new: &Row| match compare(order, it, new) {
             Ordering::Equal => !is_newest_first,
             unequal => unequal.is_lt(),
         };
         for change in changes {
             if self.has_retractions {
-                self.rows.apply(key, change, |one, other| {
+                change.apply(&mut self.rows, key, |one, other| {
                     compare(order, one, other).then_with(|| one.cmp(other))
                 });
-            } else if old.get(limit - 1).is_some_and(|last| precedes(last, &change.row)) {
+            } else if !self.rows.insert_among_first(key, limit, change.row, precedes) {
                 continue;
-            } else {
-                self.rows.insert(key, change.row, precedes);
-                count += 1;
-                if count > limit {
-                    self.rows.pop(key);
-                }
             }
             is_changed = true;
         }
@@ -106,7 +102,7 @@ impl Process for Ranking {
 
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {
         let rows = self.rows.first(key, self.top.limit);
-        rows.iter().for_each(|_| self.rows.pop(key));
+        rows.iter().for_each(|_| _ = self.rows.pop(key));
         self.emit(Vec::new(), rows, out);
     }
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod expressions;
 mod harness;
+mod lookups;
 mod refusals;
 mod tables;
 mod windows;

@@ -27,6 +27,7 @@ mod rescaling;
 mod state;
 mod stored_types;
 mod tables;
+mod top_n;
 mod upgrades;
 
 use tagline_stream::{Definition, Job, JobSpec, Rehearsal};

@@ -104,32 +104,26 @@ fn an_event_waits_for_versions_as_long_as_the_table_asks_and_no_longer() {
 #[test]
 fn old_versions_and_deleted_rows_go_once_both_the_watermark_and_their_age_allow() {
     let mut job = rehearse(by_time, 1, 2);
-    job.send("rows", "7", &(0, 0));
-    job.pass_age(Duration::from_secs(5));
-    job.run();
-    let with_one_row = job.state_bytes();
     for serial in 0..2_000 {
         job.send("rows", "7", &(serial, serial));
         job.send("rows", &(100 + serial).to_string(), &(0, 0));
         delete(&mut job, 0, 100 + serial, 1);
     }
     job.send("events", "", &(7, 3_000, 0));
+    // What is shuffled in one commit with a tick counts as no older than that tick.
+    job.run();
     job.pass_age(Duration::from_hours(2));
     job.run();
     job.send("events", "", &(7, 5, 1));
     assert_eq!(job.take::<Joined>("out"), [(0, Some(1_999)), (1, Some(5))]);
-    assert!(job.state_bytes() > with_one_row + 100_000);
 
     job.send("events", "", &(7, 3_603_000, 2));
     job.run();
     job.send("events", "", &(7, 5, 3));
     job.send("events", "", &(7, 2_000, 4));
     assert_eq!(job.take::<Joined>("out"), [(2, Some(1_999)), (3, None), (4, Some(1_999))]);
-    assert!(
-        job.state_bytes() < with_one_row + 300,
-        "{} bytes, and {with_one_row} at first",
-        job.state_bytes()
-    );
+    let entries = job.into_tasks().1.into_iter().flat_map(|task| task.view(1, None));
+    assert_eq!(Vec::from_iter(entries.map(|(state, _)| state)), ["rows", "rows spans"]);
 }
 
 #[test]

@@ -2,17 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tagline_batch::{Batch, Unpacker};
-use tagline_log::ReadSpec;
+use tagline_log::{ReadSpec, SliceMeta};
 use tagline_metadata::{Admin, Stream};
 use tagline_monitor::print_to_stderr;
 use tagline_sql::{LocalRun, Select};
 
 use crate::commands::stream::read::{last_stamp, next_addition, read_compacted};
 use crate::output::line;
+
+/// How often time passes for a query whose streams get no records.
+const QUIET_PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::Result<()> {
     let (client, catalog) = (admin.client(), admin.catalog().await?);
@@ -38,18 +43,35 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
     let mut additions = FuturesUnordered::from_iter(
         streams.iter().map(|it| next_addition(admin, (catalog.version, Stream::clone(it)))),
     );
+    let (tags, mut last) = (Vec::from_iter(starts.keys().copied()), None::<(SliceMeta, Instant)>);
     while !run.is_at_limit() {
-        let slices = tokio::select! {
-            slices = reader.next() => slices.transpose()?,
-            Some(added) = additions.next() => {
-                added?;
-                bail!("a stream has gained partitions; run the query again");
+        let mut next = pin!(reader.next());
+        let slices = loop {
+            tokio::select! {
+                slices = &mut next => break slices.transpose()?,
+                Some(added) = additions.next() => {
+                    added?;
+                    bail!("a stream has gained partitions; run the query again");
+                }
+                () = tokio::time::sleep(QUIET_PERIOD) => {}
+            }
+            let Some((mark, read_at)) = last.filter(|_| !select.is_batch) else { continue };
+            // The log's clock has come at least this far, whatever the time of day is here.
+            let now = mark.logged_ms as i64 + read_at.elapsed().as_millis() as i64;
+            let ends = client.survey(&tags).await;
+            if ends.is_ok_and(|ends| ends.iter().all(|it| last_stamp(it) <= mark.stamp)) {
+                run.pass_time(now);
+                print(&mut run, select, json)?;
+            }
+            if run.is_at_limit() {
+                return Ok(());
             }
         };
         let Some(slices) = slices else {
             run.end();
             return print(&mut run, select, json);
         };
+        last = slices.last().map(|it| (it.mark, Instant::now())).or(last);
         for slice in &slices {
             let stream = streams
                 .iter()
