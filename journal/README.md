@@ -112,6 +112,9 @@ A review names tests as they were then, and some have since been renamed or repl
 - [overload.md](overload.md): overload should be plain lag
 - [a-thousand-machines.md](a-thousand-machines.md): no process may outgrow its cluster
 - [cells-and-push-limits.md](cells-and-push-limits.md): one shard for three nodes, and a limit on the packets that a shuffle pushes
+- [twelve-machines.md](twelve-machines.md): what limits machines of 8 cores, and the defaults that suit them
+- [a-lost-rack.md](a-lost-rack.md): surveys for metadata, slower redialling, and takeovers that are spread out
+- [full-machines.md](full-machines.md): a small machine that is full paces its producers
 - [a-starved-crowd.md](a-starved-crowd.md): why overload fed on itself, and telling it from failure
 
 **Knowing that it is right**
