@@ -8,7 +8,8 @@
 //!
 //! Bulk is always paced. A normal stream is paced only once holding back bulk has had time to work.
 //! An urgent record may need a normal one, and gives up on it after the job's grace. Lag in the log does
-//! no such harm, so a slow job holds a normal stream back only for a while.
+//! no such harm. So a normal stream is held back only for a while, and only if a job has lately reported
+//! its latency for that stream, which a job with a short grace never does.
 
 use std::time::Duration;
 
@@ -21,8 +22,10 @@ const BULK_TOLERANCE: Duration = Duration::from_millis(60);
 const NORMAL_TOLERANCE: Duration = Duration::from_millis(120);
 /// A normal stream is paced once the delay has been beyond bulk's tolerance for this long.
 const BULK_FIRST: Duration = Duration::from_secs(2);
-/// After that it is held back for a job's sake for this long, and is then left to catch up for as long.
+/// After that it is held back for this long, and is then left to catch up for as long.
 const NORMAL_SPELL: Duration = Duration::from_secs(30);
+/// A job's report allows that for this long.
+const CONSENT: Duration = Duration::from_secs(2);
 /// Each stream gets this much on each shard, since the delay may not be its doing.
 const LEAST_BYTES_PER_SECOND: f64 = 50e3;
 /// A new leader may be met by a backlog, and by the slow disks that made the last one hand over.
@@ -36,7 +39,9 @@ pub struct Throttle {
     pace: Pace,
     /// Set while the stream is paced.
     paced_since: Option<Duration>,
-    ignores_jobs_until: Duration,
+    catches_up_until: Duration,
+    /// Until when a job's last report lets a normal stream be held back.
+    has_consent_until: Duration,
     /// Since when the delay has been beyond bulk's tolerance.
     late_since: Option<Duration>,
     /// When a batch last had to wait. Pacing goes on for a while, so that no backlog is let in at once.
@@ -54,7 +59,8 @@ impl Default for Throttle {
         Self {
             pace: Pace::new(LEAST_BYTES_PER_SECOND, FIRST_BYTES_PER_SECOND),
             paced_since: None,
-            ignores_jobs_until: Duration::ZERO,
+            catches_up_until: Duration::ZERO,
+            has_consent_until: Duration::ZERO,
             late_since: None,
             waited_at: None,
             last_commit: Duration::ZERO,
@@ -79,12 +85,15 @@ impl Throttle {
         let queueing = self.last_commit.max(unanswered).saturating_sub(quickest);
         let is_bulk = priority == Priority::Bulk;
         if !is_bulk && self.paced_since.is_some_and(|since| now >= since + NORMAL_SPELL) {
-            self.ignores_jobs_until = now + NORMAL_SPELL;
+            self.catches_up_until = now + NORMAL_SPELL;
         }
-        let job_latency =
-            if now < self.ignores_jobs_until { Duration::ZERO } else { self.job_latency };
+        if !self.job_latency.is_zero() {
+            self.has_consent_until = now + CONSENT;
+        }
+        let may_hold = is_bulk || (self.catches_up_until..self.has_consent_until).contains(&now);
         // The jobs' latency includes the first of the two commits.
-        let delay = queueing.max(job_latency.saturating_sub(quickest)) + queueing;
+        let delay = queueing.max(self.job_latency.saturating_sub(quickest)) + queueing;
+        let delay = if may_hold { delay } else { Duration::ZERO };
         self.late_since = (delay > BULK_TOLERANCE).then(|| self.late_since.unwrap_or(now));
         if !self.wait().is_zero() {
             self.waited_at = Some(now);
