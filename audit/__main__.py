@@ -20,7 +20,7 @@ from . import clocks, doctor, leaps, run
 from .ailments import AILMENTS
 from .ambushes import AMBUSHES, HASTES
 from .blackouts import BLACKOUTS, CONTROL_NODE_OFF
-from .changes import CHANGES
+from .changes import CHANGES, RESCALES
 from .clean_stops import CLEAN_STOPS
 from .clients import FETCHING, LOGIN, settings
 from .clocks import CLOCK_FAULTS
@@ -81,7 +81,8 @@ def arguments():
     add("--beside", type=some_of(NEIGHBOURS, *TENANTS, "leavers"), default="none",
         help=f"other users: all, none, or some of {NEIGHBOURS} and, beyond all, leavers and the tenants {TENANTS}")
     add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
-    add("--changes", type=some_of(CHANGES), default="none", help=f"made meanwhile: all, none, or some of {CHANGES}")
+    add("--changes", type=some_of(CHANGES, *RESCALES), default="none",
+        help=f"made meanwhile: all, none, or some of {CHANGES} and, beyond all, {RESCALES}")
     add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
     add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
     add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")

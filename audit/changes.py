@@ -10,10 +10,13 @@ from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 from .clients import FETCHING, settings
 from .cluster import Hang, wait_for
 from .history import INPUTS, OUTPUTS
+from .partitioners import HASHES
 
 CHANGES = ("add_shard", "move_partition", "move_task", "rebalance", "upgrade", "rollback", "drain_worker", "remake_topic")
+RESCALES = ("rescale", "cancel_rescale", "stop_in_rescale", "repartition")
 MOST_SHARDS = 12
 NO_MOVE = ("already", "nothing can return")
+NO_RESCALE = ("needs a task on each", "at most")
 
 
 class Changes:
@@ -71,6 +74,35 @@ class Changes:
 
     def rollback(self):
         return "upgrade" in self.history.changes and self.cluster.insist("job", "rollback", "billing", "--wait", "30s")
+
+    def _some_tasks(self):
+        return ["--tasks", self.random.randint(2, 3 * self.history.widths["clicks"])]
+
+    def _rescale(self, *words):
+        """Asking again for a rescale that is under way waits for it."""
+        return self.cluster.insist("job", "rescale", "billing", *words, "--wait", "30s", unless=NO_RESCALE).returncode == 0
+
+    def rescale(self):
+        return self._rescale(*self._some_tasks())
+
+    def _interrupt_rescale(self, interrupt):
+        tasks = self._some_tasks()
+        self.cluster.command("job", "rescale", "billing", *tasks, "--wait", "0s")
+        time.sleep(self.random.random() ** 2)
+        interrupt()
+        return self._rescale(*tasks)
+
+    def cancel_rescale(self):
+        return self._interrupt_rescale(lambda: self.cluster.command("job", "rescale", "billing", "--cancel"))
+
+    def stop_in_rescale(self):
+        return self._interrupt_rescale(lambda: [self.cluster.insist("job", verb, "billing") for verb in ("stop", "start")])
+
+    def repartition(self):
+        """The judges know one partitioner, so this needs a `grace` for which nothing is let go. It ends with that partitioner."""
+        for partitioner in (self.random.choice(sorted(set(HASHES) - {self.history.partitioner})), self.history.partitioner):
+            self._rescale("--param", f"partitioner={partitioner}")
+            time.sleep(2 * self.random.random())
 
     def drain_worker(self):
         workers = [node["id"] for node in self.cluster.status()["nodes"] if node["role"] == "worker" and node["up"] and not node["draining"]]
