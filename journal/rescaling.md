@@ -65,8 +65,15 @@ Reading the code for the fourth also showed a fault that has nothing to do with 
 Billing's model passes with rescales on seeds 105 to 207. Seed 104 fails, and does so too if its rescales are skipped. It has neither attribution nor grace. The engine then lets an impression go at an age of zero,
 where the model wants more than zero. That is not mended.
 
+## What it costs
+
+The [figures](../docs/benchmarks.md#rescaling) meet the time and miss the latency. The worst seconds are the first ones, when all new tasks read their parents' changelogs at once. On the way down the disk's queue went
+from 2 to 28, appends took 100 to 150 ms, and then the tasks' threads were full. Only the handovers go in waves. Pacing those reads too is the next thing to try.
+
 ## Not done
 
+- **`simulate rescale` fails on about one fresh seed in 75.** At `25e396cb`, seeds 262395835056137, 262395835056346, 262395835056390 and 262395835056410 end with a task that needs slices which are no longer in the log.
+  The cause was not found. CI runs seeds 0 to 59, which pass.
 - A rescale replaces every task, also for a small change, and does not spread a job over more shards by itself.
 - A stage with `expiring_once` after a shuffle keeps its tasks. A merge would have to keep a floor for each parent's keys.
 - The controller deletes an old generation on its tasks' word. A task withdraws that word when it loses a connection, but a worker that was frozen through a restore of all nodes could give it once more before it notices.
