@@ -100,8 +100,12 @@ impl Movable for Join {
         }
         let key = pack(id);
         if let Some((mut held, expiry)) = self.held.get_held(&key) {
+            let was_charged = held.charged;
             self.match_waiting(id, &mut held, expiry, out);
-            self.held.insert_capped(&key, &held, expiry, Time::MIN);
+            // `keys` comes to whatever is written meanwhile, so a write at every visit would never end.
+            if held.charged != was_charged {
+                self.held.insert_capped(&key, &held, expiry, Time::MIN);
+            }
         }
         self.release(id, out);
     }

@@ -210,3 +210,18 @@ fn an_impression_that_was_let_go_is_not_charged_again_in_its_new_own_partition()
     job.run();
     assert_eq!((job.partitions("clicks"), show_and_click(&mut job)), (8, 0));
 }
+
+#[test]
+fn a_move_ends_though_many_ids_have_both_an_impression_and_a_click_that_misses_it() {
+    let mut job = start(Partitioner::Murmur2, 4);
+    job.set_log_time(START);
+    for id in (0..5_000).map(|it| format!("{it:x>200}")) {
+        let shown = json!({"impression_id": id, "advertiser": 1, "cpc": 1, "ts": START});
+        job.send("impressions", &id, &shown);
+        job.send("clicks", &id, &json!({"impression_id": id, "click_id": 1, "ts": START - 6_000}));
+    }
+    job.run();
+    job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
+    (0..2_000).for_each(|_| _ = job.step());
+    assert!(!job.is_rescaling());
+}
