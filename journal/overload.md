@@ -24,7 +24,7 @@ Only the last of these was built.
 A thread tells only the leaders of its tasks' homes, at most 50 times a second each, and only above 25 ms. A lagging task's delay falls slowly, so a cut for each slow commit would overshoot.
 The rate is therefore proportional to the recent rate (`kafka/src/pace.rs`). The window, its mean of commits and the count of mixed producers are deleted.
 
-Holding impressions back while clicks go on could leave clicks unbilled, which lag in the log never does. So a slow job does that for 30 s at most, and only if its grace is five minutes or more.
+Holding impressions back while clicks go on could leave clicks unbilled, which lag in the log never does. So a slow job does that for 30 s at most, and only if its grace is five minutes or more. Slow commits had neither limit, until [a review](reviews/promises-after-the-redesigns.md) lost clicks that way.
 The runs below have shorter graces. That path is tested only against a model (`accumulator/overload_tests.rs`), since the simulator does not run the broker.
 
 ## Figures
