@@ -6,7 +6,8 @@ use std::time::Duration;
 use tagline_stream::{JobSpec, PlanError, Rehearsal, Time};
 
 use crate::bind::Column;
-use crate::plan::{Plan, StoredPlan};
+use crate::expr::Expr;
+use crate::plan::{Node, Operator, Plan, StoredPlan, Table};
 use crate::run::{END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
 use crate::value::json::{Field, write_object};
 use crate::value::{Row, cast};
@@ -15,6 +16,8 @@ use crate::value::{Row, cast};
 const AGE_STEP_MS: Time = 100;
 /// Ticks are so far behind the log's time, since the next record may be from a shard whose clock is slower.
 const CLOCK_TOLERANCE_MS: Time = 1_000;
+/// A stream that exists only in the client, and has one row without columns.
+const EMPTY_ROW: &str = "select.empty-row";
 
 /// A query whose rows are to be shown.
 pub struct Select {
@@ -68,11 +71,20 @@ impl Select {
 
     /// Starts it, given how many partitions each of its streams has.
     pub fn start(&self, partitions: &[(&str, u32)]) -> Result<LocalRun<'_>, PlanError> {
-        let params = [(PLAN_PARAM.into(), StoredPlan(Some(self.plan.clone())).to_string())].into();
+        let mut plan = self.plan.clone();
+        let has_totals = self.is_batch && start_totals(&mut plan.root);
+        let params = [(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string())].into();
         let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };
+        let streams = partitions.iter().copied().chain(has_totals.then_some((EMPTY_ROW, 1)));
+        let mut job = Rehearsal::over(&Vec::from_iter(streams), LOCAL, &spec)?;
+        if has_totals {
+            job.set_log_time(0);
+            job.send_batch(EMPTY_ROW, 0, [(None, Some(&b"{}"[..]))]);
+            job.send_with_headers(EMPTY_ROW, 0, (None, None), &[(END_HEADER, None)]);
+        }
         Ok(LocalRun {
             select: self,
-            job: Rehearsal::over(partitions, LOCAL, &spec)?,
+            job,
             partitions: partitions.iter().map(|&(stream, count)| (stream.into(), count)).collect(),
             held: (self.is_batch && self.plan.root.is_updating()).then(BTreeMap::new),
             rows_left: self.limit.unwrap_or(usize::MAX),
@@ -81,6 +93,22 @@ impl Select {
             faults: Vec::new(),
         })
     }
+}
+
+/// Feeds [`EMPTY_ROW`] to each aggregate without `GROUP BY`, and says whether there is any. That row counts for
+/// nothing, but the aggregate then has a result even if no other comes.
+fn start_totals(node: &mut Node) -> bool {
+    let has_inner = node.inputs.iter_mut().fold(false, |found, it| found | start_totals(it));
+    let is_total = node.keys == 0 && matches!(node.operator, Operator::Aggregate(_));
+    if is_total {
+        let table = Table { stream: EMPTY_ROW.into(), ..Table::default() };
+        let rows = node.inputs.remove(0);
+        let width = rows.width;
+        let empty = Node { operator: Operator::Scan(table), inputs: Vec::new(), keys: 0, width: 0 };
+        let inputs = vec![rows, empty.project(vec![Expr::NULL; width])];
+        node.inputs.push(Node { operator: Operator::Union, inputs, keys: 0, width });
+    }
+    has_inner || is_total
 }
 
 /// One row of a result.
@@ -152,6 +180,7 @@ impl LocalRun<'_> {
     /// Works on what it has been fed, and gives the new rows.
     pub fn take_rows(&mut self) -> Vec<ResultRow> {
         let records = self.job.take_records(LOCAL_OUTPUT).into_iter();
+        self.job.forget_input();
         let mut changes = Vec::<(Row, i8)>::from_iter(
             records.map(|it| postcard::from_bytes(&it.value).expect("the job has encoded it")),
         );
@@ -190,5 +219,25 @@ impl LocalRun<'_> {
             .map(|it| String::from_utf8_lossy(&it.value).into_owned())
             .chain(self.faults.drain(..))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Action, Session};
+
+    #[test]
+    fn a_select_does_not_keep_what_it_has_read() {
+        let sql = "CREATE TABLE t (k STRING); SELECT k, COUNT(*) FROM t GROUP BY k";
+        let mut actions = Session::default().prepare(sql).unwrap_or_else(|it| panic!("{it}"));
+        let Some(Action::Select(select)) = actions.pop() else { panic!("it is a SELECT") };
+        let mut run = select.start(&[("t", 1)]).unwrap();
+        let record = format!(r#"{{"k":"a","other":"{}"}}"#, "x".repeat(100_000));
+        for minute in 0..100 {
+            run.feed(("t", 0), minute * 60_000, [(None, Some(record.as_bytes()))]);
+            assert_eq!(run.take_rows().last().unwrap().values[1], (minute + 1).to_string());
+        }
+        let bytes = run.job.stored().map(|it| it.data.len()).sum::<usize>();
+        assert!(bytes < 5 * record.len(), "{bytes}");
     }
 }

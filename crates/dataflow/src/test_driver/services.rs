@@ -28,6 +28,24 @@ pub(super) fn answer(
 }
 
 impl Rehearsal {
+    /// Frees the records and shuffled events that the tasks have been given. No crash or rescale may follow.
+    #[doc(hidden)]
+    pub fn forget_input(&mut self) {
+        let mut given = BTreeMap::new();
+        for (_, tags, offered) in self.tasks.iter().flat_map(|reader| &reader.feeds) {
+            for tag in tags {
+                let through = given.entry(tag).or_insert(offered);
+                *through = offered.min(through);
+            }
+        }
+        for (tag, through) in given {
+            let Some(Tail { slices, .. }) = self.log.get_mut(tag) else { continue };
+            // The last stays, because each tick goes on from the one before.
+            let count = slices.partition_point(|slice| slice.mark.stamp <= *through);
+            slices.drain(..count.saturating_sub(1));
+        }
+    }
+
     pub(super) fn clocks(&self) -> ShardClocks {
         let lead_s = Time::from(self.lead.wall_s) - Time::from(self.lead.logged_s);
         let wall_ms = self.logged.saturating_add(1000 * lead_s) as u64;
