@@ -32,6 +32,11 @@ impl Binder<'_> {
         }
         let mut inner = Binder::new(self.columns);
         let arg = match call.args[..] {
+            [] if call.has_star && call.is_distinct => {
+                return Ok(Some(Err(
+                    "DISTINCT takes one value here; count the rows of a SELECT DISTINCT".into(),
+                )));
+            }
             [] if call.has_star && call.name == "COUNT" => Typed::new(Expr::TRUE, Type::Boolean),
             [arg] => inner.bind(arg)?,
             _ => return Ok(Some(Err(format!("{} takes one argument", call.name)))),

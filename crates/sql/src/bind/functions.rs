@@ -126,7 +126,7 @@ fn json_path(path: &str) -> Option<Vec<String>> {
     steps.next().filter(|it| it.is_empty())?;
     let step = |step: &str| match step.strip_prefix('[') {
         Some(index) => index.strip_suffix(']')?.parse::<usize>().ok().map(|_| index.into()),
-        None => (!step.is_empty() && !step.contains([']', '*'])).then(|| step.into()),
+        None => (!step.is_empty() && !step.contains([']', '*', '"', '\''])).then(|| step.into()),
     };
     steps.map(step).collect()
 }

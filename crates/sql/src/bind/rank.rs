@@ -68,10 +68,18 @@ impl<'a> RowNumber<'a> {
         if sole.is_some_and(|it| it.is_arrival) {
             order.clear();
         }
+        // A table's own time is a key like any other, as when duplicates are told by an id and a time.
+        let can_close = only_grows
+            && input.all().iter().any(|it| {
+                matches!(
+                    it.operator,
+                    Operator::AssignWindows { .. } | Operator::WindowAggregate(..)
+                )
+            });
         let window = keys
             .iter()
             .enumerate()
-            .find_map(|(key, expr)| Some((key, time_of(expr, columns).filter(|_| only_grows)?)));
+            .find_map(|(key, expr)| Some((key, time_of(expr, columns).filter(|_| can_close)?)));
         // A window's rows come out at its last millisecond.
         if window.is_none_or(|(_, (_, least, most))| least < most) {
             for (at, column) in columns.iter_mut().enumerate() {

@@ -1,13 +1,15 @@
 //! Timestamps, which are milliseconds since 1970 in UTC.
 
-use jiff::Timestamp;
+use jiff::SignedDuration;
 use jiff::civil::DateTime;
-use jiff::tz::Offset;
+use jiff::fmt::temporal::Pieces;
 use serde::{Deserialize, Serialize};
 
 use super::Fault;
 
 pub(crate) const DAY_MS: i64 = 86_400_000;
+/// A `jiff::Timestamp` ends before 9999-12-31, which often stands for "never".
+const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Unit {
@@ -69,18 +71,23 @@ impl Unit {
 }
 
 pub(crate) fn civil(time_ms: i64) -> Result<DateTime, Fault> {
-    let time = Timestamp::from_millisecond(time_ms).map_err(|_| "the time is out of range")?;
-    Ok(Offset::UTC.to_datetime(time))
+    EPOCH
+        .checked_add(SignedDuration::from_millis(time_ms))
+        .map_err(|_| "the time is out of range".into())
 }
 
-/// Reads SQL's form or ISO 8601. A time without an offset is in UTC.
+/// Reads SQL's form or ISO 8601. A time without an offset is in UTC, so it may not name a zone.
 pub(crate) fn parse(text: &str) -> Option<i64> {
-    let has_offset = text.bytes().skip(10).any(|it| matches!(it, b'Z' | b'z' | b'+' | b'-'));
-    let time: Timestamp = match has_offset {
-        true => text.parse().ok()?,
-        false => Offset::UTC.to_timestamp(text.parse().ok()?).ok()?,
+    let pieces = Pieces::parse(text).ok()?;
+    let offset_s = match (pieces.to_numeric_offset(), pieces.time_zone_annotation()) {
+        (Some(offset), _) => i64::from(offset.seconds()),
+        (None, None) => 0,
+        (None, Some(_)) => return None,
     };
-    Some(time.as_second() * 1000 + i64::from(time.subsec_nanosecond().div_euclid(1_000_000)))
+    let since = pieces.date().to_datetime(pieces.time().unwrap_or_default()).duration_since(EPOCH);
+    Some(
+        (since.as_secs() - offset_s) * 1000 + i64::from(since.subsec_nanos().div_euclid(1_000_000)),
+    )
 }
 
 /// Turns a pattern of Java's, such as `yyyy-MM-dd`, into one for `strftime`, or gives the part that is not known.

@@ -35,6 +35,8 @@ fn what_is_not_supported_is_refused_with_what_would_work() {
         ("SELECT k, COUNT(*) FROM t GROUP BY 1", "not their positions"),
         ("SELECT k, v FROM t GROUP BY k", "v must be in GROUP BY"),
         ("SELECT k FROM t WHERE SUM(v) > 1", "only in SELECT or HAVING"),
+        ("SELECT COUNT(DISTINCT *) FROM t", "SELECT DISTINCT"),
+        ("SELECT JSON_VALUE(k, '$.\"a b\"') FROM t", "a path is written like"),
         ("SELECT k FROM t WHERE k = 1", "CAST"),
         ("SELECT k FROM t WHERE k = \"a\"", "single quotes"),
         ("SELECT k FROM t WHERE k = ‘a’", "typographic"),

@@ -49,6 +49,37 @@ fn a_late_row_is_rejected_only_where_a_result_could_have_come_out() {
 }
 
 #[test]
+fn deduplication_by_a_key_and_a_time_keeps_late_rows() {
+    let sql = format!(
+        "{TABLE} SELECT ms FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k, ts ORDER BY arrival) AS n FROM t) WHERE n = 1"
+    );
+    let input = records(&[("a", 9000), ("a", 1000), ("a", 9000), ("a", 1000)]);
+    assert_eq!(select(&sql, &input), ["1000", "9000"]);
+}
+
+#[test]
+fn a_batch_has_totals_even_of_no_rows() {
+    let sql = format!("{TABLE} SELECT COUNT(*), MAX(ms) FROM t WHERE k = 'b'");
+    assert_eq!(select(&sql, &records(&[])), ["0|NULL"]);
+    assert_eq!(select(&sql, &records(&[("a", 1)])), ["0|NULL"]);
+    assert_eq!(select(&sql, &records(&[("b", 1)])), ["1|1"]);
+}
+
+#[test]
+fn a_time_may_be_on_the_last_day_and_may_not_be_in_a_zone_without_an_offset() {
+    let sql = format!("{TABLE} SELECT TRY_CAST(k AS TIMESTAMP) FROM t");
+    for (text, time) in [
+        ("9999-12-31", "9999-12-31 00:00:00.000"),
+        ("9999-12-31T23:59:59.9999999Z", "9999-12-31 23:59:59.999"),
+        ("1969-12-31 23:59:59.9995-01:00", "1970-01-01 00:59:59.999"),
+        ("2024-01-01T10:00+01:00[Europe/Paris]", "2024-01-01 09:00:00.000"),
+        ("2024-01-01T10:00[Europe/Paris]", "NULL"),
+    ] {
+        assert_eq!(select(&sql, &records(&[(text, 0)])), [time]);
+    }
+}
+
+#[test]
 fn deduplication_keeps_the_first_or_the_last_to_arrive() {
     let input = records(&[("a", 2), ("a", 1), ("b", 7), ("a", 9), ("a", 3)]);
     let query = |order| {
