@@ -145,14 +145,14 @@ fn describe(rollout: &Rollout, name: &str) -> String {
 impl RolloutArgs {
     /// The job, once its new tasks have taken over, if it is being rescaled.
     async fn find_after_handover(&self, admin: &Admin) -> anyhow::Result<Job> {
-        let deadline = Instant::now() + *self.wait;
+        let began = Instant::now();
         loop {
             let job = find(admin, &self.name).await?;
             if job.lineage.rescale.as_ref().is_none_or(|rescale| rescale.is_handed_over) {
                 return Ok(job);
             }
             ensure!(
-                job.running && Instant::now() < deadline,
+                job.running && began.elapsed() < *self.wait,
                 Rejection::Rescaling(self.name.clone())
             );
             sleep(POLL).await;
