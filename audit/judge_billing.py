@@ -43,13 +43,15 @@ def _by_key(history, stream):
     """An output's rows for each key, in order, each with the time at which it was `read`."""
     key, strings, integers = SHAPES[stream]
     rows, homes = defaultdict(list), {}
-    for partition, row in history.rows(stream):
+    # After a change of partitioner, an id's rows go on in its new own partition.
+    may_move = stream == "unbilled" and "repartition" in history.changes
+    for partition, row in sorted(history.rows(stream), key=lambda it: may_move and it[1].read):
         fields = json.loads(row.value.decode())
         typed = [(f, str) for f in (key, *strings)] + [(f, int) for f in integers]
         if any(type(fields.get(f)) is not kind for f, kind in typed):
             yield "output format", f"{stream}: {row}"
             continue
-        if stream != "rejects" and (row.key != fields[key].encode() or homes.setdefault(row.key, partition) != partition):
+        if stream != "rejects" and (row.key != fields[key].encode() or not may_move and homes.setdefault(row.key, partition) != partition):
             yield "P3 keys", f"{stream}/{partition}: a wrong key, or a key in two partitions: {row}"
         rows[fields[key]].append(fields | {"read": row.read})
     return rows
