@@ -73,7 +73,9 @@ from 2 to 28, appends took 100 to 150 ms, and then the tasks' threads were full.
 ## Not done
 
 - **`simulate rescale` fails on about one fresh seed in 75.** At `25e396cb`, seeds 262395835056137, 262395835056346, 262395835056390 and 262395835056410 end with a task that needs slices which are no longer in the log.
-  The cause was not found. The tags are in spaces 64 and 65, so they look like input partitions: start with `task/inherited_positions.rs` and the holds on inputs. CI runs seeds 0 to 59, which pass.
+  In all four traces, the old generation's hold on an input partition is released before the new task has placed its own, and the simulator's producer then trims that partition without a bound.
+  Real retention trims nothing of a partition that a reading job has yet to hold (`Catalog::read_by_all`), so by reading the fault is the simulator's. It is not mended, so that is not confirmed.
+  Having a rescale wait for the new holds would pass the test as it is, and protect against `Trim` from anywhere. CI runs seeds 0 to 59, which pass.
 - A rescale replaces every task, also for a small change, and does not spread a job over more shards by itself.
 - A stage with `expiring_once` after a shuffle keeps its tasks. A merge would have to keep a floor for each parent's keys.
 - The controller deletes an old generation on its tasks' word. A task withdraws that word when it loses a connection, but a worker that was frozen through a restore of all nodes could give it once more before it notices.
