@@ -87,6 +87,20 @@ So we were wrong to think that most turns at the full rate could be left out.
 The load fell 100 ms behind every six seconds, and the cluster's threads waited for cores at the same moments. At 250,000 events/s a collection comes every 30 s and takes 34 to 47 ms, so we take that to be the cause.
 Go starts a collection just before its limit, and then makes the senders help. The load now starts each collection itself. **That changes the measurement and not the product.**
 
+## The result
+
+These are runs of 72 s at 2,000,000 events/s from 6 producers, `be6f487` in turn with `c3de8a2e`, both under the changed load. Every answer was right.
+The later build also has [columns](columns.md), [more log threads](log-threads.md) and operators that take batches, so the gain is not this page's alone.
+
+| build | p50 | p99 | worst second's p99 | cores: nodes + workers | seconds that the host kept the cores waiting |
+| --- | --- | --- | --- | --- | --- |
+| the last release | 63, 31, 33 | 1,802, 255, 129 | 2,327, 358, 270 | 5.2 + 5.4, 4.8 + 5.8, 4.9 + 6.2 | 158, 13, 9 |
+| **this release** | 21, 16, 17 | 67, 29, 33 | 125, 51, 47 | 4.9 + 4.5, 5.3 + 4.7, 5.2 + 4.7 | 90, 4, 16 |
+
+The goals of half the p99, and of no second over 150 ms, are met. **Those of 0.4 of the p50 and of the cores are missed,** at 0.52 and 0.93.
+The last release writes over 400 MiB/s, and its slowest seconds in each run had a long queue at the disk. This one writes 275 and met no such spell, so columns probably gave most of the gain in p99.
+In the two quiet runs, the second in which a window closed had a p99 of 36 and 44 ms, against 108 and 90 for the last release. Most of the other slow seconds there came every six or seven, when the load was 8 to 19 ms late.
+
 ## Wrong guesses
 
 - That the tail came with full state. Slow seconds came at any time, and a short run only meets fewer of them.

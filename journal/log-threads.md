@@ -57,6 +57,7 @@ These were not timed apart.
 | --- | --- | --- | --- |
 | 250,000 | 218,000 | 436 / 2,769 | 7.0 |
 | 400,000 | 243,000 | 2,359 / 8,258 | 6.7 |
+| 250,000, for 12 s at `c3de8a2e` | 244,000 | 233 / 1,573 | 6.9 |
 
 ## What is left
 
