@@ -20,6 +20,17 @@ def _rewrite(stream, change, where=lambda fields: True):
     return forge
 
 
+def _rewrite_oldest_late_click(change):
+    """That one is late beyond doubt. Its time is usually zero, but not every run has such a click."""
+
+    def forge(history):
+        rows = [json.loads(row.value) for _, row in history.rows("unbilled")]
+        oldest = min((it for it in rows if it.get("late") and it["reason"] != "duplicate"), key=lambda it: it["ts"])
+        _rewrite("unbilled", change, lambda fields: fields == oldest)(history)
+
+    return forge
+
+
 def _edit(**changes):
     def change(row):
         fields = json.loads(row.value)
@@ -156,10 +167,10 @@ FORGERIES = [
     ("valid click left unbilled", "rule 2 outcomes", _charge_left_unbilled),
     ("wrong total", "rule 3 ledger", _rewrite("charges", _edit(total=lambda n: n + 1))),
     ("state that the charges never had", "rule 3 state", _wrong_state),
-    ("wrong reason", "rule 2 outcomes", _rewrite("unbilled", _edit(reason=lambda _: "duplicate"), lambda f: f["ts"] == 0 and f["reason"] != "duplicate")),
+    ("wrong reason", "rule 2 outcomes", _rewrite_oldest_late_click(_edit(reason=lambda _: "duplicate"))),
     ("hasty no_impression", "rule 2 too early", _rewrite("unbilled", _hasten, lambda f: f["reason"] == "no_impression")),
     ("lost no_impression", "rule 2 outcomes", _rewrite("unbilled", _lose, lambda f: f["reason"] == "no_impression")),
-    ("late click not marked", "rule 6 late", _rewrite("unbilled", _edit(late=lambda _: False), lambda f: f["ts"] == 0 and f.get("late"))),
+    ("late click not marked", "rule 6 late", _rewrite_oldest_late_click(_edit(late=lambda _: False))),
     ("lost cutoff", "rule 4 cutoffs", _rewrite("cutoffs", _lose, lambda f: f["budget"] == 0)),
     ("cutoff at a wrong total", "rule 4 cutoffs", _rewrite("cutoffs", _edit(total=lambda n: n + 1))),
     ("doubled window", "rule 5 sums", _rewrite("spend", _double)),
