@@ -1,7 +1,7 @@
 # Bugs
 
 A page for each bug that has been worked on since `76aff74`: how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
-A page also says what remains of its bug. The README's [known issues](../../README.md#known-issues) list all that is open.
+A page also says what remains of its bug. The [known issues](../../docs/known-issues.md) list all that is open.
 
 - [Setting limits on streams could make the catalog too large for a record, which crashed every controller](a-catalog-cannot-be-made-to-outgrow-its-record.md)
 - [A drain that could not end waited in silence, even after it was undone](a-drain-that-cannot-end-says-so.md)
