@@ -34,7 +34,7 @@ and sends them four messages at a time: [all at once](planned-moves.md#tracing-t
 
 If one replica of three has been wiped and a second fails, the copy's end is the shard's next commit. In `commits_do_not_wait_for_the_whole_copy_of_a_wiped_replica` that outlasted the test's patience, and now takes under 2 s.
 
-A leader that has no majority without its copying followers tells them so (`node/src/replica/repair/catch_up/awaited.rs`). One whose copy has run for three seconds then notes the missing slices as damaged, makes that note durable,
+A leader that has no majority without its copying followers tells them so (`node/src/replica/repair/catch_up/urgent_copy.rs`). One whose copy has run for three seconds then notes the missing slices as damaged, makes that note durable,
 and accepts the snapshot. A follower with a full disk already did this, so the rules that keep such a replica from serving, leading or ending a move were there. Only a leader that has every slice itself asks for it.
 
 Doing this for every copy was the other option, and would also end the race with a busy shard. It was not built, because damage is repaired one tag and one page at a time, without a throttle. That cost is now paid only where the shard would otherwise stand still.

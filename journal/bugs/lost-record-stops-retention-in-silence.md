@@ -4,7 +4,7 @@
 
 **Cause.** A replica asked its peers for damaged slices for ever, and could not tell a peer that lacked them from one that was busy. A vouch dealt only with damage to the Raft log. A round of retention ended at its first failed search.
 
-**Fix.** A peer now answers that it lacks the slices too (`node/src/replica/repair/lost_slices.rs`). They count as lost while that is the last answer of every node that may have a copy, and `status` then names the stream.
+**Fix.** A peer now answers that it lacks the slices too (`node/src/replica/repair/unrepairable.rs`). They count as lost while that is the last answer of every node that may have a copy, and `status` then names the stream.
 A vouch commits an entry that gives up exactly those ranges, which the leader takes only while it knows them to be lost. Reads pass over them, and all other records keep their offsets.
 Retention no longer needs the vouch: a partition whose search fails is trimmed by age alone, and the others as usual.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A damaged range is only a bound on what was lost. A replica served nothing from it, and told its peers that it lacked all of it.
 
-**Fix.** Before a replica says that it lacks a range, or counts it as lost, it reads what its store has there. It replaces the range with the parts that are really missing, which dense offsets show, and serves the rest (`node/src/replica/repair/lost_slices.rs`).
+**Fix.** Before a replica says that it lacks a range, or counts it as lost, it reads what its store has there. It replaces the range with the parts that are really missing, which dense offsets show, and serves the rest (`node/src/replica/repair/unrepairable.rs`).
 That happens only when a peer lacks the range too, or there is no peer, so an ordinary repair is as before.
 
 **Test.** `records_that_some_replica_has_are_not_given_up_although_all_doubt_them` in `server/tests/cluster/lost_records.rs`.

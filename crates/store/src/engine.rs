@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tagline_log::{Identity, LogEnd, ShardId, Slice, Spaces, Stamp, StoredSnapshot, Tag};
 
 use super::checkpoint::Checkpointer;
-use super::file_pool::FilePool;
+use super::file_reuse::FilePool;
 use super::io_job::{IoFailure, Outcome, Work};
 use super::maintenance::Maintenance;
 use super::page::Pages;

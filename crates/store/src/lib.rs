@@ -24,7 +24,7 @@ mod config;
 mod direct_write;
 mod disk;
 mod engine;
-mod file_pool;
+mod file_reuse;
 mod index_entry;
 mod inspect;
 mod interface;

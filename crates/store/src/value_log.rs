@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::WriteSeq;
-use super::file_pool::FilePool;
+use super::file_reuse::FilePool;
 use super::page::{Pages, Place};
 use super::wal::{Batch, Boundary, LogWriter};
 use super::wal_frame::{Head, RaftSummaries};

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::disk::AlignedBuffer;
-use super::file_pool::FilePool;
+use super::file_reuse::FilePool;
 use super::io_job::{IoFailure, synced};
 use super::page::{Pages, Place};
 use super::preallocate::BLANK;

@@ -10,7 +10,7 @@ mod clock;
 mod disk_full;
 mod leadership;
 mod messaging;
-pub(crate) mod offline;
+pub(crate) mod offline_apply;
 pub(crate) mod read;
 pub(crate) mod rejoin;
 mod repair;

@@ -1,5 +1,5 @@
 //! How a replica reads and measures time.
 
 mod elapsed;
-pub(crate) mod intake;
 pub(crate) mod reader;
+pub(crate) mod tick_answers;

@@ -3,10 +3,10 @@
 pub(crate) mod clean_stop;
 mod cold_start;
 pub(crate) mod enrolment;
+mod forced_recovery;
 mod history_check;
 mod poll;
 mod poll_messages;
-mod recovery;
 pub(crate) mod vm_rollback;
 
 use std::collections::BTreeMap;
@@ -16,8 +16,8 @@ use tagline_log::{CommitPoint, LogEnd, NodeId};
 
 use self::clean_stop::{Stopping, Witness};
 use self::enrolment::DiskStanding;
+use self::forced_recovery::RecoveryState;
 use self::poll::RejoinState;
-use self::recovery::RecoveryState;
 use self::vm_rollback::Counts;
 use crate::context::Context;
 use crate::peer::message::{Incarnation, RejoinReply};

@@ -9,8 +9,8 @@
 //! and the [`window`] grows while the copy hardly gains on its shard. Requests that are out together
 //! name different tags, so each tag is copied in order.
 
-mod awaited;
 mod slow_links;
+mod urgent_copy;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,7 +24,7 @@ use tagline_store::WriteSeq;
 use self::slow_links::PageRequests;
 use self::window::CopyWindow;
 pub(crate) use self::window::max_doublings;
-use super::lost_slices::Search;
+use super::unrepairable::Search;
 use crate::context::Context;
 use crate::peer::message::{CopiedPage, Incarnation, Message};
 use crate::replica::Replica;

@@ -3,4 +3,4 @@
 pub(crate) mod catch_up;
 pub(crate) mod consistency_check;
 pub(crate) mod halt;
-mod lost_slices;
+mod unrepairable;

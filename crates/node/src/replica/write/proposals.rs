@@ -19,8 +19,8 @@ use super::expiry_check::{Holds, drop_held_trims};
 use super::round_pacer::RoundPacer;
 use crate::context::Context;
 use crate::interface::ClientRequest;
-use crate::replica::clock::intake;
 use crate::replica::clock::reader::ClockReader;
+use crate::replica::clock::tick_answers;
 use crate::replica::disk_full::admission::takes_room;
 use crate::replica::disk_full::awaited_input::{AwaitedInput, LeftOut};
 use crate::tuning::Tuning;
@@ -119,7 +119,7 @@ impl Proposer {
         space: DiskSpace,
         cx: &Context,
     ) -> Option<LeftOut> {
-        intake::note_call(&mut self.intake, operation, space, &state.clock);
+        tick_answers::note_call(&mut self.intake, operation, space, &state.clock);
         if space == DiskSpace::Plenty {
             self.awaited_input = AwaitedInput::default();
         }
@@ -257,7 +257,8 @@ impl Proposer {
         cx.copy_pacer.note_latency(cx.time() - done.proposed_at);
         self.clock_reader.handle_applied(self.shard, &state.clock);
         for ((asker, left_out), outcome) in done.askers.into_iter().zip(outcomes) {
-            let outcome = outcome.map(|it| intake::complete(&mut self.intake, it, &state.clock));
+            let outcome =
+                outcome.map(|it| tick_answers::complete(&mut self.intake, it, &state.clock));
             cx.answer(asker, outcome.map(|it| left_out.complete(it)).map_err(Failure::from));
         }
         done.queries

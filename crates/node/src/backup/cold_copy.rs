@@ -11,7 +11,7 @@ use tagline_log::{
 };
 use tagline_store::{Disk, Event, FileName, OpenError, Page, Store, StoreConfig};
 
-use crate::replica::offline;
+use crate::replica::offline_apply;
 
 const PAGE_BYTES: usize = 1 << 20;
 
@@ -50,7 +50,8 @@ impl CopiedDirectory {
             let lost_through =
                 found.lost_through.max(store.has_lost_track().then_some(LogEnd::MAX));
             let placement = topology.shards.get(&shard).cloned().unwrap_or_default();
-            if let Some((state, end)) = offline::replay(shard, &placement, found, &mut store) {
+            if let Some((state, end)) = offline_apply::replay(shard, &placement, found, &mut store)
+            {
                 let (snapshot, node) = (ShardSnapshot(state), identity.node);
                 replicas.insert(
                     shard,
