@@ -35,7 +35,7 @@ pub struct Plan {
     /// What most of the nodes' clocks have reached.
     #[serde(skip)]
     wall_ms: u64,
-    /// Just after all that the nodes have logged, and their earlier recoveries.
+    /// Just after all that these shards and the control shard have logged, and all earlier recoveries.
     #[serde(skip)]
     after_history_ms: u64,
 }
@@ -112,9 +112,7 @@ impl Plan {
             }
         }
 
-        let (wall_ms, after_history_ms) = times_ms(surveys);
-        let moves = KnownMoves::of(surveys);
-        let mut plan = Self { wall_ms, after_history_ms, moves, ..Self::default() };
+        let mut plan = Self { moves: KnownMoves::of(surveys), ..Self::default() };
         let mut stopped = Vec::new();
         for (&shard, placement) in &topology.shards {
             let mut answers = by_shard.remove(&shard).unwrap_or_default();
@@ -158,6 +156,7 @@ impl Plan {
             ShardPlan::new(shard, &answers, &silent, &outdated)
         };
         plan.shards = stopped.into_iter().map(plan_shard).collect();
+        (plan.wall_ms, plan.after_history_ms) = times_ms(surveys, &plan.shards);
         plan
     }
 
@@ -278,11 +277,14 @@ fn newest_topology(surveys: &[Survey]) -> Option<&Topology> {
 }
 
 /// The time that most clocks have reached, and one just after all that was logged or recovered.
-fn times_ms(surveys: &[Survey]) -> (u64, u64) {
+fn times_ms(surveys: &[Survey], stopped: &[ShardPlan]) -> (u64, u64) {
     let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.wall_ms));
     clocks.sort_unstable();
     let earlier = surveys.iter().flat_map(|it| &it.recoveries).map(|it| it.at_ms);
-    let logged = surveys.iter().flat_map(|it| &it.logs).map(|it| it.logged_ms);
+    // Another shard may have been created while the clocks were ahead, and must not vouch for them.
+    let counts = |shard| shard == ShardId::CONTROL || stopped.iter().any(|it| it.shard == shard);
+    let logs = surveys.iter().flat_map(|it| &it.logs).filter(|it| counts(it.shard));
+    let logged = logs.map(|it| it.logged_ms);
     (clocks[(clocks.len() - 1) / 2], earlier.chain(logged).max().unwrap_or(0).saturating_add(1))
 }
 

@@ -206,6 +206,15 @@ fn a_recovery_is_refused_while_most_survivors_clocks_are_ahead_of_the_operators(
     assert!(stage.recoveries()[0].at_ms <= stage.node(KEEPER).unwrap().survey().wall_ms);
 }
 
+/// Here a shard is added while two of three clocks are 14 hours ahead, and the other shards are then
+/// recovered. A restore by the right time must not give their offsets out again.
+#[test]
+fn offsets_do_not_jump_by_the_time_of_another_shard_that_was_created_by_wrong_clocks() {
+    use tagline_sim::{SeededRun, Subject};
+    let outcome = SeededRun { subject: Subject::Backup, ..SeededRun::new(230474103717903) }.run();
+    assert!(outcome.breaches.is_empty(), "{:?}", outcome.breaches);
+}
+
 /// The laggard is as empty as a replica that had left the shard and was asked back.
 #[test]
 fn a_founder_that_has_received_nothing_needs_no_operator_after_another_has_left() {
