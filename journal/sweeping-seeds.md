@@ -19,6 +19,7 @@ None was a wrong answer. Each seed holds only for the commit that is named.
 | `backup` 253079613669463, at 5cc63da2 | Two of three survivors had clocks that were hours ahead, so a recovery moved offsets that far. A later restore of an earlier backup gave out lower ones. | `recover` refuses while most clocks are ahead of its own machine's. Capping the jump by that clock would have let one slow clock shorten it. |
 | `log` 265651779469372, at 7769f7a2 | A new leader whose clock was seven hours fast had heard one peer, whose clock seemed just over 2 s behind the logged time. So the fast clock won, and a record was logged at its time. | The slower clock now wins if it is the nearer to the logged time, and under a minute behind. |
 | `growth` 0, on a branch with other timing | A move of a group of five ended, and the node that left deleted its copy. The others then knew only the joint group. Two of them had restarted, and waited for that node's answer for ever. | A poll does not cover the old half of a joint group once the topology shows that move ended. A unit test has that state. |
+| `backup` 230474103717903, at 496a8d7e | This one failed CI a second time. A shard was added while two of three clocks were 14 hours ahead. Its logged time then excused those clocks when the other shards were recovered, so the refusal above did not apply. | Only the recovered shards and the control shard count. If their own time is wrong, nothing tells that from an operator's clock that is behind, and right clocks are an assumption. |
 | three earlier `links` seeds | Charges waited over 2 s beside a cut link. | A closely watched node is pinged each second. |
 
 ## What went wrong
