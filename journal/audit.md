@@ -829,7 +829,7 @@ O11 was tried by hand with `1a1d56d`, which has format 16. L10 needs a forged en
   they had been cut, 302 and 120. The same happened at `c808a4d` with no other fault than that outage, in one of six tries at repeating it, and run 913 has that fault.
   The likely cause, which a trace later confirmed, was that `api/fetch/validation.rs` serves a connection unchecked after two seconds, and OffsetForLeaderEpoch gives a served connection the partition's end.
 - **B. The first draft of 909 was wrong.** It waited for charges in each of 100 partitions, and one of them has no advertiser. Charges never paused for over 0.6 s. It now has 24 partitions.
-- **C. Run 810 was wrong once, and the system was not.** A node on a disk of the undone history kept running and took no part, and `status` said to empty it, as [the guide](../docs/operations.md#backups) allows.
+- **C. Run 810 was wrong once, and the system was not.** A node on a disk of the undone history kept running and took no part, and `status` said to empty it, as [the guide](../docs/operations/backups.md) allows.
   The audit gave an empty disk only to a node that exited, so the cluster never healed, and that run was not judged. It now also follows that advice.
 - **D. The first draft of the test of unannounced keys had too little state** to start from an index, and failed for that with all its answers right. It now has a million keys in one task.
 - **E. Run 503 was wrong once, at `b0abf89`, with every answer right.** After a restart, `tagline wait` said for two minutes that a shard was not led by its preferred node. That node lost its lead three times

@@ -1,4 +1,4 @@
-//! The names and the contents of a backup's files. `docs/operations.md` describes them too.
+//! The names and the contents of a backup's files.
 //!
 //! ```text
 //! backup-000007/                 complete by itself; "backup-000007.partial" until then

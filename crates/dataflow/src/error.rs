@@ -5,7 +5,7 @@ use tagline_state::encoding::DecodeError;
 use tagline_state::round_trip::ADVICE;
 
 const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or remove the \
-                                   job and start it afresh (see \"Backups\" in docs/operations.md)";
+                                   job and start it afresh (see docs/operations/backups.md)";
 
 /// Why a task cannot go on. Nothing of the step that met it is committed.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -33,6 +33,25 @@ pub use tagline_state::{Budget, CacheFile, Expiring, Keys, Lookup, Memory, Queue
 pub use tagline_state::{Data, Key};
 pub use tagline_worker::{Supervisor, ThreadId, Worker};
 
+/// Has `cargo test` run the examples of the job guide.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/writing-a-job.md")]
-struct Guide;
+mod guide {
+    #[doc = include_str!("../../../docs/writing-a-job.md")]
+    struct WritingAJob;
+    #[doc = include_str!("../../../docs/jobs/event-time.md")]
+    struct EventTime;
+    #[doc = include_str!("../../../docs/jobs/joins.md")]
+    struct Joins;
+    #[doc = include_str!("../../../docs/jobs/large-state.md")]
+    struct LargeState;
+    #[doc = include_str!("../../../docs/jobs/operators.md")]
+    struct Operators;
+    #[doc = include_str!("../../../docs/jobs/parallelism.md")]
+    struct Parallelism;
+    #[doc = include_str!("../../../docs/jobs/performance.md")]
+    struct Performance;
+    #[doc = include_str!("../../../docs/jobs/state.md")]
+    struct State;
+    #[doc = include_str!("../../../docs/jobs/versions.md")]
+    struct Versions;
+}
