@@ -790,7 +790,7 @@ a frozen twin that wakes, or a consumer that reads through a restore.
 - **D. A takeover beside a hung disk does not end**, as in `takeover-reads-from-a-hung-disk`.
 - **E. 353 records were stored twice in seven runs**, each under a new epoch after its producer had timed another out. The judge has excused that since the first round. The list counts it against K1.
 - **F. The first draft of 804 was wrong.** Its long-lived producer got "Unknown topic" from `produce`, which librdkafka says by itself if it has asked for metadata while the topic was deleted.
-  It now asks again, and must get through within two minutes. That producer also has a few batches refused in each run, as [kafka.md](../docs/kafka.md#producers-that-a-partition-does-not-know) allows.
+  It now asks again, and must get through within two minutes. That producer also has a few batches refused in each run, as [kafka.md](../docs/kafka/producer-errors.md#producers-that-a-partition-does-not-know) allows.
 
 ### Repeated after the fixes
 
