@@ -1,82 +1,152 @@
 # Journal
 
-A file for each design decision: the problem, the options with their numbers, the choice, and the guesses that were wrong. Figures are those
-of the day. The last ones before the bug fixes are in [docs/benchmarks.md](../docs/benchmarks.md). Start with [ordering.md](ordering.md).
+Each file records one design decision: the problem, the options with their numbers, the choice, and the guesses that were wrong.
+Its figures are from when the decision was made, and many are from single runs, as the page says. [docs/benchmarks.md](../docs/benchmarks.md) has the present figures.
+To understand the design from its root, start with [ordering.md](ordering.md).
 
-[bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has the attacks on their fixes.
-A review names tests as they were then, and some have since been renamed or replaced. The bug's page has the present ones.
-[admitted-limits.md](admitted-limits.md) says what has become of each limit that the documents admitted then.
-[unreleased-work.md](unreleased-work.md) says what was taken out before them.
-[what-the-fixes-cost.md](what-the-fixes-cost.md) compares speed and recovery before and after the fixes.
+[bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has independent reviews of fixes and redesigns, all made by models.
+A review names tests as they were then. Some have since been renamed or replaced, and the bug's page has the present names.
 
-**The log**
+## Decisions since the last release
+
+The last release is `be6f487`.
+
+### Billing and the engine
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [age](age.md) | State is dropped by an age clock in the log, and not by the watermark alone. | After a 30 s outage, 548 of 2,429 clicks went unbilled. With age, none did. |
+| [forwarding](forwarding.md) | Tasks check each event's partition, and forward only the misplaced events. | With two client libraries, three quarters of valid clicks went unbilled. |
+| [expiring-by-age](expiring-by-age.md) | Each expiring entry stores when it was logged. | That adds one or two bytes to about 22. |
+| [cold-state](cold-state.md) | State that is held only for the grace moves to disk, behind Bloom filters. | An entry takes 3 bytes of memory instead of 31. |
+| [events-as-they-come](events-as-they-come.md) | Billing accepts long ids, any spelling of a number, and Kafka's usual framings. | A usual event takes 1.0% more instructions. |
+| [input-warnings](input-warnings.md) | Tasks report what they see in their input, and `status` warns. | One empty partition withheld all `spend` rows for 600 clicks, unnoticed. |
+| [tables](tables.md) | An event joins the table versions that precede it in the log. | The join equals a six-line model in every tested schedule. |
+| [sql](sql.md) | SQL is a stored plan from our own planner, run by one built-in job. | DataFusion's planner was estimated at 95 more crates. |
+
+### Changing a running job
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [evolving-state](evolving-state.md) | Values are converted when read, and written in both forms until an upgrade is final. | An upgrade with 5,000 keys converts fewer than 500 values. |
+| [growing-a-job](growing-a-job.md) | New inputs, shuffles and outputs are appended to the job's plan. | None of 300 fresh simulator seeds failed. |
+| [key-groups](key-groups.md) | A key's group is computed from its hash, and is not stored. | Separate stores for each group wrote 1.8% to 42% more bytes. |
+| [rescaling](rescaling.md) | A rescale copies small state ahead of time, and leaves expiring state where it is. | Copying billing's impressions within 30 s would take about 1 GB/s. |
+| [lookups](lookups.md) | A node answers lookups from its own copy of a table. | One key took 21 ms instead of 428. |
+
+### Durability and recovery
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [disk-identity](disk-identity.md) | Only `tagline init` creates a cluster, and each shard's log names its disks. | Two missed mounts used to lose 200 of 200 acknowledged clicks. |
+| [recovery](recovery.md) | `tagline recover` shows a plan, and acts only on that plan. | No record was lost without warning in 3,000 simulated disasters. |
+| [backups](backups.md) | A backup cuts all shards at one position, while everything but the data path waits. | A position alone orders only two of nine kinds of dependency between shards. |
+| [restores](restores.md) | A restore creates a new cluster, whose offsets follow from the time. | kcat missed 100 of 150 new records, and now misses none. |
+| [cut-links](cut-links.md) | Connections are relayed around a broken link. | Charges wait at most 844 ms, instead of until the link is back. |
+| [formats](formats.md) | Stored types only grow, and a shard switches format at a Raft entry. | Each of 18 formats had refused the previous one's data. |
+| [rolling-upgrades](rolling-upgrades.md) | A cluster keeps its format until the operator raises it. | Billing stayed right through an upgrade at 1,000,000 events/s. |
+| [migrating-old-folders](migrating-old-folders.md) | Formats 14 and 15 are rewritten as format 18, offline. | None of 220,000 impressions was charged again. |
+
+### Kafka and other systems
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [client-libraries](client-libraries.md) | An unrecognised client gets the strict rules for retries. | After a franz-go purge, 40 of 40 acknowledged records are stored, instead of 20. |
+| [compaction](compaction.md) | Compaction copies the surviving records to a second tag. | A topic settles at 1.5 to 2.5 times its live size. |
+| [kafkas-tools](kafkas-tools.md) | Tagline serves the admin calls that it can answer truthfully. | Of librdkafka's 22 admin subtests, 12 pass instead of 5. |
+| [postgres-sink](postgres-sink.md) | A sink's offsets and fence commit in Postgres, with its rows. | The table equals the stream in 1,000 seeds of each of three fault models. |
+| [backlogs](backlogs.md) | Reads of old records stay open between fetches, and yield to urgent input. | One consumer reads 1,570 to 1,900 MB/s instead of 740 to 870. |
+
+### Speed of the log nodes
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [commit-path](commit-path.md) | A node sends before it applies, and writes jobs' input with direct I/O. | The p50 fell from 36.9 to 19.3 ms, of which the cached write-ahead log gives back about 3. |
+| [direct-wal](direct-wal.md) | A direct write-ahead log and io_uring stay optional. | A takeover took 778 ms with them, and 318 without. |
+| [log-threads](log-threads.md) | Leaders propose once a millisecond, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
+| [broker-threads](broker-threads.md) | Urgent input is queued on the log's thread, and large requests go to a pool. | With 100 producers, the p99 fell from 179–627 ms to 146–160. |
+| [cost-of-a-request](cost-of-a-request.md) | Produce requests are read in place, and handled in rounds. | With 100 producers the p50 is 36 to 49 ms. No saving of CPU was shown. |
+| [columns](columns.md) | Jobs' bulk JSON is stored as templates and columns. | A bid takes 15 to 25 bytes, where lz4 takes 40 to 52. |
+| [overload](overload.md) | Bulk input is paced by the measured delay of urgent records. | A third above capacity, the p99 was 182 ms. |
+
+### Speed of the workers
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [cost-of-a-round](cost-of-a-round.md) | Bulk records wait until an urgent one arrives, or for 50 ms. | Workers went from 5.3 to 4.7 cores at 2,000,000 events/s. |
+| [cost-of-an-event](cost-of-an-event.md) | Operators are not polled between events, and lookups are prefetched. | Billing went from 1,000 to 798 ns for each event. |
+| [operators-take-batches](operators-take-batches.md) | Stateless operators take batches, which are then released in order. | Billing went from 5,482 to 3,541 instructions for each event. |
+| [latency-tail](latency-tail.md) | A separate thread touches fresh memory first, and a worker's round ends after 0.4 ms. | Stalls of about 9 ms fell from 26 in 20 s to one. |
+
+### Many machines
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [twelve-machines](twelve-machines.md) | Up to 32 nodes each lead a shard, with up to four first-stage tasks on each. | Twelve machines held 10,000,000 events/s at a p99 of 180 ms. |
+| [a-lost-rack](a-lost-rack.md) | After a rack's loss, two nodes find the leaders, redialling backs off, and takeovers are spread. | In an earlier build, the longest wait fell from 18 s to 2.4 s. |
+| [full-machines](full-machines.md) | A small machine with no CPU to spare paces its producers. | In an earlier build, the p50 fell from 30.6 to 23.8 ms. |
+
+### Testing and upkeep
+
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [oracles-by-age](oracles-by-age.md) | No watermark excuses a lost click in any checker. | A join that had passed every check charged only 1,572 of 6,000 clicks. |
+| [sweeping-seeds](sweeping-seeds.md) | CI keeps drawing fresh simulator seeds. | It catches a fault of one seed in 20,000 in one run of nine. |
+| [splitting-the-crates](splitting-the-crates.md) | One script split three crates into ten. | All 17 simulator subjects gave the same fingerprints before and after. |
+| [dependencies](dependencies.md) | `raft` 0.7, protobuf 2 and `humantime` stay. | Three of 293 crates have an advisory, and the one vulnerability does not apply. |
+
+Smaller decisions were added to older pages: [commits need not wait for a replica's whole copy](catching-up.md#when-commits-wait-for-the-copy), [a busy node is not a degraded one](sick-nodes.md#a-busy-node-is-not-a-degraded-one),
+[each stage is balanced separately](task-weights.md#each-stage-is-spread-by-itself), and [the highest loads are encoded beforehand](fleet-load.md#a-load-that-is-encoded-beforehand).
+
+## Earlier decisions
+
+These pages use some older words. The *door* is the Kafka broker, a *beat* is a heartbeat, a *life* is a process's incarnation, a store's *cut* is a checkpoint, and a *sick* node is a degraded one.
+
+### The log
 
 - [ordering.md](ordering.md): one order over many shards, without a sequencer; [ordering-model](ordering-model) is the experiment behind it
 - [verdicts-at-apply-time.md](verdicts-at-apply-time.md): commands are judged when they are applied, not by the leader
 - [storage.md](storage.md): one stream of writes, checksummed pages, and tables by tag
-- [migrating-old-folders.md](migrating-old-folders.md): formats 14 and 15 are written again as format 18, offline
-- [rolling-upgrades.md](rolling-upgrades.md): the cluster's format is part of its topology, and an operator raises it
-- [formats.md](formats.md): stored types only grow, and a shard switches rules at an entry
 - [value-logs.md](value-logs.md): input is written once, and nothing is rewritten that is about to die
 - [returning-replicas.md](returning-replicas.md): a restarted replica does not trust its disk
 - [clean-stops.md](clean-stops.md): a replica that was stopped cleanly returns beside a dead peer
 - [cluster-identity.md](cluster-identity.md): a random id, agreed before any node runs, and checked before a folder is written
-- [recovery.md](recovery.md): `tagline recover`, a plan that is shown and confirmed, in place of vouching
-- [disk-identity.md](disk-identity.md): `tagline init`, and an id for each disk in each shard's log, in place of guesses about empty folders
 - [catching-up.md](catching-up.md): a replica that is far behind copies by tag
 - [timeouts.md](timeouts.md): short, and still right on a slow cluster
 - [flapping.md](flapping.md): leaders that kept changing on a starved machine, and a `status` that saw nobody
-- [cut-links.md](cut-links.md): connections go round a cut link, and nothing is placed around it
 - [sick-nodes.md](sick-nodes.md): a node that is much worse than its peers gives up its leads
 - [proving-loss.md](proving-loss.md): a node is blamed for lost packets only once its peers' links are known to be sound
-- [compaction.md](compaction.md): survivors are copied to a second tag, and the shard points at the copy; [kafkas-tools.md](kafkas-tools.md) has what else Connect, MirrorMaker and Streams need
 - [moving.md](moving.md): partitions and tasks change shards, and keep their names
 - [wrong-clocks.md](wrong-clocks.md): age by uptime, and refusing producers while all clocks are implausible
 - [limits.md](limits.md): what had no limit, or no way out
 - [producer-table.md](producer-table.md): short-lived producers are summarised, not forgotten
 
-**Jobs**
+### Jobs
 
-- [sql.md](sql.md): a stored plan that one built-in job runs, and one rule for every join by time
 - [job-api.md](job-api.md): owned events, and one graph a task
 - [markers.md](markers.md): what goes in a marker, and when
-- [forwarding.md](forwarding.md): each key's placement is checked, and misplaced events and state go to their own partitions
 - [state.md](state.md): why there is no snapshot
 - [state-on-demand.md](state-on-demand.md): taking over from sealed indexes, and state beyond memory
-- [expiring-by-age.md](expiring-by-age.md): when an entry goes, and how old input is told from new
-- [cold-state.md](cold-state.md): what is held only for the grace costs disk, and little memory
 - [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
 - [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input
-- [age.md](age.md): no producer's time settles another's events
-- [tables.md](tables.md): an event sees the versions that are before it in the log, and idleness is measured in age
 - [silent-partitions.md](silent-partitions.md): bounding state while a partition says nothing
 - [pacing-and-late-events.md](pacing-and-late-events.md): a bill does not depend on how much memory was in use
 - [unreadable-state.md](unreadable-state.md): types that cannot be read back are refused, and each value is checked
 - [job-versions.md](job-versions.md): whether new code may inherit old state
-- [growing-a-job.md](growing-a-job.md): an upgrade appends inputs, shuffles and outputs to the plan, each with a cursor of its own
-- [lookups.md](lookups.md): a node answers for one key from its own copy of a table, once the log has confirmed that it is current
-- [evolving-state.md](evolving-state.md): values are converted as they are read, and written in both forms until an upgrade is final
-- [events-as-they-come.md](events-as-they-come.md): long ids, any spelling of a number and the usual framings, for 1% more instructions
 - [outputs-that-came-first.md](outputs-that-came-first.md): topics that were made before their job
 - [running-input-again.md](running-input-again.md): a removed job's outputs are not written again unasked
 - [asking-about-the-past.md](asking-about-the-past.md): state as of a position, and the marker behind an output
 
-**The Kafka door**
+### The Kafka broker
 
 - [record-batches.md](record-batches.md): reading and checking batches ourselves
 - [accumulator.md](accumulator.md): merging a fleet's small batches, and holding back bulk
 - [fetch.md](fetch.md): serving polls from a log that pushes
-- [broker-threads.md](broker-threads.md): which of the Kafka broker's work runs on which thread
-- [cost-of-a-request.md](cost-of-a-request.md): what 100 producers cost the broker, and where their clicks wait
-- [columns.md](columns.md): storing jobs' bulk input as templates and columns
-- [overload.md](overload.md): pacing bulk by the delay of commits and of tasks, and what background work costs
-- [backlogs.md](backlogs.md): reads that last from fetch to fetch, and that yield to urgent input
 - [consumer-groups.md](consumer-groups.md): groups and producer ids without the control shard
 - [stuck-clients.md](stuck-clients.md): clients that stuck on "Unknown partition"
-- [client-libraries.md](client-libraries.md): an unrecognised client gets the strict rules
 - [leader-epochs.md](leader-epochs.md): epochs and hints, so that clients find a new leader at once
 
-**Running a cluster**
+### Running a cluster
 
 - [catalog.md](catalog.md): the catalog, and who gets a copy
 - [liveness.md](liveness.md): noticing that a worker is gone
@@ -87,7 +157,7 @@ A review names tests as they were then, and some have since been renamed or repl
 - [slow-clients.md](slow-clients.md): one budget for half-sent requests, and evicting idle connections
 - [watching.md](watching.md): metrics and a console that cost nothing until asked
 
-**Speed**
+### Speed
 
 - [bottlenecks.md](bottlenecks.md): following the bottleneck on one machine
 - [slow-seconds.md](slow-seconds.md): a long run's worst second was the disk, and not expiry
@@ -95,33 +165,18 @@ A review names tests as they were then, and some have since been renamed or repl
 - [reading-ahead.md](reading-ahead.md): the ledger reads ahead, against in order
 - [pushing-from-followers.md](pushing-from-followers.md): who pushes the shuffle
 - [beside-the-leader.md](beside-the-leader.md): tasks beside their shards, and what a packet costs
-- [latency-tail.md](latency-tail.md): where a long run's slow seconds wait: fresh memory, closing windows, long rounds, and the host
-- [cost-of-a-round.md](cost-of-a-round.md): letting bulk wait for a click, and cheaper markers and answers
 - [bulk-in-tasks.md](bulk-in-tasks.md): processing bids late and in batches, and why we removed that
-- [cost-of-an-event.md](cost-of-an-event.md): what an event costs a task, what made it cheaper, and why operators went on passing single events
-- [operators-take-batches.md](operators-take-batches.md): how operators take batches with no change to any result, and what columns and prefetching after shuffles gain
-- [key-groups.md](key-groups.md): the fixed groups of keys that a rescale can hand over
-- [rescaling.md](rescaling.md): giving a running job other tasks, more partitions or another partitioner
 - [hot-path.md](hot-path.md): a node's one thread, in the marker storm
 - [cheap-slices.md](cheap-slices.md): three-byte headers, batches by tag and a congestion window
-- [log-threads.md](log-threads.md): paced rounds, followers that apply on other threads, and sockets that move when a node is full
-- [direct-wal.md](direct-wal.md): why a larger copy in memory did not make a direct write-ahead log the default, and how the tests of bad disks reach io_uring
-- [commit-path.md](commit-path.md): sending before applying, direct writes, short time slices, and why io_uring is an option
 - [thrift.md](thrift.md): entries go at once to one follower only
 - [stampede.md](stampede.md): what a takeover does to the tasks around it
-- [overload.md](overload.md): overload should be plain lag
+- [plain-lag.md](plain-lag.md): overload should be plain lag
 - [a-thousand-machines.md](a-thousand-machines.md): no process may outgrow its cluster
 - [cells-and-push-limits.md](cells-and-push-limits.md): one shard for three nodes, and a limit on the packets that a shuffle pushes
-- [twelve-machines.md](twelve-machines.md): what limits machines of 8 cores, and the defaults that suit them
-- [a-lost-rack.md](a-lost-rack.md): surveys for metadata, slower redialling, and takeovers that are spread out
-- [full-machines.md](full-machines.md): a small machine that is full paces its producers
 - [a-starved-crowd.md](a-starved-crowd.md): why overload fed on itself, and telling it from failure
 
-**Knowing that it is right**
+### Knowing that it is right
 
-- [backups.md](backups.md): a backup cuts all shards at one stamp, while all but the data path waits
-- [restores.md](restores.md): a restore makes a new cluster, whose offsets and epochs follow from the time
-- [postgres-sink.md](postgres-sink.md): a sink's offsets and fence commit with its rows, and what its seeded model found
 - [restored-logs.md](restored-logs.md): a task notices that the log has lost what it read
 - [halting.md](halting.md): a replica that cannot decode an entry, or whose state differs, stops and is mended
 - [workers-ahead-of-the-log.md](workers-ahead-of-the-log.md): running workers go on from a backup of all nodes
@@ -133,10 +188,8 @@ A review names tests as they were then, and some have since been renamed or repl
 - [simulator.md](simulator.md): a cluster in one thread, replayed from a seed
 - [chaos.md](chaos.md): faults for real processes, without root
 - [oracle.md](oracle.md): checking every answer at two million events a second
-- [oracles-by-age.md](oracles-by-age.md): no watermark excuses a lost click, and producers that differ
-- [input-warnings.md](input-warnings.md): status says when a job's input puts its results at risk
 - [fleet-load.md](fleet-load.md): measuring with the clients and settings that a user has
 - [audit.md](audit.md): every promise, checked from outside
-- [splitting-the-crates.md](splitting-the-crates.md): how three crates became ten, and what that cost
-- [sweeping-seeds.md](sweeping-seeds.md): why CI keeps its fresh seeds, and what more of them found
-- [dependencies.md](dependencies.md): why `raft` 0.7, protobuf 2 and `humantime` stay, in spite of their advisories
+- [admitted-limits.md](admitted-limits.md): what has become of each limit that the documents admitted at `76aff74`
+- [unreleased-work.md](unreleased-work.md): the features that were taken out before the bugs of that commit were fixed
+- [what-the-fixes-cost.md](what-the-fixes-cost.md): speed and recovery before and after those fixes

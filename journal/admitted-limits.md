@@ -1,6 +1,6 @@
 # The limits that the documents admitted
 
-[audit/PROMISES.md](../audit/PROMISES.md#where-the-documents-promise-less-than-the-brief) lists 19 places where the documents promised less than the brief at `76aff74`. This is what holds now.
+[audit/PROMISES.md](../audit/PROMISES.md#where-the-documents-promise-less-than-the-brief) lists 19 places where the documents promised less than the requirements at `76aff74`. This is what holds now.
 Each that is *open* still loses data, gives a wrong answer or stops work until an operator acts. It is in the README's known issues, and its page has the attempt or the argument, and names a test that is expected to fail.
 
 | | the limit | now |
@@ -20,7 +20,7 @@ Each that is *open* still loses data, gives a wrong answer or stops work until a
 | 13 | Order per key | [Fixed](bugs/connect-reorders-one-partitions-events.md) for branches. A producer that spreads a key over partitions has given its events no order to keep. |
 | 14 | One commit's outputs are not read at once | A limit. They are decided at once, and each is read exactly once. Kafka's fetches are by partition. |
 | 15 | A takeover reads much state | A limit of speed. |
-| 16 | A move needs both shards | A delay, which the brief allows during a fault. It ends when the shard has a leader. |
+| 16 | A move needs both shards | A delay, which the requirements allow during a fault. It ends when the shard has a leader. |
 | 17 | librdkafka stays on the wrong node | **Open**, with [a fix left to try](bugs/librdkafka-stays-on-the-wrong-node.md). Nothing acknowledged is lost. |
 | 18 | Outputs expire, and side effects are not covered | A limit. Retention is the operator's setting, and a consumer that is too late gets an error. |
 | 19 | fsync and members are trusted | A false fsync on a minority is survived, and on a majority is [the loss of one](bugs/majority-of-disks-destroyed.md). TLS keeps strangers out. A member that lies is no fault that Raft survives, and revoking certificates would be a feature. |

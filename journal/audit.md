@@ -972,7 +972,7 @@ T1 to T3 were measured for the first time, on a virtual machine of 32 cores that
 - **T2 held.** In three runs of `tagline bench markers --seconds 10`, in both orders of reading, 40,000 markers a second were delivered with a p99 of 5 to 9 ms. None took over 20 ms.
 - **T3 held for recovery, and was missed once for `spend`.** In three runs of `tagline bench recovery --attribution 20s --after 25s`, at 2,000,000 events/s, 50 tasks were back in 479 to 526 ms, and a charge waited at most 1.2 s.
 
-Nothing ran with the default attribution of ten minutes, for want of time. So the state was a tenth of the brief's for T1, and a thirtieth for T3.
+Nothing ran with the default attribution of ten minutes, for want of time. So the state was a tenth of the required size for T1, and a thirtieth for T3.
 
 ### Findings
 

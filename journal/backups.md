@@ -2,6 +2,7 @@
 
 **Decision.** A backup copies the log's own contents: each shard's state as it passes one stamp, and the slices that this state retains. While the shards pass that
 stamp, everything but the data path waits, which takes four commits. Trims then follow the copy under a lease. A restore puts the same shards on new nodes, offline.
+What settled it: of the nine ways in which a change on one shard can cause one on another, a stamp alone orders only two.
 
 ## The problem
 

@@ -2,6 +2,7 @@
 
 **Decision.** Each entry of an `Expiring` stores its birth on the job's [age clock](../crates/metadata/src/ticker.rs), which takes one or two bytes beside about 22.
 It is gone once its expiry and its birth are both below a cutoff that never goes back. `interval_join` keeps its events in the same way.
+With the watermark alone, [548 of 2,429 clicks](age.md) went unbilled after an outage.
 
 ## The problem
 

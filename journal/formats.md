@@ -1,7 +1,7 @@
 # Formats
 
 **Decision.** Stored types only grow, each value says which format it is in, and a shard switches rules at an entry in its log. A cluster of format 18 that was killed while billing
-opens without a byte of it being converted. [docs/formats.md](../docs/formats.md) has the recipe.
+opens without a byte of it being converted, where each of the 18 earlier formats had refused the one before. [docs/formats.md](../docs/formats.md) has the recipe.
 
 ## The problem
 

@@ -16,7 +16,7 @@
 | `test_idle` | The old one waited for idle shards while it scraped metrics, so it never got to its faults. No promise says that a scrape costs no commit, and monitoring.md says that it does. The faults and the checks are as they were. |
 | `test_gaps` | The old one wanted every client to be told to retry after a gap, and to get `OUT_OF_ORDER_SEQUENCE_NUMBER` within five tries. K1 promises "stored once, in order" and names no error, and K9 that librdkafka can "go on by themselves", which that error would prevent. The limit of five is still asked for other clients, and librdkafka's tries must still end. |
 | `check/time.rs` (`5be72f1`, `687a3af`) | The promise is "A shard's logged time never goes back unless an operator sets it back". The old check failed a run in which an operator did so twice. To forbid that step altogether would leave valid events to be judged by a wrong clock. The later changes are not judged here. |
-| The quiet feed's limit, in `keepalive.rs` | The old test pinned a constant: a broken path to an idle node was noticed in 2.2 s, and now it takes 10.2 s. The brief says "During failures or partitions, output may be delayed", and no document gave that bound. It is a real cost in speed, and the new bound is asserted exactly. |
+| The quiet feed's limit, in `keepalive.rs` | The old test pinned a constant: a broken path to an idle node was noticed in 2.2 s, and now it takes 10.2 s. The requirements say "During failures or partitions, output may be delayed", and no document gave that bound. It is a real cost in speed, and the new bound is asserted exactly. |
 
 ## Tests that reviewers changed
 
