@@ -391,6 +391,11 @@ impl BlockStore {
         Some(number)
     }
 
+    /// The number that the next new block will get.
+    pub(crate) fn next_block(&self) -> u64 {
+        self.ring.live().end
+    }
+
     /// Moves some blocks to the cache if the worker is over its budget.
     pub fn spill(&mut self, most: usize) {
         self.ring.spill(most);
