@@ -13,6 +13,7 @@ mod cpu;
 mod earliest_read;
 mod fetcher;
 mod gap_check;
+mod hold_transfer;
 mod inheritance;
 mod log_maintenance;
 pub mod process;

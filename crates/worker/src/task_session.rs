@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use tagline_log::{
-    CallId, Event, Query, ReadKey, ReadSpec, Session, ShardId, WriterKey, WriterSpec,
+    CallId, Command, Event, Query, ReadKey, ReadSpec, Session, ShardId, WriterKey, WriterSpec,
 };
 use tagline_metadata::TaskId;
 
@@ -63,6 +63,13 @@ impl TaskSession<'_> {
 
     pub fn query(&mut self, shard: ShardId, query: Query) -> CallId {
         let call = self.session.call(shard, query);
+        self.owners.0.insert(Handle::Call(call), self.task);
+        call
+    }
+
+    /// It is not sent again after a broken connection, since the log may have been restored by then.
+    pub fn command(&mut self, shard: ShardId, command: Command) -> CallId {
+        let call = self.session.call_while_connected(shard, command.into());
         self.owners.0.insert(Handle::Call(call), self.task);
         call
     }

@@ -1,9 +1,11 @@
 //! Tasks that die, freeze and are replaced at the worst moments. Every scenario ends by judging
 //! the job's whole output against its input.
 
-use tagline_log::{Counters, NodeId, Query, ShardId};
-use tagline_metadata::Phase;
-use tagline_sim::{Deployment, Program, Setup, Shape, Stop, WorkerId, World, ms};
+use tagline_log::{Answer, Counters, NodeId, Query, ShardId, Tag};
+use tagline_metadata::{JobId, Phase};
+use tagline_sim::{
+    Deployment, Program, RecordingClient, Setup, Shape, SharedHistory, Stop, WorkerId, World, ms,
+};
 
 /// Two data shards, led by nodes 2 and 3. Each has a task of either stage.
 const SHAPE: Shape = Shape { nodes: 3, shards: 3, replicas: 3 };
@@ -83,6 +85,20 @@ impl Scene {
     fn total(&self, counter: fn(Counters) -> u64) -> u64 {
         let led = |shard| self.world.replica(self.world.leader(shard)?, shard);
         [1, 2].map(ShardId).into_iter().filter_map(led).map(|it| counter(it.counters)).sum()
+    }
+
+    /// The local tags on which some task of a job's generation has a hold.
+    fn partitions_held_by(&mut self, job: JobId) -> Vec<Tag> {
+        let history = SharedHistory::default();
+        let user = self.world.launch(|it, seed| RecordingClient::new(&history, it, seed));
+        let calls = [1, 2].map(|shard| self.world.client(user).call(ShardId(shard), Query::List));
+        self.wait_until(|it| it.world.client(user).is_settled());
+        let tags = calls.into_iter().flat_map(|call| match &history.borrow()[call].answer {
+            Some((_, Ok(Answer::Tags(tags)))) => tags.clone(),
+            other => panic!("{other:?}"),
+        });
+        let held = tags.filter(|it| it.holds.iter().any(|it| JobId::of_holder(it.0) == job));
+        held.map(|it| it.tag).filter(|tag| !tag.is_shared() && !tag.is_ticks()).collect()
     }
 
     fn zombies_refused(&self) -> u64 {
@@ -361,5 +377,24 @@ fn a_task_that_is_moved_goes_on_as_the_same_instance_and_so_does_its_standby() {
     scene.hand_all_to(standby);
     scene.pay_and_wait(4);
     assert_eq!(scene.world.coverage().count("trimmed past"), 0);
+    scene.finish();
+}
+
+#[test]
+fn a_rescale_ends_only_when_the_new_tasks_hold_every_input_that_the_old_ones_held() {
+    let mut scene = Scene::new(Setup { partitions: 4, ..SETUP });
+    let old = scene.job.tasks()[0].job;
+    scene.wait_until(|it| it.partitions_held_by(old).len() == 2);
+
+    assert!(scene.job.rescale(&mut scene.world, 8));
+    scene.wait_until(|it| {
+        it.job.advance_rescale(&mut it.world);
+        it.job.brief(&mut it.world, it.first);
+        !it.job.is_rescaling()
+    });
+    scene.world.pause(scene.first);
+
+    let new = scene.job.tasks()[0].job;
+    assert_eq!(scene.partitions_held_by(new), scene.partitions_held_by(old));
     scene.finish();
 }

@@ -34,6 +34,7 @@ use super::backpressure::Sample;
 use super::changelog_reader::{ChangelogReader, Goal};
 use super::cpu::TaskCpu;
 use super::fetcher::{self, Fetcher};
+use super::hold_transfer::HoldTransfer;
 use super::inheritance::Inheritance;
 use super::run_queue::Need;
 use super::running_task::RunningTask;
@@ -81,6 +82,8 @@ pub(super) struct Runner {
     memory: Memory,
     fetcher: Fetcher,
     inheritance: Inheritance,
+    /// Set once a task of a rescale's new generation has taken over.
+    hold_transfer: Option<HoldTransfer>,
     /// Whether the task's group has been told to change over in a rescale.
     is_changing_over: bool,
     /// Its job uses keys that it does not announce, so it reads all of its state before it runs.
@@ -129,6 +132,7 @@ impl Runner {
             memory,
             fetcher: Fetcher::default(),
             inheritance: Inheritance::default(),
+            hold_transfer: None,
             is_changing_over: false,
             reads_all: false,
             writer: None,
@@ -242,6 +246,7 @@ impl Runner {
         self.task = None;
         self.fetcher.close(link);
         self.inheritance.close(link);
+        self.hold_transfer.take().into_iter().for_each(|transfer| transfer.close(link));
         if let State::Following(_, goal) = self.state {
             goal.cancel(link);
         }
@@ -277,6 +282,7 @@ impl Runner {
                 live.handle_answer(link, *call, result);
                 let task = self.task.as_ref().expect("a running task is in memory");
                 self.inheritance.handle_answer(link, task, *call, result);
+                self.hold_transfer.iter_mut().for_each(|it| it.handle_answer(link, *call, result));
             }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 if self.waits_for_claim(link) {
@@ -340,6 +346,7 @@ impl Runner {
             self.report.restored_slices += task.parents().map(|it| it.restored_slices).sum::<u64>();
         }
         if self.is_rescaling() {
+            self.transfer_holds(link);
             self.report_handover();
         }
     }
