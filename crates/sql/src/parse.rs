@@ -1,5 +1,6 @@
 //! Parsing. `sqlparser` reads queries, expressions and types, and the statements around them are read here.
 
+use regex::{Captures, Regex};
 use sqlparser::ast::{self, DataType, Ident, Query};
 use sqlparser::dialect::Dialect;
 use sqlparser::keywords::Keyword;
@@ -72,6 +73,16 @@ impl Dialect for Flink {
     }
 }
 
+/// Ends every line with a line feed, which alone ends a comment for `sqlparser`. Quoted text stays as it is.
+pub(crate) fn with_line_feeds(text: &str) -> String {
+    let parts = r#"(?s)('[^']*'|`[^`]*`|"[^"]*")|--[^\r\n]*|/\*.*?\*/|\r\n?"#;
+    let mended = |found: &Captures<'_>| match found.get(1) {
+        Some(quoted) => quoted.as_str().into(),
+        None => found[0].replace("\r\n", "\n").replace('\r', "\n"),
+    };
+    Regex::new(parts).expect("the pattern is sound").replace_all(text, mended).into()
+}
+
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     match Tokenizer::new(&Flink, text).tokenize_with_location() {
         Ok(tokens) => {
@@ -83,7 +94,7 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
 
 /// Whether a shell has read whole statements, and need not ask for another line.
 pub fn is_complete(text: &str) -> bool {
-    match tokenize(text) {
+    match tokenize(&with_line_feeds(text)) {
         Ok(tokens) => tokens.last().is_none_or(|it| it.token == Token::SemiColon),
         Err(_) => text.trim_end().ends_with(';'),
     }

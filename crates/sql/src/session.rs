@@ -7,7 +7,7 @@ use tagline_stream::JobSpec;
 use crate::bind::{self, Relation, Tables};
 use crate::error::{Result, SqlError, refuse};
 use crate::local::Select;
-use crate::parse::{Setting, Statement, parse};
+use crate::parse::{Setting, Statement, parse, with_line_feeds};
 use crate::plan::{Node, Plan, StoredPlan, Table};
 use crate::run::PLAN_PARAM;
 
@@ -54,7 +54,8 @@ pub struct Session {
 impl Session {
     /// Plans statements. If any is refused, the session stays as it was, and there is nothing to do.
     pub fn prepare(&mut self, text: &str) -> std::result::Result<Vec<Action>, SqlError> {
-        let (text, mut next) = (text.strip_prefix('\u{feff}').unwrap_or(text), self.clone());
+        let text = &with_line_feeds(text.strip_prefix('\u{feff}').unwrap_or(text));
+        let mut next = self.clone();
         let prepare = || {
             let prepare = |(statement, span)| {
                 next.statement(statement, span).map_err(|it: SqlError| it.or_at(span)).transpose()

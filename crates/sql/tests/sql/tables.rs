@@ -1,7 +1,7 @@
 //! Reading and writing streams.
 
 use serde_json::json;
-use tagline_sql::SQL;
+use tagline_sql::{SQL, Session};
 use tagline_stream::{JobSpec, Rehearsal};
 
 use crate::harness::{contents, job, select, select_with_rejects};
@@ -84,5 +84,22 @@ fn every_statement_in_the_documents_is_taken() {
         let blocks = page.split("```sql").skip(1).filter_map(|it| it.split("```").next());
         let actions = tagline_sql::Session::default().prepare(&String::from_iter(blocks));
         assert!(!actions.unwrap_or_else(|error| panic!("{error}")).is_empty());
+    }
+}
+
+#[test]
+fn a_comment_ends_at_any_kind_of_line_end() {
+    let lines = [
+        "CREATE TABLE t (k STRING); /* it's",
+        "long */ -- and so's this",
+        "SELECT REPLACE(k, '\r', '--') FROM t -- but not all",
+        "WHERE k <> 'b'",
+    ];
+    let records = [("t", 0, r#"{"k":"a\r\n"}"#), ("t", 0, r#"{"k":"b"}"#)];
+    for end in ["\n", "\r\n", "\r"] {
+        assert_eq!(select(&lines.join(end), &records), ["a--\n"], "{end:?}");
+        let error = Session::default().prepare(&(lines.join(end) + " AND x")).err().unwrap();
+        assert!(error.to_string().starts_with("line 4, column 20"), "{error}");
+        assert!(!tagline_sql::is_complete(&format!("SELECT 1; -- one{end}SELECT")));
     }
 }
