@@ -192,7 +192,7 @@ fn odd_traffic_is_billed_by_the_contract_in_any_schedule() {
 
 #[test]
 fn odd_traffic_is_billed_by_the_contract_through_any_number_of_rescales() {
-    for seed in 105..109 {
+    for seed in 104..109 {
         println!("seed {seed}");
         play(seed, true);
     }

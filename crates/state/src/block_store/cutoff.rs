@@ -76,10 +76,14 @@ impl Clocks {
         }
     }
 
-    /// The birth of an entry whose event was logged at this age.
+    /// The birth of an entry whose event was logged at this age. Under a floor, an entry's age must be
+    /// over the least age even if that is zero.
     #[inline]
     pub fn birth(&self, logged: Time) -> Time {
-        if self.least_age() == 0 { ALREADY_OLD } else { logged }
+        match (self.grace.get(), self.expire_by) {
+            (0, ExpireBy::Watermark) => ALREADY_OLD,
+            _ => logged,
+        }
     }
 
     #[inline]
