@@ -62,8 +62,8 @@ Running every job of `stream/tests/jobs/outages` through one rescale after anoth
 
 Reading the code for the fourth also showed a fault that has nothing to do with rescaling. An `expiring_once` map with no entries kept no delta from being trimmed, so a takeover could lose its floor, and an old impression that was sent again was charged twice.
 
-Billing's model passes with rescales on seeds 105 to 207. Seed 104 fails, and does so too if its rescales are skipped. It has neither attribution nor grace. The engine then lets an impression go at an age of zero,
-where the model wants more than zero. That is not mended.
+Billing's model passes with rescales on seeds 105 to 207. Seed 104 failed, also without its rescales. It has neither attribution nor grace, and the engine then let an impression go at an age of zero,
+where rule 6 wants more than zero. An entry had no birth whenever its least age was zero, which is right only for a map that the watermark alone empties. That is mended.
 
 ## What it costs
 

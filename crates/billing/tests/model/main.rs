@@ -211,3 +211,32 @@ fn no_attribution_is_so_long_that_a_click_before_its_impression_is_charged() {
     let charges = job.take::<Value>("charges");
     assert_eq!(Vec::from_iter(charges.iter().map(|it| &it["ts"])), [10_001]);
 }
+
+#[test]
+fn a_record_is_still_held_at_an_age_of_exactly_its_limit() {
+    const TS: i64 = 1_800_000_000_000;
+    let lengths = [0, 1, 63, 64, 1_000, 60_000];
+    let event = json!({
+        "impression_id": "i", "click_id": "c", "advertiser": "a", "cpc": 1, "ts": TS,
+    });
+    for (attribution, grace) in lengths.into_iter().flat_map(|it| lengths.map(|grace| (it, grace)))
+    {
+        let orders =
+            [("impressions", attribution + grace, "clicks"), ("clicks", grace, "impressions")];
+        for (first, age, second) in orders {
+            let params = params(Limits { attribution, grace, ..Limits::default() });
+            let spec = JobSpec { partitions: Some(1), params, ..JobSpec::default() };
+            let mut job = Rehearsal::with(BILLING, &spec).unwrap();
+            job.set_log_time(TS);
+            job.send(first, "i", &event);
+            for stream in [first, second] {
+                job.send(stream, "i", &json!({"heartbeat": true, "ts": TS + 600_000}));
+            }
+            job.pass_age(Duration::from_millis(age as u64));
+            job.run();
+            job.send(second, "i", &event);
+            let charges = job.take::<Value>("charges").len();
+            assert_eq!(charges, 1, "{first} first, attribution {attribution}, grace {grace}");
+        }
+    }
+}
