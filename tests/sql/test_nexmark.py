@@ -5,6 +5,7 @@ import os
 import random
 import re
 import signal
+import subprocess
 import time
 import unittest
 from collections import Counter, defaultdict
@@ -16,9 +17,9 @@ from typing import Any
 
 import duckdb
 from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
-from local_cluster import Cluster
+from local_cluster import ROOT, TAGLINE, Cluster
 
-QUERIES = Path(__file__).with_name("nexmark.sql")
+QUERIES = ROOT / "crates/testbed/src/nexmark/queries.sql"
 EVENTS = 30_000
 PARTITIONS = 3
 START = datetime.fromisoformat("2024-03-09 23:58:00")
@@ -31,21 +32,17 @@ def at(ms: int) -> str:
 
 
 def events(rng: random.Random) -> Iterator[Event]:
-    """One person and three auctions for 46 bids. Half the bids are for one hot auction. No two times are equal, and they are up to 3 s out of order."""
-    for number in range(EVENTS):
-        person, auction, ms = number // 50, number // 50 * 3, number * 10 + rng.choice([0, 1001, 2002, 2993])
-        if number % 50 == 0:
-            state = rng.choice(["OR", "ID", "CA", "WY", None])
-            yield "persons", {"id": person, "name": f'Zoë "{person}"', "city": f"city {person % 7}", "state": state, "ts": at(ms)}
-        elif number % 50 <= 3:
-            terms = {"seller": person - rng.randrange(-2, 30), "category": rng.randrange(10, 15), "expires": at(ms + rng.randrange(20_000))}
-            yield "auctions", {"id": auction + number % 50, "item": f"item {number}", **terms, "ts": at(ms)}
-        else:
-            target = auction // 41 * 41 if rng.random() < 0.5 else auction - rng.randrange(-10, 100)
-            channel = rng.choice(["Apple", "Google", "Facebook", "Baidu", f"channel-{rng.randrange(20)}"])
-            url = f"https://shop.example/{rng.randrange(9)}/b/{rng.randrange(99)}/item?q=1" + rng.choice(["", f"&channel_id={rng.randrange(20)}"])
-            bid = {"auction": target, "bidder": person - rng.randrange(300), "price": int(10 ** rng.uniform(2, 8)), "channel": channel, "url": url}
-            yield "bids", {**bid, "extra": "".join(rng.choices("abc", k=20)), "ts": at(ms)}
+    """The events of `tagline bench nexmark`, made harder: ten times as far apart, up to 3 s out of order, and with nulls and escapes."""
+    lines = subprocess.check_output([TAGLINE, "bench", "nexmark", "--print-events", str(EVENTS)], text=True).splitlines()
+    for number, (stream, text) in enumerate(line.split(" ", 1) for line in lines):
+        # No two times are equal.
+        ms = number * 10 + rng.choice([0, 1001, 2002, 2993])
+        row = json.loads(text) | {"ts": at(ms)}
+        if stream == "persons":
+            row |= {"name": f'Zoë "{row["name"]}"', "state": None if rng.random() < 0.2 else row["state"]}
+        elif stream == "auctions":
+            row["expires"] = at(ms + rng.randrange(20_000))
+        yield stream, row
 
 
 def windows(call: re.Match[str]) -> str:

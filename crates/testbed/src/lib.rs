@@ -17,6 +17,7 @@ pub mod commands;
 mod kafka;
 mod load;
 mod log_load;
+mod nexmark;
 mod oracle;
 mod run;
 mod stream;

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::ensure;
 use tagline_testbed::commands::{
-    BenchBilling, BenchCrowd, BenchLog, BenchMarkers, BenchMoves, BenchRecovery, Chaos, Demo,
+    BenchBilling, BenchCrowd, BenchLog, BenchMarkers, BenchMoves, BenchNexmark, BenchRecovery,
+    Chaos, Demo,
 };
 
 #[derive(clap::Subcommand)]
@@ -32,6 +33,8 @@ pub enum Bench {
     Crowd(BenchCrowd),
     /// How long charges wait while processes are added, drained and restarted, and the job upgraded
     Moves(Box<BenchMoves>),
+    /// Nexmark's queries in SQL: the CPU and latency of each, and a digest of its answer
+    Nexmark(BenchNexmark),
 }
 
 impl TestCommand {
@@ -43,6 +46,7 @@ impl TestCommand {
             Self::Bench(Bench::Recovery(bench)) => bench.run(tagline),
             Self::Bench(Bench::Crowd(bench)) => bench.run(tagline),
             Self::Bench(Bench::Moves(bench)) => bench.run(tagline),
+            Self::Bench(Bench::Nexmark(bench)) => bench.run(tagline),
             Self::Bench(Bench::Log(bench)) => bench.run(tagline),
             Self::Bench(Bench::Markers(bench)) => bench.run(tagline),
             Self::Bench(Bench::Billing(bench)) => bench.run(tagline),

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use humantime::parse_duration;
 
-use super::setup::{Setup, follow, fresh_seed, settle_disk, watch};
+use super::setup::{Setup, follow, fresh_seed, named_process, settle_disk, watch};
 use crate::cluster::Process;
 use crate::kafka::Directory;
 use crate::load::{Load, Mess, Params};
@@ -171,11 +171,6 @@ fn left_to(command: &str) -> impl FnOnce(clap::Arg) -> clap::Arg {
         let help = option.get_help().map(ToString::to_string).unwrap_or_default();
         option.default_value(None).help(format!("{help} [default: that of `{command}`]"))
     }
-}
-
-fn named_process(text: &str) -> Result<(String, Process), &'static str> {
-    let (name, pid) = text.split_once('=').ok_or("expected NAME=PID")?;
-    Ok((name.into(), Process::new(pid.parse().map_err(|_| "the pid is not a number")?)))
 }
 
 fn is_local(bootstrap: &str) -> bool {

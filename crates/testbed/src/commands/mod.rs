@@ -9,6 +9,7 @@ mod crowd;
 mod demo;
 mod log;
 mod moves;
+mod nexmark;
 mod recovery;
 mod setup;
 
@@ -18,4 +19,5 @@ pub use crowd::BenchCrowd;
 pub use demo::Demo;
 pub use log::{BenchLog, BenchMarkers};
 pub use moves::BenchMoves;
+pub use nexmark::BenchNexmark;
 pub use recovery::BenchRecovery;

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::cluster::{Cli, Layout, LocalCluster, Role, Status, free_ports};
+use crate::cluster::{Cli, Layout, LocalCluster, Process, Role, Status, free_ports};
 use crate::kafka::Login;
 use crate::load::{Load, Params};
 use crate::run::{LoadRun, thousands};
@@ -163,6 +163,12 @@ pub(super) fn watch(trial: &LoadRun, status: &Status) {
 /// The name under which processes of a role are measured.
 pub(super) fn group(role: Role) -> &'static str {
     if role == Role::Log { "log" } else { "workers" }
+}
+
+/// Parses the value of `--watch`.
+pub(super) fn named_process(text: &str) -> Result<(String, Process), &'static str> {
+    let (name, pid) = text.split_once('=').ok_or("expected NAME=PID")?;
+    Ok((name.into(), Process::new(pid.parse().map_err(|_| "the pid is not a number")?)))
 }
 
 /// Shows the trial's progress on a terminal, until `end`.
