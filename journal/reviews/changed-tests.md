@@ -91,7 +91,7 @@ With the tightened check, run 910 was made once on a build of `b90fd23`. It drew
 Two allowances remain, and we accept both. The excuse trusts `status` to say which disks are full, if their bytes are over two thirds of the quota. And it looks only from the 105th second on, so it does not ask why a write waited before that.
 A write that a bug holds up for good still fails the run within 15 s of the ballast's deletion.
 
-## Three late changes, each read by someone who did not write it
+## Three late changes, each read by a model that did not write it
 
 | change | verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Disk identity and recovery
 
-A review of [disk ids](../disk-identity.md), [recovery](../recovery.md) and the [upgrade from format 18](../formats.md), by someone who wrote none of them.
+A review of [disk ids](../disk-identity.md), [recovery](../recovery.md) and the [upgrade from format 18](../formats.md), by a model that wrote none of them.
 It looked for a lost acknowledged record, or a silent skip, within the [assumptions](../../docs/guarantees.md#what-is-assumed). It found four. Two are fixed, one is open, and one is now an assumption.
 
 ## A node that was asked back started its shard afresh (fixed)

@@ -1,6 +1,6 @@
 # The last fixes, reviewed
 
-This is a review of the 14 commits after `fd98c01d`, up to `230467b1`, by someone who wrote none of them. It was by reading only: nothing was built or run.
+This is a review of the 14 commits after `fd98c01d`, up to `230467b1`, by a model that wrote none of them. It was by reading only: nothing was built or run.
 
 It found no way for a fix to lose an acknowledged record, to lose or double a charge, or to keep a folder of format 18 from opening.
 No changed checker was found to hide a fault. But CI is weaker in one place.

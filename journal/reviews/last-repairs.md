@@ -1,6 +1,6 @@
 # A review of the last repairs
 
-This review was **by reading alone**, in a few minutes, by someone who wrote none of the changes. Nothing was built or run, so no scenario below has been reproduced.
+This review was **by reading alone**, in a few minutes, by a model that wrote none of the changes. Nothing was built or run, so no scenario below has been reproduced.
 
 ## One wrong answer was left
 
@@ -35,7 +35,7 @@ The cure would be to make the same comparison when the shard has closed the tag.
 
 ## A second reading
 
-This too was by reading alone, by someone who wrote none of these changes.
+This too was by reading alone, by a model that wrote none of these changes.
 
 | Test | Verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # The tests that now excuse librdkafka's deadlock
 
-A review, by someone who did not write it, of the change that lets a librdkafka consumer at its defaults [deadlock](../bugs/librdkafka-deadlocks-in-a-check.md) in four tests of `tests/kafka-clients`, and adds one that may not.
+A review, by a model that did not write it, of the change that lets a librdkafka consumer at its defaults [deadlock](../bugs/librdkafka-deadlocks-in-a-check.md) in four tests of `tests/kafka-clients`, and adds one that may not.
 
 **The verdict is that the change is sound.** The old tests asked for something that Kafka does not give either. The new ones are as strict, but for the gap named below. The bug's first account of when it strikes was wrong.
 

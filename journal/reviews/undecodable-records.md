@@ -1,6 +1,6 @@
 # Review: undecodable records, new expected failures, and five limits
 
-This is a review of `bf0708a..e8dc2f1`, and of the fix in `bf0708a` itself, by someone who wrote none of it. It was done by reading, except where a test is named.
+This is a review of `bf0708a..e8dc2f1`, and of the fix in `bf0708a` itself, by a model that wrote none of it. It was done by reading, except where a test is named.
 
 ## The [fix](../bugs/undecodable-record-leaves-an-old-catalog.md)
 
