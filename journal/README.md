@@ -174,6 +174,7 @@ These pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 - [a-thousand-machines.md](a-thousand-machines.md): no process may outgrow its cluster
 - [cells-and-push-limits.md](cells-and-push-limits.md): one shard for three nodes, and a limit on the packets that a shuffle pushes
 - [a-starved-crowd.md](a-starved-crowd.md): why overload fed on itself, and telling it from failure
+- [sizing-runs.md](sizing-runs.md): the runs behind the advice on sizing
 
 ### Knowing that it is right
 
