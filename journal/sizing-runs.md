@@ -11,7 +11,7 @@ These are from before `76aff74`. The fixes after it [took about a fifth more CPU
 | --- | --- | --- | --- |
 | cores, log and workers together | 4.1 | 8.4; 9.8 at an attribution of 10 minutes | Less than the rate: under load, markers grow instead of multiplying. |
 | written to each of three disks | about 45 MB/s; 65 at 500,000 | about 180 MB/s | The rate. Latency needs an fsync of a millisecond or two. |
-| kept on each of three disks | 0.9 GB at an attribution of 20 s | 22 GiB after 10 minutes, at that attribution | State, unread input, and [retention](#retention). |
+| kept on each of three disks | 0.9 GB at an attribution of 20 s | 22 GiB after 10 minutes, at that attribution | State, unread input, and [retention](../docs/operations/retention.md). |
 
 Three log nodes carried 3,000,000 events/s at a p50 of 21 ms.
 
