@@ -71,8 +71,9 @@ pub enum StartError {
     NoTopology,
     /// Its checksums are right, but no node of this build wrote it.
     #[error(
-        "the list of nodes and shards in the data folder cannot be decoded. Move the folder aside, \
-         and start the node on an empty one; it will copy its shards from its peers"
+        "the list of nodes and shards in the data folder cannot be decoded. If another build wrote \
+         it, use that one. Otherwise move the folder aside, and start the node on an empty one; it will \
+         copy its shards from its peers"
     )]
     UndecodableTopology,
     /// Its cluster uses a format that it does not know.
