@@ -2,6 +2,8 @@
 //!
 //! Each shard is taken from the replica with the best log among a majority. An election could have made
 //! that one the leader, so its log has all that was committed, and the rest of it may be committed too.
+//! But a disk that was replaced or rolled back has forgotten what it acknowledged, and its folder does not show
+//! that. So every replica is needed, unless the operator accepts the risk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -24,7 +26,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn read(paths: &[PathBuf]) -> Result<Self> {
+    pub fn read(paths: &[PathBuf], lost: &[u32]) -> Result<Self> {
         let mut folders = Vec::<Folder>::new();
         for dir in node_folders(paths)? {
             let folder = Folder::read(&dir)?;
@@ -50,6 +52,7 @@ impl Cluster {
                 shards.insert(id, load_best(id, &mut folders)?);
             }
         }
+        check_absent(&catalog, &folders, lost)?;
         let (format, mut identity) = (folders[0].format, folders[0].cluster.clone());
         if format == OldFormat::V14 {
             identity.id = ClusterId(rand::random());
@@ -94,6 +97,20 @@ fn check_majority(
         present >= needed,
         "shard {id} is on nodes {holders:?}. It takes intact copies from {needed} of them to be sure of \
          all that was confirmed, and these folders have {present}"
+    );
+    Ok(())
+}
+
+fn check_absent(catalog: &Catalog, folders: &[Folder], lost: &[u32]) -> Result<()> {
+    let holders = catalog.shards.values().flat_map(Placement::holders);
+    let absent = holders.filter(|&node| folders.iter().all(|it| it.node != node));
+    let absent = BTreeSet::from_iter(absent.map(|node| node.0));
+    let ids = Vec::from_iter(absent.iter().map(u32::to_string)).join(",");
+    ensure!(
+        absent.iter().all(|node| lost.contains(node)),
+        "there is no folder for nodes {absent:?}. If another node's disk was replaced or rolled back, and had \
+         not caught up, they may have the only copy of acknowledged records. Give their folders too, or add \
+         `--lost {ids}` to accept that loss"
     );
     Ok(())
 }

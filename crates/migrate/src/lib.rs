@@ -41,13 +41,16 @@ pub struct Migration {
     /// A folder that does not exist yet. It gets a folder for each node
     #[arg(long, value_name = "NEW")]
     pub to: PathBuf,
+    /// Go on without the folders of these nodes. Any records that only they have are lost
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    pub lost: Vec<u32>,
 }
 
 impl Migration {
     /// Carries it out, with the code of billing and of these jobs. Gives what to tell the operator.
     pub fn run(&self, definitions: &[Definition]) -> anyhow::Result<String> {
         let draft = output::Draft::create(&self.to)?;
-        let mut cluster = Cluster::read(&self.from)?;
+        let mut cluster = Cluster::read(&self.from, &self.lost)?;
         let definitions = [&[tagline_billing::BILLING], definitions].concat();
         for job in cluster.catalog.jobs.clone().values() {
             job::convert(&mut cluster, job, &definitions)

@@ -76,7 +76,10 @@ fn a_migration_takes_a_majority_of_intact_folders_and_leaves_nothing_if_it_fails
     assert_refused(home, "migrate old --to new", "0000000001.table is damaged");
     assert_eq!(fs::read_dir(home).unwrap().count(), 2);
 
-    tagline(home, "migrate old/node-2 old/node-3 --to new").unwrap();
+    assert_refused(home, "migrate old/node-2 old/node-3 --to new", "add `--lost 1`");
+    assert_refused(home, "migrate old/node-2 old/node-3 --to new --lost 2", "add `--lost 1`");
+    assert_refused(home, "migrate old/node-2 --to new --lost 1,3", "intact copies from 2");
+    tagline(home, "migrate old/node-2 old/node-3 --to new --lost 1").unwrap();
     assert!(home.join("new/node-1/0.manifest").exists());
     assert_refused(home, "migrate new --to newer", "Only formats 14 and 15");
 }
