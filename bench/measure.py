@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one of `tagline bench`'s benchmarks, and prints its figures as a row for bench/results.
+"""Runs one of `tagline bench`'s benchmarks, and prints its figures as one row.
 
     bench/measure.py LABEL billing --rate 500000
     bench/measure.py LABEL markers --seconds 600 --ahead

@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, the choice, and the guesses that were wrong.
-Its figures are from when the decision was made, and many are from single runs, as the page says. [docs/benchmarks.md](../docs/benchmarks.md) has the present figures.
+Its figures are from when the decision was made, and many are from single runs, as the page says. [docs/benchmarks.md](../docs/benchmarks.md) has the present figures, and [earlier-benchmarks](earlier-benchmarks.md) those of earlier code.
 To understand the design from its root, start with [ordering.md](ordering.md).
 
 [bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has independent reviews of fixes and redesigns, all made by models.
@@ -77,6 +77,7 @@ The last release is `be6f487`.
 | [cost-of-an-event](cost-of-an-event.md) | Operators are not polled between events, and lookups are prefetched. | Billing went from 1,000 to 798 ns for each event. |
 | [operators-take-batches](operators-take-batches.md) | Stateless operators take batches, which are then released in order. | Billing went from 5,482 to 3,541 instructions for each event. |
 | [latency-tail](latency-tail.md) | A separate thread touches fresh memory first, and a worker's round ends after 0.4 ms. | Stalls of about 9 ms fell from 26 in 20 s to one. |
+| [peers-and-threads](peers-and-threads.md) | The peers run under the same franz-go load, and workers keep a quarter of the cores. | Twice the threads take over a core more at 2,000,000 events/s, for no better p50. |
 
 ### Many machines
 

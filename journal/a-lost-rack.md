@@ -3,7 +3,7 @@
 **Decision.** In a cluster of over 12 nodes, two followers of the control shard find the leaders for all Kafka brokers (`kafka/src/cluster_survey.rs`).
 A dead node is dialled ever less often, down to once in 2 s, while nothing waits for it (`log/src/client/keepalive.rs`). Tasks with 4 MiB of state or more are taken over by all workers,
 and read that state from all replicas. In an earlier build, the first two and [paced answers](full-machines.md) took the longest wait after the loss of a rack from 18 s to 2.4 s.
-[benchmarks.md](../docs/benchmarks.md#machines-of-eight-cores) has the waits that remain.
+[earlier-benchmarks.md](earlier-benchmarks.md#machines-of-eight-cores) has the waits that remain.
 
 These mechanisms were first built in `4107e49`, whose journal has their races: `surveys.md` and `faults-at-peak.md`. **The gains below are from there, and were not measured again one by one.**
 

@@ -8,7 +8,7 @@ No process may need more connections, messages or memory than in proportion to t
 Two tools show it. `tagline bench crowd` runs billing on real processes ([testbed.md](../docs/testbed.md)). `simulate --crowd` runs the
 simulator's job under the real controller, and counts exactly, however busy the machine is. It has no Kafka door and no retention, work
 takes no time in it, and it cannot tell one process's memory from another's. The present figures of both are in
-[benchmarks.md](../docs/benchmarks.md#a-thousand-workers).
+[earlier-benchmarks.md](earlier-benchmarks.md#a-thousand-workers).
 
 ## What grew too fast
 

@@ -88,7 +88,7 @@ what we had put down to fewer shards was luck. On 100 machines at 2,000,000 even
 | 100 | 23 | three | 23,000; 31,000 | 16.8 / 60, 16.9 / 50 |
 
 With enough clients, **100 shards beat 56**, which is the opposite of what we had concluded. The hosts took more time in the third row, so trust the order more than the gap.
-An exchange's producers are not lined up with its shards, so the [final runs](../docs/benchmarks.md) use numbers with no common factor.
+An exchange's producers are not lined up with its shards, so the [final runs](earlier-benchmarks.md) use numbers with no common factor.
 The product had changed too since the misses above, with [fewer pings](a-starved-crowd.md), but on 13 machines that made no difference. Mostly, we had been measuring the load generator.
 
 ## A wrong figure

@@ -8,7 +8,7 @@
   link sends at once and a busy one sends fuller packets. A standby gets 20 a second.
 - A client has TCP acknowledge every second pushed packet, and not each (`a883876`).
 
-This halved the latency on the same machines. It did not reach the targets: the figures are in [benchmarks.md](../docs/benchmarks.md#cells).
+This halved the latency on the same machines. It did not reach the targets: the figures are in [earlier-benchmarks.md](earlier-benchmarks.md#cells).
 
 ## The problem, and how we knew
 

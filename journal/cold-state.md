@@ -40,7 +40,7 @@ The times are from the first version, on a machine with a load of 46 on 32 cores
 
 ## On a whole cluster
 
-At 500,000 events/s, workers peaked at 1.50 GiB with a grace of ten minutes, and at 1.19 GiB with ten seconds. Every answer was right. [The benchmarks](../docs/benchmarks.md#a-long-grace) have the runs.
+At 500,000 events/s, workers peaked at 1.50 GiB with a grace of ten minutes, and at 1.19 GiB with ten seconds. Every answer was right. [The benchmarks](earlier-benchmarks.md#a-long-grace) have the runs.
 
 Two earlier tries, on a machine with a load of over 100, ended after about 520 and 590 s, when the bids' producers were 90 s behind. The checker counts that as a violation, and found no other.
 We put it down to that load. Workers had reached 1.60 and 1.76 GiB by then, with tasks being taken over in at least the second, against 1.23 GiB for the short grace. So the margin is smaller under overload.

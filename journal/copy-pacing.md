@@ -31,7 +31,7 @@ Now it rises while a page is being paid off, too.
 `node/src/catch_up_throttle.rs` is tested against a model of a disk with 150 MB/s to spare. It takes over 100 of them and keeps the queue under 60 ms, and with nothing to spare it still
 outruns the shard. The simulator's random runs reach the backing off, and their copies finish. One run of `bench moves` at 200,000 events/s, with the data in memory,
 added a node in 4.5 s and drained one in 6.2 s, with every answer right. **It has not been timed on real disks under full load,** so the figures in
-[benchmarks.md](../docs/benchmarks.md#planned-changes) are from before it.
+[earlier-benchmarks.md](earlier-benchmarks.md#planned-changes) are from before it.
 
 ## What is left
 

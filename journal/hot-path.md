@@ -51,7 +51,7 @@ And each with one thing changed from the middle row:
 | data in memory (`TMPDIR=/dev/shm`) | 1.78 | 0.03 | 0.8 |
 
 On a better host, in runs of 12 s, the finished change took p50 from 4.38, 3.60 and 3.21 to **2.21, 2.24 and 2.56**, and held 96 tags
-([the runs](../docs/benchmarks.md#the-marker-storm)).
+([the runs](earlier-benchmarks.md#the-marker-storm)).
 
 Followers that apply once a tick saved a tenth of a core and were no quicker, so `e10a1e1` removes that. With 4 or 16 proposals in flight, or
 lots of 8,192, p50 was 3.1 to 3.3, which is within the noise.

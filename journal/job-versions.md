@@ -18,7 +18,7 @@ No task is ever started with another version than the current one, so each goes 
 
 | option | why not |
 | --- | --- |
-| Stop the job, and start it with the new code | Every task restores at once. One rack's tasks alone take 0.5 to 2.7 s ([benchmarks](../docs/benchmarks.md#failures)). |
+| Stop the job, and start it with the new code | Every task restores at once. One rack's tasks alone take 0.5 to 2.7 s ([benchmarks](earlier-benchmarks.md#failures)). |
 | Let any build that fits run any task | No moment of decision, no rollback, and a key could see new, old, and new again. |
 | Switch all tasks at one position of the log | Neat, but it is a global barrier, and needs twice the memory at once. |
 

@@ -35,7 +35,7 @@ On a secured cluster, hashing the password for each request would have cost far 
 
 ## Figures
 
-[Benchmarks](../docs/benchmarks.md#upgrades-and-lookups) has the read index at full load, at `537f4cf9`. The query was never timed there, so the gain is not known.
+[Benchmarks](earlier-benchmarks.md#upgrades-and-lookups) has the read index at full load, at `537f4cf9`. The query was never timed there, so the gain is not known.
 
 The figures below are for the query. They are from a development build on a 32-core machine with a load average of about 90, so they bound the cost from above and say little of latency. Billing ran at 50,000 events/s
 on 100 tasks, three nodes and four shards. `wrk` kept 60 connections to each node busy with 1,112 keys, for 5 s at a time. Every answer had the status 200, and every bill was right.

@@ -17,7 +17,7 @@ They were compared on paper only.
 
 With forwarding a task does not know that it has moved. It is the same instance, on the same worker, with the same state in memory. Its
 next marker is refused with "moved", and its session sends it on. So the delay is a few commits, whatever the size of the state. At 200,000
-events/s, a quarter of 400 tasks went to a new shard in 5 s, and no charge took over 39 ms ([all runs](../docs/benchmarks.md#adding-a-shard)).
+events/s, a quarter of 400 tasks went to a new shard in 5 s, and no charge took over 39 ms ([all runs](earlier-benchmarks.md#adding-a-shard)).
 
 ## Three steps, not two
 

@@ -25,7 +25,7 @@ replica to have reached what the best had the first time.
 
 ## What the benchmark showed
 
-[The figures](../docs/benchmarks.md#planned-changes). Moves of tasks met the target at the first try, with 28 to 79 ms. One later run had 158.
+[The figures](earlier-benchmarks.md#planned-changes). Moves of tasks met the target at the first try, with 28 to 79 ms. One later run had 158.
 
 Log nodes at 2,000,000 events/s missed it badly: 389 to 2,949 ms. Three guesses, on the quiet machine at `291caf4`:
 
@@ -104,7 +104,7 @@ The last row met the target, but it is one run, it rewrote no more than the othe
 
 ### What is still missed
 
-[The final runs](../docs/benchmarks.md#planned-changes) meet the target for restarts, and miss it whenever a copy meets the slow disk: 261 to 533 ms for a drain, and up to 1,458
+[The final runs](earlier-benchmarks.md#planned-changes) meet the target for restarts, and miss it whenever a copy meets the slow disk: 261 to 533 ms for a drain, and up to 1,458
 for a new node. A new replica needs about 800 MB of new blocks for each shard, and then more for the live load, and no reuse can supply them. On this
 disk they are written in front of every other node's syncs. We expected a disk for each node to cure it. On four such machines at 1,000,000 events/s,
 a drain still took the longest charge to 210, 255 and 261 ms, from 115 to 164 before it. All three runs were slow in the drain's first seconds, when the copies begin. We did not trace that.

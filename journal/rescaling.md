@@ -67,7 +67,7 @@ where rule 6 wants more than zero. An entry had no birth whenever its least age 
 
 ## What it costs
 
-The [figures](../docs/benchmarks.md#rescaling) meet the time and miss the latency. The worst seconds are the first ones, when all new tasks read their parents' changelogs at once. On the way down the disk's queue went
+The [figures](earlier-benchmarks.md#rescaling) meet the time and miss the latency. The worst seconds are the first ones, when all new tasks read their parents' changelogs at once. On the way down the disk's queue went
 from 2 to 28, appends took 100 to 150 ms, and then the tasks' threads were full. Only the handovers go in waves. Pacing those reads too is the next thing to try.
 
 ## Not done

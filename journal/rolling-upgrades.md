@@ -27,7 +27,7 @@ It was replaced by a real change. Format 20 packs the items of a publish: 5 byte
 
 The simulator crashes nodes at every step of an upgrade, and 300 seeds of `simulate upgrade` passed. It has log nodes only. The real controller and workers are in `chaos --upgrade`, of which one run of 45 s kept every promise.
 
-Two real builds were timed: `54eda366` of format 19, and `537f4cf9` of format 20. [Benchmarks](../docs/benchmarks.md#upgrades-and-lookups) has the figures.
+Two real builds were timed: `54eda366` of format 19, and `537f4cf9` of format 20. [Benchmarks](earlier-benchmarks.md#upgrades-and-lookups) has the figures.
 Workers' restarts and the switch itself kept a charge for at most 62 ms. A node's restart kept one for 788 to 1,372 ms.
 
 The likely cause is in the process that stops. A producer follows a leader's hint for one partition at a time, and for those that it has not written to before the node is gone it must wait for metadata.

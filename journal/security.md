@@ -45,7 +45,7 @@ allocated for a message. That is from reading the code; it was not measured.
 
 With it on: kcat wrote 400,000 records of 1,000 bytes to three replicas, by turns to an open and a secured cluster. This was a
 development build on a machine with a load average above 100 on 32 cores, so it shows only that the cost is not a multiple.
-[Billing on a quiet machine](../docs/benchmarks.md#what-watching-and-security-cost) later paid 2.5% of its CPU.
+[Billing on a quiet machine](earlier-benchmarks.md#what-watching-and-security-cost) later paid 2.5% of its CPU.
 
 | | CPU of the three nodes, s | wall time, s |
 | --- | --- | --- |

@@ -46,7 +46,7 @@ that is being probed is now never held back.
 ## Where followers are near
 
 **It cost the marker storm its target.** We had raced it only on separate machines, and found this late. On one machine the storm's p50 went from
-3.3 to 4.9 ms with this change alone, for 7% less CPU ([the runs](../docs/benchmarks.md#the-marker-storm)). There a packet is cheap, and a commit's
+3.3 to 4.9 ms with this change alone, for 7% less CPU ([the runs](earlier-benchmarks.md#the-marker-storm)). There a packet is cheap, and a commit's
 time is mostly an fsync's, so the faster of two followers is worth more than the packets.
 
 So a leader holds nothing back while its followers are near. At first (`8ebbf56`) that meant for 2 s after any commit that took under 1.5 ms. We reasoned that with

@@ -2,7 +2,7 @@
 
 **Decision.** Up to 32 founders each lead a shard, every node gets as many data replicas, and a job gets up to four first-stage tasks on each shard. With these and
 inputs stored as columns, twelve machines of 8 cores hold 10,000,000 events/s at a p50 of 63 ms and a p99 of 180. The target is a p99 of 150.
-Bulk gets no connection of its own, and the hottest ledgers get no relays. [benchmarks.md](../docs/benchmarks.md#machines-of-eight-cores) has the last runs.
+Bulk gets no connection of its own, and the hottest ledgers get no relays. [earlier-benchmarks.md](earlier-benchmarks.md#machines-of-eight-cores) has the last runs.
 
 Latencies here are p50 / p99 in ms. Each is one run of 9 to 45 s on virtual machines whose traffic passes a tunnel. Two runs of one setting differed by up to 5 ms at the p50.
 

@@ -2,7 +2,7 @@
 
 **Decision.** An entry of 80 KiB or more that publishes to one stream is written to files that hold only that stream, and the write-ahead log gets a pointer. Other
 files are left alone for two minutes while the disk has room. With [merged batches](accumulator.md), a replica writes 10 to 15 bytes an event beyond what producers sent,
-where it wrote 48, in runs too short for anything to be rewritten. [The benchmarks](../docs/benchmarks.md) have longer ones.
+where it wrote 48, in runs too short for anything to be rewritten. [The benchmarks](earlier-benchmarks.md) have longer ones.
 
 ## The problem
 

@@ -25,7 +25,7 @@ with other work (load above 100 on 32 cores), so each pair ran at the same time 
 | mean | 1.030 | 1.027 | 1.126 | 1.117 |
 
 No cost shows above the noise, which is up to 4% within a pair. The same change stopped a report from being sent for every marker, which
-may hide a little. This is CPU at a fixed rate; a quiet machine later [showed no cost either](../docs/benchmarks.md#what-watching-and-security-cost). With 400 idle tasks, all processes together used 3.84 s
+may hide a little. This is CPU at a fixed rate; a quiet machine later [showed no cost either](earlier-benchmarks.md#what-watching-and-security-cost). With 400 idle tasks, all processes together used 3.84 s
 of CPU in 20 s before, and 3.85 s after. An overview of 400 tasks is 143 kB, and asking for one
 each second took the idle log nodes from 1.60 to 1.66 s of CPU in 10 s.
 

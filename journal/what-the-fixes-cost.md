@@ -73,7 +73,7 @@ In the run with a p99 of 78.3, the host kept the machine's cores waiting for 10 
 
 All runs kept up with their load, but they are shorter than a window, so none counts as [held](../docs/billing.md). They had a sixtieth of the default attribution's state.
 
-- Processor time at any other rate. At 2,000,000 events/s, [earlier commits](../docs/benchmarks.md) took 8 to 9 cores against a target of 10, so that target may now be missed.
+- Processor time at any other rate. At 2,000,000 events/s, [earlier commits](earlier-benchmarks.md) took 8 to 9 cores against a target of 10, so that target may now be missed.
 - An idle job, the marker storm, the log by itself, catching up, and bytes written to disk.
 - A takeover with large state or with standbys, a node's restart, a restore, a network partition, and planned changes.
 - Several machines, TLS, and Kafka clients other than the built-in one.

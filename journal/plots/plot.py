@@ -1,17 +1,17 @@
 #!/usr/bin/env python3
-"""Draws docs/plots from the rows in bench/results. Needs nothing but Python."""
+"""Draws the plots in this folder from the rows beside them. Needs nothing but Python."""
 
 import csv
 from math import log
 from pathlib import Path
 
-BENCH = Path(__file__).resolve().parent
+HERE = Path(__file__).resolve().parent
 COLOURS = ["#0969da", "#8c959f", "#cf222e", "#bf8700", "#8250df", "#1a7f37", "#24292f"]
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 680, 320, 50, 500, 40, 275
 
 
 def rows(name):
-    with open(BENCH / "results" / name) as file:
+    with open(HERE / name) as file:
         return list(csv.DictReader(file))
 
 
@@ -43,7 +43,7 @@ def draw(name, title, x_name, x_ticks, y_ticks, series):
         parts.append(f'<polyline points="{line}" fill="none" stroke="{colour}" stroke-width="2"/>')
         parts += [f'<circle cx="{across}" cy="{up}" r="3" fill="{colour}"/>' for across, up in spots]
         parts.append(text(RIGHT + 20, TOP + 4 + 18 * nth, label, "start", colour))
-    (BENCH.parent / "docs/plots" / name).write_text("\n".join([*parts, "</svg>\n"]))
+    (HERE / name).write_text("\n".join([*parts, "</svg>\n"]))
 
 
 def draw_rates():
