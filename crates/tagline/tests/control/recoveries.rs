@@ -1,5 +1,8 @@
 //! `tagline recover` on real processes. The simulator has the crashes, and the audit the Kafka clients.
 
+use std::process::Stdio;
+use std::time::Duration;
+
 use futures::future::join_all;
 use tagline_metadata::status::Status;
 use tagline_testbed::cluster::{Cli, Role};
@@ -51,6 +54,21 @@ async fn one_command_restarts_a_secured_cluster_after_a_power_cut_with_a_machine
     std::fs::remove_dir_all(cluster.home().join("cluster/node-3")).unwrap();
     cluster.spawn(&commands[2]).unwrap();
     cli.run(&["wait", "--timeout", "60s"]).unwrap();
+}
+
+#[tokio::test]
+async fn nodes_that_stall_for_a_moment_are_not_taken_for_silent() {
+    let cluster = cluster(3, &[]);
+    let nodes = [1, 2, 3].map(|id| log_node(&cluster, id));
+    let mut command = cluster.cli().command();
+    let mut surveying = command.arg("recover").stdout(Stdio::null()).spawn().unwrap();
+
+    // It surveys for three seconds. The log's client would give a node up after a third of one.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    nodes.iter().for_each(|node| node.pause().unwrap());
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    nodes.iter().for_each(|node| node.resume().unwrap());
+    assert!(surveying.wait().unwrap().success());
 }
 
 #[tokio::test]

@@ -151,7 +151,7 @@ async fn settle(admin: &Admin, args: &Args, lost: &BTreeSet<NodeId>) -> anyhow::
 }
 
 async fn examine(admin: &Admin) -> anyhow::Result<Findings> {
-    let client = admin.client().with_patience(NODE_TIMEOUT);
+    let client = admin.client().with_patience(NODE_TIMEOUT).lingering();
     let hasty = Admin::new(client.with_patience(NODE_TIMEOUT / 3));
     let (surveyed, catalog) = tokio::join!(survey(&client), timeout(NODE_TIMEOUT, hasty.catalog()));
     let ((surveys, silent), catalog) = (surveyed?, catalog.ok().and_then(Result::ok));
@@ -182,6 +182,7 @@ async fn survey(client: &Client) -> anyhow::Result<(Vec<Survey>, BTreeSet<NodeId
         let replies = join_all(nodes.map(ask)).await;
         if replies.is_empty() {
             ensure!(!surveys.is_empty(), "no node answers");
+            silent.iter().for_each(|&node| client.probe(node));
             return Ok((surveys, silent));
         }
         for (node, reply) in replies {
