@@ -1,21 +1,26 @@
 //! Metadata in a cluster that is too large for every node to know every other.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
 
 use kafka_protocol::messages::MetadataRequest;
 use tagline_testbed::cluster::{Layout, Role};
 
-use crate::harness::{Cluster, freeze, persist};
+use crate::harness::{Cluster, freeze, persist, until};
 use crate::wire::lost;
 
 const NODES: u16 = 20;
+/// Requests within this time share one proof of who leads.
+const LEADER_FRESHNESS: Duration = Duration::from_millis(20);
 
 fn start() -> Cluster {
-    Cluster::laid_out(Layout { log_nodes: NODES, racks: 5, workers: 0, ..Layout::default() }, &[])
+    Cluster::laid_out(Layout { log_nodes: NODES, racks: 5, workers: 0, restart: false, ..Layout::default() }, &[])
 }
 
-fn open_files(pid: u32) -> usize {
-    std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count()
+fn open_files(pid: u32) -> BTreeSet<PathBuf> {
+    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    descriptors.flat_map(|it| it?.path().read_link()).collect()
 }
 
 #[test]
@@ -28,7 +33,9 @@ fn a_node_that_was_never_asked_names_nobody_on_a_silent_rack_and_connects_to_few
         BTreeSet::from_iter(nodes.iter().filter(|node| node.rack == *rack).map(|node| node.id));
     let asked = nodes.iter().rposition(|node| node.rack != *rack).unwrap();
     let files_before = open_files(nodes[asked].process().pid());
-    nodes.iter().filter(|node| node.rack == *rack).for_each(|node| freeze(node.process()));
+    let on_rack = || nodes.iter().filter(|node| node.rack == *rack).map(|node| node.process());
+    on_rack().for_each(freeze);
+    std::thread::sleep(LEADER_FRESHNESS);
 
     // An idle shard is found to have lost its leader only now, and the nodes' last answers are still fresh.
     let request = MetadataRequest::default().with_topics(None);
@@ -39,8 +46,11 @@ fn a_node_that_was_never_asked_names_nobody_on_a_silent_rack_and_connects_to_few
     let listed = BTreeSet::from_iter(told.brokers.iter().map(|broker| *broker.node_id as u64));
     assert!(listed.contains(&(*told.topics[0].partitions[0].leader_id as u64)));
     assert!(listed.is_disjoint(&silent), "{listed:?} has some of {silent:?}");
-    let opened = open_files(nodes[asked].process().pid()).saturating_sub(files_before);
-    assert!(opened < 15, "it has opened {opened} connections");
+
+    // Calls to a frozen node hang, and so do those that others have this node relay there. Its death ends
+    // them. Had this node made its own survey, it would still be connected to all 15 of the living.
+    on_rack().for_each(|process| process.kill().unwrap());
+    until(|| Ok(open_files(nodes[asked].process().pid()).difference(&files_before).count() < 11));
 }
 
 #[test]
