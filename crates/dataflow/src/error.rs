@@ -10,36 +10,50 @@ const AFTER_A_BAD_RESTORE: &str = "make a new cluster with `tagline restore`, or
 /// Why a task cannot go on. Nothing of the step that met it is committed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum TaskError {
+    /// Stored bytes do not decode as the type that the job expects.
     #[error(transparent)]
     Misfit(#[from] DecodeError),
+    /// The job cannot be built.
     #[error(transparent)]
     Plan(#[from] PlanError),
+    /// The job's shape is not that of its state. The text says how they differ.
     #[error("this program's build of the job does not fit its state: {0}")]
     Reshaped(String),
+    /// Slices that the task needs have been trimmed.
     #[error(
         "slices of tag {0} that the task needs are no longer in the log. If nodes were restored \
          from backups, the task's shard is older than the one that it reads: {AFTER_A_BAD_RESTORE}"
     )]
     Lost(Tag),
+    /// The log no longer has the input that the task has processed.
     #[error(
         "{name} is not the input that this task read: shard {shard} has lost records that the task \
          has processed, as when `tagline recover` gave them up, or it was put back from an old copy. To \
          go on would skip or double events, so the task has stopped: {AFTER_A_BAD_RESTORE}"
     )]
-    Diverged { name: String, shard: ShardId },
+    Diverged {
+        /// The input, as a user knows it.
+        name: String,
+        /// The shard that has lost records.
+        shard: ShardId,
+    },
+    /// An operator has given up unread records of the input with this name.
     #[error(
         "records of {0} were lost and given up before the task had read them. To go on would skip \
          events, so the task has stopped. To do without them, remove the job, and start it with \
          --reprocess once that part of the stream has been trimmed"
     )]
     GivenUp(String),
+    /// The store with this name cannot be divided in a rescale.
     #[error(
         "state {0:?} has an entry under a key that its task does not handle, although the job promises \
          otherwise with `divide_by_key` or `divide_by`. Call the rescale off with `tagline job rescale --cancel`"
     )]
     MisplacedEntry(String),
+    /// A slice of input is not a valid Kafka batch.
     #[error("a batch cannot be read: {0}")]
     Batch(#[from] tagline_batch::BatchError),
+    /// A read of the log has failed, and not because of a trim.
     #[error(transparent)]
     Read(ReadError),
 }

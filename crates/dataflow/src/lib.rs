@@ -5,8 +5,6 @@
 //! judges upgrades, and [`inspect`] and `test_driver` run tasks without a worker. None of these is imported
 //! by one that it builds on.
 
-#![allow(missing_docs, reason = "much is public only for the crates above")]
-
 mod api;
 mod error;
 mod evolution;

@@ -4,9 +4,6 @@
 //! shard, and gets a [`Position`] in one order that all readers agree on. Readers follow tags and
 //! get only their own slices. Start at [`Client`].
 
-#![allow(clippy::len_without_is_empty, reason = "much is public only for the crates above")]
-#![allow(missing_docs, reason = "much is public only for the crates above")]
-
 pub mod backup;
 mod catalog_policy;
 pub mod client;

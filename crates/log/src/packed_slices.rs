@@ -168,6 +168,7 @@ impl PackedSlices {
         self.packed.len() + self.large.iter().map(Bytes::len).sum::<usize>()
     }
 
+    /// Where they end now.
     pub fn end(&self) -> PackedEnd {
         PackedEnd(self.packed.len(), self.large.len())
     }

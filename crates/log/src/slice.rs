@@ -29,6 +29,7 @@ impl Slice {
         Self::weight_of(&self.data)
     }
 
+    /// What a slice of these bytes counts for against a reader's credit.
     pub fn weight_of(data: &[u8]) -> usize {
         data.len() + 64
     }

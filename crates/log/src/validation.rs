@@ -56,6 +56,7 @@ pub struct ValidOperation {
 }
 
 impl Operation {
+    /// Checks that it is well formed and within the log's limits.
     pub fn vet(&self) -> Result<ValidOperation, Violation> {
         match self {
             Self::Command(command @ Command::Append(append)) => {

@@ -1,5 +1,6 @@
 //! Numbers of variable length, for records and for the index: seven bits a byte, lowest first.
 
+/// Appends `value`, seven bits to a byte, lowest first.
 #[inline(always)]
 pub fn put(mut value: u64, output: &mut Vec<u8>) {
     while value > 0x7F {

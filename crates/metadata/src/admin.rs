@@ -173,6 +173,7 @@ impl Admin {
         (newest.version > 0).then_some(newest)
     }
 
+    /// Puts a request to one node, once. None if no reply comes that can be decoded.
     pub async fn ask(&self, node: NodeId, request: &Request) -> Option<Reply> {
         decode(&self.client.ask(node, encode(request)).await.ok()?)
     }

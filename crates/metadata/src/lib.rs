@@ -4,8 +4,6 @@
 //! control shard, written only by the controller, which runs on that shard's leader. Nothing here
 //! is on the data path: with the control shard down, nothing changes, and everything goes on.
 
-#![allow(missing_docs, reason = "much is public only for the crates above")]
-
 mod admin;
 pub mod catalog;
 mod edit;

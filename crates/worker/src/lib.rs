@@ -4,8 +4,6 @@
 //! tasks cost nothing. A worker process runs a few of these on real sockets, and the simulator
 //! runs the same.
 
-#![allow(missing_docs, reason = "much is public only for the crates above")]
-
 mod backpressure;
 mod changelog_reader;
 mod clock_check;

@@ -112,6 +112,7 @@ impl Definition {
         params
     }
 
+    /// Runs the job's function with these parameters, which gives one partition's operators.
     pub fn build(&self, params: &Params) -> Result<Graph, PlanError> {
         self.define(params).into_graph()
     }

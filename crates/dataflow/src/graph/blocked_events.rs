@@ -41,11 +41,13 @@ pub enum Action {
 }
 
 impl OperatorContext {
+    /// Whether an event is waiting for its state. All later ones must then wait too.
     #[inline]
     pub fn is_deferring(&self) -> bool {
         !self.deferred.is_empty()
     }
 
+    /// Puts `action` behind those that wait, with the time and origin of the present event.
     #[cold]
     pub fn defer(&mut self, action: Action) {
         let Self { lane, time, origin, row_stamp, age, .. } = *self;

@@ -88,7 +88,9 @@ pub struct OperatorContext {
     pub stagger: Duration,
     /// How many lanes the task's stage has in all of its tasks. Lanes that send serial shuffles count as one.
     pub stage_lanes: usize,
+    /// One for each carrier of shuffles whose watermarks travel among their events.
     pub serial_announcers: Vec<InlineWatermarkSender>,
+    /// What the next marker will carry.
     pub outbox: Outbox,
 }
 
@@ -123,6 +125,7 @@ impl OperatorContext {
         may
     }
 
+    /// Asks for a turn no later than `at`.
     pub fn wake_at(&mut self, at: Duration) {
         self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
     }

@@ -64,10 +64,16 @@ pub enum InputGroup {
     Bulk,
     /// The inputs or shuffles that came with this version of the job's state. In an older feed they would
     /// start at its cursor, which may be past their first records.
-    Added { version: u32, is_ordered: bool },
+    Added {
+        /// The version of the state that added them.
+        version: u32,
+        /// Whether they are read in the order of positions.
+        is_ordered: bool,
+    },
 }
 
 impl InputGroup {
+    /// Whether its slices come in the order of positions, instead of ahead.
     pub fn is_ordered(self) -> bool {
         matches!(self, Self::Ordered | Self::Added { is_ordered: true, .. })
     }
@@ -75,11 +81,15 @@ impl InputGroup {
 
 /// A stream that the job reads.
 pub struct SourceNode {
+    /// The name of the stream that it reads.
     pub stream: String,
+    /// What it measures of its records, for the job's status.
     pub meter: Rc<InputMeter>,
+    /// The feed through which it is read.
     pub feed: InputGroup,
     /// The feed that the job asked for: see `Graph::order_sources`.
     pub asked_feed: InputGroup,
+    /// Its partition's watermark.
     pub clock: Watermark,
     /// What `clock` would show, if a leap of the clocks did not hold it back.
     pub uncapped: Watermark,
@@ -89,7 +99,9 @@ pub struct SourceNode {
     pub is_provisional: bool,
     /// If it is read as a table: the [position](OperatorContext::position) below which all of it has been pushed on.
     pub frontier: Option<Watermark>,
+    /// Set if its watermark may move on while the partition is silent.
     pub idleness: Option<idleness::Idleness>,
+    /// Decodes its records.
     pub intake: Box<dyn Intake>,
     /// What the job said with [`Source::priority`](crate::api::Source::priority).
     pub stated_priority: Option<Priority>,
@@ -103,6 +115,7 @@ impl SourceNode {
         Some(self.uncapped.get()).filter(|&uncapped| uncapped > self.clock.get())
     }
 
+    /// As the job has stated, or else urgent if an output waits for its events, and bulk if none does.
     pub fn priority(&self) -> Priority {
         let derived = if self.is_awaited { Priority::Urgent } else { Priority::Bulk };
         self.stated_priority.unwrap_or(derived)
@@ -111,6 +124,7 @@ impl SourceNode {
 
 /// What is left of a slice's records.
 pub enum Unpacked<'a> {
+    /// Those of a plain Kafka batch.
     Records(Records<'a>),
     /// The rows from the one with this index on.
     Columns(Columns<'a>, usize),
@@ -154,7 +168,9 @@ pub trait Intake {
 
 /// A stream that a stage writes. There is one for each sink.
 pub struct Output {
+    /// The stage that writes it.
     pub stage: usize,
+    /// The stream's name.
     pub stream: String,
     /// One of the shuffles that brought its events to the stage.
     pub shuffle: Option<usize>,
@@ -170,20 +186,26 @@ pub(crate) struct Detour {
 
 /// One piece of a stage's state.
 pub struct NamedStore {
+    /// The stage that keeps it.
     pub stage: usize,
+    /// The name by which later versions of the job find it.
     pub name: String,
+    /// Its entries.
     pub store: SharedStore,
     /// Where a table keeps all but its newest entries.
     pub overflow: Option<SharedStore>,
+    /// Shows its entries to those who do not know their types.
     pub view: View,
     /// How many shuffles the job had declared before it.
     pub shuffles_before: usize,
+    /// How a rescale shares its entries among the new tasks.
     pub division: Division,
     /// Whether it is a plain table, whose entries never expire.
     pub is_table: bool,
 }
 
 impl NamedStore {
+    /// The store, and its overflow if it has one.
     pub fn parts(&self) -> impl Iterator<Item = &SharedStore> {
         [&self.store].into_iter().chain(&self.overflow)
     }
@@ -191,14 +213,19 @@ impl NamedStore {
 
 type OptionalStore = Box<dyn FnOnce(&mut Graph)>;
 
+/// All that a job's function has declared: sources, operators, state, shuffles and sinks.
 #[derive(Default)]
 pub struct Graph {
+    /// Its sources.
     pub inlets: Vec<SourceNode>,
     /// Each inlet's watermark as operators see it, which is behind the inlet's own while events are
     /// [deferred](OperatorContext::deferred).
     pub source_clocks: Vec<Watermark>,
+    /// The ways from one stage to a later one.
     pub shuffles: Vec<Shuffle>,
+    /// The places that send misplaced events to their own partition.
     pub forwards: Vec<Forward>,
+    /// The processes whose state can follow its keys to other partitions.
     pub movers: Vec<Mover>,
     /// How many operators rely on forwarding to bring each key's events together, movable or not.
     pub(crate) keyed_by_forwarding: usize,
@@ -207,11 +234,13 @@ pub struct Graph {
     pub narrow_stages: BTreeSet<usize>,
     /// The stages in which the job takes events to be partitioned by a key, without shuffling them by it.
     pub(crate) rekeyed_stages: BTreeSet<usize>,
+    /// One for each sink.
     pub outputs: Vec<Output>,
     /// One for each output, until the job's function has returned.
     pub(crate) detours: Vec<Detour>,
     /// Each with its stage, upstream first.
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
+    /// The state of all stages.
     pub stores: Vec<NamedStore>,
     pub(crate) key_warmer: Rc<key_warmer::KeyWarmer>,
     /// Each may add a store once the job's function has returned.
@@ -224,11 +253,13 @@ pub struct Graph {
     pub(crate) time_readers: Vec<Watermark>,
     /// Sets of inlets whose partitions are joined one to one.
     pub aligned: Vec<Vec<usize>>,
+    /// What the stages are called in the names of tasks.
     pub stage_names: Vec<String>,
     /// `None` to mark whenever there is output.
     pub marker_interval: Option<Duration>,
     /// How long changelogs are kept after a takeover has stopped needing them.
     pub history: Duration,
+    /// How old state must be, beyond its lifetime, before it is let go.
     pub grace: Grace,
     /// Age is sent through shuffles as far as this stage.
     pub last_aged_stage: usize,
@@ -242,12 +273,16 @@ pub struct Graph {
     pub constants: Vec<(String, String)>,
     /// What the job has said about the state that it inherits.
     pub conversions: Vec<DeclaredConversion>,
+    /// The inherited stores that it has declared it no longer needs.
     pub dropped_states: Vec<String>,
+    /// The same for fields of stored types.
     pub dropped_fields: Vec<String>,
+    /// The same for outputs.
     pub dropped_outputs: Vec<String>,
     pub(crate) initial_gaps: InitialGaps,
     /// Why an operator cannot be built as the job asks.
     pub(crate) refusal: Option<String>,
+    /// The part of its inputs that it takes.
     pub span: InputSpan,
     /// The types of the stores' keys and values, each under its subject.
     types: Vec<(String, StoredType)>,
@@ -286,6 +321,7 @@ impl Graph {
         self.last_aged_stage = self.last_aged_stage.max(stage);
     }
 
+    /// Whether any input is read as a table.
     pub fn reads_tables(&self) -> bool {
         self.inlets.iter().any(|it| it.frontier.is_some())
     }
@@ -300,6 +336,7 @@ impl Graph {
         self.outputs.iter().filter(move |it| it.stage == stage).map(|it| it.stream.as_str())
     }
 
+    /// How many stages it has.
     pub fn stages(&self) -> usize {
         self.shuffles.iter().map(|shuffle| shuffle.to + 1).max().unwrap_or(1)
     }

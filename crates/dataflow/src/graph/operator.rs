@@ -168,6 +168,7 @@ pub trait Operator {
 /// A timer or a window that the watermark has reached.
 #[derive(Clone, Copy)]
 pub struct Due {
+    /// The event time for which it was set.
     pub time: Time,
     /// Whether it was set for a time that its operator's own watermark had passed. No commit may come
     /// before it, since a successor works out that watermark from what is still due.

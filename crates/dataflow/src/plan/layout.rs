@@ -114,7 +114,9 @@ const FIRST_ADDED_INDEX: u32 = 3 * MAX_TASKS;
 
 /// A job and its layout, shared by its tasks on one thread.
 pub struct PlannedJob {
+    /// The job as the catalog lists it.
     pub job: Arc<Job>,
+    /// Its plan's layout, decoded.
     pub layout: Layout,
     binding: OnceCell<Result<Binding, TaskError>>,
     /// Set if it is the new generation of a rescale.
@@ -152,6 +154,7 @@ impl Ancestry {
 }
 
 impl PlannedJob {
+    /// Decodes the layout of `job`, and of the generation before it if there is one.
     pub fn new(job: Arc<Job>) -> Result<Self, DecodeError> {
         let layout = take(&mut &job.plan.layout[..])?;
         let ancestry =
@@ -180,6 +183,7 @@ impl PlannedJob {
         (start..end, index - stages[start].first_task)
     }
 
+    /// The changelog of the task with this index.
     pub fn changelog(&self, index: u32) -> Tag {
         self.job.changelog(index)
     }

@@ -25,7 +25,9 @@ const YOUTH: Duration = Duration::from_secs(1);
 /// Holds to place, and then trims to make.
 #[derive(Default)]
 pub struct HoldsAndTrims {
+    /// The holds to set, each with the shard to ask.
     pub holds: Vec<(ShardId, HolderId, Tag, Stamp)>,
+    /// How far to trim each tag, with the shard to ask.
     pub trims: Vec<(ShardId, Tag, Stamp)>,
 }
 

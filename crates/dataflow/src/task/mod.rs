@@ -75,6 +75,7 @@ pub(crate) use store_reader::StoreReader;
 pub use truncation_check::TruncationCheck;
 pub use urgency::Urgency;
 
+/// One stage of a job, for some of its partitions or keys. It takes slices and makes markers.
 pub struct Task {
     id: TaskId,
     wiring: Rc<PlannedJob>,
@@ -238,6 +239,7 @@ impl Task {
         })
     }
 
+    /// Its name in the catalog.
     pub fn id(&self) -> TaskId {
         self.id
     }
@@ -251,6 +253,7 @@ impl Task {
         self.last_replayed
     }
 
+    /// The tag that gets its markers and its changes to state.
     pub fn changelog(&self) -> Tag {
         self.markers.tag()
     }
@@ -260,6 +263,7 @@ impl Task {
         &self.lanes[0].graph
     }
 
+    /// The size of its live state in the changelog.
     pub fn state_bytes(&self) -> u64 {
         self.changelog.live_bytes()
     }
@@ -310,6 +314,7 @@ impl Task {
         self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
     }
 
+    /// The feeds that should be read for it now. There are none while a rescale has paused it.
     pub fn feeds(&self) -> impl Iterator<Item = InputGroup> {
         self.inputs.queues.keys().copied().filter(|_| !self.handover.is_paused())
     }
@@ -334,6 +339,7 @@ impl Task {
         self.inputs.queues[&feed].is_empty() && self.reads(feed)
     }
 
+    /// Whether it has taken slices that it has not yet processed.
     pub fn has_backlog(&self) -> bool {
         self.inputs.has_backlog()
     }
@@ -446,6 +452,7 @@ impl Task {
         Some((origin, name))
     }
 
+    /// Describes the input with this tag, for an error message.
     pub fn name_of(&self, tag: Tag) -> String {
         let Some(&(_, input)) = self.inputs.roles.get(&tag) else {
             return format!("an input from before a rescale (tag {tag})");

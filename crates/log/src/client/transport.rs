@@ -39,6 +39,7 @@ const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Carries one [`Session`]'s messages to the nodes that it uses.
 pub struct Transport {
     cluster: ClusterIdentity,
+    /// What it shows to the nodes that it dials.
     pub credentials: Credentials,
     shortcut: Option<LocalNode>,
     lines: BTreeMap<(NodeId, Route), NodeConnection>,
@@ -126,6 +127,7 @@ impl Transport {
         &self.cluster
     }
 
+    /// Has it reach a node in this process without a socket.
     pub fn set_shortcut(&mut self, shortcut: LocalNode) {
         self.shortcut = Some(shortcut);
     }

@@ -29,6 +29,7 @@ pub(super) const GREETING_TIME: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 1024;
 const PILE_BYTES: usize = 16 << 10;
 
+/// The receiving half of a connection.
 pub type Input = Decoder<Box<dyn AsyncRead + Send + Unpin>>;
 pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
 
@@ -37,6 +38,7 @@ pub(super) type Output = Box<dyn AsyncWrite + Send + Unpin>;
 pub struct Hello {
     /// The cluster and node that it expects, unless it is only finding its way in.
     pub to: Option<(ClusterIdentity, NodeId)>,
+    /// What the caller wants of the connection.
     pub purpose: Purpose,
     /// Set if it is a visitor to a secured cluster.
     pub login: Option<Bytes>,
@@ -57,9 +59,11 @@ pub enum Purpose {
 /// What a node says of itself when it calls a peer.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PeerHello {
+    /// The node that calls.
     pub node: NodeId,
     /// None if it only wants to know which process answers.
     pub route: Option<Route>,
+    /// The process that claims to be that node.
     pub process: ProcessId,
     /// Its listed address, for a peer that has lost its topology.
     pub address: String,
@@ -68,9 +72,11 @@ pub struct PeerHello {
 /// A node's answer to a [`Hello`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HelloReply {
+    /// The connection may be used.
     Welcome,
     /// For a client that is finding its way in.
     Introduction(NodeInfo),
+    /// It may not, for this reason.
     Refused(String),
     /// For a [`PeerHello`]: the process that it has reached.
     Peer(ProcessId),
@@ -102,7 +108,9 @@ pub enum ConnectError {
 
 /// Both halves of a connection.
 pub struct FramedConnection {
+    /// The half that receives.
     pub input: Input,
+    /// The half that sends.
     pub output: Output,
     /// Set for a connection between two nodes.
     pub endpoints: Option<Endpoints>,
@@ -119,6 +127,7 @@ impl FramedConnection {
         Self { input: Decoder::new(Box::new(input)), output: Box::new(output), endpoints: None }
     }
 
+    /// Frames a socket that a listener has accepted.
     pub fn accepted(Socket(layers): Socket) -> Result<Self, WireError> {
         Ok(match layers {
             Layers::Plain(wire) => Self::tcp(wire.into_tcp()?),
@@ -178,6 +187,7 @@ impl FramedConnection {
         tokio::io::join(self.input.into_stream(), self.output)
     }
 
+    /// Sends the preamble and this side's first message.
     pub async fn greet(&mut self, message: &impl Serialize) -> Result<(), WireError> {
         let mut encoder = Encoder::default();
         encoder.push(message);
@@ -193,6 +203,7 @@ impl FramedConnection {
         hello.await.unwrap_or(Err(WireError::Stalled))
     }
 
+    /// Checks the other side's preamble, and reads its first message.
     pub async fn be_greeted<M: DeserializeOwned>(
         &mut self,
         max_bytes: usize,
@@ -246,6 +257,7 @@ impl FrameSender {
         self.encoder.push_sharing(message, find_payload);
     }
 
+    /// Hands what has been pushed to the task that writes the socket.
     pub fn flush(&mut self) {
         if self.encoder.len() > 0 {
             let mut chunk = self.encoder.take();
@@ -259,10 +271,12 @@ impl FrameSender {
         }
     }
 
+    /// The bytes that have been pushed and not yet written.
     pub fn backlog_bytes(&self) -> usize {
         self.backlog.load(Relaxed) + self.encoder.len()
     }
 
+    /// Whether the task that writes the socket has ended.
     pub fn is_closed(&self) -> bool {
         self.chunks.is_closed()
     }

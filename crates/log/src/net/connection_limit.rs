@@ -28,6 +28,7 @@ pub const MAX_STRANGERS_PER_HOST: usize = 512;
 /// If there is still no room after this long, more connections are told to close.
 const EVICTION_TIME: Duration = Duration::from_millis(50);
 
+/// All the connections that one node has accepted.
 pub struct Connections {
     table: Mutex<Table>,
     /// Counts accepted connections. It gives each its id, and serves as the clock for silence.
@@ -38,6 +39,7 @@ pub struct Connections {
     foreign_round: AtomicU64,
     room_was_made: Notify,
     is_secured: bool,
+    /// The memory that they share for frames that are still arriving.
     pub budget: ReceiveBudget,
 }
 
@@ -76,6 +78,7 @@ fn max_connections() -> usize {
 }
 
 impl Connections {
+    /// None so far, on a node that does or does not demand TLS.
     pub fn new(is_secured: bool) -> Arc<Self> {
         let (table, accepted, foreign_round, room_was_made) = Default::default();
         let (round, budget) = (AtomicU64::new(1), ReceiveBudget::new());
@@ -186,6 +189,7 @@ impl ConnectionPermit {
         }
     }
 
+    /// Notes that it speaks another protocol than the log's. Without endpoints, this does nothing.
     pub fn mark_foreign(&self, endpoints: Option<Endpoints>) {
         if let Some(endpoints) = endpoints {
             self.0.activity.foreign.get_or_init(|| (endpoints, AtomicU64::new(0)));

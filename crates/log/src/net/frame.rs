@@ -98,6 +98,7 @@ pub struct Decoder<R> {
 }
 
 impl<R: AsyncRead + Unpin> Decoder<R> {
+    /// Reads from the start of `stream`.
     pub fn new(stream: R) -> Self {
         let (on_progress, on_huge_frame) = (Box::new(|| {}), Box::new(|| {}));
         Self { stream, buffer: BytesMut::new(), limited: None, on_progress, on_huge_frame }
@@ -124,6 +125,7 @@ impl<R: AsyncRead + Unpin> Decoder<R> {
         self.on_progress = Box::new(report);
     }
 
+    /// Reads the first bytes of a connection, and fails unless they name a protocol that this build speaks.
     pub async fn preamble(&mut self) -> Result<(), WireError> {
         self.fill(MAGIC.len(), &mut None).await?;
         if self.buffer.split_to(MAGIC.len()) != MAGIC[..] {

@@ -56,6 +56,7 @@ impl Drop for Wire {
 }
 
 impl Socket {
+    /// One without TLS.
     pub fn plain(socket: TcpStream) -> Self {
         Self(Layers::Plain(Wire { bound: Some(socket), loose: None, resets: None }))
     }

@@ -36,6 +36,7 @@ pub struct Endpoints {
 }
 
 impl Endpoints {
+    /// None if the socket is no longer connected.
     pub fn of(socket: &TcpStream) -> Option<Self> {
         Some(Self { local: socket.local_addr().ok()?, remote: socket.peer_addr().ok()? })
     }
@@ -52,9 +53,11 @@ pub struct TcpInfo {
     pub is_timing_out: bool,
 }
 
+/// A netlink socket, through which the kernel tells of this machine's TCP connections.
 pub struct SockDiag(OwnedFd);
 
 impl SockDiag {
+    /// Fails where the kernel or a sandbox does not offer such sockets.
     pub fn open() -> io::Result<Self> {
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let protocol = Some(netlink::SOCK_DIAG);

@@ -27,14 +27,17 @@ impl KnownRecoveries {
         self.digest
     }
 
+    /// The last recovery of `shard`.
     pub fn of(&self, shard: ShardId) -> Option<&Recovery> {
         self.last.get(&shard)
     }
 
+    /// The last recovery of each shard that has had one.
     pub fn list(&self) -> Vec<Recovery> {
         self.last.values().cloned().collect()
     }
 
+    /// The nodes whose disks those recoveries gave up.
     pub fn lost_nodes(&self) -> BTreeSet<NodeId> {
         self.last.values().flat_map(|it| &it.lost).map(|&(node, _)| node).collect()
     }

@@ -27,7 +27,9 @@ pub struct Survey {
 /// One replica's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSurvey {
+    /// The shard that was surveyed.
     pub shard: ShardId,
+    /// This node's replica of it.
     pub survivor: Survivor,
     /// False if its state or its slices may be wrong.
     pub is_usable: bool,

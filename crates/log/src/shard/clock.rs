@@ -128,6 +128,7 @@ impl fmt::Display for ClockNotice {
     }
 }
 
+/// A shard's replicated time, which follows the readings in its leaders' proposals.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Clock {
     /// Goes back only when an operator accepts an earlier time.
@@ -150,6 +151,7 @@ pub struct Clock {
 }
 
 impl Clock {
+    /// The time that records are logged at, in milliseconds since 1970.
     pub fn logged_ms(&self) -> u64 {
         self.logged_ns / MILLISECOND_NS
     }
@@ -159,10 +161,12 @@ impl Clock {
         Stamp(self.logged_ns).min(LAST_STAMP)
     }
 
+    /// For how long the shard has had a leader.
     pub fn uptime_ms(&self) -> u64 {
         self.uptime_ns / MILLISECOND_NS
     }
 
+    /// Set while the last reading of the wall clocks is not believed.
     pub fn skew(&self) -> Option<ClockSkew> {
         let wall_ms = self.doubted_ns? / MILLISECOND_NS;
         Some(ClockSkew { wall_ms, logged_ms: self.logged_ms() })
@@ -180,6 +184,7 @@ impl Clock {
         ClockLead { logged_s, wall_s: seconds(self.wall_lead_ns) }
     }
 
+    /// What an operator should be told of the clocks.
     pub fn notice(&self) -> Option<ClockNotice> {
         let is_recent = |&(_, when_ns): &(_, u64)| self.uptime_ns.abs_diff(when_ns) < MINUTE_NS;
         let producer = self.producer_ahead.filter(is_recent).map(|(skew, _)| skew);
@@ -203,6 +208,7 @@ impl Clock {
         }
     }
 
+    /// Notes a producer whose clock is ahead, for the next minute's [notices](Self::notice).
     pub fn note_producer_ahead(&mut self, skew: ClockSkew) {
         self.producer_ahead = Some((skew, self.uptime_ns));
     }

@@ -37,6 +37,7 @@ impl Disks {
         self.0.insert(node, Enrolment { disk, since });
     }
 
+    /// The disk that is enrolled for `node`.
     pub fn of(&self, node: NodeId) -> Option<DiskId> {
         self.0.get(&node).map(|it| it.disk)
     }
@@ -50,6 +51,7 @@ impl Disks {
         }
     }
 
+    /// Whether votes and acknowledgements from `disk` count for `node`.
     pub fn counts(&self, node: NodeId, disk: DiskId) -> bool {
         self.counts_since(node, disk).is_some()
     }

@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
+/// The replicas of a shard, as its log has them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     /// All who have a vote, in either of the [groups](Members::groups).
     pub voters: Vec<NodeId>,
+    /// Those that get entries, and do not vote.
     pub learners: Vec<NodeId>,
     /// How many changes led here. Of two lists, the one with more is the newer.
     pub changes: u64,
@@ -29,7 +31,9 @@ pub struct Members {
 /// One step. Quorums before and after a single step always overlap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
+    /// Starts to send entries to a node.
     AddLearner(NodeId),
+    /// Drops a replica that does not vote.
     RemoveLearner(NodeId),
     /// Names the new voters, who are all members already.
     EnterJoint(Vec<NodeId>),
@@ -38,11 +42,13 @@ pub enum Change {
 }
 
 impl Members {
+    /// A new shard's, in which all founders vote.
     pub fn new(founders: &[NodeId]) -> Self {
         let (learners, changes, topology_version, joint, generation) = Default::default();
         Self { voters: founders.to_vec(), learners, changes, topology_version, joint, generation }
     }
 
+    /// The voters, and then the learners.
     pub fn all(&self) -> impl Iterator<Item = NodeId> {
         self.voters.iter().chain(&self.learners).copied()
     }

@@ -61,7 +61,9 @@ pub struct Proposal<B> {
     pub floor: Stamp,
     /// The leader may promise frontiers up to here, because its successors will stamp above.
     pub ceiling: Stamp,
+    /// What the leader's clocks showed when it proposed.
     pub clock: ClockReading,
+    /// They are applied in this order.
     pub commands: Vec<Command<B>>,
 }
 
@@ -75,21 +77,31 @@ struct Effects<'a> {
     others: Vec<Effect>,
 }
 
+/// A slice that applying an entry has added to a tag.
 pub struct Stored<'a> {
+    /// The tag that it was added to.
     pub tag: Tag,
+    /// Its place in that tag.
     pub mark: SliceMeta,
+    /// Its bytes, which lie in the entry.
     pub data: &'a [u8],
 }
 
+/// What a replica must do to its store and its readers after a command, apart from storing slices.
 pub enum Effect {
+    /// The tag was trimmed to this stamp.
     Trimmed(Tag, Stamp),
+    /// This shard may now write the shared tag.
     Admitted(Tag, ShardId),
+    /// A tag has gone to another shard.
     Moved(Moved),
+    /// The tags of these spaces were deleted for good.
     Retired(Spaces),
     /// Some tags have new [gaps](crate::OffsetGaps).
     OffsetsSkipped,
 }
 
+/// A shard's replicated state machine. It knows where each tag ends, but holds no slices.
 #[derive(Serialize, Deserialize)]
 pub struct ShardState {
     /// The format by whose rules entries are applied, or zero for format 18. An entry in the log
@@ -99,18 +111,24 @@ pub struct ShardState {
     shard: ShardId,
     /// Every later record is stamped above this, so it is a frontier that any replica can give.
     pub last_stamp: Stamp,
+    /// The highest [ceiling](Proposal::ceiling) that has been applied.
     pub ceiling: Stamp,
     /// See [`Delivery::barrier`](crate::protocol::Delivery::barrier).
     pub barrier: Stamp,
+    /// The shard's time.
     pub clock: Clock,
     ages: Ages,
+    /// Its replicas.
     pub members: Members,
+    /// The disk that counts for each of those.
     #[serde(with = "FieldSince::<19>")]
     pub disks: Disks,
+    /// What it knows of each tag.
     pub tags: Tags,
     writers: Writers,
     producers: Producers,
     given_up: AbortedMoves,
+    /// Its running totals.
     pub counters: Counters,
     /// The indexes of the entries that nobody could decode, and that an operator had skipped.
     pub skipped: Vec<u64>,
@@ -119,8 +137,11 @@ pub struct ShardState {
     /// Whether the last entry's term has had a proposal.
     pub has_proposal_in_term: bool,
     enforced: Enforced,
+    /// How its recent terms began, by which replicas of different histories are told apart.
     pub lineage: TermHistory,
+    /// The slices that an operator has given up.
     pub losses: Losses,
+    /// What it keeps for backups.
     #[serde(with = "FieldSince::<19>")]
     pub backups: Backups,
     /// The latest ones, oldest first.
@@ -129,6 +150,7 @@ pub struct ShardState {
 }
 
 impl ShardState {
+    /// An empty shard whose voters are `founders`.
     pub fn new(shard: ShardId, founders: &[NodeId]) -> Self {
         Self {
             format: 0,
@@ -182,6 +204,7 @@ impl ShardState {
             && self.producers.is_sound()
     }
 
+    /// How full its table of idempotent producers is.
     pub fn producer_table_percent(&self) -> u8 {
         self.producers.percent_full()
     }

@@ -15,7 +15,9 @@ const KEPT_TERMS: usize = 4096;
 /// The first entry of a term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TermStart {
+    /// Raft's number for the term.
     pub term: u64,
+    /// The entry's index.
     pub index: u64,
     /// None if the entry could not be decoded.
     pub id: Option<u32>,
@@ -41,6 +43,7 @@ impl TermStart {
 }
 
 impl TermHistory {
+    /// Adds the newest term, and forgets the oldest if there are too many.
     pub fn push(&mut self, start: TermStart) {
         if self.0.len() >= KEPT_TERMS {
             self.0.remove(0);

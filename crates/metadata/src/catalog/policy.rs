@@ -16,7 +16,9 @@ use crate::{Access, Catalog, Change, Job, Stream};
 /// What a change is about. It goes by name, so that whatever takes the name next waits for it too.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
+    /// The stream with this name.
     Stream(String),
+    /// The job with this name.
     Job(String),
 }
 

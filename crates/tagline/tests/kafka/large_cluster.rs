@@ -15,7 +15,10 @@ const NODES: u16 = 20;
 const LEADER_FRESHNESS: Duration = Duration::from_millis(20);
 
 fn start() -> Cluster {
-    Cluster::laid_out(Layout { log_nodes: NODES, racks: 5, workers: 0, restart: false, ..Layout::default() }, &[])
+    Cluster::laid_out(
+        Layout { log_nodes: NODES, racks: 5, workers: 0, restart: false, ..Layout::default() },
+        &[],
+    )
 }
 
 fn open_files(pid: u32) -> BTreeSet<PathBuf> {

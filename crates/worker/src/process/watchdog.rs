@@ -184,6 +184,7 @@ impl Thread {
     }
 }
 
+/// A runtime for the calling thread alone.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
