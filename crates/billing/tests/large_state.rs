@@ -1,32 +1,19 @@
 //! No bill depends on whether an impression is in memory, in the cache or only in the log, nor on
 //! which ids share a fingerprint.
 
+mod pages;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pages::Pages;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{Budget, CacheFile, JobSpec, Memory, Rehearsal, Sizes};
+use tagline_stream::{Budget, JobSpec, Memory, Rehearsal, Sizes};
 
 const EVENTS: i64 = 5_000;
-
-/// A cache in memory.
-#[derive(Default)]
-struct Pages(BTreeMap<u64, Vec<u8>>);
-
-impl CacheFile for Pages {
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
-        self.0.insert(offset, bytes.to_vec());
-        Ok(())
-    }
-
-    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
-        bytes.copy_from_slice(&self.0[&offset][..bytes.len()]);
-        Ok(())
-    }
-}
 
 fn start(partitions: u32, tasks: u32) -> Rehearsal {
     let params = [("attribution", "30s"), ("grace", "10s")];

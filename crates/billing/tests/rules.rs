@@ -1,14 +1,17 @@
 //! The job while its watermarks catch up after a leap of the clocks, with takeovers.
 
+mod pages;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use pages::Pages;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{Budget, CacheFile, JobSpec, Memory, Rehearsal, Sizes};
+use tagline_stream::{Budget, JobSpec, Memory, Rehearsal, Sizes};
 
 const SEEDS: u64 = 60;
 const STREAMS: [&str; 2] = ["impressions", "clicks"];
@@ -18,21 +21,6 @@ const ATTRIBUTION: i64 = 100_000;
 const LATENESS: i64 = 5_000;
 const MINUTE: i64 = 60_000;
 const START: i64 = 10_000_000;
-
-#[derive(Default)]
-struct Pages(BTreeMap<u64, Vec<u8>>);
-
-impl CacheFile for Pages {
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
-        self.0.insert(offset, bytes.to_vec());
-        Ok(())
-    }
-
-    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
-        bytes.copy_from_slice(&self.0[&offset][..bytes.len()]);
-        Ok(())
-    }
-}
 
 /// A record of `impressions` or of `clicks`.
 #[derive(Clone, Copy)]

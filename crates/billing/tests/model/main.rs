@@ -7,37 +7,22 @@ mod hot_id;
 mod join;
 mod outputs;
 
-use std::collections::BTreeMap;
+#[path = "../pages/mod.rs"]
+mod pages;
+
 use std::time::Duration;
 
 use contract::{Limits, Model};
 use outputs::Outputs;
+use pages::Pages;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{
-    Budget, CacheFile, JobSpec, Memory, Params, Partitioner, Rehearsal, Scheduler, Sizes,
-};
+use tagline_stream::{Budget, JobSpec, Memory, Params, Partitioner, Rehearsal, Scheduler, Sizes};
 
 const STREAMS: [&str; 4] = ["bids", "impressions", "clicks", "budgets"];
-
-/// A cache in memory.
-#[derive(Default)]
-struct Pages(BTreeMap<u64, Vec<u8>>);
-
-impl CacheFile for Pages {
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
-        self.0.insert(offset, bytes.to_vec());
-        Ok(())
-    }
-
-    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
-        bytes.copy_from_slice(&self.0[&offset][..bytes.len()]);
-        Ok(())
-    }
-}
 
 fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
     *choices.choose(rng).unwrap()
@@ -182,20 +167,24 @@ fn play(seed: u64, rescales: bool) {
     outputs.check(cluster.drained(), &model, &streams);
 }
 
+/// Each seed has a thread, whose name shows in its panic.
+fn play_side_by_side(seeds: std::ops::Range<u64>, rescales: bool) {
+    std::thread::scope(|scope| {
+        for seed in seeds {
+            let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+            thread.spawn_scoped(scope, move || play(seed, rescales)).unwrap();
+        }
+    });
+}
+
 #[test]
 fn odd_traffic_is_billed_by_the_contract_in_any_schedule() {
-    for seed in 0..12 {
-        println!("seed {seed}");
-        play(seed, false);
-    }
+    play_side_by_side(0..12, false);
 }
 
 #[test]
 fn odd_traffic_is_billed_by_the_contract_through_any_number_of_rescales() {
-    for seed in 104..109 {
-        println!("seed {seed}");
-        play(seed, true);
-    }
+    play_side_by_side(104..109, true);
 }
 
 #[test]
