@@ -243,7 +243,7 @@ impl FrameSender {
 
     /// Queues a message for the next flush. True if it is the first since the last.
     pub fn push(&mut self, message: &impl Serialize) -> bool {
-        let is_first = self.encoder.len() == 0;
+        let is_first = self.encoder.is_empty();
         self.encoder.push(message);
         is_first
     }
@@ -259,7 +259,7 @@ impl FrameSender {
 
     /// Hands what has been pushed to the task that writes the socket.
     pub fn flush(&mut self) {
-        if self.encoder.len() > 0 {
+        if !self.encoder.is_empty() {
             let mut chunk = self.encoder.take();
             // Small chunks that pile up must not take many times the memory that is counted.
             if self.backlog.load(Relaxed) > PILE_BYTES {

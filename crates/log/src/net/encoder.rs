@@ -85,6 +85,10 @@ impl Encoder {
         self.frames.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     /// All that was pushed, as whole frames.
     pub fn take(&mut self) -> Frames {
         self.seal();

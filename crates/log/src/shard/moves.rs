@@ -58,6 +58,7 @@ impl MovedState {
     }
 
     /// How many writers, tags, holds and producers' windows it carries.
+    #[allow(clippy::len_without_is_empty, reason = "only its size is asked for")]
     pub fn len(&self) -> usize {
         let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
         let named = self.rest.as_ref().map_or(0, |(it, _)| it.writers.len() + it.tags.len());
