@@ -51,12 +51,17 @@ impl<K: Data, V: Data> Expiring<K, V> {
 
     /// Has only debug builds read each entry back as it is inserted. This is for a map that takes most
     /// of a job's time, and you vouch that every key and value of its types survives being stored.
+    ///
+    /// It saves billing about 780 instructions an entry (`journal/unreadable-state.md`).
     pub fn without_read_back(self) -> Self {
         Self { reads_back: cfg!(debug_assertions), ..self }
     }
 
     /// Lets a task take over without reading this map's entries first. Its
     /// `Process::prefetch` must then announce the keys that it will use.
+    ///
+    /// With 1.75 million entries, events waited 668 ms for a takeover instead of 1,630 (`journal/state-on-demand.md`).
+    /// It is not the default, because a key that was not announced makes the task start again.
     pub fn on_demand(self) -> Self {
         self.arena.borrow_mut().is_on_demand = true;
         self

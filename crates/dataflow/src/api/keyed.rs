@@ -44,6 +44,9 @@ impl<K: Key, T: 'static> Keyed<K, T> {
 
     /// Takes shuffled events as each shard commits them, instead of in the log's total order.
     /// Each sender's events keep their order, and a slow shard delays only its own senders.
+    ///
+    /// On one machine this took latency from 13 ms to 6 (`journal/ordering.md`). It is not the default, because
+    /// senders' events then interleave differently in each run. Use it where any such order is right.
     pub fn ahead(self) -> Self {
         Self { shuffle: self.shuffle.map(|_| InputGroup::Ahead), ..self }
     }

@@ -54,6 +54,8 @@ pub struct WorkerArgs {
     /// Threads that run tasks [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    // This keeps a few log threads from being crowded out by many task threads. It is off because it gained nothing on a quiet
+    // machine. Set it where task threads outnumber the cores, as `tagline up` does. See `journal/a-starved-crowd.md`.
     /// Lower those threads' priority by this much, so that log nodes on this machine go first
     #[arg(long, default_value_t = 0, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(..20))]
