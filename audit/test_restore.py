@@ -153,6 +153,9 @@ class Restore(Billing):
         self.cluster.stop(signal.SIGKILL)
         before = contents(old)
         self.assertIn("most replicas of shard 0 are missing", tagline("restore", "--from", old / "node-1", "--dir", self.path("new")).stderr)
+        majority = ["restore", "--from", old / "node-1", old / "node-2", "--dir", self.path("majority")]
+        self.assertIn("add `--lost 3`", tagline(*majority).stderr)
+        self.assertIn("restored it", tagline(*majority, "--lost", 3).stdout)
 
         def run(*words: object) -> subprocess.Popen[bytes]:
             process = self.enterContext(subprocess.Popen([PROGRAM, *map(str, words)], stderr=subprocess.DEVNULL))

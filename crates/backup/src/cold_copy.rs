@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tagline_log::backup::{RetainedTag, ShardSnapshot};
-use tagline_log::{ClusterIdentity, ShardId, Slice, SliceMeta, Stamp, Tag};
+use tagline_log::{ClusterIdentity, NodeId, Placement, ShardId, Slice, SliceMeta, Stamp, Tag};
 use tagline_node::CopiedDirectory;
 use tagline_store::{Disk, Page};
 
@@ -43,6 +43,15 @@ impl ColdCopy {
         let directories = directories.into_iter().map(Mutex::new).collect();
         let copy = Self { location, cluster, directories, snapshots, holders };
         copy.check_against_catalog().map(|()| copy)
+    }
+
+    /// The nodes that hold a shard, and whose directories are not among the copies. An old copy of a disk looks
+    /// like a replica that lags, so these may be the only ones to have some acknowledged records.
+    pub fn absent_nodes(&self) -> Result<BTreeSet<NodeId>, BackupError> {
+        let catalog = self.catalog()?;
+        let present = Vec::from_iter(self.directories.iter().map(|it| it.lock().identity.node));
+        let holders = catalog.shards.values().flat_map(Placement::holders);
+        Ok(holders.filter(|node| !present.contains(node)).collect())
     }
 
     /// Notices copies that were made at different times, as far as the catalog can tell.

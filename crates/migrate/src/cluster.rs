@@ -108,7 +108,7 @@ fn check_absent(catalog: &Catalog, folders: &[Folder], lost: &[u32]) -> Result<(
     let ids = Vec::from_iter(absent.iter().map(u32::to_string)).join(",");
     ensure!(
         absent.iter().all(|node| lost.contains(node)),
-        "there is no folder for nodes {absent:?}. If another node's disk was replaced or rolled back, and had \
+        "there is no folder for nodes {ids}. If another node's disk was replaced or rolled back, and had \
          not caught up, they may have the only copy of acknowledged records. Give their folders too, or add \
          `--lost {ids}` to accept that loss"
     );

@@ -32,6 +32,9 @@ pub struct Args {
     /// folders of a stopped cluster's nodes, or a folder that holds those
     #[arg(long, value_name = "DIR", required = true, num_args = 1..)]
     from: Vec<PathBuf>,
+    /// Go on without copies of these nodes' folders. Any records that only they have are lost
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    lost: Vec<u32>,
     /// The new cluster's folder, which must be empty or missing. Each node gets node-ID in it
     #[arg(long)]
     dir: PathBuf,
@@ -68,7 +71,7 @@ struct Machines {
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
     let (Source { contents, last_stamp, is_secured }, Machines { create, name, node }) =
-        (Source::open(&args.from)?, &args.machines);
+        (Source::open(&args.from, &args.lost)?, &args.machines);
     let (source, name) = (&*contents, name.as_ref().unwrap_or(&contents.cluster().name));
     let shards = (source.snapshots().len() as u16).saturating_sub(1);
     let shape = Shape::restored(&args.shape, name, shards, is_secured)?;

@@ -10,6 +10,7 @@ use tagline_store::{Disk, FileDisk};
 
 use super::target::check_finished;
 use crate::commands::up::shape::Shape;
+use crate::output::list;
 
 pub struct Source {
     pub contents: Box<dyn RestoreSource>,
@@ -20,10 +21,10 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn open(paths: &[PathBuf]) -> anyhow::Result<Self> {
-        let [path] = paths else { return Self::open_cold_copy(paths) };
+    pub fn open(paths: &[PathBuf], lost: &[u32]) -> anyhow::Result<Self> {
+        let [path] = paths else { return Self::open_cold_copy(paths, lost) };
         match Backup::open(Arc::new(DiskFiles::open(path))) {
-            Err(BackupError::NoBackup(_)) => Self::open_cold_copy(paths),
+            Err(BackupError::NoBackup(_)) => Self::open_cold_copy(paths, lost),
             Err(error) => Err(error.into()),
             Ok(backup) => {
                 let (last_stamp, is_secured) = (backup.cut(), backup.is_secured());
@@ -32,7 +33,7 @@ impl Source {
         }
     }
 
-    fn open_cold_copy(paths: &[PathBuf]) -> anyhow::Result<Self> {
+    fn open_cold_copy(paths: &[PathBuf], lost: &[u32]) -> anyhow::Result<Self> {
         let (mut disks, mut is_secured) = (Vec::<Arc<dyn Disk>>::new(), false);
         for path in paths {
             let folders =
@@ -51,6 +52,14 @@ impl Source {
         }
         let location = Vec::from_iter(paths.iter().map(|path| path.to_string_lossy())).join(", ");
         let copy = ColdCopy::open(location, disks)?;
+        let absent = Vec::from_iter(copy.absent_nodes()?.iter().map(|node| node.0));
+        let ids = list(&absent);
+        ensure!(
+            absent.iter().all(|node| lost.contains(node)),
+            "there is no folder for nodes {ids}. If another node's disk was replaced or rolled back, and had \
+             not caught up, they may have the only copy of acknowledged records. Give their folders too, or \
+             add `--lost {ids}` to accept that loss"
+        );
         // A node's folder does not say how the node was started.
         is_secured |= !copy.catalog()?.accounts.is_empty();
         Ok(Self { last_stamp: copy.highest_stamp(), contents: Box::new(copy), is_secured })
