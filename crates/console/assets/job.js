@@ -34,7 +34,8 @@ export function jobPage(history, job) {
   })));
   const lags = outline.stages.map(({ name }, at) =>
     ({ name, colour: at + 2, value: (sample) => sample.stages.get(`${job.name}/${name}`)?.lag }));
-  const params = Object.entries(job.params).map((it) => it.join("=")).join("  ");
+  const isShown = ([name]) => name !== "plan" || !("sql" in job.params);
+  const params = Object.entries(job.params).filter(isShown).map((it) => it.join("=")).join("  ");
 
   return [
     html("div", { class: "tiles" },

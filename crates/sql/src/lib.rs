@@ -16,5 +16,5 @@ mod value;
 pub use error::SqlError;
 pub use local::{LocalRun, ResultRow, Select};
 pub use parse::is_complete;
-pub use run::SQL;
+pub use run::{PLAN_PARAM, QUERY_PARAM, SQL};
 pub use session::{Action, Insert, Session};

@@ -100,11 +100,21 @@ pub fn is_complete(text: &str) -> bool {
     }
 }
 
-/// Each statement, with the place of its first word.
+/// Each statement, with its place.
 pub(crate) fn parse(text: &str) -> Result<Vec<(Statement, Span)>> {
     let tokens = tokenize(text)?;
     let statements = tokens.split(|it| it.token == Token::SemiColon).filter(|it| !it.is_empty());
-    statements.map(|tokens| Ok((parse_tokens(tokens)?, tokens[0].span))).collect()
+    let span_of = |tokens: &[TokenWithSpan]| tokens[0].span.union(&tokens[tokens.len() - 1].span);
+    statements.map(|tokens| Ok((parse_tokens(tokens)?, span_of(tokens)))).collect()
+}
+
+/// The part of `text` that is at this place.
+pub(crate) fn excerpt(text: &str, span: Span) -> &str {
+    let offset = |Location { line, column }| {
+        let start: usize = text.split_inclusive('\n').take(line as usize - 1).map(str::len).sum();
+        start + text[start..].chars().take(column as usize - 1).map(char::len_utf8).sum::<usize>()
+    };
+    &text[offset(span.start)..offset(span.end)]
 }
 
 fn parse_tokens(tokens: &[TokenWithSpan]) -> Result<Statement> {

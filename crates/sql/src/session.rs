@@ -7,12 +7,14 @@ use tagline_stream::JobSpec;
 use crate::bind::{self, Relation, Tables};
 use crate::error::{Result, SqlError, refuse};
 use crate::local::Select;
-use crate::parse::{Setting, Statement, parse, with_line_feeds};
+use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
 use crate::plan::{Node, Plan, StoredPlan, Table};
-use crate::run::PLAN_PARAM;
+use crate::run::{PLAN_PARAM, QUERY_PARAM};
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
 const STACK_BYTES: usize = 512 << 20;
+/// A job keeps so much of its statement's text.
+const MAX_SHOWN_CHARS: usize = 10_000;
 
 /// What the caller of [`Session::prepare`] is to do.
 pub enum Action {
@@ -58,7 +60,12 @@ impl Session {
         let mut next = self.clone();
         let prepare = || {
             let prepare = |(statement, span)| {
-                next.statement(statement, span).map_err(|it: SqlError| it.or_at(span)).transpose()
+                let mut action = next.statement(statement, span).map_err(|it| it.or_at(span));
+                if let Ok(Some(Action::Insert(insert))) = &mut action {
+                    let shown = format!("{:.MAX_SHOWN_CHARS$}", excerpt(text, span));
+                    insert.spec.params.insert(QUERY_PARAM.into(), shown);
+                }
+                action.transpose()
             };
             parse(text)?.into_iter().filter_map(prepare).collect::<Result<_>>()
         };

@@ -22,7 +22,10 @@ use self::flow::{Flow, Rejects};
 use self::scan::Scans;
 use crate::plan::{Node, Operator, Plan, StoredPlan};
 
-pub(crate) const PLAN_PARAM: &str = "plan";
+/// The parameter that has a job's plan.
+pub const PLAN_PARAM: &str = "plan";
+/// The parameter that has the statement which started a job. It is only for people to read.
+pub const QUERY_PARAM: &str = "sql";
 /// The output of a query that runs in the client.
 pub(crate) const LOCAL_OUTPUT: &str = "select.rows";
 const DEFAULT_GRACE: Duration = Duration::from_secs(3600);
@@ -51,6 +54,8 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Flow, Rejects)> {
     let grace = job.duration("grace", DEFAULT_GRACE);
     job.grace(grace);
     job.adjustable("grace");
+    job.param(QUERY_PARAM, String::new());
+    job.adjustable(QUERY_PARAM);
     let rejects = Rejects(plan.rejects.clone());
     job.rejects().write(Sink::json(&plan.rejects));
     let mut scans = Scans::new(job, &plan.root, can_end);

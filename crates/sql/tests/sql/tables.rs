@@ -1,7 +1,7 @@
 //! Reading and writing streams.
 
 use serde_json::json;
-use tagline_sql::{SQL, Session};
+use tagline_sql::{Action, QUERY_PARAM, SQL, Session};
 use tagline_stream::{JobSpec, Rehearsal};
 
 use crate::harness::{contents, job, select, select_with_rejects};
@@ -102,4 +102,12 @@ fn a_comment_ends_at_any_kind_of_line_end() {
         assert!(error.to_string().starts_with("line 4, column 20"), "{error}");
         assert!(!tagline_sql::is_complete(&format!("SELECT 1; -- one{end}SELECT")));
     }
+}
+
+#[test]
+fn a_job_keeps_its_statement_as_it_was_written() {
+    let insert = "INSERT INTO totals\n\tSELECT 'é;', cents -- all\n  FROM sales";
+    let mut actions = Session::default().prepare(&format!("{SALES}\r\n{TOTALS} /* ñ */ {insert} ;"));
+    let Ok(Some(Action::Insert(job))) = actions.as_mut().map(Vec::pop) else { panic!("it is a job") };
+    assert_eq!(job.spec.params[QUERY_PARAM], insert);
 }

@@ -4,6 +4,7 @@ use std::io::{IsTerminal, Write, stderr, stdin};
 
 use tagline_metadata::status::JobStatus;
 use tagline_metadata::{Admin, AdminError, Edit};
+use tagline_sql::{PLAN_PARAM, QUERY_PARAM};
 use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 
 use super::worker::JOBS;
@@ -113,10 +114,18 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             format!("{}/{}", job.tasks_running, job.tasks),
             job.standbys.to_string(),
             job.lag.to_string() + if job.tasks_unconfirmed > 0 { " (unconfirmed)" } else { "" },
-            list(job.params.iter().map(|(name, value)| format!("{name}={value}"))),
+            list(job.params.iter().filter_map(|(name, value)| {
+                let is_long = query_of(job).is_some() && [PLAN_PARAM, QUERY_PARAM].contains(&&**name);
+                (!is_long).then(|| format!("{name}={value}"))
+            })),
         ]
     });
     table(["JOB", "VERSION", "STATE", "TASKS", "STANDBYS", "LAG", "PARAMETERS"], rows)
+}
+
+/// The statement that started the job, if `tagline sql` did.
+fn query_of(job: &JobStatus) -> Option<&String> {
+    job.params.get(QUERY_PARAM).filter(|_| job.params.contains_key(PLAN_PARAM))
 }
 
 async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
@@ -129,6 +138,9 @@ async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
         return Ok(output::json(&serde_json::json!({ "job": job, "tasks": status.tasks }))?);
     }
     print_jobs([job])?;
+    if let Some(query) = query_of(job) {
+        line(format_args!("\n{query}"))?;
+    }
     line("")?;
     let rows = status.tasks.iter().map(|task| {
         [

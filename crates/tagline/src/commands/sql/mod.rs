@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use tagline_metadata::{Admin, CleanupPolicy, Edit, Limit};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
-use tagline_sql::{Action, Insert, SQL, Session};
+use tagline_sql::{Action, Insert, QUERY_PARAM, SQL, Session};
 use tagline_stream::cli::StartArgs;
 use tokio::sync::OnceCell;
 
@@ -73,13 +73,17 @@ impl Executor {
     }
 }
 
-async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
+async fn start(admin: &Admin, mut insert: Insert) -> anyhow::Result<String> {
     let (catalog, name) = (admin.catalog().await?, insert.spec.name.as_deref().unwrap_or_default());
     ensure!(
         catalog.job(name).is_none_or(|job| insert.has_plan_of(&job.plan.release.params)),
         "the job {name} exists, and has another plan. `tagline job start sql --name {name}` resumes it. \
          To start this query beside it, insert into another table, or SET 'pipeline.name'"
     );
+    // The same query resumes its job however it is written now.
+    if catalog.job(name).is_some() {
+        insert.spec.params.remove(QUERY_PARAM);
+    }
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
     let started = StartArgs::of(SQL, insert.spec).start(admin, &[SQL]).await;
     // The stream may have been made even if the tasks have yet to run.
