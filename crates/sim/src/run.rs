@@ -40,6 +40,8 @@ pub enum Subject {
     Grace,
     /// A job with timers that wait for age, whose ticker is replaced now and then. Some seeds grow.
     Age,
+    /// A job with a join to a table, and windows that an idle timeout closes. Some seeds grow, or rescale.
+    Tables,
     /// A job whose upgrades change what it stores, and are rolled back or finalized at any moment.
     Releases,
     /// One of those jobs, which is given more or fewer tasks again and again.
@@ -114,6 +116,7 @@ impl SeededRun {
                     | Subject::Forwarding
                     | Subject::Grace
                     | Subject::Age
+                    | Subject::Tables
                     | Subject::Retention
                     | Subject::Compaction
                     | Subject::Backup
@@ -138,6 +141,7 @@ impl SeededRun {
                 producer_eviction::play(&mut world, &history).map(|()| Vec::new())
             }
             Subject::Age => jobs::age::play(&mut world, false),
+            Subject::Tables => jobs::tables::play(&mut world),
             Subject::Links => jobs::cut_links::play(&mut world),
             Subject::Retention => retention::play(&mut world),
             Subject::Compaction => retention::compaction::play(&mut world),

@@ -20,6 +20,7 @@ mod packet_cost;
 mod producer;
 mod releases;
 mod rescale;
+pub(crate) mod tables;
 mod threads;
 mod ticker;
 mod trial;

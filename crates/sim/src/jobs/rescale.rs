@@ -15,6 +15,7 @@ use tagline_stream::{Definition, RescaleSpec};
 use super::Deployment;
 use super::evolving_job::RELEASES;
 use super::job::TALLY;
+use super::tables::TABLES;
 use crate::final_check::expect;
 use crate::{Breach, ClientId, Program, World};
 
@@ -24,7 +25,7 @@ impl Deployment {
     pub fn rescale(&mut self, world: &mut World, tasks: u32) -> bool {
         let code = &self.job.plan.release.code;
         let definition =
-            Definition::find(&[&[TALLY], &RELEASES[..]].concat(), &code.kind, Some(code.version));
+            Definition::find(&[&[TALLY, TABLES], &RELEASES[..]].concat(), &code.kind, Some(code.version));
         let rescaling = definition.expect("it is a simulated job").rescale(
             &self.job,
             &RescaleSpec::tasks(tasks),

@@ -11,6 +11,7 @@ use super::WorkerId;
 use super::cache::cramped_memory;
 use super::evolving_job::RELEASES;
 use super::job::{AUTHOR, PREFETCHES, TALLY};
+use super::tables::TABLES;
 use super::threads::Threads;
 use crate::{Program, World};
 
@@ -48,7 +49,7 @@ impl WorkerProcess {
         let (session, worker) = (
             Session::new(topology, seed),
             Threads::new(move || {
-                Worker::new(&[&[TALLY], &RELEASES[..]].concat()).with_memory(memory.clone())
+                Worker::new(&[&[TALLY, TABLES], &RELEASES[..]].concat()).with_memory(memory.clone())
             }),
         );
         Self {

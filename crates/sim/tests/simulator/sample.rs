@@ -160,6 +160,11 @@ fn a_job_keeps_every_promise_when_only_age_holds_its_state() {
 }
 
 #[test]
+fn a_join_to_a_table_and_an_idle_timeout_follow_the_logs_order() {
+    passes_and_reaches(Subject::Tables, 4, &["replaced by a later instance"]);
+}
+
+#[test]
 fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
     let branches = ["only the recent markers", "fetched a block", "cache lost or changed"];
     passes_and_reaches(Subject::State, 25, &branches);
