@@ -24,8 +24,11 @@ impl Deployment {
     /// any workers. Nobody is told yet.
     pub fn rescale(&mut self, world: &mut World, tasks: u32) -> bool {
         let code = &self.job.plan.release.code;
-        let definition =
-            Definition::find(&[&[TALLY, TABLES], &RELEASES[..]].concat(), &code.kind, Some(code.version));
+        let definition = Definition::find(
+            &[&[TALLY, TABLES], &RELEASES[..]].concat(),
+            &code.kind,
+            Some(code.version),
+        );
         let rescaling = definition.expect("it is a simulated job").rescale(
             &self.job,
             &RescaleSpec::tasks(tasks),

@@ -117,7 +117,8 @@ fn judge_joins(
     joined: Records<Joined>,
 ) -> Verdict {
     let mut due = BTreeMap::from_iter(payments.iter().map(|(mark, payment)| {
-        let seen = copies.iter().filter(|it| it.1.partition == row_of(payment) && it.0.stamp < mark.stamp);
+        let seen =
+            copies.iter().filter(|it| it.1.partition == row_of(payment) && it.0.stamp < mark.stamp);
         ((payment.partition, payment.number), seen.map(|it| it.1.number).max())
     }));
     for (_, joined @ (partition, number, version)) in joined {
@@ -133,7 +134,8 @@ fn judge_windows(
 ) -> Verdict {
     let mut due = BTreeMap::<_, u64>::new();
     for (mark, payment) in payments {
-        *due.entry((payment.partition, mark.logged_ms as Time / WINDOW_MS * WINDOW_MS)).or_default() += 1;
+        *due.entry((payment.partition, mark.logged_ms as Time / WINDOW_MS * WINDOW_MS))
+            .or_default() += 1;
     }
     for (window, count) in windows {
         let due = due.remove(&window);

@@ -37,14 +37,26 @@ impl Iterator for Events {
         if number % 16 == 0 {
             let category = rng.random_range(10..15);
             let terms = format!(r#""seller":{person},"category":{category},"ts":"{ts}""#);
-            return Some(("auctions", format!(r#"{{"id":{newest},"item":"item {number}",{terms}}}"#)));
+            return Some((
+                "auctions",
+                format!(r#"{{"id":{newest},"item":"item {number}",{terms}}}"#),
+            ));
         }
-        let auction = if rng.random() { newest / 100 * 100 } else { newest - rng.random_range(-10..100) };
+        let auction =
+            if rng.random() { newest / 100 * 100 } else { newest - rng.random_range(-10..100) };
         // No two prices of an auction are equal, so no order between partitions decides a ranking.
         let price = 10_f64.powf(rng.random_range(0.0..4.0)) as i64 * 4000 + number % 4000;
         let extra = String::from_iter((0..70).map(|_| rng.random_range('a'..='z')));
-        let url = format!("https://shop.example/{}/{}/{}/item.htm?query=1", &extra[..4], &extra[4..8], &extra[8..12]);
+        let url = format!(
+            "https://shop.example/{}/{}/{}/item.htm?query=1",
+            &extra[..4],
+            &extra[4..8],
+            &extra[8..12]
+        );
         let texts = format!(r#""url":"{url}","ts":"{ts}","extra":"{extra}""#);
-        Some(("bids", format!(r#"{{"auction":{auction},"bidder":{person},"price":{price},{texts}}}"#)))
+        Some((
+            "bids",
+            format!(r#"{{"auction":{auction},"bidder":{person},"price":{price},{texts}}}"#),
+        ))
     }
 }

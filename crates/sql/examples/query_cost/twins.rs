@@ -40,7 +40,11 @@ struct ShortBid {
     ts: SmolStr,
 }
 
-fn read<T: DeserializeOwned + 'static>(job: &mut Job, stream: &str, ts: fn(&T) -> &str) -> Stream<T> {
+fn read<T: DeserializeOwned + 'static>(
+    job: &mut Job,
+    stream: &str,
+    ts: fn(&T) -> &str,
+) -> Stream<T> {
     let source = Source::json(stream).timed_by(move |event| parse_time(ts(event).as_bytes()));
     job.read(source.lateness(Duration::from_secs(4)))
 }
@@ -152,7 +156,11 @@ const SESSIONS: Query = Query {
             .key_by(|it| it.bidder)
             .sessions(Duration::from_secs(10))
             .count("bids")
-            .map(|Window { key, start, value, .. }| Row { bidder: key, n: value, since: time_text(start) })
+            .map(|Window { key, start, value, .. }| Row {
+                bidder: key,
+                n: value,
+                since: time_text(start),
+            })
             .write(Sink::json(OUTPUT));
     },
 };
@@ -197,7 +205,8 @@ fn group(job: &mut Job) {
             let [n, cheap, dear, lowest, highest, total] = *sums;
             let lowest = if n == 0 { price } else { lowest.min(price) };
             let (n, highest, total) = (n + 1, highest.max(price), total + price);
-            let (cheap, dear) = (cheap + i64::from(price < 10_000), dear + i64::from(price >= 1_000_000));
+            let (cheap, dear) =
+                (cheap + i64::from(price < 10_000), dear + i64::from(price >= 1_000_000));
             *sums = [n, cheap, dear, lowest, highest, total];
             out.emit(Row { auction, dt, n, cheap, dear, lowest, highest, mean: total / n, total });
         })

@@ -107,7 +107,10 @@ fn a_comment_ends_at_any_kind_of_line_end() {
 #[test]
 fn a_job_keeps_its_statement_as_it_was_written() {
     let insert = "INSERT INTO totals\n\tSELECT 'é;', cents -- all\n  FROM sales";
-    let mut actions = Session::default().prepare(&format!("{SALES}\r\n{TOTALS} /* ñ */ {insert} ;"));
-    let Ok(Some(Action::Insert(job))) = actions.as_mut().map(Vec::pop) else { panic!("it is a job") };
+    let mut actions =
+        Session::default().prepare(&format!("{SALES}\r\n{TOTALS} /* ñ */ {insert} ;"));
+    let Ok(Some(Action::Insert(job))) = actions.as_mut().map(Vec::pop) else {
+        panic!("it is a job")
+    };
     assert_eq!(job.spec.params[QUERY_PARAM], insert);
 }

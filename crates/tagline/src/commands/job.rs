@@ -115,7 +115,8 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             job.standbys.to_string(),
             job.lag.to_string() + if job.tasks_unconfirmed > 0 { " (unconfirmed)" } else { "" },
             list(job.params.iter().filter_map(|(name, value)| {
-                let is_long = query_of(job).is_some() && [PLAN_PARAM, QUERY_PARAM].contains(&&**name);
+                let is_long =
+                    query_of(job).is_some() && [PLAN_PARAM, QUERY_PARAM].contains(&&**name);
                 (!is_long).then(|| format!("{name}={value}"))
             })),
         ]
