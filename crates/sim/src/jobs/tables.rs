@@ -11,7 +11,7 @@ use rand::RngExt;
 use serde::de::DeserializeOwned;
 use tagline_batch::{Batch, Unpacker};
 use tagline_log::{Order, ReadKey, ReadSpec, Session, Slice, SliceMeta};
-use tagline_stream::{AsOf, Decoded, Definition, Job, Sink, Source, TableSource, Time};
+use tagline_stream::{AsOf, Decoded, Definition, Job, Sink, Source, TableSource, Time, Window};
 
 use super::growth::Grower;
 use super::job::{COPIES, PAYMENTS, Payment, WINDOW_MS, WINDOWS};
@@ -99,13 +99,15 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
         let windows = world.client(deployment.consumer).output.windows.values();
         windows.map(|it| it.value as usize).sum::<usize>() >= count
     });
-    // If most clocks were hours off, a record's window may end only when real time has caught up with them.
-    if has_one_bad_clock || world.coverage().count("fault: clock jumped") == 0 {
+    // If most of a shard's clocks were hours off, its records are that far from the time of the other shards. Their
+    // windows then close hours later, or have closed already.
+    let is_timely = has_one_bad_clock || world.coverage().count("fault: clock jumped") == 0;
+    if is_timely {
         closing?;
     }
     let windows = world.client(deployment.consumer).output.windows.values();
-    let verdict = judge_joins(&payments, &copies, joined)
-        .and(judge_windows(&payments, windows.map(|it| ((it.key, it.start), it.value))));
+    let verdict =
+        judge_joins(&payments, &copies, joined).and(judge_windows(&payments, windows, is_timely));
     Ok(Vec::from_iter(verdict.err().map(|story| Breach { promise: Promise::ExactlyOnce, story })))
 }
 
@@ -128,18 +130,24 @@ fn judge_joins(
     Ok(())
 }
 
-fn judge_windows(
+/// Unless it `is_timely`, a window may have further rows for late events.
+fn judge_windows<'a>(
     payments: &Records<Payment>,
-    windows: impl Iterator<Item = ((u32, Time), u64)>,
+    windows: impl Iterator<Item = &'a Window<u32, u64>>,
+    is_timely: bool,
 ) -> Verdict {
     let mut due = BTreeMap::<_, u64>::new();
     for (mark, payment) in payments {
         *due.entry((payment.partition, mark.logged_ms as Time / WINDOW_MS * WINDOW_MS))
             .or_default() += 1;
     }
-    for (window, count) in windows {
-        let due = due.remove(&window);
-        require!(due == Some(count), "window {window:?} counts {count}, and not {due:?}");
+    for window in windows {
+        let left = due.entry((window.key, window.start)).or_default();
+        require!(
+            window.value == *left || !is_timely && window.value < *left,
+            "{window:?} should count {left}"
+        );
+        *left -= window.value;
     }
     Ok(())
 }
