@@ -1,17 +1,16 @@
 //! No bill depends on whether an impression is in memory, in the cache or only in the log, nor on
 //! which ids share a fingerprint.
 
-mod pages;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pages::Pages;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::{Budget, JobSpec, Memory, Rehearsal, Sizes};
+
+use crate::pages::Pages;
 
 const EVENTS: i64 = 5_000;
 

@@ -1,17 +1,16 @@
 //! The job while its watermarks catch up after a leap of the clocks, with takeovers.
 
-mod pages;
-
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pages::Pages;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::{Budget, JobSpec, Memory, Rehearsal, Sizes};
+
+use crate::pages::Pages;
 
 const SEEDS: u64 = 60;
 const STREAMS: [&str; 2] = ["impressions", "clicks"];

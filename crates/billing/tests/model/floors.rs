@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::{Budget, Memory, Rehearsal, Sizes};
 
-use crate::Pages;
+use crate::pages::Pages;
 
 const START: i64 = 1_800_000_000_000;
 const LATER: i64 = START + 7_200_000;

@@ -6,9 +6,9 @@ use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::{JobSpec, Rehearsal};
 
-use crate::contract::{Limits, Model};
-use crate::outputs::Outputs;
-use crate::{STREAMS, params, pass_age};
+use super::contract::{Limits, Model};
+use super::outputs::Outputs;
+use super::{STREAMS, params, pass_age};
 
 const LIMITS: Limits = Limits { attribution: 100, grace: 10_000, skew: 30, lateness: 0 };
 const START: i64 = 1_000_000;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde_json::Value;
 
-use crate::contract::{Event, Limits};
+use super::contract::{Event, Limits};
 
 /// One way in which a job may have taken the events so far. They are named by their indexes.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]

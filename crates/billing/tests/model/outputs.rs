@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use tagline_stream::Rehearsal;
 
-use crate::contract::{Model, Moment, Sums, text};
-use crate::join::History;
+use super::contract::{Model, Moment, Sums, text};
+use super::join::History;
 
 #[derive(Default)]
 pub struct Outputs {

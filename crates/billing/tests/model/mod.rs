@@ -7,20 +7,18 @@ mod hot_id;
 mod join;
 mod outputs;
 
-#[path = "../pages/mod.rs"]
-mod pages;
-
 use std::time::Duration;
 
 use contract::{Limits, Model};
 use outputs::Outputs;
-use pages::Pages;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::{Budget, JobSpec, Memory, Params, Partitioner, Rehearsal, Scheduler, Sizes};
+
+use crate::pages::Pages;
 
 const STREAMS: [&str; 4] = ["bids", "impressions", "clicks", "budgets"];
 

@@ -1,0 +1,14 @@
+//! Billing without a cluster. These tests are one program, so that they run side by side.
+
+mod clocks;
+mod contract;
+mod crashes;
+mod hot_ids;
+mod inputs;
+mod large_state;
+mod model;
+mod pages;
+mod placement;
+mod producers;
+mod rules;
+mod silent_side;
