@@ -94,7 +94,7 @@ The last release is `be6f487`.
 | [oracles-by-age](oracles-by-age.md) | No watermark excuses a lost click in any checker. | A join that had passed every check charged only 1,572 of 6,000 clicks. |
 | [sweeping-seeds](sweeping-seeds.md) | CI keeps drawing fresh simulator seeds. | It catches a fault of one seed in 20,000 in one run of nine. |
 | [splitting-the-crates](splitting-the-crates.md) | One script split three crates into ten. | All 17 simulator subjects gave the same fingerprints before and after. |
-| [ci-time](ci-time.md) | CI overlaps what depends on no clock, and nothing else. | One test's seeds took 126 s on one of 32 cores. |
+| [ci-time](ci-time.md) | CI overlaps what depends on no clock, and nothing else. | For 400 s, a suite that needs one core had all 32. |
 | [dependencies](dependencies.md) | `raft` 0.7, protobuf 2 and `humantime` stay. | Three of 293 crates have an advisory, and the one vulnerability does not apply. |
 
 Smaller decisions were added to older pages: [commits need not wait for a replica's whole copy](catching-up.md#when-commits-wait-for-the-copy), [a busy node is not a degraded one](sick-nodes.md#a-busy-node-is-not-a-degraded-one),

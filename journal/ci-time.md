@@ -1,7 +1,7 @@
 # CI overlaps what depends on no clock, and nothing else
 
 **Decision.** Lints and the simulator run beside the builds, light suites run beside each other, and long loops over seeds are spread over cores.
-No test was dropped or shortened. A full run had taken 41 minutes, and one test's seeds took **126 s of that on one of 32 cores**.
+No test was dropped or shortened. A full run had taken 41 minutes, and for **400 s of that, a suite that needs about one core had all 32**.
 
 ## Where the time went
 
@@ -10,13 +10,16 @@ These are from one run in a fresh clone, on an idle machine. The gains are estim
 | step | seconds | what held it up | change | expected gain, s |
 | --- | --- | --- | --- | --- |
 | builds | 465 | the `jobs` tests, see below | no incremental state | 30 |
-| `cargo test` | 516 | billing's model played its seeds in turn | a thread for each seed | 100 |
+| `cargo test` | 516 | billing's eleven test programs ran in turn, and so did its model's seeds | one program, and a thread for each seed | 60 |
 | lints, simulator, store | 173 | they waited for both builds | each starts when its own build is done | 100 |
-| chaos, beside six suites | 461 | waiting, by design | the program is no longer built again meanwhile | 0 |
+| chaos, beside six suites | 461 | waiting, by design | two of those suites now run with the ones below | 45 |
 | audit | 319 | `test_limits` took 305, and the next module 151 | that module runs with the two suites below | 150 |
-| Kafka's tools, Postgres | 109 + 134 | each had the machine to itself | side by side | 70 |
+| Kafka's tools, Postgres | 109 + 134 | each had the machine to itself | side by side | 50 |
 | cases | 124 | | | |
 
+We expected threads to take the model's 126 s down to 15. But one seed takes 94 s by itself, mostly in replaying changelogs after crashes.
+
+Kafka's tools, Postgres and `test_limits` each used about one core, and passed together on a machine with a load average of 100.
 `test_limits` creates a topic of 4,000 partitions 68 times. Creating and deleting it take 0.05 s, and each new librdkafka producer takes 2 s, over half of that on its own CPU.
 
 Billing's tests asked for one more feature of `nix` than the program did. So the first suite to say `cargo build` compiled the program again, on the machine that the chaos suite was using.
