@@ -111,6 +111,10 @@ impl Store {
             pages,
             shards,
         };
+        if !store.has_lost_track() {
+            // A crash may have come between the removal of the loss note and that of these files.
+            store.folder.doom_all(|file| matches!(file, FileName::Aside(..)));
+        }
         store.logs.wal.is_cached =
             store.config.wal_cache_bytes == 0 || !store.pages.disk.writes_directly();
         store

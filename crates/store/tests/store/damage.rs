@@ -303,6 +303,18 @@ fn a_folder_that_is_set_aside_keeps_its_files_and_its_doubt_until_told_otherwise
 }
 
 #[test]
+fn files_that_were_set_aside_are_deleted_after_a_crash_that_followed_the_notes_removal() {
+    let disk = without_manifests(0);
+    Store::set_aside(&disk, &identity(), &StoreConfig::tiny()).unwrap();
+    hundred_slices(&disk);
+    disk.remove(FileName::LossNote).and_then(|()| disk.sync_names()).unwrap();
+    disk.crash();
+    assert_ne!(bytes_aside(&disk), 0);
+    Harness::on(&disk).settle();
+    assert_eq!(bytes_aside(&disk), 0);
+}
+
+#[test]
 fn a_power_cut_at_any_step_of_setting_aside_does_not_make_the_folder_look_new() {
     for steps in 0..60 {
         let (disk, config) = (without_manifests(steps), StoreConfig::tiny());
