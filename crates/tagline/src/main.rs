@@ -6,7 +6,6 @@ mod output;
 mod parent;
 mod tally;
 
-use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -39,16 +38,17 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn main() -> ExitCode {
-    let code = match run(parse_with_config()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            print_to_stderr(format_args!("error: {error:#}"));
-            ExitCode::FAILURE
-        }
-    };
+fn main() {
+    exit(run(parse_with_config()))
+}
+
+/// Reports the outcome of a command, and ends the process.
+fn exit(outcome: anyhow::Result<()>) -> ! {
+    if let Err(error) = &outcome {
+        print_to_stderr(format_args!("error: {error:#}"));
+    }
     flush_stderr();
-    code
+    std::process::exit(outcome.is_err().into())
 }
 
 fn run(Cli { logs, command }: Cli) -> anyhow::Result<()> {

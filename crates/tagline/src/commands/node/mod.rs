@@ -184,8 +184,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         }
     };
-    cleaning.shutdown_background();
-    outcome
+    // Tasks move between this process's runtimes with their timers, and would panic if one were shut down.
+    crate::exit(outcome)
 }
 
 async fn serve_foreigners(
