@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tagline_log::Tag;
+use tagline_log::{Tag, WriterId};
 use tagline_metadata::{Job, TaskId};
 
 use super::consumer::Output;
@@ -73,6 +73,7 @@ fn accounts_follow_their_partitions(run: &Run) -> Verdict {
 }
 
 fn only_the_latest_instance_writes(run: &Run) -> Verdict {
+    let sent = sent_entries(run.appends);
     for (&(tag, _), (entry, position)) in &run.output.entries {
         let last_fence = |writer| {
             run.fences
@@ -82,19 +83,37 @@ fn only_the_latest_instance_writes(run: &Run) -> Verdict {
         };
         let writers = run.jobs.iter().flat_map(|job| owners(job, tag)).map(TaskId::writer);
         let fences = Vec::from_iter(writers.filter_map(last_fence));
-        // A successor delivers the outputs of a staged commit, which bear the name of their maker.
-        let has_delivered = |worker| {
-            let json = serde_json::to_vec(entry).expect("an entry is JSON");
-            let mut runs = run.appends.get(&worker).into_iter().flatten();
-            runs.any(|records| records.windows(json.len()).any(|bytes| bytes == json))
+        // A worker may hold one of these tasks and be a zombie of another, so its name is proof only if
+        // there is one task. A successor delivers the outputs of a staged commit under their maker's name.
+        let is_from = |worker, writer| {
+            (fences.len() == 1 && worker == entry.author)
+                || sent.contains(&(worker, writer, &json(entry)[..]))
         };
-        let is_from = |worker| worker == entry.author || has_delivered(worker);
         require!(
-            fences.iter().any(|&(_, &worker)| is_from(worker)),
+            fences.iter().any(|&(&(writer, _), &worker)| is_from(worker, writer)),
             "{entry:?} is at {position}, where the last fences and their workers are {fences:?}"
         );
     }
     Ok(())
+}
+
+fn json(entry: &Entry) -> Vec<u8> {
+    serde_json::to_vec(entry).expect("an entry is JSON")
+}
+
+/// The JSON of every entry that was sent to the log, with the worker that sent it, and as which writer.
+fn sent_entries(appends: &Appends) -> BTreeSet<(usize, WriterId, &[u8])> {
+    let mut sent = BTreeSet::new();
+    for (&(worker, writer), runs) in appends {
+        let tails = runs.iter().flat_map(|run| (0..run.len()).map(|start| &run[start..]));
+        for tail in tails.filter(|tail| tail.starts_with(br#"{"noted":"#)) {
+            let mut entries = serde_json::Deserializer::from_slice(tail).into_iter::<Entry>();
+            if let Some(Ok(_)) = entries.next() {
+                sent.insert((worker, writer, &tail[..entries.byte_offset()]));
+            }
+        }
+    }
+    sent
 }
 
 /// The tasks that write an output partition. Only a rescale gives one to several.

@@ -146,7 +146,7 @@ impl Releaser {
         match deployment.roll_out(world, &rollout) {
             Ok(()) => self.is_on_trial = rollout.evolution() == Some(Evolution::OnTrial),
             Err(Rejection::Misfit(why)) if why.contains("is being moved") => {}
-            Err(Rejection::Rescaling(_)) => {}
+            Err(Rejection::Rescaling(_)) if deployment.is_rescaling() => {}
             Err(refusal) => assert!(matches!(refusal, Rejection::RollingOut(_)), "{refusal}"),
         }
     }

@@ -10,8 +10,8 @@ use tagline_log::{Answer, Command, Operation, Position, WriterId};
 /// The client that each fence of each writer was granted to.
 pub(crate) type Fences = BTreeMap<(WriterId, Position), usize>;
 
-/// The records that each client has sent as any instance of a writer but the first.
-pub(crate) type Appends = BTreeMap<usize, Vec<Bytes>>;
+/// The records that each client has sent as each writer.
+pub(crate) type Appends = BTreeMap<(usize, WriterId), Vec<Bytes>>;
 
 #[derive(Default)]
 pub(super) struct FenceLog {
@@ -24,10 +24,8 @@ impl FenceLog {
     pub fn hear_request(&mut self, client: usize, request: &Request) {
         if let Request::Call(id, _, Operation::Command(Command::Fence { writer, .. })) = request {
             self.asked.insert((client, *id), *writer);
-        } else if let Request::Call(_, _, Operation::Command(Command::Append(append))) = request
-            && append.instance > 1
-        {
-            self.appends.entry(client).or_default().push(append.run.clone());
+        } else if let Request::Call(_, _, Operation::Command(Command::Append(append))) = request {
+            self.appends.entry((client, append.writer)).or_default().push(append.run.clone());
         }
     }
 
