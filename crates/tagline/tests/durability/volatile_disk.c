@@ -16,7 +16,6 @@
 
 #define _GNU_SOURCE
 #include <dirent.h>
-#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -28,11 +27,15 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
+
+#define BEFORE_RING_WRITE note_ring_write
+#define syscall syscall_with_visible_ring
+#include "../../../testbed/src/chaos/visible_ring.c"
+#undef syscall
 
 // A sync takes this much longer, so that a cut is likely to catch whoever does not wait for one.
 #define SYNC_DELAY_US 3000
@@ -224,33 +227,18 @@ ssize_t pwritev2(int fd, const struct iovec *parts, int count, off_t offset, int
     return note_write(fd, syscall(SYS_pwritev2, fd, parts, count, offset, 0L, flags), offset, flags);
 }
 
-// A second view of the submission queue of the process's one io_uring.
-static struct io_uring_params ring;
-static char *queue;
-static struct io_uring_sqe *entries;
-
-static void watch_ring(int fd, const struct io_uring_params *params) {
-    ring = *params;
-    queue = mmap(NULL, ring.sq_off.array + ring.sq_entries * sizeof(unsigned), PROT_READ, MAP_SHARED, fd, IORING_OFF_SQ_RING);
-    entries = mmap(NULL, ring.sq_entries * sizeof *entries, PROT_READ, MAP_SHARED, fd, IORING_OFF_SQES);
-    require(queue != MAP_FAILED && entries != MAP_FAILED, "mapping the ring");
+// A thread makes each write, with its flags, and the kernel then repeats it. The process goes on
+// meanwhile, so a cut catches it if it does not wait for the completion.
+static void note_ring_write(struct io_uring_sqe *entry) {
     char path[PATH_MAX];
-    close(open(in_copy(path, 0, "has-ring"), O_WRONLY | O_CREAT, 0600));
-}
-
-// Makes each write that is about to be submitted, with its flags. The kernel then repeats it.
-static void note_submissions(void) {
-    unsigned head = *(unsigned *)(queue + ring.sq_off.head), tail = *(unsigned *)(queue + ring.sq_off.tail);
-    for (char path[PATH_MAX]; head != tail; head++) {
-        struct io_uring_sqe *entry = &entries[((unsigned *)(queue + ring.sq_off.array))[head % ring.sq_entries]];
-        struct iovec part = {(void *)entry->addr, entry->len};
-        if (entry->opcode == IORING_OP_WRITE && pwritev2(entry->fd, &part, 1, entry->off, entry->rw_flags) > 0)
-            close(open(in_copy(path, 0, "used-ring"), O_WRONLY | O_CREAT, 0600));
-    }
+    struct iovec part = {(void *)entry->addr, entry->len};
+    if (entry->opcode == IORING_OP_WRITE && pwritev2(entry->fd, &part, 1, entry->off, entry->rw_flags) > 0)
+        close(open(in_copy(path, 0, "used-ring"), O_WRONLY | O_CREAT, 0600));
 }
 
 long syscall(long number, ...) {
-    long (*real)(long, ...) = dlsym(RTLD_NEXT, "syscall"), it[6];
+    char path[PATH_MAX];
+    long it[6];
     va_list arguments;
     va_start(arguments, number);
     for (int nth = 0; nth < 6; nth++)
@@ -258,11 +246,9 @@ long syscall(long number, ...) {
     va_end(arguments);
     if (number == SYS_io_uring_setup && getenv("VOLATILE_NO_RING"))
         return errno = EPERM, -1;
-    if (number == SYS_io_uring_enter && queue)
-        note_submissions();
-    long result = real(number, it[0], it[1], it[2], it[3], it[4], it[5]);
+    long result = syscall_with_visible_ring(number, it[0], it[1], it[2], it[3], it[4], it[5]);
     if (number == SYS_io_uring_setup && result >= 0)
-        watch_ring(result, (void *)it[1]);
+        close(open(in_copy(path, 0, "has-ring"), O_WRONLY | O_CREAT, 0600));
     return result;
 }
 

@@ -2,7 +2,8 @@
 //
 // Before the kernel is given a write from the ring, a thread calls both on its file, the first with no bytes.
 // The write waits for as long as they do. It is cut short if `pwrite` fails, and fails if `fdatasync` does.
-// A file that includes this one may define RING_IS_WELL, a condition under which writes go straight through.
+// A file that includes this one may define RING_IS_WELL, a condition under which writes go straight through,
+// and BEFORE_RING_WRITE, a function that the thread calls in place of those two.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -17,6 +18,15 @@
 #ifndef RING_IS_WELL
 #define RING_IS_WELL 0
 #endif
+#ifndef BEFORE_RING_WRITE
+#define BEFORE_RING_WRITE try_write_and_sync
+static void try_write_and_sync(struct io_uring_sqe *entry) {
+    if (pwrite(entry->fd, (void *)entry->addr, 0, entry->off) < 0) entry->len = 0;
+    else if (fdatasync(entry->fd) < 0) entry->fd = -1;
+}
+#endif
+static void BEFORE_RING_WRITE(struct io_uring_sqe *entry);
+
 // One for each of a store's logs.
 #define RING_THREADS 7
 
@@ -39,9 +49,7 @@ static void *pass_writes_on(void *unused) {
         while (ring.taken == ring.offered) pthread_cond_wait(&ring.has_offer, &ring.lock);
         unsigned place = ring.taken++;
         pthread_mutex_unlock(&ring.lock);
-        struct io_uring_sqe *entry = &ring.entries[ring.order[place % ring.len]];
-        if (pwrite(entry->fd, (void *)entry->addr, 0, entry->off) < 0) entry->len = 0;
-        else if (fdatasync(entry->fd) < 0) entry->fd = -1;
+        BEFORE_RING_WRITE(&ring.entries[ring.order[place % ring.len]]);
         pthread_mutex_lock(&ring.lock);
         while (*ring.head != place) pthread_cond_wait(&ring.has_moved, &ring.lock);
         while (*ring.head == place) real_syscall(SYS_io_uring_enter, ring.fd, 1L, 0L, 0L, 0L, 0L);
