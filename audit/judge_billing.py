@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from . import judge_join
 from .history import EVENTS
 from .inputs import Inputs
+from .partitioners import HASHES, own_partition
 
 WINDOW_MS = 60_000
 COUNTS = ("bids", "impressions", "clicks", "spend")
@@ -53,6 +54,9 @@ def _by_key(history, stream):
             continue
         if stream != "rejects" and (row.key != fields[key].encode() or not may_move and homes.setdefault(row.key, partition) != partition):
             yield "P3 keys", f"{stream}/{partition}: a wrong key, or a key in two partitions: {row}"
+        partitioners = HASHES if may_move else [history.partitioner]
+        if stream == "unbilled" and all(own_partition(it, fields[key], history.widths[stream]) != partition for it in partitioners):
+            yield "P3 keys", f"{stream}/{partition}: no partitioner that the job has had puts this here: {row}"
         rows[fields[key]].append(fields | {"read": row.read})
     return rows
 

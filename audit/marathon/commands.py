@@ -1,0 +1,160 @@
+"""What the marathon's operator does. None of it may change an answer."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from typing import Any
+
+from ..cluster import Hang, LocalCluster, running, wait_for
+from ..partitioners import HASHES
+from .judge import SQL_JOBS, Restore
+from .sinks import TABLES, Sinks
+from .traffic import Traffic
+
+ROUTINE = ("rescale_billing", "repartition_billing", "rescale_sql", "upgrade_billing", "restart_job", "remake_sink", "add_shard", "move_partition",
+           "init_again", "back_up")  # These are made beside faults.
+DISRUPTIVE = ("restore", "recover", "upgrade_cluster")  # These bring their own.
+OLD_FORMAT = {"TAGLINE_NEWEST_FORMAT": "19"}
+NO_RESCALE = ("cannot be rescaled: it can have",)
+MOST_SHARDS, MOST_PARTITIONS = 7, 9
+
+
+class Operator:
+    def __init__(self, cluster: LocalCluster, traffic: Traffic, sinks: Sinks, seed: int) -> None:
+        self.cluster, self.traffic, self.sinks, self.random = cluster, traffic, sinks, random.Random(seed)
+        self.restores: list[Restore] = []
+        self._backups = cluster.folder.with_name("backups")
+
+    def _linger(self, seconds: float) -> None:
+        time.sleep(seconds * self.random.random() ** 2)
+
+    def _rescale(self, job: str, *options: object) -> bool:
+        words = ["job", "rescale", job, *options, "--wait"]
+        if self.random.random() < 0.3:
+            self.cluster.command(*words, "0s")
+            self._linger(1)
+            self.cluster.command("job", "rescale", job, "--cancel")
+        return bool(self.cluster.insist(*words, "30s", unless=NO_RESCALE).returncode == 0)
+
+    def rescale_billing(self) -> bool:
+        return self._rescale("billing", "--tasks", self.random.randint(4, 14))
+
+    def repartition_billing(self) -> bool:
+        partitions = min(MOST_PARTITIONS, self.cluster.widths()["clicks"] + self.random.randint(0, 1))
+        return self._rescale("billing", "--input-partitions", partitions, "--param", f"partitioner={self.random.choice(sorted(HASHES))}")
+
+    def rescale_sql(self) -> list[str]:
+        return [job for job in self.random.sample(SQL_JOBS, 4) if self._rescale(job, "--tasks", self.random.randint(3, 11))]
+
+    def upgrade_billing(self) -> None:
+        self.cluster.insist("job", "upgrade", "billing", "--param", f"history={self.random.randint(1, 2000)}ms", "--wait", "30s")
+
+    def restart_job(self) -> None:
+        job = self.random.choice(["billing", *SQL_JOBS])
+        self.cluster.insist("job", "stop", job)
+        self._linger(5)
+        self.cluster.insist("job", "start", "billing" if job == "billing" else "sql", "--name", job)
+
+    def remake_sink(self) -> None:
+        table = self.random.choice(sorted(TABLES))
+        self.cluster.insist("sink", "remove", f"copy-{table}", unless=["there is no"])
+        self.sinks.create(table, self.random.randint(1, 3))
+
+    def add_shard(self) -> None:
+        if len(self.cluster.status()["shards"]) < MOST_SHARDS:
+            self.cluster.insist("shard", "add")
+        self.cluster.insist("shard", "rebalance")
+
+    def move_partition(self) -> bool:
+        stream, shard = self.random.choice(["prices", "prices", "shops", "totals", "charges", "orders"]), self.random.choice(self.cluster.status()["shards"][1:])
+        words = ["shard", "move", "--stream", stream, "--partition", self.random.randrange(self.cluster.widths()[stream]), "--to", shard["id"]]
+        return bool(self.cluster.insist(*words, unless=["already", "nothing can return"]).returncode == 0)
+
+    def init_again(self) -> bool:
+        """It may be refused, and must never create a second cluster."""
+        return bool(self.cluster.command("init", "--timeout", "3s").returncode == 0)
+
+    def back_up(self) -> None:
+        self.cluster.insist("backup", "--to", self._backups)
+
+    def _offline(self, *words: object) -> Any:
+        done = subprocess.run([self.cluster.program, *map(str, words), "--json"], capture_output=True, text=True, check=False,
+                              env=os.environ | self.cluster.environment)
+        if done.returncode:
+            raise Hang(f"{words}: {done.stderr}")
+        return json.loads(done.stdout)
+
+    def restore(self) -> str:
+        """Takes a backup, perhaps in the middle of a rescale, goes on, restores it, and sends the later input again."""
+        cluster, began, restored = self.cluster, time.time(), self.cluster.folder.with_name("restored")
+        rescale = ["job", "rescale", self.random.choice(["billing", self.random.choice(SQL_JOBS)]), "--tasks", self.random.randint(5, 11), "--wait"]
+        cluster.command(*rescale, "0s")
+        self._linger(1)
+        self.back_up()
+        cluster.signal([f"node-{self.random.randint(1, cluster.nodes)}"], signal.SIGKILL)
+        time.sleep(4)
+        with self.traffic.pause:
+            self.traffic.flush()
+            cluster.stop(signal.SIGKILL)
+            report = self._offline("restore", "--from", self._backups, "--dir", restored, "--log-nodes", cluster.nodes)
+            ends = {(end["stream"], end["partition"]): end["offset"] for end in report["offsets"]}
+            self.restores.append(Restore(began, time.time(), ends, report["next_offset"]))
+            for log in cluster.folder.glob("*.log"):
+                log.rename(restored / log.name)
+            for folder in (cluster.folder, self._backups):
+                shutil.rmtree(folder)
+            restored.rename(cluster.folder)
+            if "--shards" in cluster.options:  # The new cluster was founded with all that the old one had been given.
+                del cluster.options[(at := cluster.options.index("--shards")) : at + 2]
+            cluster.start()
+            undone = self.traffic.send_again(ends)
+        self.sinks.follow_restore()
+        cluster.insist(*rescale, "30s", unless=NO_RESCALE)
+        return f"{undone} records were sent again"
+
+    def recover(self) -> str:
+        """Loses one node's disk in a crash of all nodes, which must lose no record."""
+        cluster, nodes = self.cluster, [f"node-{n + 1}" for n in range(self.cluster.nodes)]
+        gone, laggard = self.random.sample(nodes, 2)
+        with cluster.dead(laggard), cluster.by_hand() as start:
+            self._linger(4)
+            cluster.signal(nodes, signal.SIGKILL)
+            shutil.rmtree(cluster.folder / gone)
+            for node in set(nodes) - {gone}:
+                start(node)
+            cluster.insist("recover", "--lost", gone.removeprefix("node-"))
+            self._linger(5)
+            start(gone)
+            cluster.insist("wait", "--timeout", "30s")
+        return f"without {gone}"
+
+    def upgrade_cluster(self) -> bool:
+        """Restarts processes with the new format, some with the old one again, and all with the new. One is killed during `upgrade finish`."""
+        cluster, pids = self.cluster, self.cluster.children()
+        if not OLD_FORMAT.items() <= cluster.environment.items():
+            return False
+        old, new = cluster.environment, {name: value for name, value in cluster.environment.items() if name not in OLD_FORMAT}
+        with cluster.dead(), cluster.by_hand() as start:
+
+            def restart(name: str, how: int) -> None:
+                os.kill(pids[name], how)
+                wait_for(f"{name} to stop", lambda: not running(pids[name]))
+                pids[name] = start(name).pid
+                cluster.insist("wait", "--timeout", "30s")
+
+            for cluster.environment, count in ((new, 3), (old, 3), (new, len(pids))):
+                for name in self.random.sample(sorted(pids), count):
+                    restart(name, self.random.choice([signal.SIGTERM, signal.SIGKILL]))
+            with subprocess.Popen([cluster.program, "upgrade", "finish", "--cluster", cluster.address], stdout=subprocess.DEVNULL):
+                self._linger(0.1)
+                restart(f"node-{self.random.randint(1, cluster.nodes)}", signal.SIGKILL)
+            cluster.insist("upgrade", "finish")
+            time.sleep(2)
+            cluster.up.kill()
+        cluster.up.wait()
+        cluster.start()
+        return True
