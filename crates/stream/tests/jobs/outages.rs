@@ -173,27 +173,48 @@ fn play_until(
 }
 
 fn assert_timeless_in(layouts: &[(u32, u32)], disorder_ms: Time, define: fn(&mut Job)) {
+    assert_same_rows(&TIMINGS, layouts, disorder_ms, define);
+}
+
+/// For a job whose timers follow one of two streams that are sorted together. When they fire among the events
+/// depends on which keys share a task, and so does whether a late event finds its timer or session still open.
+/// Without late events, a rescale must still leave each key exactly as many rows.
+fn assert_timeless_for_fixed_tasks(layouts: &[(u32, u32)], define: fn(&mut Job)) {
+    let [fixed @ .., rescaled] = TIMINGS;
+    assert_same_rows(&fixed, layouts, 150, define);
     for &(partitions, tasks) in layouts {
-        let [live, others @ ..] = TIMINGS.map(|timing| {
-            let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
-            let job = rehearse(define, partitions, tasks).with_memory(memory);
+        let keys = |disorder_ms| {
+            [Timing::Live, rescaled].map(|timing| {
+                let job = rehearse(define, partitions, tasks).with_memory(no_memory());
+                let rows = play(job, [partitions; 2], disorder_ms, timing);
+                Vec::from_iter(rows.iter().map(|it| serde_json::from_slice::<Event>(it).unwrap().0))
+            })
+        };
+        let [live, rescaled] = keys(LATENESS_MS / 2);
+        assert!(live == rescaled, "{} rows became {}", live.len(), rescaled.len());
+        let [live, rescaled] = keys(150);
+        assert!(rescaled.len().abs_diff(live.len()) < live.len() / 50);
+    }
+}
+
+fn no_memory() -> Memory {
+    Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7)
+}
+
+fn assert_same_rows(
+    timings: &[Timing],
+    layouts: &[(u32, u32)],
+    disorder_ms: Time,
+    define: fn(&mut Job),
+) {
+    for &(partitions, tasks) in layouts {
+        let mut runs = timings.iter().map(|&timing| {
+            let job = rehearse(define, partitions, tasks).with_memory(no_memory());
             (timing, play(job, [partitions; 2], disorder_ms, timing))
         });
+        let live = runs.next().unwrap();
         assert!(live.1.len() > 100, "only {} rows", live.1.len());
-        for (timing, rows) in others {
-            // When a timer of one side fires among sorted events can depend on which keys share its task.
-            let live_with = |tasks| {
-                play(
-                    rehearse(define, partitions, tasks),
-                    [partitions; 2],
-                    disorder_ms,
-                    Timing::Live,
-                )
-            };
-            if timing == Timing::Rescaled && rows != live.1 && live_with(1) != live_with(9) {
-                assert!(rows.len().abs_diff(live.1.len()) < live.1.len() / 50);
-                continue;
-            }
+        for (timing, rows) in runs {
             let layout = format!("{partitions} partitions and {tasks} tasks");
             assert!(rows == live.1, "the rows are not those of a live run: {timing:?}, {layout}");
         }
@@ -307,7 +328,7 @@ fn timers_of_both_sides_and_expiry_within_a_partition() {
 
 #[test]
 fn timers_of_one_side_beside_expiry_by_both() {
-    assert_timeless(|job| {
+    assert_timeless_for_fixed_tasks(&LAYOUTS, |job| {
         let make = |state: &mut State<u32>| {
             let (recent, timers) =
                 (state.expiring("recent"), state.timers_on("timers", Side::Left));

@@ -23,14 +23,14 @@ fn write_digests(events: Stream<Event>) {
 
 #[test]
 fn two_processes_with_timers_that_write_one_stream() {
-    assert_timeless_in(&SOME_LAYOUTS, 150, |job| {
+    assert_timeless_for_fixed_tasks(&SOME_LAYOUTS, |job| {
         STREAMS.into_iter().for_each(|it| timers(job, it).write(Sink::json("out")));
     });
 }
 
 #[test]
 fn the_sessions_of_two_streams_that_are_written_to_one() {
-    assert_timeless_in(&SOME_LAYOUTS, 150, |job| {
+    assert_timeless_for_fixed_tasks(&SOME_LAYOUTS, |job| {
         STREAMS.into_iter().for_each(|it| sessions(job, it).write(Sink::json("out")));
     });
 }
