@@ -42,8 +42,8 @@ def free_ports(count=PORT_BLOCK):
     while True:
         first = random.SystemRandom().randrange(low + -low % PORT_BLOCK, high - count, PORT_BLOCK)
         with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
-            for block in range(first, first + count, PORT_BLOCK):
-                claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0audit-ports-{block}")
+            for block in range(first - first % 16, first + count, 16):  # The same claims as in tests/ports.py, whose suites run beside this.
+                claims.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("", block))
             for port in range(first, first + count):
                 with socket.socket() as probe:  # It must not listen: a child that another thread spawns holds a copy until its exec.
                     probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
