@@ -65,9 +65,7 @@ impl<'a> RowNumber<'a> {
         };
         let is_newest_first =
             order[0].is_descending && sole.is_some_and(|it| it.is_arrival || it.time.is_some());
-        if sole.is_some_and(|it| it.is_arrival) {
-            order.clear();
-        }
+        let is_first_to_arrive = !is_newest_first && sole.is_some_and(|it| it.is_arrival);
         // A table's own time is a key like any other, as when duplicates are told by an id and a time.
         let can_close = only_grows
             && input.all().iter().any(|it| {
@@ -90,6 +88,10 @@ impl<'a> RowNumber<'a> {
             }
         }
         let closes = window.map(|(key, (_, least, _))| (key, 1_i64.saturating_sub(least)));
+        // Without an order, no row replaces another, so the result only grows.
+        if is_first_to_arrive && closes.is_none() {
+            order.clear();
+        }
         let top = TopN { order, is_newest_first, limit: usize::MAX, has_numbers: true, closes };
         let (key_count, width) = (keys.len(), input.width + sorted_by.len() + 1);
         Ok(input.append([sorted_by, keys].concat()).then(Operator::TopN(top), key_count, width))

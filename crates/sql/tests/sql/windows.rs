@@ -1,6 +1,7 @@
 //! Windows and joins by time.
 
 use serde_json::json;
+use tagline_stream::Scheduler;
 
 use crate::harness::{contents, job, select, select_with_rejects};
 
@@ -98,4 +99,21 @@ fn deduplication_keeps_the_first_or_the_last_to_arrive() {
     ));
     [2, 1].iter().for_each(|ms| first.send("t", "", &json!({"k": "a", "ms": ms})));
     assert_eq!(contents(first.take_records("firsts")), [r#"{"k":"a","ms":2}"#]);
+}
+
+#[test]
+fn the_last_row_by_proctime_is_the_last_logged_whichever_partition_is_read_first() {
+    for seed in 0..20 {
+        let mut job = job("SET 'partitions' = '3'; SET 'tasks' = '9';
+            CREATE TABLE t (v INT, arrival AS PROCTIME()); CREATE TABLE lasts (n BIGINT PRIMARY KEY, v INT);
+            INSERT INTO lasts SELECT n, v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY arrival DESC) AS n FROM t)
+            WHERE n = 1");
+        for v in 0..6 {
+            job.set_log_time(1_000 * i64::from(v));
+            job.send_batch("t", v % 3, [(None, Some(json!({"v": v}).to_string().as_bytes()))]);
+        }
+        let mut scheduler = Scheduler::new(job, seed, 0);
+        scheduler.run(200);
+        assert_eq!(contents(scheduler.drained().take_records("lasts")), [r#"{"n":1,"v":5}"#]);
+    }
 }
