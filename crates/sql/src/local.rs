@@ -89,6 +89,7 @@ impl Select {
             held: (self.is_batch && self.plan.root.is_updating()).then(BTreeMap::new),
             rows_left: self.limit.unwrap_or(usize::MAX),
             aged_to: None,
+            holds_timeouts: self.plan.root.tables().any(|it| it.idle_timeout_ms.is_some()),
             has_ended: false,
             faults: Vec::new(),
         })
@@ -130,6 +131,8 @@ pub struct LocalRun<'a> {
     held: Option<BTreeMap<Row, usize>>,
     rows_left: usize,
     aged_to: Option<Time>,
+    /// As in a job, no partition is idle among the records from before the start.
+    holds_timeouts: bool,
     has_ended: bool,
     faults: Vec<String>,
 }
@@ -146,11 +149,18 @@ impl LocalRun<'_> {
         self.job.send_batch(stream, partition, records);
     }
 
+    /// Says that it has been fed all that was logged before it started, so that idle timeouts now count.
+    pub fn catch_up(&mut self) {
+        self.holds_timeouts = false;
+    }
+
     /// Says that it has been fed all that was logged before this time.
     pub fn pass_time(&mut self, logged: Time) {
         let passed_ms = logged - *self.aged_to.get_or_insert(logged);
         if passed_ms >= AGE_STEP_MS {
-            self.job.set_log_time(logged - CLOCK_TOLERANCE_MS);
+            // An idle partition follows the times of ticks. Waits and the grace need only their ages.
+            let tick_time = if self.holds_timeouts { 0 } else { logged - CLOCK_TOLERANCE_MS };
+            self.job.set_log_time(tick_time);
             self.job.pass_age(Duration::from_millis(passed_ms.unsigned_abs()));
             self.aged_to = Some(logged);
         }
@@ -225,6 +235,22 @@ impl LocalRun<'_> {
 #[cfg(test)]
 mod tests {
     use crate::{Action, Session};
+
+    #[test]
+    fn an_idle_timeout_counts_only_from_the_start() {
+        let sql = "CREATE TABLE t (ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('scan.watermark.idle-timeout' = '1s');
+            SELECT COUNT(*) FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end";
+        let mut actions = Session::default().prepare(sql).unwrap_or_else(|it| panic!("{it}"));
+        let Some(Action::Select(select)) = actions.pop() else { panic!("it is a SELECT") };
+        let mut run = select.start(&[("t", 1)]).unwrap();
+        for minute in 1..=9 {
+            run.feed(("t", 0), minute * 60_000, [(None, Some(&br#"{"ts":"1970-01-01"}"#[..]))]);
+            assert!(run.take_rows().is_empty());
+        }
+        run.catch_up();
+        (10..=12).for_each(|minute| run.pass_time(minute * 60_000));
+        assert_eq!(Vec::from_iter(run.take_rows().into_iter().map(|it| it.values)), [["9"]]);
+    }
 
     #[test]
     fn a_select_does_not_keep_what_it_has_read() {

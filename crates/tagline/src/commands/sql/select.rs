@@ -25,7 +25,8 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
     let streams = select.streams().into_iter().map(find).collect::<anyhow::Result<Vec<_>>>()?;
     let mut spec = ReadSpec::new(streams.iter().flat_map(|it| it.tags()));
     let infos = client.survey(&spec.tags).await?;
-    spec.through = infos.iter().map(last_stamp).max().filter(|_| select.is_batch);
+    let start = infos.iter().map(last_stamp).max();
+    spec.through = start.filter(|_| select.is_batch);
     // A slice stays whole when only its first records are deleted.
     let starts = BTreeMap::from_iter(infos.iter().map(|it| (it.tag, it.expired_below)));
 
@@ -86,6 +87,9 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
                 slice.mark.logged_ms as i64,
                 records.iter().map(|it| (it.key, it.value)),
             );
+            if Some(slice.mark.stamp) >= start {
+                run.catch_up();
+            }
         }
         print(&mut run, select, json)?;
     }
