@@ -66,6 +66,9 @@ Input that was logged before the job started has no ticks, so all of it is held 
 
 - A tick every second seemed free, but a shard stops its heartbeats only after 1.5 s without an entry. An idle job therefore gets one in four seconds.
 - Each task was first to sum the steps for itself. Sums drift apart when a round reaches only some shards, and could not be compared across a shuffle.
+- The bound allows for one tick that a move hides, by reaching the new shard before the partition and the old one after it. But a task that has read no tick has no bound, and dates its records at zero.
+  With a job's very first tick hidden, a timer fired 38 ms early, in one of 1,600 runs (`simulate rescale --seed 34840256905362`, before its first rescale). While the clock shows zero, a move now has
+  that tick logged again, and the time before it does not count. Starting each task with a bound would also do, but would hold every job's first input 4.5 s longer.
 
 ## What was removed, and what was not
 

@@ -84,6 +84,8 @@ struct Clock {
     round: Round,
     /// The answers of the round before, if the time since then may count.
     earlier: BTreeMap<ShardId, Ticked>,
+    /// Where each partition was in the round before, for as long as the clock shows zero.
+    homes_at_zero: Vec<ShardId>,
 }
 
 #[derive(Default)]
@@ -139,6 +141,15 @@ impl Clock {
             // The last reading may be only on a shard that the partitions have just left.
             None => catalog.shards_of(inputs()).collect(),
         };
+        // A task that has read no tick dates its records at zero, and a move may have hidden the first
+        // tick from it. So that tick is logged again, and no time before it counts.
+        if self.reading.is_some_and(|it| it.passed_ms == 0) {
+            let homes = Vec::from_iter(inputs().map(|tag| catalog.home(tag)));
+            if homes != self.homes_at_zero {
+                self.earlier.clear();
+            }
+            self.homes_at_zero = homes;
+        }
         self.round = Round::default();
         for (_, what) in
             catalog.moves().filter(|(_, it)| inputs().any(|tag| it.tags.contains(&tag)))

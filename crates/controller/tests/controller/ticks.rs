@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tagline_log::{Answer, Command, Failure, ShardId, Ticked};
-use tagline_metadata::Catalog;
+use tagline_log::{Answer, Command, Failure, Move, ShardId, Ticked};
 use tagline_metadata::protocol::decode;
 use tagline_metadata::ticker::{Reading, Ticker};
+use tagline_metadata::{Catalog, Change};
 
 use crate::world::{World, plan};
 
@@ -44,6 +44,10 @@ fn refusing_a_fast_clock(shard: &mut Ticked) -> bool {
 
 impl Scene {
     fn new() -> Self {
+        Self::after(5)
+    }
+
+    fn after(seconds: u64) -> Self {
         let (mut world, mut plan) = (World::founded(3, 3, 1), plan(1, 0));
         plan.streams[0].homes = SHARDS.into();
         (plan.tasks[0].streams, plan.tasks[0].partitions) = (vec![0], vec![0, 1]);
@@ -51,7 +55,7 @@ impl Scene {
         let (ticker, shards, stored, others) = Default::default();
         let catalog = world.catalog.clone();
         let mut scene = Self { catalog, ticker, shards, behaviours: [busy; 2], stored, others };
-        scene.run(5);
+        scene.run(seconds);
         scene
     }
 
@@ -124,6 +128,20 @@ fn an_idle_job_has_a_third_of_the_ticks_and_each_bound_covers_the_next_three() {
         assert!(scene.stored.len() - stored <= 21 + pause as usize / 3);
     }
     assert!(scene.stored.windows(4).all(|it| it[3].passed_ms <= it[0].bound_ms));
+}
+
+#[test]
+fn no_time_counts_until_a_partition_that_moved_past_the_first_tick_has_had_another() {
+    let mut scene = Scene::after(2);
+    assert_eq!(scene.stored.len(), 1);
+    let ([to, from], number) = (SHARDS, scene.catalog.version + 1);
+    let tags = scene.catalog.streams.values().filter_map(|stream| stream.tag(1)).collect();
+    let what = Move { number, from, to, writers: Vec::new(), tags };
+    scene.catalog.apply(&Change::MoveBegun(what.into()));
+    scene.catalog.apply(&Change::MoveEnded(number, true));
+
+    scene.run(3);
+    assert_eq!(Vec::from_iter(scene.stored.iter().map(|it| it.passed_ms)), [0, 0, 1000]);
 }
 
 #[test]
