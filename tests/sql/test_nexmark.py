@@ -50,7 +50,7 @@ def windows(call: re.Match[str]) -> str:
     table, lengths = call["table"], [1000 * int(seconds) for seconds in re.findall(r"\d+", call["lengths"])]
     slide, size = lengths[0], lengths[-1]
     if key := call["key"]:
-        opens = f"SELECT *, COALESCE(ts >= LAG(ts) OVER (PARTITION BY {key} ORDER BY ts) + to_milliseconds({size}), TRUE) AS opens FROM {table}"
+        opens = f"SELECT *, COALESCE(ts > LAG(ts) OVER (PARTITION BY {key} ORDER BY ts) + to_milliseconds({size}), TRUE) AS opens FROM {table}"
         numbered = f"SELECT *, SUM(opens::INT) OVER (PARTITION BY {key} ORDER BY ts) AS number FROM ({opens})"
         bounds = f"MIN(ts) OVER whole AS window_start, MAX(ts) OVER whole + to_milliseconds({size}) AS window_end"
         return f"(SELECT *, {bounds} FROM ({numbered}) WINDOW whole AS (PARTITION BY {key}, number))"

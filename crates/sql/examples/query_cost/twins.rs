@@ -154,7 +154,7 @@ const SESSIONS: Query = Query {
         }
         read(job, "bids", |it: &ShortBid| &it.ts)
             .key_by(|it| it.bidder)
-            .sessions(Duration::from_secs(10))
+            .sessions(Duration::from_millis(10_001))
             .count("bids")
             .map(|Window { key, start, value, .. }| Row {
                 bidder: key,

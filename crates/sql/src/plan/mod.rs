@@ -6,6 +6,7 @@
 mod explain;
 mod prune;
 mod table;
+mod upsert;
 
 use std::fmt;
 use std::str::FromStr;

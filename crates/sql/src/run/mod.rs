@@ -33,7 +33,7 @@ const DEFAULT_GRACE: Duration = Duration::from_secs(3600);
 /// The kind of job that `INSERT INTO` starts.
 pub const SQL: Definition = Definition::new("sql", |job| {
     if let Some((plan, flow, rejects)) = define(job, false) {
-        sink::write(flow, plan.sink, &rejects);
+        sink::write(flow, plan.upserts_records(), plan.sink, &rejects);
     }
 });
 
@@ -50,7 +50,10 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
 });
 
 fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Flow, Rejects)> {
-    let plan = job.param(PLAN_PARAM, StoredPlan(None)).0?;
+    let mut plan = job.param(PLAN_PARAM, StoredPlan(None)).0?;
+    if plan.upserts_records() {
+        plan.root.append_arrival();
+    }
     let grace = job.duration("grace", DEFAULT_GRACE);
     job.grace(grace);
     job.adjustable("grace");

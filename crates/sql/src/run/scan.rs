@@ -82,9 +82,12 @@ fn read(job: &mut Job, table: &Table, can_end: bool, has_windows: bool) -> Flow 
         let needs_no_timeout = has_windows && table.watermark.is_none();
         return Flow::Rows(job.read(timed(source, table, needs_no_timeout.then_some(0))));
     }
-    let source = Source::new(&table.stream, decoder(table, can_end, decode_upsert));
+    let decode: Decoder<_> = |reader, message| {
+        decode_upsert(reader, message).map(|(upsert, time)| ((upsert, message.logged), time))
+    };
+    let source = Source::new(&table.stream, decoder(table, can_end, decode));
     let name = format!("rows of {}", table.stream);
-    let keyed = job.read(timed(source, table, None)).key_by(|(key, _)| key.clone());
+    let keyed = job.read(timed(source, table, None)).key_by(|((key, _), _)| key.clone());
     let changes = keyed.process(|state| {
         state.divide_by_key();
         Latest(state.table(&name).on_demand())
@@ -134,21 +137,29 @@ fn decoder<T>(
     }
 }
 
-/// Turns upserts and deletions into changes.
-struct Latest(tagline_stream::Table<GroupKey, Row>);
+/// Turns upserts and deletions into changes. A key's records may be in several partitions, and so come out of order.
+/// It therefore keeps the time at which each key's last was logged, even if that was a deletion.
+struct Latest(tagline_stream::Table<GroupKey, (Option<Row>, Time)>);
 
 impl Process for Latest {
     type Key = GroupKey;
-    type In = (GroupKey, Option<Row>);
+    type In = (Upsert, Time);
     type Out = Changes;
 
     fn prefetch(&mut self, key: &GroupKey, _: &Self::In) {
         self.0.prefetch(key);
     }
 
-    fn on_event(&mut self, key: &GroupKey, (_, new): Self::In, out: &mut Out<'_, Changes>) {
-        let old = self.0.remove(key);
-        new.iter().for_each(|row| self.0.insert(key, row.clone()));
-        replacement(old, new).into_iter().for_each(|changes| out.emit(changes));
+    fn on_event(
+        &mut self,
+        key: &GroupKey,
+        ((_, new), logged): Self::In,
+        out: &mut Out<'_, Changes>,
+    ) {
+        let mut last = self.0.entry(key);
+        if logged >= last.1 {
+            let (old, _) = std::mem::replace(&mut *last, (new.clone(), logged));
+            replacement(old, new).into_iter().for_each(|changes| out.emit(changes));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Writing a result: appended, or upserted by the table's primary key.
 
-use tagline_stream::{Out, Process, Sink, Table};
+use tagline_stream::{Out, Process, Sink, Table, Time};
 
 use super::flow::{Change, Changes, Flow, Rejects, by_key};
 use crate::plan;
@@ -9,19 +9,39 @@ use crate::value::{Fault, Value};
 /// This leaves room in an event for a key of the same size.
 const MAX_JSON_BYTES: usize = 2_000_000;
 
-pub(super) fn write(flow: Flow, table: plan::Table, rejects: &Rejects) {
+/// With `has_arrivals`, each row ends in the time at which it was logged.
+pub(super) fn write(flow: Flow, has_arrivals: bool, table: plan::Table, rejects: &Rejects) {
     let stream = table.stream.clone();
     if table.primary_key.is_empty() {
         let records =
             rejects.convert_rows(flow.into_rows(), move |row| encode(&table, row).map(Some));
         return records.write(Sink::new(&stream, |json: &String, out| out.extend(json.as_bytes())));
     }
+    let sink = Sink::new(&stream, |(_, json): &Upsert, out| {
+        out.extend(json.iter().flat_map(|it| it.bytes()))
+    });
+    let sink = sink
+        .keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()))
+        .deleting_if(|(_, json)| json.is_none());
+    if has_arrivals {
+        let records = rejects.convert_rows(flow.into_rows(), move |row| {
+            let Some(&Value::Integer(logged)) = row.last() else {
+                unreachable!("the time has been appended")
+            };
+            Ok(Some((table.encode_key(row)?, encode(&table, row)?, logged)))
+        });
+        let upserts = records.key_by(|(key, ..)| key.clone()).ahead().process(|state| {
+            state.divide_by_key();
+            LastLogged {
+                shown: state.table(&stream).on_demand(),
+                times: state.table("times of arrival").on_demand(),
+            }
+        });
+        return upserts.write(sink);
+    }
     let has_retractions = flow.is_updating();
     let records = rejects.convert_changes(flow.into_changes(), move |row| {
         Ok(Some((table.encode_key(row)?, encode(&table, row)?)))
-    });
-    let sink = Sink::new(&stream, |(_, json): &Upsert, out| {
-        out.extend(json.iter().flat_map(|it| it.bytes()))
     });
     records
         .flat_map(|changes| by_key(changes, |record| record, String::len))
@@ -35,10 +55,7 @@ pub(super) fn write(flow: Flow, table: plan::Table, rejects: &Rejects) {
                 has_retractions,
             }
         })
-        .write(
-            sink.keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()))
-                .deleting_if(|(_, json)| json.is_none()),
-        );
+        .write(sink);
 }
 
 fn encode(table: &plan::Table, row: &[Value]) -> Result<String, Fault> {
@@ -52,6 +69,32 @@ fn encode(table: &plan::Table, row: &[Value]) -> Result<String, Fault> {
 
 /// A key, and its JSON unless it is deleted.
 type Upsert = (String, Option<String>);
+
+/// Keeps the row of each key that was logged last. Those of several partitions come in any order.
+struct LastLogged {
+    shown: Table<String, String>,
+    times: Table<String, Time>,
+}
+
+impl Process for LastLogged {
+    type Key = String;
+    type In = (String, String, Time);
+    type Out = Upsert;
+
+    fn prefetch(&mut self, key: &String, _: &Self::In) {
+        self.shown.prefetch(key);
+        self.times.prefetch(key);
+    }
+
+    fn on_event(&mut self, _: &String, (key, json, logged): Self::In, out: &mut Out<'_, Upsert>) {
+        let mut last = self.times.entry(&key);
+        *last = logged.max(*last);
+        if *last == logged && self.shown.get(&key).as_deref() != Some(&json) {
+            self.shown.insert(&key, json.clone());
+            out.emit((key, Some(json)));
+        }
+    }
+}
 
 /// Keeps each key's newest row. A new row may come from one task before another has retracted the old one, so a key can
 /// have several for a moment.

@@ -56,7 +56,12 @@ pub(super) fn aggregate(
         Windows::Fixed { size_ms, slide_ms } => {
             keyed.hopping(time(size_ms), time(slide_ms)).aggregate(name, add, merge)
         }
-        Windows::Sessions { gap_ms } => keyed.sessions(time(gap_ms)).aggregate(name, add, merge),
+        // As in Flink, and unlike in the engine, rows that are exactly one gap apart share a session.
+        Windows::Sessions { gap_ms } => {
+            let sessions =
+                keyed.sessions(time(gap_ms.saturating_add(1))).aggregate(name, add, merge);
+            sessions.map(|it| Window { end: it.end - 1, ..it })
+        }
     };
     Flow::Rows(rows.unordered().map(move |Window { key, start, end, value }| {
         let results =

@@ -114,3 +114,28 @@ fn a_job_keeps_its_statement_as_it_was_written() {
     };
     assert_eq!(job.spec.params[QUERY_PARAM], insert);
 }
+
+#[test]
+fn of_a_keys_records_in_several_partitions_the_last_in_the_log_counts() {
+    for (key, last) in [("", Some(9)), ("PRIMARY KEY", Some(9)), ("PRIMARY KEY", None)] {
+        let table = format!(
+            "SET 'partitions' = '3'; SET 'tasks' = '9'; CREATE TABLE t (shop STRING {key}, n INT);"
+        );
+        let mut job = job(&format!(
+            "{table} {TOTALS} INSERT INTO totals SELECT shop, n + 1 FROM t WHERE n > 0"
+        ));
+        for (partition, n) in [(2, Some(1)), (1, Some(2)), (0, last)] {
+            let value = n.map(|n| json!({"shop": "a", "n": n}).to_string());
+            job.set_log_time(1000 - i64::from(partition));
+            job.send_batch(
+                "t",
+                partition,
+                [(Some(&b"a"[..]), value.as_deref().map(str::as_bytes))],
+            );
+        }
+        assert_eq!(
+            contents(job.take_records("totals")),
+            last.map(|_| r#"{"shop":"a","cents":10}"#).as_slice()
+        );
+    }
+}

@@ -36,8 +36,15 @@ fn a_session_ends_a_gap_after_its_last_row() {
         "{TABLE} SELECT k, SECOND(window_start), SECOND(window_end), COUNT(*)
          FROM SESSION(TABLE t PARTITION BY k, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY k, window_start, window_end"
     );
-    let input = records(&[("a", 1000), ("b", 2000), ("a", 5000), ("a", 20_000)]);
-    assert_eq!(select(&sql, &input), ["a|1|10|2", "a|20|25|1", "b|2|7|1"]);
+    let input = records(&[
+        ("a", 1000),
+        ("b", 2000),
+        ("a", 5000),
+        ("b", 7000),
+        ("b", 12_001),
+        ("a", 20_000),
+    ]);
+    assert_eq!(select(&sql, &input), ["a|1|10|2", "a|20|25|1", "b|12|17|1", "b|2|12|2"]);
 }
 
 #[test]
