@@ -28,6 +28,8 @@ pub(crate) enum Origin {
     Logged,
     /// The query does not need it, so it is null.
     Unused,
+    /// The number of the record's partition.
+    Partition,
 }
 
 impl Table {
@@ -42,6 +44,7 @@ impl Table {
                 Origin::Field => field.check(&row[at])?,
                 Origin::Computed(expr) => row[at] = expr.eval(&row)?.into_owned(),
                 Origin::Logged => row[at] = Value::Integer(message.logged),
+                Origin::Partition => row[at] = Value::Integer(message.partition.into()),
                 Origin::Unused => {}
             }
         }

@@ -21,18 +21,20 @@ impl Plan {
 }
 
 impl Node {
-    /// Gives each row of a plan that [upserts records](Plan::upserts_records) a last column, with the time at which
-    /// its record was logged.
+    /// Gives each row of a plan that [upserts records](Plan::upserts_records) two last columns: its record's
+    /// partition, and the time at which that was logged.
     pub fn append_arrival(&mut self) {
         match &mut self.operator {
             Operator::Scan(table) => {
-                let field = Field { name: String::new(), ty: Type::Timestamp, is_required: false };
-                table.columns.push((field, Origin::Logged));
+                let field = Field { name: String::new(), ty: Type::BIGINT, is_required: false };
+                table.columns.extend([(field.clone(), Origin::Partition), (field, Origin::Logged)]);
             }
-            Operator::Project(exprs) => exprs.push(Expr::Column(self.inputs[0].width)),
+            Operator::Project(exprs) => {
+                exprs.extend([0, 1].map(|it| Expr::Column(self.inputs[0].width + it)))
+            }
             _ => {}
         }
-        self.width += 1;
+        self.width += 2;
         self.inputs.iter_mut().for_each(Self::append_arrival);
     }
 }

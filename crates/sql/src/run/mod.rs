@@ -5,6 +5,7 @@
 
 mod accumulator;
 mod aggregate;
+mod arrival;
 mod flow;
 mod join;
 mod scan;

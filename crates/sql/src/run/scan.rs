@@ -7,6 +7,7 @@ use tagline_stream::{
     Decoded, Job, Message, Out, Process, Source, TableSource, Time, VersionedTable,
 };
 
+use super::arrival::Arrival;
 use super::flow::{Changes, Flow, Rejected, Rejects, replacement};
 use crate::plan::{Node, Operator, Table};
 use crate::value::{Fault, GroupKey, Row};
@@ -83,7 +84,8 @@ fn read(job: &mut Job, table: &Table, can_end: bool, has_windows: bool) -> Flow 
         return Flow::Rows(job.read(timed(source, table, needs_no_timeout.then_some(0))));
     }
     let decode: Decoder<_> = |reader, message| {
-        decode_upsert(reader, message).map(|(upsert, time)| ((upsert, message.logged), time))
+        let arrival = Arrival { partition: message.partition.into(), logged: message.logged };
+        decode_upsert(reader, message).map(|(upsert, time)| ((upsert, arrival), time))
     };
     let source = Source::new(&table.stream, decoder(table, can_end, decode));
     let name = format!("rows of {}", table.stream);
@@ -139,11 +141,11 @@ fn decoder<T>(
 
 /// Turns upserts and deletions into changes. A key's records may be in several partitions, and so come out of order.
 /// It therefore keeps the time at which each key's last was logged, even if that was a deletion.
-struct Latest(tagline_stream::Table<GroupKey, (Option<Row>, Time)>);
+struct Latest(tagline_stream::Table<GroupKey, (Option<Row>, Arrival)>);
 
 impl Process for Latest {
     type Key = GroupKey;
-    type In = (Upsert, Time);
+    type In = (Upsert, Arrival);
     type Out = Changes;
 
     fn prefetch(&mut self, key: &GroupKey, _: &Self::In) {
@@ -153,12 +155,12 @@ impl Process for Latest {
     fn on_event(
         &mut self,
         key: &GroupKey,
-        ((_, new), logged): Self::In,
+        ((_, new), arrival): Self::In,
         out: &mut Out<'_, Changes>,
     ) {
         let mut last = self.0.entry(key);
-        if logged >= last.1 {
-            let (old, _) = std::mem::replace(&mut *last, (new.clone(), logged));
+        if arrival.replaces(last.1) {
+            let (old, _) = std::mem::replace(&mut *last, (new.clone(), arrival));
             replacement(old, new).into_iter().for_each(|changes| out.emit(changes));
         }
     }

@@ -1,7 +1,8 @@
 //! Writing a result: appended, or upserted by the table's primary key.
 
-use tagline_stream::{Out, Process, Sink, Table, Time};
+use tagline_stream::{Out, Process, Sink, Table};
 
+use super::arrival::Arrival;
 use super::flow::{Change, Changes, Flow, Rejects, by_key};
 use crate::plan;
 use crate::value::{Fault, Value};
@@ -9,7 +10,7 @@ use crate::value::{Fault, Value};
 /// This leaves room in an event for a key of the same size.
 const MAX_JSON_BYTES: usize = 2_000_000;
 
-/// With `has_arrivals`, each row ends in the time at which it was logged.
+/// With `has_arrivals`, each row ends in its [`Arrival`].
 pub(super) fn write(flow: Flow, has_arrivals: bool, table: plan::Table, rejects: &Rejects) {
     let stream = table.stream.clone();
     if table.primary_key.is_empty() {
@@ -25,10 +26,10 @@ pub(super) fn write(flow: Flow, has_arrivals: bool, table: plan::Table, rejects:
         .deleting_if(|(_, json)| json.is_none());
     if has_arrivals {
         let records = rejects.convert_rows(flow.into_rows(), move |row| {
-            let Some(&Value::Integer(logged)) = row.last() else {
+            let [.., Value::Integer(partition), Value::Integer(logged)] = row[..] else {
                 unreachable!("the time has been appended")
             };
-            Ok(Some((table.encode_key(row)?, encode(&table, row)?, logged)))
+            Ok(Some((table.encode_key(row)?, encode(&table, row)?, Arrival { partition, logged })))
         });
         let upserts = records.key_by(|(key, ..)| key.clone()).ahead().process(|state| {
             state.divide_by_key();
@@ -73,12 +74,12 @@ type Upsert = (String, Option<String>);
 /// Keeps the row of each key that was logged last. Those of several partitions come in any order.
 struct LastLogged {
     shown: Table<String, String>,
-    times: Table<String, Time>,
+    times: Table<String, Arrival>,
 }
 
 impl Process for LastLogged {
     type Key = String;
-    type In = (String, String, Time);
+    type In = (String, String, Arrival);
     type Out = Upsert;
 
     fn prefetch(&mut self, key: &String, _: &Self::In) {
@@ -86,10 +87,13 @@ impl Process for LastLogged {
         self.times.prefetch(key);
     }
 
-    fn on_event(&mut self, _: &String, (key, json, logged): Self::In, out: &mut Out<'_, Upsert>) {
+    fn on_event(&mut self, _: &String, (key, json, arrival): Self::In, out: &mut Out<'_, Upsert>) {
         let mut last = self.times.entry(&key);
-        *last = logged.max(*last);
-        if *last == logged && self.shown.get(&key).as_deref() != Some(&json) {
+        if !arrival.replaces(*last) {
+            return;
+        }
+        *last = arrival;
+        if self.shown.get(&key).as_deref() != Some(&json) {
             self.shown.insert(&key, json.clone());
             out.emit((key, Some(json)));
         }

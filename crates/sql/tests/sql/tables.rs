@@ -137,5 +137,8 @@ fn of_a_keys_records_in_several_partitions_the_last_in_the_log_counts() {
             contents(job.take_records("totals")),
             last.map(|_| r#"{"shop":"a","cents":10}"#).as_slice()
         );
+        job.set_log_time(5);
+        job.send_batch("t", 0, [(None, Some(&br#"{"shop":"a","n":3}"#[..]))]);
+        assert_eq!(contents(job.take_records("totals")), [r#"{"shop":"a","cents":4}"#]);
     }
 }
