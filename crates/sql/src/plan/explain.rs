@@ -39,6 +39,11 @@ impl Plan {
             _ => None,
         };
         let mut all = Vec::from_iter(self.root.all().into_iter().filter_map(kept));
+        // A result that changes has its keys from one of those, or from a table that it reads.
+        let sink = (!self.root.is_updating()).then_some(&self.sink);
+        if self.root.tables().chain(sink).any(|it| !it.primary_key.is_empty()) {
+            all.push("a table with a PRIMARY KEY keeps every key");
+        }
         all.sort_unstable();
         all.dedup();
         all.into_iter().map(|it| format!("this query's state has no bound: {it}")).collect()

@@ -103,6 +103,18 @@ fn explain_shows_the_stages_and_the_state_that_has_no_bound() {
 }
 
 #[test]
+fn a_primary_key_is_state_without_a_bound_whether_it_is_read_or_written() {
+    for query in ["SELECT * FROM keyed", "INSERT INTO keyed SELECT * FROM plain"] {
+        let sql = format!(
+            "CREATE TABLE plain (k INT); CREATE TABLE keyed (k INT PRIMARY KEY); EXPLAIN {query}"
+        );
+        let actions = Session::default().prepare(&sql).unwrap();
+        let [Action::Print(text)] = &actions[..] else { panic!("it prints") };
+        assert!(text.ends_with("no bound: a table with a PRIMARY KEY keeps every key"), "{text}");
+    }
+}
+
+#[test]
 fn a_damaged_query_is_refused_or_runs_and_never_panics() {
     let queries = [
         "SELECT k , SUM ( v * d ) , AVG ( DISTINCT d / 0.3 ) FILTER ( WHERE v IN ( 1 , NULL ) ) FROM t GROUP BY k HAVING MIN ( ts ) > '2020-01-01'",
