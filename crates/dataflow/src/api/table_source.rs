@@ -28,6 +28,7 @@ pub struct TableSource<K, R> {
     stream: String,
     decode: Decoder<K, R>,
     wait: Duration,
+    has_untimed_deletions: bool,
 }
 
 impl<K: Key, R: 'static> TableSource<K, R> {
@@ -37,7 +38,12 @@ impl<K: Key, R: 'static> TableSource<K, R> {
         stream: &str,
         decode: impl FnMut(&Message<'_>) -> Result<Decoded<(K, Option<R>)>, String> + 'static,
     ) -> Self {
-        Self { stream: stream.into(), decode: Box::new(decode), wait: Duration::ZERO }
+        Self {
+            stream: stream.into(),
+            decode: Box::new(decode),
+            wait: Duration::ZERO,
+            has_untimed_deletions: false,
+        }
     }
 
     /// A table of JSON rows, each under the text of its record's key. A null value deletes the row.
@@ -55,11 +61,12 @@ impl<K: Key, R: 'static> TableSource<K, R> {
             let row = message.value.map(|_| from_json_quickly(message, &mut reader)).transpose()?;
             Ok(Decoded::Event((key, row), message.logged))
         })
+        .with_untimed_deletions()
     }
 
     /// Takes the time from which a row holds from that row. A deletion has no row, and so keeps its time.
     pub fn timed_by(self, time_of: impl Fn(&R) -> Time + 'static) -> Self {
-        let Self { stream, mut decode, wait } = self;
+        let Self { stream, mut decode, wait, has_untimed_deletions } = self;
         let timed = Self::new(&stream, move |message| {
             let mut decoded = decode(message)?;
             if let Decoded::Event((_, Some(row)), time) = &mut decoded {
@@ -67,7 +74,13 @@ impl<K: Key, R: 'static> TableSource<K, R> {
             }
             Ok(decoded)
         });
-        timed.wait_for_versions(wait)
+        Self { wait, has_untimed_deletions, ..timed }
+    }
+
+    /// Says that a deletion's time is only when it was logged, as in [`TableSource::json`]. A row that is written
+    /// again right afterwards can have an earlier time than that. So such a deletion ends no row that is logged after it.
+    pub fn with_untimed_deletions(self) -> Self {
+        Self { has_untimed_deletions: true, ..self }
     }
 
     /// Lets an event also see the versions that are logged up to this long after it. Every event that is joined
@@ -83,13 +96,14 @@ pub struct VersionedTable<K, R> {
     /// Its clock is not in event time. It shows the [stamp](tagline_log::Stamp) below which all versions have come.
     pub(crate) versions: Stream<Upsert<K, R>>,
     pub(crate) wait: Duration,
+    pub(crate) has_untimed_deletions: bool,
 }
 
 impl<K: Key, R: Clone + 'static> VersionedTable<K, R> {
     /// The same table twice, for two joins. Each keeps a copy of the rows.
     pub fn branch(self) -> (Self, Self) {
-        let ((one, other), wait) = (self.versions.branch(Clone::clone), self.wait);
-        (Self { versions: one, wait }, Self { versions: other, wait })
+        let (one, other) = self.versions.branch(Clone::clone);
+        (Self { versions: one, ..self }, Self { versions: other, ..self })
     }
 }
 
@@ -99,11 +113,15 @@ impl Job {
         &mut self,
         source: TableSource<K, R>,
     ) -> VersionedTable<K, R> {
-        let TableSource { stream, decode, wait } = source;
+        let TableSource { stream, decode, wait, has_untimed_deletions } = source;
         let versions = self.read(Source::new(&stream, decode).priority(Priority::Normal));
         let clock = Watermark::behind(Vec::new());
         let mut graph = self.graph.borrow_mut();
         graph.inlets.last_mut().expect("one was just added").frontier = Some(clock.clone());
-        VersionedTable { versions: Stream { clock, origins: Vec::new(), ..versions }, wait }
+        VersionedTable {
+            versions: Stream { clock, origins: Vec::new(), ..versions },
+            wait,
+            has_untimed_deletions,
+        }
     }
 }

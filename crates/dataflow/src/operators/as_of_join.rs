@@ -5,6 +5,7 @@
 //! ones that have arrived too are hidden from it. So neither side's backlog changes a result.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,7 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
             outlet.push(step, Either::Right((key, version)));
         });
 
+        let has_untimed_deletions = table.has_untimed_deletions && as_of == AsOf::EventTime;
         let event_key = key_of.clone();
         let keyed = both.key_by(move |it| match it {
             Either::Left((event, _)) => event_key(event),
@@ -99,7 +101,7 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
             let expiries = state.aged_timers(&format!("{name} young expiries"), timers);
             let (versions, graph) = (state.queues(name), &mut *graph.borrow_mut());
             line.clone().add_to(graph, stage, place);
-            AsOfJoin { versions, expiries, line, grace: graph.grace.clone() }
+            AsOfJoin { versions, expiries, line, grace: graph.grace.clone(), has_untimed_deletions }
         })
     }
 }
@@ -118,9 +120,15 @@ struct Version<R> {
     row: Option<R>,
 }
 
+type LogPlace = (Time, (u32, u64));
+
 impl<R> Version<R> {
-    fn rank(&self) -> (Time, Time, (u32, u64)) {
-        (self.time, self.position, self.record)
+    fn log_place(&self) -> LogPlace {
+        (self.position, self.record)
+    }
+
+    fn rank(&self) -> (Time, LogPlace) {
+        (self.time, self.log_place())
     }
 }
 
@@ -130,6 +138,8 @@ struct AsOfJoin<K, L, R> {
     expiries: AgedTimers<K>,
     line: Rc<DelayLine<K, L>>,
     grace: Grace,
+    /// Whether a deletion spares a row that was logged after it.
+    has_untimed_deletions: bool,
 }
 
 impl<K: Key, L: Data + Clone, R: Data + Clone> AsOfJoin<K, L, R> {
@@ -138,14 +148,33 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> AsOfJoin<K, L, R> {
     }
 
     fn find(&mut self, key: &K, time: Time, horizon: Time) -> Option<R> {
-        let numbers = self.versions.numbers(key);
+        let (mut numbers, mut last_deletion) = (self.versions.numbers(key), None);
+        loop {
+            numbers.end = self.last_visible(key, numbers.clone(), time, horizon)?;
+            let (place, row) =
+                self.read(key, numbers.end, |it| (Some(it.log_place()), it.row.clone()));
+            if row.is_some() || !self.has_untimed_deletions {
+                return row.filter(|_| place > last_deletion);
+            }
+            last_deletion = last_deletion.max(place);
+        }
+    }
+
+    /// The last of these versions that is neither after this time nor beyond the horizon.
+    fn last_visible(
+        &mut self,
+        key: &K,
+        numbers: Range<u64>,
+        time: Time,
+        horizon: Time,
+    ) -> Option<u64> {
         let (mut end, mut time) = (numbers.end, time);
         // Each pass skips the versions of one time that are all beyond the horizon.
         while end > numbers.start {
             let last = self.read(key, end - 1, |it| (it.time, it.position));
             time = time.min(last.0);
             if last < (time, horizon) {
-                return self.read(key, end - 1, |it| it.row.clone());
+                return Some(end - 1);
             }
             end = first_free(numbers.start as usize..end as usize - 1, |number| {
                 self.read(key, number as u64, |it| (it.time, it.position) < (time, horizon))
@@ -205,7 +234,13 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for AsOfJoin<K, L, R> {
             } else if birth >= old {
                 return self.expiries.set(key, self.expiry(time));
             }
-            self.versions.pop_if(key, |_| true);
+            let gone = self.versions.pop_if(key, |_| true).expect("it is numbered");
+            // A row takes the place of a deletion that has spared it.
+            let spares = |it: &Version<R>| it.row.is_none() && it.log_place() < gone.log_place();
+            if self.has_untimed_deletions && gone.row.is_some() && self.read(key, decisive, spares)
+            {
+                *self.versions.get_mut(key, decisive).expect("it is numbered") = gone;
+            }
         }
     }
 }

@@ -44,7 +44,9 @@ impl Scans {
             let source = TableSource::new(&table.stream, decoder(table, can_end, decode_upsert));
             match all.pop() {
                 Some(copy) => all.extend(<[_; 2]>::from(copy.branch())),
-                None => all.push(job.read_table(source.wait_for_versions(lateness(table)))),
+                None => all.push(job.read_table(
+                    source.with_untimed_deletions().wait_for_versions(lateness(table)),
+                )),
             }
         }
         Self { copies, versions, operators: 0 }

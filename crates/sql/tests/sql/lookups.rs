@@ -68,6 +68,19 @@ fn a_row_waits_for_versions_as_long_as_their_watermark_is_delayed() {
 }
 
 #[test]
+fn a_row_that_is_deleted_and_written_again_in_one_batch_is_found() {
+    let mut job = job(&format!(
+        "{TABLES} CREATE TABLE sold (cents INT);
+        INSERT INTO sold SELECT cents FROM sales s JOIN prices FOR SYSTEM_TIME AS OF s.ts p ON p.item = s.item"
+    ));
+    let (key, row) = (Some(&b"tea"[..]), &br#"{"item":"tea","cents":300,"ms":1000}"#[..]);
+    job.set_log_time(1_005);
+    job.send_batch("prices", 0, [(key, None), (key, Some(row))]);
+    job.send("sales", "", &json!({"item": "tea", "ms": 2_000}));
+    assert_eq!(contents(job.take_records("sold")), [r#"{"cents":300}"#]);
+}
+
+#[test]
 fn a_lookup_that_cannot_be_done_is_refused() {
     for (from, reason) in [
         ("prices FOR SYSTEM_TIME AS OF ts", "the table that follows JOIN"),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
-    AsOf, Budget, Definition, Job, JobSpec, Memory, Out, Rehearsal, Reject, Scheduler, Sink, Sizes,
-    Source, Stream, TableSource, Time, VersionedTable, Window,
+    AsOf, Budget, Decoded, Definition, Job, JobSpec, Memory, Out, Rehearsal, Reject, Scheduler,
+    Sink, Sizes, Source, Stream, TableSource, Time, VersionedTable, Window,
 };
 
 use crate::rehearse;
@@ -60,6 +60,42 @@ fn an_event_gets_the_version_of_its_time_and_nothing_after_a_deletion() {
     job.send("rows", "7", &(0, 9));
     let rows = Vec::from_iter(job.take::<Joined>("out").into_iter().map(|it| it.1));
     assert_eq!(rows, [None, Some(1), Some(22), Some(3), None, Some(5), Some(1)]);
+}
+
+#[test]
+fn a_row_that_is_written_again_outlives_a_deletion_that_was_logged_after_its_time() {
+    let mut job = rehearse(by_time, 1, 2);
+    for key in [7, 8] {
+        for serial in 1..=2 {
+            delete(&mut job, 0, key, 400);
+            job.send("rows", &key.to_string(), &(100 * serial, serial));
+        }
+    }
+    delete(&mut job, 0, 8, 400);
+    // By the last of these, the old versions have gone.
+    for time in [400, 9_000_000, 9_000_001] {
+        [7, 8].iter().for_each(|key| job.send("events", "", &(key, time, key)));
+        assert_eq!(job.take::<Joined>("out"), [(7, Some(2)), (8, None)]);
+        job.pass_age(Duration::from_hours(2));
+        job.run();
+    }
+    let entries = job.into_tasks().1.into_iter().flat_map(|task| task.view(1, None));
+    assert_eq!(Vec::from_iter(entries.map(|(state, _)| state)), ["rows", "rows spans"]);
+}
+
+#[test]
+fn a_deletion_with_a_time_of_its_own_also_ends_an_older_row_that_is_logged_after_it() {
+    fn define(job: &mut Job) {
+        let table = job.read_table(TableSource::new("rows", |message| {
+            let row: Row = serde_json::from_slice(message.value.unwrap()).unwrap();
+            Ok(Decoded::Event((7, (row.1 > 0).then_some(row)), row.0))
+        }));
+        join(events(job), table, AsOf::EventTime).write(Sink::json("out"));
+    }
+    let mut job = rehearse(define, 1, 2);
+    [(400, 0), (100, 1)].iter().for_each(|row| job.send("rows", "", row));
+    [399, 400].iter().for_each(|time| job.send("events", "", &(7, time, time)));
+    assert_eq!(job.take::<Joined>("out"), [(399, Some(1)), (400, None)]);
 }
 
 #[test]
@@ -191,7 +227,13 @@ fn stir(
                 job.send("events", &serial.to_string(), &(key, time, serial));
                 let own = versions.iter().filter(|it| it.0 == key);
                 let found = match as_of {
-                    AsOf::EventTime => own.filter(|it| it.1 <= time).max_by_key(|it| it.1),
+                    AsOf::EventTime => {
+                        let seen = Vec::from_iter(own.filter(|it| it.1 <= time));
+                        let rows = (0..seen.len()).filter(|&at| seen[at].2.is_some());
+                        // Whatever follows the newest row, both in the log and in time, is a deletion.
+                        let stays = |&at: &usize| seen[at + 1..].iter().all(|it| it.1 < seen[at].1);
+                        rows.max_by_key(|&at| seen[at].1).filter(stays).map(|at| seen[at])
+                    }
                     AsOf::LogOrder => own.max_by_key(|_| 0),
                 };
                 expected.push(((key, time, serial), found.and_then(|it| it.2)));
