@@ -51,9 +51,6 @@ pub enum Symptom {
     /// Its answers to Kafka clients were not delivered, and none has reached it since.
     #[error("Kafka clients cannot reach it")]
     UnreachableByClients,
-    /// It runs on a virtual machine, of whose CPU time the kernel counts much as stolen.
-    #[error("its host withholds CPU time")]
-    StarvedOfCpu,
 }
 
 /// One replica of a shard.

@@ -410,7 +410,6 @@ fn a_worker_beside_a_sick_node_loses_its_tasks_and_gets_them_back_when_that_is_w
     assert_eq!(loads_after(&[(1, Symptom::SlowDisk)], 10_000), [4, 4, 4], "only a spell so far");
     assert_eq!(loads_after(&[(1, Symptom::SlowDisk)], 10_000), [0, 6, 6]);
     assert_eq!(loads_after(&[(1, Symptom::UnreachableByClients)], 5000), [4, 4, 4]);
-    assert_eq!(loads_after(&[(1, Symptom::StarvedOfCpu)], 1500), [0, 6, 6]);
     let most = [1, 2].map(|id| (id, Symptom::LossyLinks));
     assert_eq!(loads_after(&most, 8000), [4, 4, 4], "the rest might not cope");
 }

@@ -4,7 +4,7 @@
 //! while one of them is far worse than at most of its peers, and for a while after. So when all are
 //! slow, none is sick. A sick node hands over what it leads, and no commit waits for it.
 //! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
-//! A node that is very busy is not found sick for its syncs or its packets, but it is if its host starves it.
+//! A node that is very busy is not found sick for its syncs or its packets.
 //! A node whose disk hangs is of no use as a leader, so it gives way whoever else is sick.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
@@ -41,8 +41,6 @@ const SLOW_SYNC_MS: u16 = 8;
 /// The floor on a machine that is short of CPU while its peers' are not. A sync's time includes the
 /// waits for a core, and on small machines it is the lead that fills them, wherever it goes.
 const CPU_BOUND_SLOW_SYNC_MS: u16 = 100;
-/// A virtual machine whose host withholds this much of the CPU time that it asks for cannot keep up as a leader.
-const STARVED_PERCENT: u16 = 40;
 /// Readers who have waited out so many whole periods would be far better served by a peer.
 const CRAWLING_PERIODS: u32 = 15;
 /// A read that has been the oldest for so many periods is taken to hang.
@@ -93,8 +91,6 @@ pub(crate) struct HealthReport {
     pub has_hung_read: bool,
     /// Whether its machine is small, and has no CPU to spare.
     pub is_cpu_bound: bool,
-    /// How much of the CPU time that its machine asks for is withheld by the host.
-    pub withheld_cpu_percent: u16,
 }
 
 #[derive(Default)]
@@ -112,7 +108,7 @@ pub(crate) struct Health {
     /// Each period in which the oldest read does not end adds one, and each without reads takes one off.
     waited_periods: u32,
     /// One for each kind of symptom.
-    scores: [u8; 4],
+    scores: [u8; 3],
     /// For how many periods in a row the node has shown no symptom while its peers were far worse.
     better_periods: u8,
     /// Set while the node is sick.
@@ -190,13 +186,8 @@ impl Health {
         let is_unreachable = self.clients == ClientContact::Lost
             && median(peers, |peer| (peer.clients == ClientContact::Lost).into()) == 0
             && peers.iter().any(|peer| peer.clients == ClientContact::Serving);
-        let usually_withheld = median(peers, |peer| peer.withheld_cpu_percent);
-        let is_starved =
-            is_far_worse(self.vitals.withheld_cpu_percent, usually_withheld, STARVED_PERCENT);
         let is_stuck = self.sync_time.is_stalled() || self.vitals.has_hung_read;
-        // Starvation comes first, since it also slows syncs and loses packets.
         let findings = [
-            (Symptom::StarvedOfCpu, is_starved, 1),
             (Symptom::SlowDisk, is_slow, if is_stuck { 2 } else { 1 }),
             (Symptom::LossyLinks, is_lossy, 1),
             (Symptom::UnreachableByClients, is_unreachable, 2),
@@ -214,7 +205,6 @@ impl Health {
         for (score, (symptom, is_bad, weight)) in self.scores.iter_mut().zip(findings) {
             *score = if is_bad { SICK_SCORE.min(*score + weight) } else { score.saturating_sub(1) };
             let gives_way = match symptom {
-                Symptom::StarvedOfCpu => can_be_spared,
                 Symptom::SlowDisk => can_be_spared || is_hung,
                 Symptom::LossyLinks => can_be_spared && are_peers_sound,
                 Symptom::UnreachableByClients => true,
@@ -224,7 +214,7 @@ impl Health {
         let is_better = |floor: u16, vital: fn(&HealthReport) -> u16| {
             !peers.is_empty() && is_far_worse(median(peers, vital), vital(&self.vitals), floor)
         };
-        let is_better = self.scores == [0; 4]
+        let is_better = self.scores == [0; 3]
             && (is_better(SLOW_SYNC_MS, |node| node.sync_ms)
                 || is_better(LOSSY_PER_MILLE, |node| node.loss_per_mille));
         self.better_periods = if is_better { self.better_periods.saturating_add(1) } else { 0 };

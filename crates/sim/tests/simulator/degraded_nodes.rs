@@ -160,26 +160,6 @@ fn a_busy_node_keeps_its_lead_through_long_syncs_and_lost_packets_but_not_if_its
 }
 
 #[test]
-fn even_a_busy_node_loses_its_lead_while_its_host_starves_it_and_not_its_peers() {
-    let mut ward = Ward::overloaded();
-    let withhold = |ward: &mut Ward, percents: [u16; 3]| {
-        NODES.into_iter().zip(percents).for_each(|(id, it)| ward.stage.set_withheld_cpu(id, it));
-    };
-    let terms = ward.terms();
-    for percents in [[30, 0, 0], [50, 25, 25], [90, 50, 50], [60, 60, 0]] {
-        withhold(&mut ward, percents);
-        ward.work_for(ms(1500));
-        assert_eq!((ward.symptoms(), ward.terms()), ([None; 3], terms), "{percents:?}");
-    }
-    withhold(&mut ward, [50, 5, 15]);
-    assert!(ward.work_until_it_leads(false) < ms(1000));
-    assert_eq!(ward.symptoms(), [Some(Symptom::StarvedOfCpu), None, None]);
-    withhold(&mut ward, [5, 5, 15]);
-    assert!(ward.work_until_it_leads(true) > ms(3500));
-    ward.stage.finish();
-}
-
-#[test]
 fn nothing_moves_when_all_links_lose_packets() {
     let mut ward = Ward::new();
     let terms = ward.terms();
