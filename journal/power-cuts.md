@@ -32,4 +32,6 @@ hand, one at a time, with records of 4 KB and 5,000 or so acknowledged before th
 | The folder is not synced | passes | 5,028 lost |
 | A replica acknowledges without waiting for its sync | passes | 303 lost |
 
+One question needs separate machines: does every acknowledged click survive when a real kernel loses its page cache, also with direct writes through io_uring, which the library cannot see?
+
 A cut drops every unsynced byte. Writes that are kept in part or out of order are left to the simulator.

@@ -17,6 +17,8 @@ On loopback a packet costs a few microseconds and bytes are nearly free. Twelve 
 5. With columns, 10 million events a second were taken, but some charges waited for seconds. Was that the cluster, or the one machine that both sent and judged?
 6. Do 32 machines hold 20 million through the loss of a rack, and with how many shards? Do 220 of one core hold 4.4 million?
 7. With ten minutes of impressions, how long does a charge wait when a rack dies, with standbys and without?
+8. What is full on a machine that has taken over a dead one's lead? Do two or three shards on each node share that load out, and what do they cost in packets?
+9. How much time do hosts withhold in each second, and does the cluster recover if a starved machine gives up its leads?
 
 ## What the packets are for
 

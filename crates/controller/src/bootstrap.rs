@@ -1,6 +1,6 @@
 //! The shape of a new cluster. Every founder works it out alone, and all get the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use tagline_log::{NodeId, Placement, ShardId, Topology, format};
@@ -67,7 +67,13 @@ pub(crate) fn control_replicas<'a>(data: usize, racks: impl Iterator<Item = &'a 
 /// talks to every leader. So a large cluster gets one shard for each *cell* of three nodes, which
 /// replicate only among themselves, and leaves five nodes for the control shard. In a
 /// smaller one the links are few anyway, and a leader's bytes are the limit, so every node leads.
+///
+/// From eight nodes on, each leads four shards, so that a failed node's load is shared among several.
+/// A job then has three of each node's shards for its first stage, and one for the later ones.
 pub fn default_shards(nodes: usize) -> u16 {
+    if (8..=32).contains(&nodes) {
+        return 4 * nodes as u16;
+    }
     let cells = nodes.saturating_sub(5) / 3;
     nodes.clamp(4, 32).max(cells).min(ShardId::MAX.0.into()) as u16
 }
@@ -104,20 +110,40 @@ pub fn genesis(
     // Going by the loads would count the control shard's replicas, which carry next to nothing.
     let is_regular =
         usize::from(shards) % ring.len() == 0 && racks.values().min() == racks.values().max();
+    // Where all lead several shards, each of a node's has another next leader, so that its load is shared if it fails.
+    let leads_several = usize::from(shards) >= 2 * ring.len() && ring.len() > replicas;
+    // Pairs of a node and one whose lead it would take over.
+    let mut next_leaders = BTreeSet::<(usize, usize)>::new();
     let mut place = |shard: u16| {
         let mut chosen = vec![leader_of(shard)];
         let control = || control_replicas(replicas, ring.iter().map(|it| it.rack.as_str()));
         let replicas = if shard == 0 { control() } else { replicas };
+        let lap = usize::from(shard.saturating_sub(1)) / ring.len();
+        let ahead = if leads_several { 1 + lap } else { 1 };
         while chosen.len() < replicas {
-            let onward = (0..ring.len()).map(|step| (chosen[0] + step) % ring.len());
+            let onward = (0..ring.len()).map(|step| (chosen[0] + ahead + step) % ring.len());
             let mates =
                 |at: usize| chosen.iter().filter(|&&it| ring[it].rack == ring[at].rack).count();
-            let load = |at: usize| if is_regular { 0 } else { loads[at] };
-            let cost = |&at: &usize| (mates(at), load(at), at <= usize::from(shards));
+            // How many leads it would take over if this leader's rack failed.
+            let inherited = |at: usize| {
+                let is_from_rack = |it: &&(usize, usize)| ring[it.1].rack == ring[chosen[0]].rack;
+                let all = next_leaders.range((at, 0)..(at + 1, 0)).filter(|_| chosen.len() == 1);
+                all.filter(is_from_rack).count()
+            };
+            let load = |at: usize| if is_regular { (0, 0) } else { (inherited(at), loads[at]) };
+            let is_repeat = |at| chosen.len() == 1 && next_leaders.contains(&(at, chosen[0]));
+            let cost =
+                |&at: &usize| (mates(at), is_repeat(at), load(at), at <= usize::from(shards));
             let next = onward.filter(|at| !chosen.contains(at)).min_by_key(cost);
             let next = next.expect("there are at least as many founders as replicas");
             loads[next] += 1;
             chosen.push(next);
+        }
+        if let [leader, next, ..] = chosen[..]
+            && leads_several
+            && shard > 0
+        {
+            next_leaders.insert((next, leader));
         }
         (ShardId(shard), Placement::new(chosen.into_iter().map(|at| ring[at].id).collect()))
     };

@@ -216,6 +216,32 @@ fn where_every_node_leads_each_has_three_data_replicas() {
     }
 }
 
+#[test]
+fn by_default_the_leads_of_a_lost_rack_or_node_are_shared_out() {
+    for (nodes, racks) in [(8, 4), (12, 3), (12, 4), (30, 5), (32, 4), (10, 3), (11, 4), (9, 1)] {
+        let rack = |id: NodeId| id.0 % racks;
+        let founder = |id| format!("{id}=host:{id}@{}", id % racks).parse().unwrap();
+        let founders: Vec<InitialNode> = (1..=nodes).map(founder).collect();
+        let topology = genesis(&founders, default_shards(founders.len()), 3).unwrap();
+        // A job's first stage gets three quarters of the shards, and nearly all of the bytes.
+        let first_stage = || topology.shards.values().skip(1).take(3 * founders.len());
+        let most_leads = |is_lost: &dyn Fn(NodeId) -> bool| {
+            let leaders = first_stage().map(|it| it.replicas.iter().find(|&&id| !is_lost(id)));
+            let leads = |node| leaders.clone().filter(|&it| it == Some(node)).count();
+            topology.nodes.keys().map(leads).max().unwrap()
+        };
+        assert_eq!(most_leads(&|_| false), 3);
+        for &lost in topology.nodes.keys() {
+            let shape = format!("node {lost} of {nodes} on {racks} racks");
+            assert_eq!(most_leads(&|id| id == lost), 4, "{shape}");
+            if racks > 1 {
+                let most = if racks > 3 && nodes % racks == 0 { 4 } else { 6 };
+                assert!(most_leads(&|id| rack(id) == rack(lost)) <= most, "{shape}");
+            }
+        }
+    }
+}
+
 /// A node sends this edit at each start at which the topology does not list it.
 #[test]
 fn a_removed_node_that_is_switched_on_cannot_enrol_itself_again() {

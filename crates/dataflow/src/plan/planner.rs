@@ -59,8 +59,9 @@ impl<'a> Planner<'a> {
             (true, _) => unfit("the job reads no stream".into()),
             (_, shards) if shards.is_empty() => unfit("the cluster has no shards yet".into()),
             (_, shards) => {
+                let tasks_per_shard =
+                    threads_per_shard(catalog, shards.len()).min(MAX_DEFAULT_TASKS_PER_SHARD);
                 let (first_shards, later_shards) = divide(shards, graph.stages(), &streams);
-                let tasks_per_shard = threads_per_machine(catalog).min(MAX_DEFAULT_TASKS_PER_SHARD);
                 Ok(Self { graph, first_shards, later_shards, tasks_per_shard, streams })
             }
         }
@@ -215,9 +216,9 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// The threads of the median machine's workers. A shard's tasks run beside its leader, so that many can work
-/// at once. It is one if there is a single machine, whose threads all shards share.
-fn threads_per_machine(catalog: &Catalog) -> u32 {
+/// The threads of the median machine's workers, shared among the shards that a machine leads. A shard's tasks run
+/// beside its leader, so that many can work at once. It is one if there is a single machine.
+fn threads_per_shard(catalog: &Catalog, shards: usize) -> u32 {
     let mut machines = BTreeMap::<&str, u32>::new();
     for worker in catalog.workers.values() {
         let threads = machines.entry(&worker.host).or_default();
@@ -225,7 +226,10 @@ fn threads_per_machine(catalog: &Catalog) -> u32 {
     }
     let mut threads = Vec::from_iter(machines.into_values());
     threads.sort_unstable();
-    if threads.len() < 2 { 1 } else { threads[threads.len() / 2].max(1) }
+    match threads.len() {
+        0 | 1 => 1,
+        machines => threads[machines / 2].div_ceil((shards / machines).max(1) as u32).max(1),
+    }
 }
 
 /// The shards for the first stage and for the later ones. Both get all of them in a small cluster,

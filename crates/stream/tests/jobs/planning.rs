@@ -366,7 +366,7 @@ fn a_job_that_is_put_together_at_run_time_runs_across_a_crash() {
 }
 
 #[test]
-fn on_several_machines_a_shard_gets_a_task_for_each_thread_of_one_up_to_four() {
+fn on_several_machines_a_shard_gets_a_task_for_each_thread_that_it_has_to_itself_up_to_four() {
     let first_stage_tasks = |machines: u32, threads| {
         let mut catalog = cluster(6, &[]);
         for id in 0..6 {
@@ -377,7 +377,7 @@ fn on_several_machines_a_shard_gets_a_task_for_each_thread_of_one_up_to_four() {
         let plan = JOIN.plan(&spec(None, None), &catalog).unwrap();
         plan.tasks.iter().filter(|task| task.name.starts_with("read")).count()
     };
-    let shapes = [(1, 4), (6, 0), (6, 1), (3, 1), (6, 4), (6, 16)];
+    let shapes = [(1, 4), (6, 0), (6, 1), (3, 2), (6, 4), (6, 16)];
     assert_eq!(
         shapes.map(|(machines, threads)| first_stage_tasks(machines, threads)),
         [6, 6, 6, 12, 24, 24]

@@ -69,7 +69,8 @@ pub struct Args {
     /// Give every founder the same list. On empty folders they wait for `tagline init`
     #[arg(long, value_delimiter = ',', value_name = "FOUNDERS")]
     create: Vec<InitialNode>,
-    /// With --create: how many data shards [default: one for each founder, from 4 to 32, and
+    /// With --create: how many data shards [default: one for each founder and at least 4, four
+    /// for each of 8 to 32 founders, and
     /// in a larger cluster about one for every three]
     #[arg(long, requires = "create")]
     shards: Option<u16>,
