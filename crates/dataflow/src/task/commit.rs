@@ -82,7 +82,8 @@ impl Task {
     }
 
     fn commit_due(&self) -> Option<Duration> {
-        if !self.markers.has_room() || self.step.is_deferring() || self.handover.has_ended() {
+        let has_room = self.markers.has_room(self.step.outbox.is_full());
+        if !has_room || self.step.is_deferring() || self.handover.has_ended() {
             return None;
         } else if self.is_blocked() {
             return Some(Duration::ZERO);

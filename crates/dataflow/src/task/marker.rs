@@ -37,8 +37,12 @@ const WITH_START: u8 = 5;
 const PIECE_BYTES: usize = 2 << 20;
 /// While this many markers are unsaved, the next one only grows. Word of the first two may come late.
 const MAX_IN_FLIGHT: usize = 4;
-/// Only small markers are in flight more than two at a time.
+/// Only small markers, and full ones, are in flight more than two at a time.
 const SMALL_IN_FLIGHT_BYTES: u64 = 64 << 10;
+/// A full marker cannot grow, so with only two in flight, slow commits would limit a task's rate and it
+/// would fall ever further behind. A task may have this much in flight, and a job's tasks on one shard that much.
+const TASK_WINDOW_BYTES: u64 = 3 << 20;
+const SHARD_WINDOW_BYTES: u64 = 6 << 20;
 /// The changelog can be trimmed in steps of about this many blocks of state.
 const CHECKPOINT_BLOCKS: u64 = 4;
 
@@ -123,6 +127,10 @@ pub(super) fn commits_in(slices: &[Slice]) -> Result<Vec<Cow<'_, [u8]>>, DecodeE
     Ok(commits)
 }
 
+fn length(marker: &Marker) -> u64 {
+    marker.iter().map(|part| part.data.len() as u64).sum()
+}
+
 /// A task's changelog tag: what has been read from it, and what is on its way there.
 pub(super) struct Markers {
     tag: Tag,
@@ -146,6 +154,8 @@ pub(super) struct Markers {
     /// Each marker that has been handed out and is not known to be saved: its kind, the length of its
     /// slice for the changelog, and that of all its slices.
     in_flight: VecDeque<(u8, u64, u64)>,
+    /// A full marker goes while less than this is in flight.
+    window_bytes: u64,
     queued: VecDeque<Marker>,
     /// The place after all of those.
     end: u64,
@@ -167,10 +177,17 @@ impl Markers {
             undelivered: VecDeque::new(),
             saved_to: 0,
             in_flight: VecDeque::new(),
+            window_bytes: 0,
             queued: VecDeque::new(),
             end: 0,
             checkpoints: VecDeque::new(),
         }
+    }
+
+    /// For a running task whose shard is the home of so many of its job's tasks.
+    pub fn sharing_shard(tag: Tag, tasks: usize) -> Self {
+        let window_bytes = TASK_WINDOW_BYTES.min(SHARD_WINDOW_BYTES / tasks as u64);
+        Self { window_bytes, ..Self::new(tag) }
     }
 
     pub fn tag(&self) -> Tag {
@@ -193,10 +210,13 @@ impl Markers {
         !self.queued.is_empty()
     }
 
-    pub fn has_room(&self) -> bool {
+    /// Whether the next marker may go. That is the first one that is queued, or else one made from the outbox.
+    pub fn has_room(&self, is_outbox_full: bool) -> bool {
+        let is_large = |marker| length(marker) >= SMALL_IN_FLIGHT_BYTES;
         let bytes = || self.in_flight.iter().map(|it| it.2).sum::<u64>();
         self.in_flight.len() < 2
             || self.in_flight.len() < MAX_IN_FLIGHT && bytes() < SMALL_IN_FLIGHT_BYTES
+            || self.queued.front().map_or(is_outbox_full, is_large) && bytes() < self.window_bytes
     }
 
     /// Whether a slice of the changelog follows those that have been replayed, if any have.
@@ -311,9 +331,9 @@ impl Markers {
 
     /// The next marker to append, if there is room for it.
     pub fn poll(&mut self) -> Option<Marker> {
-        let marker = self.has_room().then(|| self.queued.pop_front())??;
+        let marker = self.has_room(false).then(|| self.queued.pop_front())??;
         let (header, _) = Header::take(&mut &marker[0].data[..]).expect("it was written here");
-        let bytes = marker.iter().map(|part| part.data.len() as u64).sum();
+        let bytes = length(&marker);
         self.in_flight.push_back((header.kind(), marker[0].data.len() as u64, bytes));
         Some(marker)
     }
@@ -358,17 +378,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_two_markers_with_large_outputs_are_in_flight() {
-        let in_flight = [10, 100_000].map(|bytes| {
-            let [own, tag] = [1, 2].map(|space| Tag::local(ShardId(1), space, 0));
-            let mut changelog = Changelog::of_first(Table::<u8, u8>::new().store());
-            let mut markers = Markers::new(own);
-            for _ in 0..10 {
-                let output = Part { tag, count: 1, data: vec![0; bytes].into() };
-                markers.commit(&mut changelog, vec![output], Progress::default());
-            }
-            std::iter::from_fn(|| markers.poll()).count()
-        });
-        assert_eq!(in_flight, [MAX_IN_FLIGHT, 2]);
+    fn large_markers_are_in_flight_up_to_a_tasks_share_of_its_shard_and_at_least_two() {
+        let in_flight =
+            [(10, 1), (256 << 10, 1), (256 << 10, 4), (256 << 10, 100)].map(|(bytes, tasks)| {
+                let [own, tag] = [1, 2].map(|space| Tag::local(ShardId(1), space, 0));
+                let mut changelog = Changelog::of_first(Table::<u8, u8>::new().store());
+                let mut markers = Markers::sharing_shard(own, tasks);
+                for _ in 0..20 {
+                    let output = Part { tag, count: 1, data: vec![0; bytes].into() };
+                    markers.commit(&mut changelog, vec![output], Progress::default());
+                }
+                std::iter::from_fn(|| markers.poll()).count()
+            });
+        assert_eq!(in_flight, [MAX_IN_FLIGHT, 12, 6, 2]);
     }
 }

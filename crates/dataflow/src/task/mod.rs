@@ -195,6 +195,8 @@ impl Task {
         let sinks = lanes[0].graph.outputs.iter().map(place).collect::<Result<_, _>>()?;
         let serial_announcers = InlineWatermarkSender::all(&wiring, &lanes);
         let outbox = Outbox::new(wiring.clone(), sinks);
+        let tasks = &wiring.job.plan.tasks;
+        let neighbours = tasks.iter().filter(|it| it.home == tasks[index as usize].home).count();
         Ok(Self {
             id: TaskId { job: wiring.job.id, index },
             step: OperatorContext {
@@ -215,7 +217,7 @@ impl Task {
                 serial_announcers,
                 outbox,
             },
-            markers: Markers::new(wiring.changelog(index)),
+            markers: Markers::sharing_shard(wiring.changelog(index), neighbours),
             cadence: CommitPolicy::new(lanes[0].graph.marker_interval),
             catch_up: CatchUp::default(),
             probation: ClockJumpCheck::default(),
