@@ -51,6 +51,9 @@ pub enum Symptom {
     /// Its answers to Kafka clients were not delivered, and none has reached it since.
     #[error("Kafka clients cannot reach it")]
     UnreachableByClients,
+    /// Its host withholds CPU time, and its commits take several times as long as those of peers that lead as much.
+    #[error("its host withholds CPU time and its commits are slow")]
+    StarvedOfCpu,
 }
 
 /// One replica of a shard.

@@ -110,6 +110,11 @@ impl Node {
         self.context.health.vitals.is_cpu_bound = is_short;
     }
 
+    /// Notes how much of the CPU time that the node's machine asks for is withheld by its host. Only a hint too.
+    pub fn handle_withheld_cpu(&mut self, percent: u16) {
+        self.context.health.vitals.withheld_cpu_percent = percent;
+    }
+
     /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.
     pub fn handle_peer_lost(&mut self, peer: NodeId) {
         for replica in self.replicas.values_mut() {

@@ -3,7 +3,7 @@
 //! TCP hides loss from the program as an occasional delay, and a dead path as silence. Its own
 //! counters show both within a second. Only busy connections are asked about, and only a few.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tagline_log::NodeId;
@@ -27,6 +27,8 @@ const SMALL_MACHINE_CORES: usize = 2;
 /// Such a machine is short of CPU while it has less than this share to spare, over so many rounds.
 const BUSY_SPARE_SHARE: f64 = 0.3;
 const CPU_ROUNDS: u64 = 3;
+/// Withheld CPU time is a mean over so many readings, because hosts that are well withhold it in bursts too.
+const WITHHELD_READINGS: usize = 10;
 
 pub(crate) struct LinkMonitor {
     /// None where the kernel does not tell. Links then count as well.
@@ -34,8 +36,9 @@ pub(crate) struct LinkMonitor {
     peers: BTreeMap<NodeId, PeerLink>,
     connections: Arc<Connections>,
     clients: ClientContact,
-    /// The last reading, on a small machine.
-    cpu_time: Option<CpuTime>,
+    /// The last readings, oldest first.
+    cpu_times: VecDeque<CpuTime>,
+    is_small_machine: bool,
     ticks: u64,
 }
 
@@ -51,10 +54,10 @@ impl LinkMonitor {
         let kernel = SockDiag::open().inspect_err(|error| {
             tracing::warn!(%error, "cannot read TCP's counters, so packet loss will go unnoticed");
         });
-        let (peers, clients) = Default::default();
+        let (peers, clients, cpu_times) = Default::default();
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-        let cpu_time = CpuTime::read().filter(|_| cores <= SMALL_MACHINE_CORES);
-        Self { kernel: kernel.ok(), peers, connections, clients, cpu_time, ticks: 0 }
+        let (kernel, is_small_machine) = (kernel.ok(), cores <= SMALL_MACHINE_CORES);
+        Self { kernel, peers, connections, clients, cpu_times, is_small_machine, ticks: 0 }
     }
 
     /// Notes which connection is now the live one to `peer`.
@@ -74,11 +77,21 @@ impl LinkMonitor {
             node.handle_client_contact(self.clients);
         }
         if self.ticks.is_multiple_of(CPU_ROUNDS * PERIOD_TICKS)
-            && let Some(before) = self.cpu_time
             && let Some(now) = CpuTime::read()
         {
-            self.cpu_time = Some(now);
+            self.look_at_cpu(now, node);
+        }
+    }
+
+    fn look_at_cpu(&mut self, now: CpuTime, node: &mut Node) {
+        if let Some(&before) = self.cpu_times.back().filter(|_| self.is_small_machine) {
             node.handle_cpu_shortage(now.spare_share_since(before) < BUSY_SPARE_SHARE);
+        }
+        self.cpu_times.push_back(now);
+        if self.cpu_times.len() > WITHHELD_READINGS
+            && let Some(before) = self.cpu_times.pop_front()
+        {
+            node.handle_withheld_cpu(now.withheld_percent_since(before));
         }
     }
 

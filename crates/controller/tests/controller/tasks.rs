@@ -412,6 +412,7 @@ fn a_worker_beside_a_sick_node_loses_its_tasks_and_gets_them_back_when_that_is_w
     assert_eq!(loads_after(&[(1, Symptom::UnreachableByClients)], 5000), [4, 4, 4]);
     let most = [1, 2].map(|id| (id, Symptom::LossyLinks));
     assert_eq!(loads_after(&most, 8000), [4, 4, 4], "the rest might not cope");
+    assert_eq!(loads_after(&[(1, Symptom::StarvedOfCpu)], 1500), [0, 6, 6]);
 }
 
 #[test]

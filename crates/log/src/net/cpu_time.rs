@@ -30,4 +30,26 @@ impl CpuTime {
         let spare = self.idle.saturating_sub(before.idle).saturating_sub(withheld);
         spare as f64 / self.total.saturating_sub(before.total).max(1) as f64
     }
+
+    /// How much of the time that was asked for since `before` the host has withheld. A machine counts as
+    /// asking for at least a quarter of its cores, since a nearly idle one is mostly kept from waking up.
+    pub fn withheld_percent_since(self, before: Self) -> u16 {
+        let total = self.total.saturating_sub(before.total);
+        let asked = total.saturating_sub(self.idle.saturating_sub(before.idle)).max(total / 4);
+        (100 * self.withheld.saturating_sub(before.withheld).min(asked) / asked.max(1)) as u16
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn withheld_time_counts_against_what_was_asked_for_unless_that_is_little() {
+        let percent = |idle, withheld| {
+            CpuTime { idle, withheld, total: 800 }.withheld_percent_since(CpuTime::default())
+        };
+        assert_eq!([percent(340, 230), percent(0, 230), percent(780, 10)], [50, 28, 5]);
+        assert_eq!(CpuTime::default().withheld_percent_since(CpuTime::default()), 0);
+    }
 }

@@ -4,7 +4,8 @@
 //! while one of them is far worse than at most of its peers, and for a while after. So when all are
 //! slow, none is sick. A sick node hands over what it leads, and no commit waits for it.
 //! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
-//! A node that is very busy is not found sick for its syncs or its packets.
+//! A node that is very busy is not found sick for its syncs or its packets. It is if its host withholds
+//! CPU time, and its commits are far slower than those of peers that lead as much.
 //! A node whose disk hangs is of no use as a leader, so it gives way whoever else is sick.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
@@ -13,6 +14,7 @@
 //! Both last longer with each setback in a row. A restart or a long calm clears the record. A wrong
 //! judgement costs a change of leader, and nothing that is promised depends on it.
 
+mod commit_time;
 mod load;
 mod packet_loss;
 mod sync_time;
@@ -21,9 +23,10 @@ mod sync_time;
 mod tests;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{NodeId, Symptom};
+use tagline_log::{NodeId, Symptom, TICK};
 use tagline_store::StoreReadId;
 
+use self::commit_time::CommitTime;
 use self::load::Load;
 use self::packet_loss::{LOSSY_PER_MILLE, PacketLoss};
 use self::sync_time::SyncTime;
@@ -41,6 +44,15 @@ const SLOW_SYNC_MS: u16 = 8;
 /// The floor on a machine that is short of CPU while its peers' are not. A sync's time includes the
 /// waits for a core, and on small machines it is the lead that fills them, wherever it goes.
 const CPU_BOUND_SLOW_SYNC_MS: u16 = 100;
+/// A leader whose commits take this long fills its producers' buffers, and so delays the other leaders' input too.
+const SLOW_COMMIT_MS: u16 = 100;
+/// The host is blamed for them if it withholds this much of the CPU time that the machine asks for.
+const STARVED_PERCENT: u16 = 10;
+/// They must have been slow for so many periods, because a burst or a takeover slows them too.
+const SLOW_COMMIT_PERIODS: u8 = 15;
+/// A node that leads nothing cannot tell whether it would still be slow, and finding out delays
+/// everybody's events for seconds. So it waits this long for each setback in a row.
+const STARVED_PENALTY_TICKS: u64 = 12_000;
 /// Readers who have waited out so many whole periods would be far better served by a peer.
 const CRAWLING_PERIODS: u32 = 15;
 /// A read that has been the oldest for so many periods is taken to hang.
@@ -91,12 +103,20 @@ pub(crate) struct HealthReport {
     pub has_hung_read: bool,
     /// Whether its machine is small, and has no CPU to spare.
     pub is_cpu_bound: bool,
+    /// How much of the CPU time that its machine asks for is withheld by the host.
+    pub withheld_cpu_percent: u16,
+    /// The mean commit of the shards that it leads, and how much those commit.
+    commit_ms: u16,
+    led_bytes_per_second: u32,
+    /// Whether it writes so much that its syncs and packets are excused.
+    is_busy: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Health {
     pub sync_time: SyncTime,
     pub packet_loss: PacketLoss,
+    pub commit_time: CommitTime,
     pub load: Load,
     pub clients: ClientContact,
     pub vitals: HealthReport,
@@ -107,8 +127,10 @@ pub(crate) struct Health {
     oldest_read: Option<(StoreReadId, u32)>,
     /// Each period in which the oldest read does not end adds one, and each without reads takes one off.
     waited_periods: u32,
+    /// Each period in which its commits are far slower than its peers' adds one, and any other takes one off.
+    slow_commit_periods: u8,
     /// One for each kind of symptom.
-    scores: [u8; 3],
+    scores: [u8; 4],
     /// For how many periods in a row the node has shown no symptom while its peers were far worse.
     better_periods: u8,
     /// Set while the node is sick.
@@ -136,6 +158,12 @@ impl Health {
     /// Whether it is sick, and its slow disk is keeping a reader waiting.
     pub fn is_crawling(&self) -> bool {
         self.symptom == Some(Symptom::SlowDisk) && self.waited_periods == CRAWLING_PERIODS
+    }
+
+    /// How much longer than usual its proposals may take to commit, if its commits have lately been slow.
+    pub fn commit_delay_ticks(&self) -> u64 {
+        let ticks = 2 * u64::from(self.vitals.commit_ms) / TICK.as_millis() as u64;
+        if self.slow_commit_periods > 0 { ticks } else { 0 }
     }
 
     fn is_disk_hung(&self) -> bool {
@@ -191,6 +219,7 @@ impl Health {
             (Symptom::SlowDisk, is_slow, if is_stuck { 2 } else { 1 }),
             (Symptom::LossyLinks, is_lossy, 1),
             (Symptom::UnreachableByClients, is_unreachable, 2),
+            (Symptom::StarvedOfCpu, self.is_starved(peers), 1),
         ];
         // Peers that seem to lose less may have been lucky, or may have nothing to go by.
         let peers_most = median_of(peers.iter().filter_map(|peer| peer.most_loss_per_mille));
@@ -208,17 +237,38 @@ impl Health {
                 Symptom::SlowDisk => can_be_spared || is_hung,
                 Symptom::LossyLinks => can_be_spared && are_peers_sound,
                 Symptom::UnreachableByClients => true,
+                // Whoever takes over gets busier, so there must be no chain of handovers.
+                Symptom::StarvedOfCpu => peers.iter().all(|peer| peer.fitness != Fitness::Sick),
             };
             found = found.or((*score == SICK_SCORE && gives_way).then_some(symptom));
         }
         let is_better = |floor: u16, vital: fn(&HealthReport) -> u16| {
             !peers.is_empty() && is_far_worse(median(peers, vital), vital(&self.vitals), floor)
         };
-        let is_better = self.scores == [0; 3]
+        let is_better = self.scores == [0; 4]
             && (is_better(SLOW_SYNC_MS, |node| node.sync_ms)
                 || is_better(LOSSY_PER_MILLE, |node| node.loss_per_mille));
         self.better_periods = if is_better { self.better_periods.saturating_add(1) } else { 0 };
         self.conclude(tick, found);
+    }
+
+    /// Whether it loses more CPU time than its peers, and its commits have long been far slower. Most peers must
+    /// be busy and lead at least two thirds as much, since a far heavier lead would be slow anywhere.
+    fn is_starved(&mut self, peers: &[HealthReport]) -> bool {
+        let (commit_ms, led) = self.commit_time.end_period();
+        (self.vitals.commit_ms, self.vitals.led_bytes_per_second) = (commit_ms, led);
+        self.vitals.is_busy = self.load.is_busy();
+        let equals = peers.iter().filter(|it| it.is_busy && it.led_bytes_per_second > led / 3 * 2);
+        let withheld = self.vitals.withheld_cpu_percent;
+        let is_slow = withheld >= STARVED_PERCENT
+            && withheld > median(peers, |peer| peer.withheld_cpu_percent)
+            && 2 * equals.count() > peers.len()
+            && is_far_worse(commit_ms, median(peers, |peer| peer.commit_ms), SLOW_COMMIT_MS);
+        self.slow_commit_periods = match is_slow {
+            true => SLOW_COMMIT_PERIODS.min(self.slow_commit_periods + 1),
+            false => self.slow_commit_periods.saturating_sub(1),
+        };
+        self.slow_commit_periods == SLOW_COMMIT_PERIODS
     }
 
     /// Notes that the node has lost a lead that it was not handing over.
@@ -233,7 +283,11 @@ impl Health {
                 tracing::warn!(%symptom, "this node is sick, and hands over what it leads");
                 self.note_setback(tick);
             }
-            self.extend_penalty(tick, PENALTY_TICKS[1]);
+            let least_ticks = match symptom {
+                Symptom::StarvedOfCpu => STARVED_PENALTY_TICKS * self.setbacks as u64,
+                _ => PENALTY_TICKS[1],
+            };
+            self.extend_penalty(tick, least_ticks);
         } else if (tick >= self.penalty_until_tick || self.better_periods >= SICK_SCORE)
             && self.symptom.take().is_some()
         {

@@ -302,6 +302,11 @@ impl World {
         self.process(id).into_iter().for_each(|it| it.node.handle_client_contact(contact));
     }
 
+    /// Tells a node how much CPU time its host withholds. The node is not slowed by that.
+    pub fn set_withheld_cpu(&mut self, id: NodeId, percent: u16) {
+        self.process(id).into_iter().for_each(|it| it.node.handle_withheld_cpu(percent));
+    }
+
     /// Tells a node that long work is coming, as a huge frame would.
     pub fn strain(&mut self, id: NodeId) {
         self.tell_node(id, Input::Strain);

@@ -61,6 +61,8 @@ pub(super) struct Network {
     connections: BTreeMap<ConnectionId, Connection>,
     /// The share of its packets that a node loses, each way. TCP sends them again.
     loss: BTreeMap<NodeId, f64>,
+    /// How much longer the envelopes that a node sends take.
+    delays: BTreeMap<NodeId, Duration>,
 }
 
 impl Network {
@@ -150,6 +152,11 @@ impl World {
         self.network.loss.insert(node, share);
     }
 
+    /// Delays all that a node sends to its peers, as a queue in front of a full link would.
+    pub fn slow_link(&mut self, node: NodeId, delay: Duration) {
+        self.network.delays.insert(node, delay);
+    }
+
     /// How much longer an envelope takes for being lost once. Both ends count it.
     fn resend_time(&mut self, from: NodeId, to: NodeId) -> Duration {
         if self.network.loss.is_empty() {
@@ -216,7 +223,8 @@ impl World {
         }
         let twin = self.rng.random_bool(self.weather.duplication).then(|| envelope.clone());
         for envelope in twin.into_iter().chain([envelope]).map(Box::new) {
-            let time = self.travel_time() + self.resend_time(from, to);
+            let queued = self.network.delays.get(&from).copied().unwrap_or_default();
+            let time = queued + self.travel_time() + self.resend_time(from, to);
             self.schedule(time, Event::Envelope { from: sender.clone(), to, envelope });
         }
     }

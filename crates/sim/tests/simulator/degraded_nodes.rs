@@ -58,6 +58,15 @@ impl Ward {
         self.stage.now() - began
     }
 
+    /// Withholds CPU time from these nodes, and lets a queue of 400 ms build up in front of their links.
+    fn starve(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| self.stage.set_withheld_cpu(node, 25));
+        for step in 1..=100 {
+            nodes.iter().for_each(|&node| self.stage.slow_link(node, ms(4 * step)));
+            self.work_for(ms(10));
+        }
+    }
+
     fn terms(&self) -> [u64; 3] {
         SHARDS.map(|shard| self.stage.replica(NODES[1], shard).unwrap().term)
     }
@@ -157,6 +166,48 @@ fn a_busy_node_keeps_its_lead_through_long_syncs_and_lost_packets_but_not_if_its
     assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
     ward.stage.slow_disk(SICK, ms(3000));
     assert!(ward.work_until_it_leads(false) < ms(1500));
+}
+
+#[test]
+fn a_busy_node_that_its_host_starves_loses_its_lead_for_long_once_its_commits_are_slow() {
+    let mut ward = Ward::overloaded();
+    ward.stage.set_withheld_cpu(SICK, 50);
+    ward.work_for(ms(4000));
+    assert_eq!(ward.symptoms(), [None; 3]);
+    ward.starve(&[SICK]);
+    let took = ward.work_until_it_leads(false);
+    assert!((ms(2000)..ms(5000)).contains(&took), "{took:?}");
+    ward.work_for(ms(3000));
+    let terms = ward.terms();
+    ward.work_for(ms(20_000));
+    assert_eq!((ward.terms(), ward.symptoms()), (terms, [Some(Symptom::StarvedOfCpu), None, None]));
+    assert!(ward.longest_commit(0) < ms(10));
+    ward.stage.slow_link(SICK, Duration::ZERO);
+    ward.stage.run_for(ms(100_000));
+    assert!(ward.work_until_it_leads(true) < ms(5000));
+    ward.stage.finish();
+}
+
+#[test]
+fn slow_commits_move_no_lead_under_a_light_load_or_if_most_nodes_have_them() {
+    for (mut ward, slow) in [(Ward::new(), &NODES[..1]), (Ward::overloaded(), &NODES[..2])] {
+        let terms = ward.terms();
+        ward.starve(slow);
+        ward.work_for(ms(8000));
+        assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
+    }
+}
+
+#[test]
+fn a_node_that_leads_more_than_its_peers_is_not_blamed_for_slow_commits() {
+    let mut ward = Ward::overloaded();
+    let (terms, more) = (ward.terms(), [(); 3].map(|()| ward.stage.writer(SHARDS[0])));
+    ward.starve(&[SICK]);
+    for _ in 0..800 {
+        more.iter().for_each(|&it| _ = ward.stage.append(it, Tag::local(SHARDS[0], 100, 0)));
+        ward.work_for(ms(10));
+    }
+    assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
 }
 
 #[test]

@@ -182,7 +182,9 @@ impl Replica {
     ) {
         tracing::info!(shard = %self.shard, heir = %transfer_target, "handing over");
         self.steering().transfer_target = Some(transfer_target);
-        let drain_ticks = if cx.health.is_stalled() { 0 } else { SICK_DRAIN_TICKS };
+        // The target must have every entry, so behind a full link no shorter handover could succeed.
+        let drain_ticks = SICK_DRAIN_TICKS + cx.health.commit_delay_ticks();
+        let drain_ticks = if cx.health.is_stalled() { 0 } else { drain_ticks };
         let drain_deadline = may_be_stuck.then_some(cx.ticks + drain_ticks);
         self.steering().drain_deadline = drain_deadline;
         self.steering().handover_deadline = drain_deadline.unwrap_or(cx.ticks) + HANDOVER_TICKS;

@@ -254,7 +254,10 @@ impl Proposer {
     ) -> Vec<(ClientRequest, Query)> {
         let done = self.in_flight.pop_front().expect("this term's proposals are ours");
         assert_eq!(done.index, index, "proposals commit in order");
-        cx.copy_pacer.note_latency(cx.time() - done.proposed_at);
+        let latency = cx.time() - done.proposed_at;
+        cx.copy_pacer.note_latency(latency);
+        let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
+        cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);
         self.clock_reader.handle_applied(self.shard, &state.clock);
         for ((asker, left_out), outcome) in done.askers.into_iter().zip(outcomes) {
             let outcome =
