@@ -51,7 +51,7 @@ pub enum Symptom {
     /// Its answers to Kafka clients were not delivered, and none has reached it since.
     #[error("Kafka clients cannot reach it")]
     UnreachableByClients,
-    /// Its host withholds CPU time, and its commits take several times as long as those of peers that lead as much.
+    /// Its host withholds CPU time, and its commits take several times as long as theirs.
     #[error("its host withholds CPU time and its commits are slow")]
     StarvedOfCpu,
 }

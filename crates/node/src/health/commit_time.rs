@@ -1,13 +1,9 @@
-//! How long the node's commits take, over all the shards that it leads, and how much they carry.
+//! How long the node's commits take, over all the shards that it leads.
 //!
 //! Withheld CPU time alone says little: of two machines that lose a fifth of theirs, one may keep up and the
 //! other not. Its commits show which it is.
 
 use std::time::Duration;
-
-use tagline_log::TICK;
-
-use super::PERIOD_TICKS;
 
 /// What is left of the sums after each period. They cover about the last second.
 const DECAY: f32 = 0.9;
@@ -35,14 +31,13 @@ impl CommitTime {
         }
     }
 
-    /// The mean commit in milliseconds, and the bytes that are committed in a second. Commits are weighted
-    /// by their size, since a shard that carries little stays quick beside one whose links are full.
-    pub(super) fn end_period(&mut self) -> (u16, u32) {
+    /// The mean commit in milliseconds. Commits are weighted by their size, since a shard that
+    /// carries little stays quick beside one whose links are full.
+    pub(super) fn end_period(&mut self) -> u16 {
         let Self { bytes, byte_seconds, idle_periods } = *self;
         let left = if idle_periods < IDLE_PERIODS { DECAY } else { 0.0 };
         (self.bytes, self.byte_seconds) = (bytes * left, byte_seconds * left);
         self.idle_periods = idle_periods.saturating_add(1);
-        let covered_seconds = (TICK * PERIOD_TICKS as u32).as_secs_f32() / (1.0 - DECAY);
-        ((1000.0 * byte_seconds / bytes.max(1.0)) as u16, (bytes / covered_seconds) as u32)
+        (1000.0 * byte_seconds / bytes.max(1.0)) as u16
     }
 }

@@ -5,7 +5,7 @@
 //! slow, none is sick. A sick node hands over what it leads, and no commit waits for it.
 //! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
 //! A node that is very busy is not found sick for its syncs or its packets. It is if its host withholds
-//! CPU time, and its commits are far slower than those of peers that lead as much.
+//! CPU time, and its commits are far slower than its peers'.
 //! A node whose disk hangs is of no use as a leader, so it gives way whoever else is sick.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
@@ -105,9 +105,8 @@ pub(crate) struct HealthReport {
     pub is_cpu_bound: bool,
     /// How much of the CPU time that its machine asks for is withheld by the host.
     pub withheld_cpu_percent: u16,
-    /// The mean commit of the shards that it leads, and how much those commit.
+    /// The mean commit of the shards that it leads.
     commit_ms: u16,
-    led_bytes_per_second: u32,
     /// Whether it writes so much that its syncs and packets are excused.
     is_busy: bool,
 }
@@ -253,16 +252,14 @@ impl Health {
     }
 
     /// Whether it loses more CPU time than its peers, and its commits have long been far slower. Most peers must
-    /// be busy and lead at least two thirds as much, since a far heavier lead would be slow anywhere.
+    /// be busy. On small machines that write less, hosts withhold time from whichever node leads.
     fn is_starved(&mut self, peers: &[HealthReport]) -> bool {
-        let (commit_ms, led) = self.commit_time.end_period();
-        (self.vitals.commit_ms, self.vitals.led_bytes_per_second) = (commit_ms, led);
-        self.vitals.is_busy = self.load.is_busy();
-        let equals = peers.iter().filter(|it| it.is_busy && it.led_bytes_per_second > led / 3 * 2);
+        let commit_ms = self.commit_time.end_period();
+        (self.vitals.commit_ms, self.vitals.is_busy) = (commit_ms, self.load.is_busy());
         let withheld = self.vitals.withheld_cpu_percent;
         let is_slow = withheld >= STARVED_PERCENT
             && withheld > median(peers, |peer| peer.withheld_cpu_percent)
-            && 2 * equals.count() > peers.len()
+            && 2 * peers.iter().filter(|peer| peer.is_busy).count() > peers.len()
             && is_far_worse(commit_ms, median(peers, |peer| peer.commit_ms), SLOW_COMMIT_MS);
         self.slow_commit_periods = match is_slow {
             true => SLOW_COMMIT_PERIODS.min(self.slow_commit_periods + 1),

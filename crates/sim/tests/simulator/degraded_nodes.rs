@@ -199,18 +199,6 @@ fn slow_commits_move_no_lead_under_a_light_load_or_if_most_nodes_have_them() {
 }
 
 #[test]
-fn a_node_that_leads_more_than_its_peers_is_not_blamed_for_slow_commits() {
-    let mut ward = Ward::overloaded();
-    let (terms, more) = (ward.terms(), [(); 3].map(|()| ward.stage.writer(SHARDS[0])));
-    ward.starve(&[SICK]);
-    for _ in 0..800 {
-        more.iter().for_each(|&it| _ = ward.stage.append(it, Tag::local(SHARDS[0], 100, 0)));
-        ward.work_for(ms(10));
-    }
-    assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
-}
-
-#[test]
 fn nothing_moves_when_all_links_lose_packets() {
     let mut ward = Ward::new();
     let terms = ward.terms();
