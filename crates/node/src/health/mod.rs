@@ -49,7 +49,7 @@ const SLOW_COMMIT_MS: u16 = 100;
 /// The host is blamed for them if it withholds this much of the CPU time that the machine asks for.
 const STARVED_PERCENT: u16 = 10;
 /// They must have been slow for so many periods, because a burst or a takeover slows them too.
-const SLOW_COMMIT_PERIODS: u8 = 15;
+const STARVED_PERIODS: u8 = 15;
 /// A node that leads nothing cannot tell whether it would still be slow, and finding out delays
 /// everybody's events for seconds. So it waits this long for each setback in a row.
 const STARVED_PENALTY_TICKS: u64 = 12_000;
@@ -107,8 +107,6 @@ pub(crate) struct HealthReport {
     pub withheld_cpu_percent: u16,
     /// The mean commit of the shards that it leads.
     commit_ms: u16,
-    /// Whether it writes so much that its syncs and packets are excused.
-    is_busy: bool,
 }
 
 #[derive(Default)]
@@ -126,8 +124,8 @@ pub(crate) struct Health {
     oldest_read: Option<(StoreReadId, u32)>,
     /// Each period in which the oldest read does not end adds one, and each without reads takes one off.
     waited_periods: u32,
-    /// Each period in which its commits are far slower than its peers' adds one, and any other takes one off.
-    slow_commit_periods: u8,
+    /// Each period in which it seems starved adds one, and any other takes one off.
+    starved_periods: u8,
     /// One for each kind of symptom.
     scores: [u8; 4],
     /// For how many periods in a row the node has shown no symptom while its peers were far worse.
@@ -159,10 +157,10 @@ impl Health {
         self.symptom == Some(Symptom::SlowDisk) && self.waited_periods == CRAWLING_PERIODS
     }
 
-    /// How much longer than usual its proposals may take to commit, if its commits have lately been slow.
+    /// How much longer than usual its proposals may take to commit, if it has lately seemed starved.
     pub fn commit_delay_ticks(&self) -> u64 {
         let ticks = 2 * u64::from(self.vitals.commit_ms) / TICK.as_millis() as u64;
-        if self.slow_commit_periods > 0 { ticks } else { 0 }
+        if self.starved_periods > 0 { ticks } else { 0 }
     }
 
     fn is_disk_hung(&self) -> bool {
@@ -214,11 +212,12 @@ impl Health {
             && median(peers, |peer| (peer.clients == ClientContact::Lost).into()) == 0
             && peers.iter().any(|peer| peer.clients == ClientContact::Serving);
         let is_stuck = self.sync_time.is_stalled() || self.vitals.has_hung_read;
+        // Starvation comes first, since it also slows syncs and loses packets.
         let findings = [
+            (Symptom::StarvedOfCpu, self.is_starved(peers, is_slow), 1),
             (Symptom::SlowDisk, is_slow, if is_stuck { 2 } else { 1 }),
             (Symptom::LossyLinks, is_lossy, 1),
             (Symptom::UnreachableByClients, is_unreachable, 2),
-            (Symptom::StarvedOfCpu, self.is_starved(peers), 1),
         ];
         // Peers that seem to lose less may have been lucky, or may have nothing to go by.
         let peers_most = median_of(peers.iter().filter_map(|peer| peer.most_loss_per_mille));
@@ -237,7 +236,9 @@ impl Health {
                 Symptom::LossyLinks => can_be_spared && are_peers_sound,
                 Symptom::UnreachableByClients => true,
                 // Whoever takes over gets busier, so there must be no chain of handovers.
-                Symptom::StarvedOfCpu => peers.iter().all(|peer| peer.fitness != Fitness::Sick),
+                Symptom::StarvedOfCpu => {
+                    !is_hung && peers.iter().all(|peer| peer.fitness != Fitness::Sick)
+                }
             };
             found = found.or((*score == SICK_SCORE && gives_way).then_some(symptom));
         }
@@ -251,21 +252,21 @@ impl Health {
         self.conclude(tick, found);
     }
 
-    /// Whether it loses more CPU time than its peers, and its commits have long been far slower. Most peers must
-    /// be busy. On small machines that write less, hosts withhold time from whichever node leads.
-    fn is_starved(&mut self, peers: &[HealthReport]) -> bool {
-        let commit_ms = self.commit_time.end_period();
-        (self.vitals.commit_ms, self.vitals.is_busy) = (commit_ms, self.load.is_busy());
-        let withheld = self.vitals.withheld_cpu_percent;
-        let is_slow = withheld >= STARVED_PERCENT
-            && withheld > median(peers, |peer| peer.withheld_cpu_percent)
-            && 2 * peers.iter().filter(|peer| peer.is_busy).count() > peers.len()
-            && is_far_worse(commit_ms, median(peers, |peer| peer.commit_ms), SLOW_COMMIT_MS);
-        self.slow_commit_periods = match is_slow {
-            true => SLOW_COMMIT_PERIODS.min(self.slow_commit_periods + 1),
-            false => self.slow_commit_periods.saturating_sub(1),
+    /// Whether it loses far more CPU time than its peers, and its syncs or commits have long been far slower.
+    /// A small machine that is full does not count, since hosts withhold time from whichever of those leads.
+    fn is_starved(&mut self, peers: &[HealthReport], has_slow_syncs: bool) -> bool {
+        self.vitals.commit_ms = self.commit_time.end_period();
+        let is_worse = |floor: u16, vital: fn(&HealthReport) -> u16| {
+            is_far_worse(vital(&self.vitals), median(peers, vital), floor)
         };
-        self.slow_commit_periods == SLOW_COMMIT_PERIODS
+        let is_slow = !self.vitals.is_cpu_bound
+            && is_worse(STARVED_PERCENT, |node| node.withheld_cpu_percent)
+            && (has_slow_syncs || is_worse(SLOW_COMMIT_MS, |node| node.commit_ms));
+        self.starved_periods = match is_slow {
+            true => STARVED_PERIODS.min(self.starved_periods + 1),
+            false => self.starved_periods.saturating_sub(1),
+        };
+        self.starved_periods == STARVED_PERIODS
     }
 
     /// Notes that the node has lost a lead that it was not handing over.

@@ -189,13 +189,12 @@ fn a_busy_node_that_its_host_starves_loses_its_lead_for_long_once_its_commits_ar
 }
 
 #[test]
-fn slow_commits_move_no_lead_under_a_light_load_or_if_most_nodes_have_them() {
-    for (mut ward, slow) in [(Ward::new(), &NODES[..1]), (Ward::overloaded(), &NODES[..2])] {
-        let terms = ward.terms();
-        ward.starve(slow);
-        ward.work_for(ms(8000));
-        assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
-    }
+fn nothing_moves_when_two_nodes_of_three_are_starved() {
+    let mut ward = Ward::overloaded();
+    let terms = ward.terms();
+    ward.starve(&NODES[..2]);
+    ward.work_for(ms(8000));
+    assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
 }
 
 #[test]
