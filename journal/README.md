@@ -85,6 +85,8 @@ The last release is `be6f487`.
 | --- | --- | --- |
 | [twelve-machines](twelve-machines.md) | Up to 32 nodes each lead a shard, with up to four first-stage tasks on each. | Twelve machines held 10,000,000 events/s at a p99 of 180 ms. |
 | [a-lost-rack](a-lost-rack.md) | After a rack's loss, two nodes find the leaders, redialling backs off, and takeovers are spread. | In an earlier build, the longest wait fell from 18 s to 2.4 s. |
+| [four-shards-a-node](four-shards-a-node.md) | Each of 8 to 32 nodes leads four shards, with different next leaders. | Five seconds after a rack's loss at 20,000,000 events/s, the median wait was 101 ms, and no longer growing. |
+| [starved-machines](starved-machines.md) | More full markers may be in flight, and a node that its host starves hands over its leads. | With one such machine among twelve, the p99 fell from 8,323 ms to 877. |
 | [full-machines](full-machines.md) | A small machine with no CPU to spare paces its producers. | In an earlier build, the p50 fell from 30.6 to 23.8 ms. |
 
 ### Testing and upkeep
