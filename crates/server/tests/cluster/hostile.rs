@@ -237,7 +237,7 @@ async fn a_flood_of_small_questions_with_huge_answers_is_not_answered_all_at_onc
 async fn a_peer_may_send_more_in_bulk_than_a_live_frame_holds() {
     let cluster = Cluster::start().await;
     // The fields of an envelope before its contents. All are zero but the topology's version.
-    let sender = (0u64, tagline_store::DiskSpace::Plenty, [0u8; 9], 1u64, 0u64);
+    let sender = (0u64, tagline_store::DiskSpace::Plenty, [0u8; 11], 1u64, 0u64);
     let gossip = |topology: &Topology| frame(&message(&(sender, 1u8, topology)));
     let nodes = [(NodeId(9), "x".repeat(65 << 20))].into();
     let huge = gossip(&Topology { nodes, ..Topology::default() });
