@@ -105,7 +105,8 @@ class Operator:
             self.restores.append(Restore(began, time.time(), ends, report["next_offset"]))
             for log in cluster.folder.glob("*.log"):
                 log.rename(restored / log.name)
-            for folder in (cluster.folder, self._backups):
+            old_disks = cluster.folder.parent.glob("ancient-*")  # The new cluster would rightly refuse these.
+            for folder in (cluster.folder, self._backups, *old_disks):
                 shutil.rmtree(folder)
             restored.rename(cluster.folder)
             if "--shards" in cluster.options:  # The new cluster was founded with all that the old one had been given.

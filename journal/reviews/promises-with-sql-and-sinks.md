@@ -8,8 +8,8 @@ All runs were on one machine, with release builds and data directories in memory
 ## What the audit lacked
 
 The last review had not checked rolling upgrades, lookups, sinks, compaction or SQL. [The marathon](../../audit/README.md#the-marathon) now runs them all in one cluster, beside faults and an operator's commands.
-To see that its judge can fail, a row was removed from each of 13 streams of a right record, a row was doubled in each table, and two lookups were changed. It named every one of its checks of results but that of `unpaid`,
-which is compared by each key's last row. Whether the row that was removed there had changed its key's value was not looked into.
+To see that its judge can fail, a row was removed from each of 13 streams of a right record, a row was doubled in each table, and two lookups were changed. It objected to the tables, the lookups and 12 of the streams.
+The other was `unpaid`, which is judged by each key's last value, and whose last row may have been that of the closing order, which is left out.
 
 ## The first pass
 
@@ -26,8 +26,12 @@ which is compared by each key's last row. Whether the row that was removed there
 | | audit 702, twice | 762,211 | | right answers, but C |
 | | CI's short run, on ten fresh seeds | | | right, with every forgery caught |
 | `cd29b02a` | audit 611, 652, 709 and 1602; `test_edges` | | | right |
+| | marathon 10: full disks | 299,019 | 41,654 | right |
+| | marathon 11: failing and old disks, on ext4 with io_uring | | | not judged: F |
+| `c0fbbbb8`, with both mends | marathon 12: rolling restarts | 342,328 | 47,678 | right, with no panic |
+| | the 21 modules of CI's audit suite | | | right |
 
-The six marathons had 12 restores, 11 recoveries and four rolling upgrades. Four earlier ones ended at mistakes in the new script's own commands, before anything was judged.
+The eight marathons that were judged had 15 restores, 12 recoveries and five rolling upgrades. Four earlier ones ended at mistakes in the new script's own commands, before anything was judged.
 
 - **A. A node could panic as it stopped.** An accumulator's queue moves to the log's thread, but keeps a timer of the runtime on which it began. At SIGTERM that runtime was shut down first.
   The node had already handed over, so nothing was lost. Connections move between runtimes too, so a node now exits without shutting any down. Only the marathon tests this, since it is a race.
@@ -38,6 +42,7 @@ The six marathons had 12 restores, 11 recoveries and four rolling upgrades. Four
 - **D. One click was stored twice after a restore,** and charged once. The script had sent it again although the backup had it. Its acknowledgement was not kept, so the cause is inferred:
   librdkafka reports no offset for a batch whose success it deduces from a later one, and the script took that for undone. It now works that offset out, and checks it against the log.
 - **E. Nothing had been compacted,** which the judge counts as a failure. The likely cause is that a sink holds five minutes of its stream by default. The marathon's sinks now hold 20 s.
+- **F. A node stayed down.** A fault had given it a disk from before a restore, which it refused, as promised. The script now discards such copies when it restores.
 
 ## What was not checked
 
