@@ -1,5 +1,7 @@
 //! Windows and joins by time.
 
+use std::collections::BTreeSet;
+
 use serde_json::json;
 use tagline_stream::Scheduler;
 
@@ -108,19 +110,35 @@ fn deduplication_keeps_the_first_or_the_last_to_arrive() {
     assert_eq!(contents(first.take_records("firsts")), [r#"{"k":"a","ms":2}"#]);
 }
 
-#[test]
-fn the_last_row_by_proctime_is_the_last_logged_whichever_partition_is_read_first() {
-    for seed in 0..20 {
-        let mut job = job("SET 'partitions' = '3'; SET 'tasks' = '9';
-            CREATE TABLE t (v INT, arrival AS PROCTIME()); CREATE TABLE lasts (n BIGINT PRIMARY KEY, v INT);
-            INSERT INTO lasts SELECT n, v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY arrival DESC) AS n FROM t)
-            WHERE n = 1");
+/// The rows that deduplication keeps in runs over a backlog, in which rows 0 to 5 are spread over three partitions.
+fn kept_from_backlog(order: &str) -> BTreeSet<String> {
+    let run = |seed| {
+        let mut job = job(&format!(
+            "SET 'partitions' = '3'; SET 'tasks' = '9';
+            CREATE TABLE t (v INT, arrival AS PROCTIME()); CREATE TABLE kept (n BIGINT PRIMARY KEY, v INT);
+            INSERT INTO kept SELECT n, v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY {order}) AS n FROM t)
+            WHERE n = 1"
+        ));
         for v in 0..6 {
             job.set_log_time(1_000 * i64::from(v));
             job.send_batch("t", v % 3, [(None, Some(json!({"v": v}).to_string().as_bytes()))]);
         }
         let mut scheduler = Scheduler::new(job, seed, 0);
         scheduler.run(200);
-        assert_eq!(contents(scheduler.drained().take_records("lasts")), [r#"{"n":1,"v":5}"#]);
-    }
+        contents(scheduler.drained().take_records("kept"))
+    };
+    (0..20).flat_map(run).collect()
+}
+
+#[test]
+fn a_result_that_changes_follows_proctime_whichever_partition_is_read_first() {
+    assert_eq!(Vec::from_iter(kept_from_backlog("arrival DESC")), [r#"{"n":1,"v":5}"#]);
+    assert_eq!(Vec::from_iter(kept_from_backlog("arrival, v DESC")), [r#"{"n":1,"v":0}"#]);
+}
+
+#[test]
+#[should_panic(expected = "a later row came first")]
+fn known_issue_the_first_row_by_proctime_is_from_whichever_partition_is_read_first() {
+    let kept = Vec::from_iter(kept_from_backlog("arrival"));
+    assert_eq!(kept, [r#"{"n":1,"v":0}"#], "a later row came first");
 }
