@@ -23,8 +23,9 @@ mod test_driver;
 mod watermark;
 
 pub use api::{
-    AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, Out, Process, Reject, Side,
-    Sink, SortedLists, Source, State, Stream, TableSource, Timers, VersionedTable,
+    AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, NumberedFields, Out,
+    Process, Reject, Side, Sink, SortedLists, Source, State, Stream, TableSource, Timers,
+    VersionedTable,
 };
 pub use error::PlanError;
 pub use evolution::Rollout;
@@ -36,5 +37,6 @@ pub use operators::session::Sessions;
 pub use operators::window::{Window, Windowed};
 pub use plan::{JobSpec, RescaleSpec};
 pub use replay::Replay;
+pub use tagline_batch::Field as JsonField;
 pub use test_driver::{Rehearsal, Scheduler, Written};
 pub use watermark::millis;

@@ -9,7 +9,7 @@ use crate::bind::Column;
 use crate::expr::Expr;
 use crate::plan::{Node, Operator, Plan, StoredPlan, Table};
 use crate::run::{END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
-use crate::value::json::{Field, write_object};
+use crate::value::json::{Field, RowWriter};
 use crate::value::{Row, cast};
 
 /// Age passes in steps of at least this much of the log's time.
@@ -204,16 +204,18 @@ impl LocalRun<'_> {
             changes.extend(std::iter::repeat_n((row, 1), count));
         }
         let (fields, mut rows) = (&self.select.fields, Vec::new());
+        let (writer, mut json) =
+            (RowWriter::new(fields.iter().cloned().enumerate()), String::new());
         for (row, weight) in changes.into_iter().take(self.rows_left) {
             let values = row
                 .iter()
                 .zip(fields)
                 .filter_map(|(value, field)| cast::format(value, field.ty).ok());
-            match write_object(fields.iter().zip(&row)) {
-                Ok(json) => rows.push(ResultRow {
+            match writer.write(&row, &mut json) {
+                Ok(()) => rows.push(ResultRow {
                     is_retraction: weight < 0,
                     values: values.map(String::from).collect(),
-                    json,
+                    json: json.clone(),
                 }),
                 Err(fault) => self.faults.push(fault),
             }

@@ -21,7 +21,7 @@ pub use tagline_dataflow::{
     Window, Windowed,
 };
 pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
-pub use tagline_dataflow::{FlatObject, FlatValue};
+pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replay, RescaleSpec};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
 pub use tagline_metadata::{Partitioner, Priority};

@@ -47,6 +47,34 @@ pub(super) fn field_reader<T: 'static, const N: usize>(
     )
 }
 
+/// Some fields of one record, each with its number: see [`Source::with_numbered_columns`](crate::Source::with_numbered_columns).
+pub struct NumberedFields<'a> {
+    ids: std::slice::Iter<'a, (usize, FieldId)>,
+    row: Row<'a>,
+}
+
+impl<'a> Iterator for NumberedFields<'a> {
+    type Item = (usize, Field<'a>);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.ids.next().map(|&(number, id)| (number, self.row.field(id)))
+    }
+}
+
+/// Hands `decode` the fields of each row whose names have a number.
+pub(super) fn numbered_reader<T: 'static>(
+    number_of: impl Fn(&str) -> Option<usize> + 'static,
+    decode: impl Fn(NumberedFields<'_>, &Message<'_>) -> Option<Decoded<T>> + 'static,
+) -> ColumnReader<T> {
+    reader(
+        move |template| {
+            Vec::from_iter(template.fields().filter_map(|(name, id)| Some((number_of(name)?, id))))
+        },
+        move |ids, row, message| decode(NumberedFields { ids: ids.iter(), row }, message),
+    )
+}
+
 /// A reader that finds its fields with `bind`, once for each run of batches that have the same template.
 fn reader<T: 'static, B: 'static>(
     bind: impl Fn(Template<'_>) -> B + 'static,

@@ -37,8 +37,9 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         self.still_partitioned()
     }
 
-    /// The same where the key is the one that brought the events together.
-    pub(crate) fn still_partitioned(self) -> Self {
+    /// Promises that each event's key has the same text as the key that brought it, or the event that it was made
+    /// of, to this task. That saves the shuffle too, and the stage can still be rescaled.
+    pub fn still_partitioned(self) -> Self {
         Self { shuffle: None, ..self }
     }
 

@@ -24,6 +24,7 @@ mod upkeep;
 
 pub use aged_timers::{AgedTimers, Birth};
 pub use chores::Chores;
+pub use columns::NumberedFields;
 pub use definition::Definition;
 pub use intake::Reject;
 pub use job::Job;

@@ -56,6 +56,14 @@ pub trait Process: 'static {
     /// Does one of its [`Chores`].
     fn on_chore(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
 
+    /// Called at the end of each of its task's turns, which take up to some hundreds of events. No commit comes within a
+    /// turn, so until now the process may hold events back in a plain field, to emit only the last of each key.
+    ///
+    /// The watermark may have passed those events. They must go only to sinks, or through shuffles to processes
+    /// that do not follow event time.
+    #[doc(hidden)]
+    fn on_turn_end(&mut self, _out: &mut Out<'_, Self::Out>) {}
+
     /// Announces the keys that handling this event will use in maps and tables that are
     /// [on demand](Expiring::on_demand), by calling their [`prefetch`](Expiring::prefetch).
     ///
@@ -522,6 +530,8 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn advance(&mut self, step: &mut OperatorContext) {
+        let (outlet, input) = (&self.outlet, &self.input);
+        self.process.on_turn_end(&mut Out { step, outlet, input, firing: None });
         if !self.upkeep.starts(step) && self.is_all_here {
             return;
         }

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use tagline_metadata::Priority;
 use tagline_state::{Table, Time};
 
-use super::columns::{ColumnReader, field_reader, struct_reader};
+use super::columns::{ColumnReader, NumberedFields, field_reader, numbered_reader, struct_reader};
 use super::framing::from_json_quickly;
 use super::intake::{Decoder, Reject, SourceIntake};
 use super::source_batch::{SourceBatch, TimeOf};
@@ -99,6 +99,16 @@ impl<T: 'static> Source<T> {
         + 'static,
     ) -> Self {
         Self { read_columns: Some(field_reader(names, decode)), ..self }
+    }
+
+    /// The same for a decoder that learns its fields' names only when it runs. `decode` gets, in the record's
+    /// order, the fields to whose names `number_of` gives a number.
+    pub fn with_numbered_columns(
+        self,
+        number_of: impl Fn(&str) -> Option<usize> + 'static,
+        decode: impl Fn(NumberedFields<'_>, &Message<'_>) -> Option<Decoded<T>> + 'static,
+    ) -> Self {
+        Self { read_columns: Some(numbered_reader(number_of, decode)), ..self }
     }
 
     /// Takes each event's time from the event.

@@ -1,6 +1,10 @@
 //! A quick reader for the JSON that nearly every event is: one flat object of strings without
 //! escapes and of whole numbers. It judges nothing else, and leaves that to the full parser.
 
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tagline_batch::Field;
+
 /// A number of this many digits fits in 63 bits.
 const MAX_DIGITS: usize = 18;
 /// A one in each byte.
@@ -64,6 +68,50 @@ impl<'a> FlatObject<'a> {
             }
         }
         Some(values)
+    }
+
+    /// Visits an object's fields, for a decoder that learns their names only when it runs. Unlike
+    /// [`FlatObject::pick`], it takes values of any kind. It gives up if `visit` does.
+    ///
+    /// `number_of` gives the number of each field that is to be visited. It is not asked about fields that come in
+    /// the order of `expected`, whose numbers are their places there. Those names must need no escapes.
+    #[inline]
+    pub fn for_each(
+        text: &'a str,
+        expected: &[String],
+        number_of: impl Fn(&str) -> Option<usize>,
+        mut visit: impl FnMut(usize, Field<'a>) -> Option<()>,
+    ) -> Option<()> {
+        let (mut object, mut next) = (Self::new(text), 0);
+        while !object.is_finished() {
+            let is_next = expected.get(next).is_some_and(|name| object.skip_name(name));
+            let number = if is_next { Some(next) } else { number_of(object.name()?) };
+            let value = object.any_value()?;
+            if let Some(number) = number {
+                visit(number, value)?;
+                next = number.saturating_add(1);
+            }
+        }
+        Some(())
+    }
+
+    #[inline(always)]
+    fn any_value(&mut self) -> Option<Field<'a>> {
+        let start = self.at;
+        match (self.value(), self.text.as_bytes().get(self.at)) {
+            (Some(FlatValue::Plain(text)), _) => Some(Field::Text(text)),
+            (Some(FlatValue::Whole(number)), Some(b',' | b'}')) => Some(Field::Whole(number)),
+            _ => self.parse_value(start).map(Field::Json),
+        }
+    }
+
+    #[inline(never)]
+    fn parse_value(&mut self, start: usize) -> Option<&'a str> {
+        let rest = self.text.get(start..)?;
+        let json =
+            <&RawValue>::deserialize(&mut serde_json::Deserializer::from_str(rest)).ok()?.get();
+        self.at = self.text.len() - rest.trim_ascii_start().len() + json.len();
+        Some(json)
     }
 
     /// Whether it has had a field, and only the closing brace is left.

@@ -14,17 +14,57 @@ impl Expr {
             Self::Call(function, args) => function.call(args, row).map(Cow::Owned),
         }
     }
+
+    /// The value of a condition, unless that is null.
+    fn test(&self, row: &[Value]) -> Result<Option<bool>, Fault> {
+        match self {
+            Self::Call(function, args) if function.is_logical() => function.test(args, row),
+            _ => self.eval(row).map(|it| (!it.is_null()).then(|| it.is_true())),
+        }
+    }
+
+    /// Whether a condition is true, and neither false nor null.
+    #[inline]
+    pub fn holds(&self, row: &[Value]) -> Result<bool, Fault> {
+        Ok(self.test(row)? == Some(true))
+    }
 }
 
 impl Function {
+    fn is_logical(&self) -> bool {
+        matches!(
+            self,
+            Self::And | Self::Or | Self::Not | Self::In | Self::IsNotDistinct | Self::Compare(_)
+        )
+    }
+
+    /// Calls a logical function.
+    #[inline]
+    fn test(&self, args: &[Expr], row: &[Value]) -> Result<Option<bool>, Fault> {
+        match self {
+            Self::Compare(comparison) => {
+                Ok(comparison.test(&*args[0].eval(row)?, &*args[1].eval(row)?))
+            }
+            Self::IsNotDistinct => Ok(Some(args[0].eval(row)? == args[1].eval(row)?)),
+            Self::Not => Ok(args[0].test(row)?.map(|it| !it)),
+            Self::In => {
+                let sought = args[0].eval(row)?;
+                decide(
+                    true,
+                    args[1..].iter().map(|it| Ok(Comparison::Equal.test(&sought, &*it.eval(row)?))),
+                )
+            }
+            _ => decide(matches!(self, Self::Or), args.iter().map(|it| it.test(row))),
+        }
+    }
+
     fn call(&self, args: &[Expr], row: &[Value]) -> Result<Value, Fault> {
         let mut values = args.iter().map(|arg| arg.eval(row));
         match self {
-            Self::And => decide(false, values.map(|it| Ok(it?.into_owned()))),
-            Self::Or => decide(true, values.map(|it| Ok(it?.into_owned()))),
+            _ if self.is_logical() => Ok(self.test(args, row)?.map_or(Value::Null, Value::Boolean)),
             Self::Case => {
                 for pair in args.chunks_exact(2) {
-                    if pair[0].eval(row)?.is_true() {
+                    if pair[0].holds(row)? {
                         return Ok(pair[1].eval(row)?.into_owned());
                     }
                 }
@@ -34,14 +74,10 @@ impl Function {
                 let found = values.find(|it| !it.as_ref().is_ok_and(|it| it.is_null()));
                 Ok(found.transpose()?.unwrap_or_default().into_owned())
             }
-            Self::In => {
-                let (sought, equal) = (args[0].eval(row)?, Self::Compare(Comparison::Equal));
-                decide(true, args[1..].iter().map(|it| equal.apply(&[&sought, &*it.eval(row)?])))
-            }
-            Self::IsNotDistinct => Ok(Value::Boolean(args[0].eval(row)? == args[1].eval(row)?)),
             _ => match args {
                 [only] => self.apply(&[&*only.eval(row)?]),
                 [left, right] => self.apply(&[&*left.eval(row)?, &*right.eval(row)?]),
+                [a, b, c] => self.apply(&[&*a.eval(row)?, &*b.eval(row)?, &*c.eval(row)?]),
                 _ => {
                     let values = values.collect::<Result<Vec<_>, _>>()?;
                     self.apply(&Vec::from_iter(values.iter().map(|it| &**it)))
@@ -55,13 +91,6 @@ impl Function {
             return Ok(Value::Null);
         }
         Ok(match (self, values) {
-            (Self::Not, [value]) => Value::Boolean(!value.is_true()),
-            (Self::Compare(comparison), [left, right]) => Value::Boolean(match comparison {
-                Comparison::Equal => left == right,
-                Comparison::Unequal => left != right,
-                Comparison::Less => left < right,
-                Comparison::AtMost => left <= right,
-            }),
             (&Self::Cast(from, to), [value]) => cast::cast(value, from, to)?,
             (&Self::TryCast(from, to), [value]) => cast::cast(value, from, to).unwrap_or_default(),
             (Self::Arithmetic(operator, places), [left, right]) => {
@@ -75,8 +104,7 @@ impl Function {
             (Self::Least, _) => values.iter().copied().min().cloned().unwrap_or_default(),
             (Self::Extract(unit), [Value::Integer(ms)]) => Value::Integer(unit.extract(*ms)?),
             (Self::FormatTime(pattern), [Value::Integer(ms)]) => {
-                let text = jiff::fmt::strtime::format(pattern, time::civil(*ms)?);
-                Value::text(text.map_err(|error| error.to_string())?)
+                Value::Text(time::format(*ms, pattern)?)
             }
             (Self::Text(function), _) => function.apply(values)?,
             _ => unreachable!("the planner has checked the arguments of {self:?}"),
@@ -84,17 +112,34 @@ impl Function {
     }
 }
 
+impl Comparison {
+    #[inline]
+    fn test(self, left: &Value, right: &Value) -> Option<bool> {
+        let order = match (left, right) {
+            (Value::Integer(left), Value::Integer(right)) => left.cmp(right),
+            (Value::Null, _) | (_, Value::Null) => return None,
+            _ => left.cmp(right),
+        };
+        Some(match self {
+            Self::Equal => order.is_eq(),
+            Self::Unequal => order.is_ne(),
+            Self::Less => order.is_lt(),
+            Self::AtMost => order.is_le(),
+        })
+    }
+}
+
 /// Gives `decisive` as soon as one of the values is that. Otherwise a null makes the result null.
 fn decide(
     decisive: bool,
-    values: impl Iterator<Item = Result<Value, Fault>>,
-) -> Result<Value, Fault> {
-    let mut result = Value::Boolean(!decisive);
+    values: impl Iterator<Item = Result<Option<bool>, Fault>>,
+) -> Result<Option<bool>, Fault> {
+    let mut result = Some(!decisive);
     for value in values {
         match value? {
-            Value::Boolean(value) if value == decisive => return Ok(Value::Boolean(decisive)),
-            Value::Null => result = Value::Null,
-            _ => {}
+            Some(value) if value == decisive => return Ok(Some(decisive)),
+            None => result = None,
+            Some(_) => {}
         }
     }
     Ok(result)

@@ -80,7 +80,7 @@ impl TextFunction {
                 let index = usize::try_from(number(2))
                     .ok()
                     .filter(|_| !text(1).is_empty() && !first.is_empty());
-                index.and_then(|at| first.split(text(1)).nth(at)).map_or(Value::Null, Value::text)
+                index.and_then(|at| part(first, text(1), at)).map_or(Value::Null, Value::text)
             }
             Self::Matches(pattern) => Value::Boolean(pattern.0.is_match(first)),
             Self::Extract(pattern, group) => {
@@ -94,6 +94,16 @@ impl TextFunction {
             Self::JsonValue(path) => json::scalar_at(first, path).unwrap_or_default(),
         })
     }
+}
+
+/// The part of `text` that follows so many separators.
+fn part<'a>(text: &'a str, separator: &str, index: usize) -> Option<&'a str> {
+    // A search for text takes longer to set up than a short part takes to pass.
+    let &[byte] = separator.as_bytes() else { return text.split(separator).nth(index) };
+    let end_of =
+        |start: usize| Some(start + text.as_bytes()[start..].iter().position(|&it| it == byte)?);
+    let start = (0..index).try_fold(0, |start, _| Some(end_of(start)? + 1))?;
+    Some(&text[start..end_of(start).unwrap_or(text.len())])
 }
 
 /// A regular expression, which is stored as its text.

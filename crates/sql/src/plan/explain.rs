@@ -12,7 +12,10 @@ impl Plan {
         let last = match (self.sink.stream.as_str(), self.sink.primary_key.is_empty()) {
             ("", _) => (stage, "print".into()),
             (stream, true) => (stage, format!("append to {stream}")),
-            (stream, false) => (stage + 1, format!("upsert into {stream}")),
+            (stream, false) => {
+                let shuffles = self.upsert_key().is_none_or(|key| key.parts.is_none());
+                (stage + usize::from(shuffles), format!("upsert into {stream}"))
+            }
         };
         let lines = lines.into_iter().chain([last]).zip(1..);
         Vec::from_iter(

@@ -16,6 +16,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use table::{Origin, Table};
+pub(crate) use upsert::UpsertKey;
 
 use crate::expr::{Expr, Function};
 

@@ -1,9 +1,19 @@
-//! Finding out which of a key's rows an upsert keeps.
+//! Finding out whether a result has one row for each primary key of its table.
+//!
+//! It then needs no retraction before a row's replacement, and often no shuffle of its own. The answer decides a
+//! job's stages, so for a stored plan it must never change.
 
 use super::{Node, Operator, Origin, Plan};
 use crate::expr::Expr;
 use crate::value::Type;
 use crate::value::json::Field;
+
+/// The table's primary key, as columns of the rows of the last operator with state.
+pub(crate) struct UpsertKey {
+    pub columns: Vec<(usize, Field)>,
+    /// The same as parts of that operator's own key, if the two are alike.
+    pub parts: Option<Vec<(usize, Field)>>,
+}
 
 impl Plan {
     /// Whether it upserts rows that are each made of one record. Of a key's rows, the last in the log then counts.
@@ -17,6 +27,27 @@ impl Plan {
         !self.sink.primary_key.is_empty()
             && !self.root.is_updating()
             && self.root.all().iter().all(is_plain)
+    }
+
+    pub fn upsert_key(&self) -> Option<UpsertKey> {
+        let (mut node, mut columns) = (&self.root, self.sink.primary_key.clone());
+        while let Operator::Filter(_) | Operator::Project(_) = &node.operator {
+            if let Operator::Project(exprs) = &node.operator {
+                for column in &mut columns {
+                    let Expr::Column(at) = exprs[*column] else { return None };
+                    *column = at;
+                }
+            }
+            node = &node.inputs[0];
+        }
+        let (parts, count) = node.unique_key_parts(&columns)?;
+        let fields = || self.sink.primary_key.iter().map(|&at| self.sink.columns[at].0.clone());
+        (count > 0 && parts.len() == count && (0..count).all(|it| parts.contains(&it))).then(|| {
+            UpsertKey {
+                columns: columns.into_iter().zip(fields()).collect(),
+                parts: (count == node.keys).then(|| parts.into_iter().zip(fields()).collect()),
+            }
+        })
     }
 }
 
@@ -36,5 +67,23 @@ impl Node {
         }
         self.width += 2;
         self.inputs.iter_mut().for_each(Self::append_arrival);
+    }
+
+    /// Which part each of these columns is of the key that no two of its rows share, and how many parts that has.
+    fn unique_key_parts(&self, columns: &[usize]) -> Option<(Vec<usize>, usize)> {
+        match (&self.operator, &self.inputs.first()?.operator) {
+            (Operator::Aggregate(_), _) => Some((columns.into(), self.keys)),
+            (Operator::TopN(top), Operator::Project(exprs)) if top.closes.is_none() => {
+                let (row, keys) = exprs.split_at(exprs.len() - self.keys);
+                // The column after the row's own is its number.
+                let part = |&at: &usize| match row.get(at) {
+                    Some(expr) => keys.iter().position(|it| it == expr),
+                    None => Some(self.keys),
+                };
+                let count = self.keys + usize::from(top.limit > 1);
+                Some((columns.iter().map(part).collect::<Option<_>>()?, count))
+            }
+            _ => None,
+        }
     }
 }

@@ -11,6 +11,7 @@ use crate::value::{Double, Value};
 pub(super) enum Accumulator {
     #[default]
     Empty,
+    Count(i64),
     /// How many values it has, and their sum.
     Exact(i64, i128),
     /// The same, with the sum as parts that add up to it without any rounding. So it does not depend on the
@@ -22,7 +23,24 @@ pub(super) enum Accumulator {
 
 impl Accumulator {
     /// Adds or retracts a value that is not null. An extreme cannot be retracted.
+    #[inline]
     pub fn add(&mut self, function: AggregateFunction, value: Value, weight: i8) {
+        match (&mut *self, &value) {
+            (Self::Count(count), _) => *count += i64::from(weight),
+            // It would take 2^64 of these to overflow the sum.
+            (Self::Exact(count, sum), &Value::Integer(it)) => {
+                *count += i64::from(weight);
+                *sum += i128::from(it) * i128::from(weight);
+            }
+            (Self::Extreme(Value::Integer(best)), &Value::Integer(it)) => {
+                *best =
+                    if function == AggregateFunction::Min { it.min(*best) } else { it.max(*best) };
+            }
+            _ => self.add_any(function, value, weight),
+        }
+    }
+
+    fn add_any(&mut self, function: AggregateFunction, value: Value, weight: i8) {
         let one = match (function, value) {
             (AggregateFunction::Min | AggregateFunction::Max, value) => Self::Extreme(value),
             (AggregateFunction::Sum, Value::Integer(it)) => {
@@ -34,7 +52,7 @@ impl Accumulator {
             (AggregateFunction::Sum, Value::Double(it)) => {
                 Self::Float(weight.into(), vec![it.0 * f64::from(weight)])
             }
-            _ => Self::Exact(weight.into(), 0),
+            _ => Self::Count(weight.into()),
         };
         self.merge(function, &one);
     }
@@ -49,6 +67,7 @@ impl Accumulator {
     pub fn merge(&mut self, function: AggregateFunction, other: &Self) {
         match (self, other) {
             (_, Self::Empty) => {}
+            (Self::Count(count), Self::Count(more)) => *count += more,
             (Self::Exact(count, sum), Self::Exact(more, addend)) => {
                 *count += more;
                 *sum = sum.checked_add(*addend).expect("a SUM has at most 38 digits");
@@ -67,6 +86,7 @@ impl Accumulator {
         }
     }
 
+    #[inline]
     pub fn result(&self, function: AggregateFunction) -> Value {
         let is_count = function == AggregateFunction::Count;
         match self {
@@ -77,7 +97,7 @@ impl Accumulator {
                 all.result(function)
             }
             Self::Empty if is_count => Value::Integer(0),
-            Self::Exact(count, _) if is_count => Value::Integer(*count),
+            Self::Count(count) => Value::Integer(*count),
             Self::Empty | Self::Exact(0, _) | Self::Float(0, _) => Value::Null,
             Self::Exact(_, sum) => Value::Decimal(*sum),
             Self::Float(_, parts) => Value::Double(Double(nearest(parts) + 0.0)),

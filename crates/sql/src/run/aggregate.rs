@@ -1,25 +1,25 @@
 //! Grouping without a window. Each change of a group retracts its row, and gives the new one.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Out, Process, SortedLists, Stream, Table};
+use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table};
 
 use super::accumulator::Accumulator;
-use super::flow::{Change, Changes, Flow, KeyedChanges, replacement};
+use super::flow::{Change, ChangeMode, Changes, replacement};
+use super::input::KeyedUpdate;
 use crate::plan::{Aggregate, AggregateFunction};
-use crate::value::{GroupKey, Row, Value};
+use crate::value::{GroupKey, PackedRow, Row, Value};
 
 pub(super) fn run(
-    input: Flow,
-    keys: usize,
+    input: Keyed<GroupKey, KeyedUpdate>,
+    mode: ChangeMode,
     aggregates: Vec<Aggregate>,
     name: &str,
 ) -> Stream<Changes> {
-    let has_retractions = input.is_updating();
-    input.keyed(keys).process(|state| {
+    input.process(|state| {
         let candidates = aggregates.iter().enumerate().map(|(at, aggregate)| {
             let is_extreme =
                 matches!(aggregate.function, AggregateFunction::Min | AggregateFunction::Max);
-            (has_retractions && is_extreme)
+            (mode.takes_retractions && is_extreme)
                 .then(|| state.sorted_lists(&format!("{name} values {at}")))
         });
         let distinct = format!("{name} distinct values");
@@ -28,9 +28,11 @@ pub(super) fn run(
             groups: state.table(name).on_demand(),
             distinct: state.table(&distinct),
             aggregates,
+            mode,
+            key_values: Row::new(),
         };
         state.divide_by_key();
-        state.divide_by(&distinct, |(key, _): (GroupKey, (usize, Value))| key);
+        state.divide_by(&distinct, |(key, _): (GroupKey, PackedRow)| key);
         grouping
     })
 }
@@ -44,79 +46,97 @@ struct Group {
 struct Grouping {
     aggregates: Vec<Aggregate>,
     groups: Table<GroupKey, Group>,
-    /// How many rows have each value, for each aggregate of distinct values.
-    distinct: Table<(GroupKey, (usize, Value)), i64>,
+    /// How many rows have each value, which follows the number of its aggregate. Only the first is counted if none
+    /// can be retracted.
+    distinct: Table<(GroupKey, PackedRow), i64>,
     /// All values of each extreme that can be retracted, best first.
-    candidates: Vec<Option<SortedLists<GroupKey, Row>>>,
+    candidates: Vec<Option<SortedLists<GroupKey, PackedRow>>>,
+    mode: ChangeMode,
+    /// Those of the key that is being handled.
+    key_values: Row,
 }
 
 impl Process for Grouping {
     type Key = GroupKey;
-    type In = KeyedChanges;
+    type In = KeyedUpdate;
     type Out = Changes;
 
     fn prefetch(&mut self, key: &GroupKey, _: &Self::In) {
         self.groups.prefetch(key);
     }
 
-    fn on_event(&mut self, key: &GroupKey, (_, changes): Self::In, out: &mut Out<'_, Changes>) {
+    fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
+        let Self { aggregates, groups, distinct, candidates, mode, key_values } = self;
+        // A key that is a record's text has left its values in the rows.
+        key_values.clear();
+        key_values.extend(update.first_row().values_from(aggregates.len()));
+        if key_values.is_empty() {
+            key.0.unpack_into(key_values);
+        }
         let row_of = |group: &Group| {
             // Without GROUP BY, even no rows have a result.
-            let exists = group.rows > 0 || key.0.is_empty() && !group.accumulators.is_empty();
+            let exists = group.rows > 0 || key_values.is_empty() && !group.accumulators.is_empty();
             let results = group
                 .accumulators
                 .iter()
-                .zip(&self.aggregates)
+                .zip(&*aggregates)
                 .map(|(it, aggregate)| it.result(aggregate.function));
-            exists.then(|| Row::from_iter(key.0.iter().cloned().chain(results)))
+            exists.then(|| {
+                let mut row = Row::with_capacity(key_values.len() + aggregates.len());
+                row.extend_from_slice(key_values);
+                row.extend(results);
+                row
+            })
         };
-        let mut group = self.groups.entry(key);
-        let old = row_of(&group);
-        group.accumulators.resize(self.aggregates.len(), Accumulator::Empty);
-        for Change { row, weight } in changes {
+        let mut group = groups.entry(key);
+        let needs_old = !mode.gives_upserts || mode.takes_retractions;
+        let old = needs_old.then(|| row_of(&group)).flatten();
+        group.accumulators.resize_with(aggregates.len(), Accumulator::default);
+        update.for_each(|Change { row, weight }| {
             group.rows += i64::from(weight);
-            for (at, value) in row.into_iter().enumerate().filter(|(_, it)| !it.is_null()) {
-                let Aggregate { function, is_distinct } = self.aggregates[at];
-                if let Some(candidates) = &mut self.candidates[at] {
-                    let order = |one: &Row, other: &Row| match function {
-                        AggregateFunction::Min => one.cmp(other),
-                        _ => other.cmp(one),
+            for (at, value) in
+                (0..aggregates.len()).zip(row.values()).filter(|(_, it)| !it.is_null())
+            {
+                let Aggregate { function, is_distinct } = aggregates[at];
+                if let Some(candidates) = &mut candidates[at] {
+                    let order = |one: &PackedRow, other: &PackedRow| match function {
+                        AggregateFunction::Min => one.get(0).cmp(&other.get(0)),
+                        _ => other.get(0).cmp(&one.get(0)),
                     };
-                    Change { row: vec![value], weight }.apply(candidates, key, order);
-                    let best = candidates.first(key, 1).into_iter().flatten().next();
+                    Change { row: PackedRow::new(&[value]), weight }.apply(candidates, key, order);
+                    let best = candidates.first(key, 1).first().map(|it| it.get(0));
                     group.accumulators[at] = best.map_or(Accumulator::Empty, Accumulator::Extreme);
-                } else if !is_distinct
-                    || comes_or_goes(
-                        &mut self.distinct,
-                        &(key.clone(), (at, value.clone())),
-                        weight,
-                    )
+                } else if !is_distinct || comes_or_goes(distinct, *mode, (key, at, &value), weight)
                 {
                     group.accumulators[at].add(function, value, weight);
                 }
             }
-        }
+        });
         let new = row_of(&group);
         drop(group);
         if new.is_none() {
-            self.groups.remove(key);
+            groups.remove(key);
         }
+        let old = old.filter(|_| !mode.gives_upserts || new.is_none());
         replacement(old, new).into_iter().for_each(|changes| out.emit(changes));
     }
 }
 
 /// Counts a row with this value, and says whether it is the first to come or the last to go.
-fn comes_or_goes<K: tagline_stream::Data>(
-    counts: &mut Table<K, i64>,
-    value: &K,
+fn comes_or_goes(
+    counts: &mut Table<(GroupKey, PackedRow), i64>,
+    mode: ChangeMode,
+    (key, aggregate, value): (&GroupKey, usize, &Value),
     weight: i8,
 ) -> bool {
-    let mut entry = counts.entry(value);
-    *entry += i64::from(weight);
-    let count = *entry;
-    drop(entry);
-    if count == 0 {
-        counts.remove(value);
+    let mut entry = (key.clone(), PackedRow::new(&[Value::Integer(aggregate as i64)]));
+    entry.1.push(value);
+    let before = counts.get(&entry).map_or(0, |it| *it);
+    let after = before + i64::from(weight);
+    if after == 0 {
+        counts.remove(&entry);
+    } else if before == 0 || mode.takes_retractions {
+        counts.insert(&entry, after);
     }
-    count == i64::from(weight.max(0))
+    before == 0 || after == 0
 }

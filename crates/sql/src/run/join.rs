@@ -3,85 +3,73 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{AsOf, Either, Out, Process, Queues, Stream, Time, VersionedTable};
+use tagline_stream::{AsOf, Either, Keyed, Out, Process, Queues, Stream, Time, VersionedTable};
 
-use super::flow::{Change, Changes, Flow, KeyedChanges, Rejected, Rejects};
+use super::flow::{Change, Changes, Flow};
+use super::input::{KeyedRows, KeyedUpdate};
+use super::rejects::Rejected;
 use crate::plan::{Join, Lookup};
-use crate::value::{GroupKey, Row, Value};
+use crate::value::{GroupKey, PackedRow, Row, Value};
 
+/// Its own rows have `width` columns.
 pub(super) fn within(
-    sides: [Flow; 2],
-    keys: usize,
+    [left, right]: [KeyedRows; 2],
+    width: usize,
     interval: RangeInclusive<Time>,
     name: &str,
 ) -> Flow {
-    let key_of = move |row: &Row| GroupKey(row[row.len() - keys..].into());
-    let [left, right] = sides.map(|side| side.into_rows().key_by(key_of).ahead());
-    Flow::Rows(left.interval_join(name, right, interval).unordered().map(
-        move |(mut left, mut right)| {
-            left.truncate(left.len() - keys);
-            left.extend(right.drain(..right.len() - keys));
-            left
-        },
-    ))
+    let pairs = left.ahead().interval_join(name, right.ahead(), interval).unordered();
+    Flow::Rows(pairs.map(move |((_, left), (_, right))| {
+        let mut row = left.unpack(width);
+        right.unpack_into(&mut row);
+        row
+    }))
 }
 
 /// Its own rows have `width` columns.
 pub(super) fn look_up(
-    rows: Flow,
-    table: VersionedTable<GroupKey, Row>,
-    (keys, width): (usize, usize),
+    rows: KeyedRows,
+    table: VersionedTable<GroupKey, PackedRow>,
+    width: usize,
     Lookup { is_by_arrival, is_outer, condition }: Lookup,
     name: &str,
-    rejects: &Rejects,
-) -> Flow {
-    let keyed = rows.into_rows().key_by(move |row| GroupKey(row[row.len() - keys..].into()));
+) -> Stream<Either<Row, Rejected>> {
     let as_of = if is_by_arrival { AsOf::LogOrder } else { AsOf::EventTime };
-    let pairs = keyed.left_join_as_of(name, table, as_of).unordered();
-    let judged = pairs.filter_map(move |(mut row, partner)| {
-        let split = row.len() - keys;
-        row.truncate(split);
+    rows.left_join_as_of(name, table, as_of).unordered().filter_map(move |((_, row), partner)| {
+        let mut row = row.unpack(width);
+        let split = row.len();
         if let Some(partner) = partner {
-            row.extend(partner);
-            match condition.eval(&row).map(|it| it.is_true()) {
+            partner.unpack_into(&mut row);
+            match condition.holds(&row) {
                 Ok(true) => return Some(Either::Left(row)),
                 Ok(false) => row.truncate(split),
-                Err(reason) => return Some(Either::Right(Rejected::new(reason, row))),
+                Err(reason) => return Some(Either::Right(Rejected::new(reason, &row))),
             }
         }
         row.resize(width, Value::Null);
         is_outer.then_some(Either::Left(row))
-    });
-    let (joined, rejected) = judged.split();
-    rejects.write(rejected);
-    Flow::Rows(joined)
+    })
 }
 
 pub(super) fn run(
-    sides: [Flow; 2],
-    keys: usize,
+    [left, right]: [Keyed<GroupKey, KeyedUpdate>; 2],
     join: Join,
     widths: [usize; 2],
     name: &str,
-    rejects: &Rejects,
-) -> Stream<Changes> {
-    let [left, right] = sides.map(|side| side.keyed(keys));
-    let joined = left.connect(right).process(|state| {
+) -> Stream<Joined> {
+    left.connect(right).process(|state| {
         state.divide_by_key();
         Joining {
             sides: ["left", "right"].map(|side| state.queues(&format!("{name} {side}"))),
             join,
             widths,
         }
-    });
-    let (changes, rejected) = joined.split();
-    rejects.write(rejected);
-    changes
+    })
 }
 
 #[derive(Serialize, Deserialize)]
 struct Kept {
-    row: Row,
+    row: PackedRow,
     /// Counted only on an outer side.
     partners: i64,
 }
@@ -99,22 +87,32 @@ impl Joining {
         &mut self,
         key: &GroupKey,
         side: usize,
-        change: Change,
+        change: Change<PackedRow>,
         changes: &mut Changes,
         out: &mut Out<'_, Joined>,
     ) {
         let (Change { row, weight }, other_side) = (change, 1 - side);
-        let pair = |own: &[Value], other: &[Value]| {
-            if side == 0 { [own, other] } else { [other, own] }.concat()
+        let widths = self.widths;
+        let pair = |own: Option<&PackedRow>, other: Option<&PackedRow>| {
+            let mut both = Row::with_capacity(widths[0] + widths[1]);
+            for (part, width) in
+                if side == 0 { [own, other] } else { [other, own] }.into_iter().zip(widths)
+            {
+                match part {
+                    Some(part) => part.unpack_into(&mut both),
+                    None => both.resize(both.len() + width, Value::Null),
+                }
+            }
+            both
         };
-        let nulls = |side: usize| vec![Value::Null; self.widths[side]];
         let (others, mut partners) = (&mut self.sides[other_side], 0);
         for number in others.numbers(key) {
-            let both = pair(&row, &others.get(key, number).expect("it is numbered").row);
-            match self.join.condition.eval(&both).map(|it| it.is_true()) {
+            let both =
+                pair(Some(&row), Some(&others.get(key, number).expect("it is numbered").row));
+            match self.join.condition.holds(&both) {
                 Ok(true) => changes.push(Change { row: both, weight }),
                 Err(reason) if weight > 0 => {
-                    out.emit(Either::Right(Rejected::new(reason, both)));
+                    out.emit(Either::Right(Rejected::new(reason, &both)));
                     continue;
                 }
                 _ => continue,
@@ -124,15 +122,15 @@ impl Joining {
                 let mut other = others.get_mut(key, number).expect("it is numbered");
                 other.partners += i64::from(weight);
                 if other.partners == i64::from(weight.max(0)) {
-                    changes.push(Change { row: pair(&nulls(side), &other.row), weight: -weight });
+                    changes.push(Change { row: pair(None, Some(&other.row)), weight: -weight });
                 }
             }
         }
         if self.join.is_outer[side] && partners == 0 {
-            changes.push(Change { row: pair(&row, &nulls(other_side)), weight });
+            changes.push(Change { row: pair(Some(&row), None), weight });
         }
-        // A null equals nothing, so such a row is not kept.
-        if key.0.iter().any(Value::is_null) {
+        // A null equals nothing, so such a row is not kept. An inner side has none.
+        if self.join.is_outer[side] && key.0.values().any(|it| it.is_null()) {
             return;
         }
         let own = &mut self.sides[side];
@@ -153,7 +151,7 @@ impl Joining {
 
 impl Process for Joining {
     type Key = GroupKey;
-    type In = Either<KeyedChanges, KeyedChanges>;
+    type In = Either<KeyedUpdate, KeyedUpdate>;
     type Out = Joined;
 
     fn on_event(&mut self, key: &GroupKey, event: Self::In, out: &mut Out<'_, Joined>) {
@@ -162,7 +160,7 @@ impl Process for Joining {
             Either::Right(changes) => (1, changes),
         };
         let mut changes = Changes::new();
-        input.into_iter().for_each(|change| self.apply(key, side, change, &mut changes, out));
+        input.for_each(|change| self.apply(key, side, change, &mut changes, out));
         if !changes.is_empty() {
             out.emit(Either::Left(changes));
         }

@@ -6,8 +6,13 @@
 mod accumulator;
 mod aggregate;
 mod arrival;
+mod calculation;
 mod flow;
+mod input;
 mod join;
+mod pending;
+mod reader;
+mod rejects;
 mod scan;
 mod sink;
 mod top_n;
@@ -19,9 +24,12 @@ use tagline_stream::{Definition, Job, Sink};
 
 pub(crate) use scan::END_HEADER;
 
-use self::flow::{Flow, Rejects};
+use self::calculation::Calculation;
+use self::flow::{ChangeMode, Flow};
+use self::input::{Input, KeySplitter};
+use self::rejects::Rejects;
 use self::scan::Scans;
-use crate::plan::{Node, Operator, Plan, StoredPlan};
+use crate::plan::{Node, Operator, Plan, StoredPlan, UpsertKey};
 
 /// The parameter that has a job's plan.
 pub const PLAN_PARAM: &str = "plan";
@@ -33,15 +41,15 @@ const DEFAULT_GRACE: Duration = Duration::from_secs(3600);
 
 /// The kind of job that `INSERT INTO` starts.
 pub const SQL: Definition = Definition::new("sql", |job| {
-    if let Some((plan, flow, rejects)) = define(job, false) {
-        sink::write(flow, plan.upserts_records(), plan.sink, &rejects);
+    if let Some((plan, result)) = define(job, false) {
+        sink::write(result, &plan);
     }
 });
 
 /// Writes each change as it is, for the client to print.
 pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
-    if let Some((_, flow, _)) = define(job, true) {
-        flow.into_changes().flat_map(|changes| changes).write(Sink::new(
+    if let Some((_, result)) = define(job, true) {
+        result.into_flow().into_changes().flat_map(|changes| changes).write(Sink::new(
             LOCAL_OUTPUT,
             |change, out| {
                 postcard::to_io(change, out).expect("a change can be encoded");
@@ -50,7 +58,7 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
     }
 });
 
-fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Flow, Rejects)> {
+fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     let mut plan = job.param(PLAN_PARAM, StoredPlan(None)).0?;
     if plan.upserts_records() {
         plan.root.append_arrival();
@@ -62,72 +70,91 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Flow, Rejects)> {
     job.adjustable(QUERY_PARAM);
     let rejects = Rejects(plan.rejects.clone());
     job.rejects().write(Sink::json(&plan.rejects));
-    let mut scans = Scans::new(job, &plan.root, can_end);
-    let flow = build(&plan.root, false, &mut scans, &rejects);
-    Some((plan, flow, rejects))
+    let mut builder = Builder { scans: Scans::new(job, &plan.root, can_end), rejects };
+    let result = builder.input(&plan.root, false, plan.upsert_key());
+    Some((plan, result))
 }
 
-/// With `is_on_time`, late rows are rejected, because something further on gives a result only once.
-fn build(node: &Node, is_on_time: bool, scans: &mut Scans, rejects: &Rejects) -> Flow {
-    let closes = match &node.operator {
-        Operator::TopN(top) => top.closes.is_some(),
-        operator => matches!(operator, Operator::WindowAggregate(..)),
-    };
-    let mut input = |at: usize| build(&node.inputs[at], is_on_time || closes, scans, rejects);
-    let keys = node.keys;
-    let changes = match node.operator.clone() {
-        Operator::Scan(table) => return scans.take(&table, is_on_time.then_some(rejects)),
-        Operator::Filter(condition) => {
-            return input(0).calculate(rejects, move |row| {
-                Ok(condition.eval(row)?.is_true().then(|| std::mem::take(row)))
-            });
+struct Builder {
+    scans: Scans,
+    rejects: Rejects,
+}
+
+impl Builder {
+    /// With `is_on_time`, late rows are rejected, because something further on gives a result only once.
+    fn input(&mut self, node: &Node, is_on_time: bool, upsert: Option<UpsertKey>) -> Input {
+        let (calculation, node) = Calculation::ending_in(node);
+        Input {
+            flow: self.flow(node, is_on_time, upsert),
+            calculation,
+            rejects: self.rejects.clone(),
         }
-        Operator::Project(exprs) => {
-            return input(0).calculate(rejects, move |row| {
-                let mut projected = Vec::with_capacity(exprs.len());
-                for expr in &exprs {
-                    projected.push(expr.eval(row)?.into_owned());
-                }
-                flow::check_size(&projected).map(|()| Some(projected))
-            });
+    }
+
+    fn flow(&mut self, node: &Node, is_on_time: bool, upsert: Option<UpsertKey>) -> Flow {
+        let closes = match &node.operator {
+            Operator::TopN(top) => top.closes.is_some(),
+            operator => matches!(operator, Operator::WindowAggregate(..)),
+        };
+        let mut input = |at: usize| self.input(&node.inputs[at], is_on_time || closes, None);
+        let Node { keys, width, .. } = *node;
+        let takes_retractions = node.inputs.iter().any(Node::is_updating);
+        let mode = ChangeMode { takes_retractions, gives_upserts: upsert.is_some() };
+        let parts = upsert.and_then(|it| it.parts);
+        let splitter = parts.map_or(KeySplitter::new(keys), |it| KeySplitter::like_records(&it));
+        let changes = match node.operator.clone() {
+            Operator::Scan(table) => {
+                return self.scans.take(&table, is_on_time.then_some(&self.rejects));
+            }
+            Operator::Filter(_) | Operator::Project(_) => {
+                unreachable!("it is part of a calculation")
+            }
+            Operator::Union => return input(0).into_flow().merge(input(1).into_flow()),
+            Operator::AssignWindows { size_ms, slide_ms } => {
+                return window::assign(input(0).into_flow(), size_ms, slide_ms);
+            }
+            Operator::WindowAggregate(windows, aggregates) => {
+                let rows = input(0).keyed_rows(keys);
+                return window::aggregate(
+                    rows,
+                    width,
+                    windows,
+                    aggregates,
+                    &self.scans.next_name(),
+                );
+            }
+            Operator::IntervalJoin(least, most) => {
+                let sides = [0, 1].map(|side| input(side).keyed_rows(keys));
+                return join::within(sides, width, least..=most, &self.scans.next_name());
+            }
+            Operator::Lookup(lookup) => {
+                let Operator::Versions(table) = &node.inputs[1].operator else {
+                    unreachable!("a lookup's second input is a table's versions")
+                };
+                let (rows, name) = (input(0).keyed_rows(keys), self.scans.next_name());
+                let table = self.scans.take_versions(table);
+                return Flow::Rows(
+                    self.rejects.divert(join::look_up(rows, table, width, lookup, &name)),
+                );
+            }
+            Operator::Versions(_) => unreachable!("only a lookup reads them"),
+            Operator::Aggregate(aggregates) => {
+                aggregate::run(input(0).keyed(splitter), mode, aggregates, &self.scans.next_name())
+            }
+            Operator::Join(join) => {
+                let widths = [0, 1].map(|side| node.inputs[side].width - keys);
+                let sides = [0, 1].map(|side| input(side).keyed(KeySplitter::new(keys)));
+                self.rejects.divert(join::run(sides, join, widths, &self.scans.next_name()))
+            }
+            Operator::TopN(top) => {
+                top_n::run(input(0).keyed(splitter), mode, (top, width), &self.scans.next_name())
+            }
+        };
+        match node.is_updating() {
+            true => Flow::Changes(changes.unordered()),
+            false => {
+                Flow::Rows(changes.unordered().flat_map(|all| all.into_iter().map(|it| it.row)))
+            }
         }
-        Operator::Union => return input(0).merge(input(1)),
-        Operator::AssignWindows { size_ms, slide_ms } => {
-            return window::assign(input(0), size_ms, slide_ms);
-        }
-        Operator::WindowAggregate(windows, aggregates) => {
-            return window::aggregate(input(0), keys, windows, aggregates, &scans.next_name());
-        }
-        Operator::IntervalJoin(least, most) => {
-            let sides = [input(0), input(1)];
-            return join::within(sides, keys, least..=most, &scans.next_name());
-        }
-        Operator::Lookup(lookup) => {
-            let Operator::Versions(table) = &node.inputs[1].operator else {
-                unreachable!("a lookup's second input is a table's versions")
-            };
-            let (rows, name) = (input(0), scans.next_name());
-            return join::look_up(
-                rows,
-                scans.take_versions(table),
-                (keys, node.width),
-                lookup,
-                &name,
-                rejects,
-            );
-        }
-        Operator::Versions(_) => unreachable!("only a lookup reads them"),
-        Operator::Aggregate(aggregates) => {
-            aggregate::run(input(0), keys, aggregates, &scans.next_name())
-        }
-        Operator::Join(join) => {
-            let widths = [0, 1].map(|side| node.inputs[side].width - keys);
-            join::run([input(0), input(1)], keys, join, widths, &scans.next_name(), rejects)
-        }
-        Operator::TopN(top) => top_n::run(input(0), keys, top, &scans.next_name()),
-    };
-    match node.is_updating() {
-        true => Flow::Changes(changes.unordered()),
-        false => Flow::Rows(changes.unordered().flat_map(|all| all.into_iter().map(|it| it.row))),
     }
 }

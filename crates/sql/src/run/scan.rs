@@ -8,20 +8,22 @@ use tagline_stream::{
 };
 
 use super::arrival::Arrival;
-use super::flow::{Changes, Flow, Rejected, Rejects, replacement};
+use super::flow::{Changes, Flow, replacement};
+use super::reader::RowReader;
+use super::rejects::{Rejected, Rejects};
 use crate::plan::{Node, Operator, Table};
-use crate::value::{Fault, GroupKey, Row};
+use crate::value::{Fault, GroupKey, PackedRow};
 
 /// In a query that runs in the client, a record with this header and no value ends its partition.
 pub(crate) const END_HEADER: &str = "tagline.end-of-input";
 
-type Decoder<T> = fn(&Table, &Message<'_>) -> Result<(T, Time), Fault>;
+type Decoder<T> = fn(&RowReader, &Message<'_>) -> Result<(T, Time), Fault>;
 
 pub(super) struct Scans {
     /// A copy of each stream for each of its scans.
     copies: BTreeMap<String, Vec<Flow>>,
     /// The same for each of its lookups.
-    versions: BTreeMap<String, Vec<VersionedTable<GroupKey, Row>>>,
+    versions: BTreeMap<String, Vec<VersionedTable<GroupKey, PackedRow>>>,
     operators: usize,
 }
 
@@ -52,7 +54,7 @@ impl Scans {
         Self { copies, versions, operators: 0 }
     }
 
-    pub fn take_versions(&mut self, table: &Table) -> VersionedTable<GroupKey, Row> {
+    pub fn take_versions(&mut self, table: &Table) -> VersionedTable<GroupKey, PackedRow> {
         self.versions.get_mut(&table.stream).and_then(Vec::pop).expect("each lookup has a copy")
     }
 
@@ -64,7 +66,7 @@ impl Scans {
             (Flow::Rows(rows), Some(rejects)) => {
                 let (on_time, late) = rows.split_late();
                 let reason = format!("the row is behind the watermark of {}", table.stream);
-                rejects.write(late.map(move |row| Rejected::new(reason.clone(), row)));
+                rejects.write(late.map(move |row| Rejected::new(reason.clone(), &row)));
                 Flow::Rows(on_time)
             }
             (flow, _) => flow,
@@ -80,7 +82,14 @@ impl Scans {
 
 fn read(job: &mut Job, table: &Table, can_end: bool, has_windows: bool) -> Flow {
     if table.primary_key.is_empty() {
-        let source = Source::new(&table.stream, decoder(table, can_end, Table::decode));
+        let (names, reader) = (RowReader::new(table), RowReader::new(table));
+        let source = Source::new(&table.stream, decoder(table, can_end, RowReader::read));
+        let source = source.with_numbered_columns(
+            move |name| names.column_of(name),
+            move |fields, message| {
+                reader.read_columns(fields, message).map(|(row, time)| Decoded::Event(row, time))
+            },
+        );
         // No row is ever behind the log's clock if that is what times it.
         let needs_no_timeout = has_windows && table.watermark.is_none();
         return Flow::Rows(job.read(timed(source, table, needs_no_timeout.then_some(0))));
@@ -115,12 +124,14 @@ fn timed<T: 'static>(
     }
 }
 
-type Upsert = (GroupKey, Option<Row>);
+type Upsert = (GroupKey, Option<PackedRow>);
 
-fn decode_upsert(table: &Table, message: &Message<'_>) -> Result<(Upsert, Time), Fault> {
+fn decode_upsert(reader: &RowReader, message: &Message<'_>) -> Result<(Upsert, Time), Fault> {
     match message.value {
-        Some(_) => table.decode(message).map(|(row, time)| ((table.key_of(&row), Some(row)), time)),
-        None => Ok(((table.decode_key(message)?, None), message.logged)),
+        Some(_) => reader
+            .read(message)
+            .map(|(row, time)| ((reader.key_of(&row), Some(PackedRow::new(&row))), time)),
+        None => Ok(((reader.read_key(message)?, None), message.logged)),
     }
 }
 
@@ -129,7 +140,7 @@ fn decoder<T>(
     can_end: bool,
     decode: Decoder<T>,
 ) -> impl Fn(&Message<'_>) -> Result<Decoded<T>, Fault> + use<T> {
-    let table = table.clone();
+    let reader = RowReader::new(table);
     move |message| {
         if can_end
             && message.value.is_none()
@@ -137,13 +148,13 @@ fn decoder<T>(
         {
             return Ok(Decoded::Heartbeat(Time::MAX));
         }
-        decode(&table, message).map(|(event, time)| Decoded::Event(event, time))
+        decode(&reader, message).map(|(event, time)| Decoded::Event(event, time))
     }
 }
 
 /// Turns upserts and deletions into changes. A key's records may be in several partitions, and so come out of order.
 /// It therefore keeps the time at which each key's last was logged, even if that was a deletion.
-struct Latest(tagline_stream::Table<GroupKey, (Option<Row>, Arrival)>);
+struct Latest(tagline_stream::Table<GroupKey, (Option<PackedRow>, Arrival)>);
 
 impl Process for Latest {
     type Key = GroupKey;
@@ -162,8 +173,10 @@ impl Process for Latest {
     ) {
         let mut last = self.0.entry(key);
         if arrival.replaces(last.1) {
-            let (old, _) = std::mem::replace(&mut *last, (new.clone(), arrival));
-            replacement(old, new).into_iter().for_each(|changes| out.emit(changes));
+            let [before, after] =
+                [&last.0, &new].map(|row| row.as_ref().map(|it| it.values().collect()));
+            *last = (new, arrival);
+            replacement(before, after).into_iter().for_each(|changes| out.emit(changes));
         }
     }
 }

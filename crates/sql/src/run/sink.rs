@@ -1,150 +1,297 @@
 //! Writing a result: appended, or upserted by the table's primary key.
 
-use tagline_stream::{Out, Process, Sink, Table};
+use std::cell::RefCell;
+
+use smol_str::SmolStr;
+use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
 
 use super::arrival::Arrival;
-use super::flow::{Change, Changes, Flow, Rejects, by_key};
-use crate::plan;
-use crate::value::{Fault, Value};
+use super::calculation::Calculation;
+use super::flow::{Change, Changes, Flow};
+use super::input::{Input, by_key};
+use super::pending::Pending;
+use super::rejects::Rejected;
+use crate::plan::Plan;
+use crate::value::json::RowWriter;
+use crate::value::{Fault, Row, Value, text_bytes};
 
-/// This leaves room in an event for a key of the same size.
+/// This leaves room in an event for its key.
 const MAX_JSON_BYTES: usize = 2_000_000;
 
-/// With `has_arrivals`, each row ends in its [`Arrival`].
-pub(super) fn write(flow: Flow, has_arrivals: bool, table: plan::Table, rejects: &Rejects) {
-    let stream = table.stream.clone();
-    if table.primary_key.is_empty() {
-        let records =
-            rejects.convert_rows(flow.into_rows(), move |row| encode(&table, row).map(Some));
-        return records.write(Sink::new(&stream, |json: &String, out| out.extend(json.as_bytes())));
-    }
-    let sink = Sink::new(&stream, |(_, json): &Upsert, out| {
-        out.extend(json.iter().flat_map(|it| it.bytes()))
-    });
-    let sink = sink
-        .keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()))
-        .deleting_if(|(_, json)| json.is_none());
-    if has_arrivals {
-        let records = rejects.convert_rows(flow.into_rows(), move |row| {
-            let [.., Value::Integer(partition), Value::Integer(logged)] = row[..] else {
-                unreachable!("the time has been appended")
-            };
-            Ok(Some((table.encode_key(row)?, encode(&table, row)?, Arrival { partition, logged })))
-        });
-        let upserts = records.key_by(|(key, ..)| key.clone()).ahead().process(|state| {
-            state.divide_by_key();
-            LastLogged {
-                shown: state.table(&stream).on_demand(),
-                times: state.table("times of arrival").on_demand(),
-            }
-        });
-        return upserts.write(sink);
-    }
-    let has_retractions = flow.is_updating();
-    let records = rejects.convert_changes(flow.into_changes(), move |row| {
-        Ok(Some((table.encode_key(row)?, encode(&table, row)?)))
-    });
-    records
-        .flat_map(|changes| by_key(changes, |record| record, String::len))
-        .key_by(|(key, _)| key.clone())
-        .ahead()
-        .process(|state| {
-            state.divide_by_key();
-            Upserts {
-                shown: state.table(&stream).on_demand(),
-                hidden: state.table("rows that share a key").on_demand(),
-                has_retractions,
-            }
-        })
-        .write(sink);
-}
-
-fn encode(table: &plan::Table, row: &[Value]) -> Result<String, Fault> {
-    let json = table.encode(row)?;
-    if json.len() <= MAX_JSON_BYTES {
-        Ok(json)
-    } else {
-        Err("the row has over 2 MB as JSON".into())
-    }
-}
-
 /// A key, and its JSON unless it is deleted.
-type Upsert = (String, Option<String>);
+type Upsert = (SmolStr, Option<String>);
 
-/// Keeps the row of each key that was logged last. Those of several partitions come in any order.
-struct LastLogged {
-    shown: Table<String, String>,
-    times: Table<String, Arrival>,
+pub(super) fn write(result: Input, plan: &Plan) {
+    let (table, stream) = (&plan.sink, &plan.sink.stream);
+    let field = |at: usize| (at, table.columns[at].0.clone());
+    let mut encoder = Encoder {
+        keys: RowWriter::new(table.primary_key.iter().copied().map(field)),
+        values: RowWriter::new((0..table.columns.len()).map(field)),
+        text: String::new(),
+    };
+    if table.primary_key.is_empty() {
+        let records = result.convert(move |row| encoder.value(row)).into_rows();
+        return records.write(Sink::new(stream, |json: &String, out| out.extend(json.as_bytes())));
+    }
+    let upserts = match plan.upsert_key() {
+        Some(key) => {
+            let encoder = Encoder { keys: RowWriter::new(key.columns), ..encoder };
+            let Input { flow, calculation, rejects } = result;
+            let (changes, upserter) =
+                (flow.into_changes().flat_map(|all| all), Upserter { calculation, encoder });
+            if key.parts.is_some() {
+                rejects.divert(show_here(changes, upserter, stream))
+            } else {
+                let upserter = RefCell::new(upserter);
+                show(
+                    rejects.divert(changes.flat_map(move |change| {
+                        let upserter = &mut *upserter.borrow_mut();
+                        let key = upserter.encoder.key(&change.row);
+                        upserter.encode(key, change)
+                    })),
+                    stream,
+                )
+            }
+        }
+        None if plan.upserts_records() => show_last_logged(result, encoder, stream),
+        None => match result.convert(move |row| Ok((encoder.key(row)?, encoder.value(row)?))) {
+            Flow::Rows(records) => show(records.map(|(key, json)| (key, Some(json))), stream),
+            Flow::Changes(changes) => by_key(changes, String::len)
+                .key_by(|(key, _)| key.clone())
+                .ahead()
+                .process(|state| {
+                    state.divide_by_key();
+                    let shown = Shown(state.table(stream).on_demand());
+                    Newest { shown, hidden: state.table("rows that share a key").on_demand() }
+                }),
+        },
+    };
+    let sink = Sink::new(stream, |(_, json): &Upsert, out| {
+        out.extend(json.as_deref().unwrap_or_default().as_bytes())
+    });
+    let sink = sink.keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()));
+    upserts.write(sink.deleting_if(|(_, json)| json.is_none()));
 }
 
-impl Process for LastLogged {
-    type Key = String;
-    type In = (String, String, Arrival);
-    type Out = Upsert;
+#[derive(Clone)]
+struct Encoder {
+    keys: RowWriter,
+    values: RowWriter,
+    text: String,
+}
 
-    fn prefetch(&mut self, key: &String, _: &Self::In) {
-        self.shown.prefetch(key);
-        self.times.prefetch(key);
+impl Encoder {
+    fn key(&mut self, row: &[Value]) -> Result<SmolStr, Fault> {
+        self.keys.write_key(row, &mut self.text).map(|()| SmolStr::new(&self.text))
     }
 
-    fn on_event(&mut self, _: &String, (key, json, arrival): Self::In, out: &mut Out<'_, Upsert>) {
-        let mut last = self.times.entry(&key);
-        if !arrival.replaces(*last) {
+    #[inline]
+    fn value(&mut self, row: &[Value]) -> Result<String, Fault> {
+        self.values.write(row, &mut self.text)?;
+        match self.text.len() <= MAX_JSON_BYTES {
+            true => Ok(self.text.clone()),
+            false => Err("the row has over 2 MB as JSON".into()),
+        }
+    }
+}
+
+/// Encodes the rows of an operator that [gives upserts](super::flow::ChangeMode::gives_upserts).
+struct Upserter {
+    calculation: Calculation,
+    encoder: Encoder,
+}
+
+type Encoded = Either<Upsert, Rejected>;
+
+impl Upserter {
+    /// A row that is filtered out or rejected has still replaced its key's last row, and so deletes that.
+    fn encode(
+        &mut self,
+        key: Result<SmolStr, Fault>,
+        Change { mut row, weight }: Change,
+    ) -> impl Iterator<Item = Encoded> + use<> {
+        let encode = |row: &mut Row| {
+            key.as_ref().map_err(Fault::clone).and_then(|_| self.encoder.value(row))
+        };
+        let (json, rejected) = match (weight > 0).then(|| self.calculation.run(&mut row, encode)) {
+            Some(Ok(json)) => (json, None),
+            failed => (None, failed.and_then(Result::err)),
+        };
+        key.ok().map(|key| Either::Left((key, json))).into_iter().chain(rejected.map(Either::Right))
+    }
+}
+
+/// As [`show`], for changes that are in their keys' tasks already.
+fn show_here(changes: Stream<Change>, upserter: Upserter, stream: &str) -> Stream<Encoded> {
+    let encoder = RefCell::new(upserter.encoder.clone());
+    let changes = changes.map(move |change| (encoder.borrow_mut().key(&change.row), change));
+    changes.key_by(|(key, _)| key.clone().unwrap_or_default()).still_partitioned().process(
+        |state| {
+            state.divide_by_key();
+            LastOfTurn { shown: state.table(stream).on_demand(), pending: Pending::new(), upserter }
+        },
+    )
+}
+
+/// Encodes only each key's last change in a turn.
+struct LastOfTurn {
+    /// As in [`Shown`]. A pending key has an entry, which is empty if the key has no row.
+    shown: Table<SmolStr, String>,
+    pending: Pending<SmolStr, (Time, Change)>,
+    upserter: Upserter,
+}
+
+impl Process for LastOfTurn {
+    type Key = SmolStr;
+    type In = (Result<SmolStr, Fault>, Change);
+    type Out = Encoded;
+
+    fn prefetch(&mut self, key: &SmolStr, _: &Self::In) {
+        self.shown.prefetch(key);
+    }
+
+    fn on_event(&mut self, _: &SmolStr, (key, change): Self::In, out: &mut Out<'_, Encoded>) {
+        let Ok(key) = key else {
+            return self.upserter.encode(key, change).for_each(|it| out.emit(it));
+        };
+        if let Some(last) = self.pending.get_mut(&key) {
+            *last = (out.time(), change);
             return;
         }
-        *last = arrival;
-        if self.shown.get(&key).as_deref() != Some(&json) {
-            self.shown.insert(&key, json.clone());
-            out.emit((key, Some(json)));
+        // The entry is sure to be here only now, so it is taken into memory.
+        drop(self.shown.entry(&key));
+        let bytes = text_bytes(&change.row);
+        self.pending.add(key, (out.time(), change), bytes);
+        if self.pending.is_full() {
+            self.on_turn_end(out);
         }
     }
-}
 
-/// Keeps each key's newest row. A new row may come from one task before another has retracted the old one, so a key can
-/// have several for a moment.
-struct Upserts {
-    shown: Table<String, String>,
-    /// The key's other rows, oldest first.
-    hidden: Table<String, Vec<String>>,
-    has_retractions: bool,
-}
-
-impl Process for Upserts {
-    type Key = String;
-    type In = (String, Changes<String>);
-    type Out = Upsert;
-
-    fn prefetch(&mut self, key: &String, _: &Self::In) {
-        self.shown.prefetch(key);
-        self.hidden.prefetch(key);
-    }
-
-    fn on_event(&mut self, _: &String, (key, changes): Self::In, out: &mut Out<'_, Upsert>) {
-        let old = self.shown.get(&key).map(|it| it.clone());
-        let mut rows = self.hidden.remove(&key).unwrap_or_default();
-        rows.extend(old.clone());
-        for Change { row, weight } in changes {
-            match weight {
-                1 => rows.push(row),
-                _ => {
-                    _ = rows.remove(
-                        rows.iter()
-                            .position(|it| *it == row)
-                            .expect("a row is added before it is retracted"),
-                    )
+    fn on_turn_end(&mut self, out: &mut Out<'_, Encoded>) {
+        for (key, (time, change)) in self.pending.drain() {
+            for encoded in self.upserter.encode(Ok(key), change) {
+                let is_news = match &encoded {
+                    Either::Left((key, Some(json))) => {
+                        *json != std::mem::replace(&mut *self.shown.entry(key), json.clone())
+                    }
+                    Either::Left((key, None)) => {
+                        self.shown.remove(key).is_some_and(|it| !it.is_empty())
+                    }
+                    Either::Right(_) => true,
+                };
+                if is_news {
+                    out.emit_at(time, encoded);
                 }
             }
         }
-        let new = rows.pop();
-        if self.has_retractions && !rows.is_empty() {
-            self.hidden.insert(&key, rows);
+    }
+}
+
+/// The upserts that change their keys' rows.
+fn show(upserts: Stream<Upsert>, stream: &str) -> Stream<Upsert> {
+    upserts.key_by(|(key, _)| key.clone()).ahead().process(|state| {
+        state.divide_by_key();
+        Shown(state.table(stream).on_demand())
+    })
+}
+
+/// The row that was written last for each key, which is also what a lookup gives.
+struct Shown(Table<SmolStr, String>);
+
+impl Process for Shown {
+    type Key = SmolStr;
+    type In = Upsert;
+    type Out = Upsert;
+
+    fn prefetch(&mut self, key: &SmolStr, _: &Upsert) {
+        self.0.prefetch(key);
+    }
+
+    fn on_event(&mut self, key: &SmolStr, upsert: Upsert, out: &mut Out<'_, Upsert>) {
+        if self.0.get(key).as_deref() == upsert.1.as_ref() {
+            return;
         }
-        if new != old {
-            match &new {
-                Some(json) => self.shown.insert(&key, json.clone()),
-                None => _ = self.shown.remove(&key),
+        match &upsert.1 {
+            Some(json) => self.0.entry(key).clone_from(json),
+            None => _ = self.0.remove(key),
+        }
+        out.emit(upsert);
+    }
+}
+
+/// As [`show`], for rows that end in their [`Arrival`]. Those of several partitions come in any order.
+fn show_last_logged(rows: Input, mut encoder: Encoder, stream: &str) -> Stream<Upsert> {
+    let upserts = rows.convert(move |row| {
+        let [.., Value::Integer(partition), Value::Integer(logged)] = row[..] else {
+            unreachable!("the time has been appended")
+        };
+        Ok(((encoder.key(row)?, Some(encoder.value(row)?)), Arrival { partition, logged }))
+    });
+    upserts.into_rows().key_by(|((key, _), _)| key.clone()).ahead().process(|state| {
+        state.divide_by_key();
+        LastLogged {
+            shown: Shown(state.table(stream).on_demand()),
+            times: state.table("times of arrival").on_demand(),
+        }
+    })
+}
+
+struct LastLogged {
+    shown: Shown,
+    times: Table<SmolStr, Arrival>,
+}
+
+impl Process for LastLogged {
+    type Key = SmolStr;
+    type In = (Upsert, Arrival);
+    type Out = Upsert;
+
+    fn prefetch(&mut self, key: &SmolStr, _: &Self::In) {
+        self.shown.0.prefetch(key);
+        self.times.prefetch(key);
+    }
+
+    fn on_event(&mut self, key: &SmolStr, (upsert, arrival): Self::In, out: &mut Out<'_, Upsert>) {
+        let mut last = self.times.entry(key);
+        if arrival.replaces(*last) {
+            *last = arrival;
+            self.shown.on_event(key, upsert, out);
+        }
+    }
+}
+
+/// Shows each key's newest row. A new row may come from one task before another has retracted the old one, so a key can
+/// have several for a moment.
+struct Newest {
+    shown: Shown,
+    /// The key's other rows, oldest first.
+    hidden: Table<SmolStr, Vec<String>>,
+}
+
+impl Process for Newest {
+    type Key = SmolStr;
+    type In = (SmolStr, Changes<String>);
+    type Out = Upsert;
+
+    fn prefetch(&mut self, key: &SmolStr, _: &Self::In) {
+        self.shown.0.prefetch(key);
+        self.hidden.prefetch(key);
+    }
+
+    fn on_event(&mut self, key: &SmolStr, (_, changes): Self::In, out: &mut Out<'_, Upsert>) {
+        let mut rows = self.hidden.remove(key).unwrap_or_default();
+        rows.extend(self.shown.0.get(key).map(|it| it.clone()));
+        for Change { row, weight } in changes {
+            if weight > 0 {
+                rows.push(row);
+            } else {
+                let at = rows.iter().position(|it| *it == row);
+                rows.remove(at.expect("a row is added before it is retracted"));
             }
-            out.emit((key, new));
+        }
+        self.shown.on_event(key, (key.clone(), rows.pop()), out);
+        if !rows.is_empty() {
+            self.hidden.insert(key, rows);
         }
     }
 }

@@ -3,106 +3,206 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use tagline_stream::{Out, Process, SortedLists, Stream, Timers};
+use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table, Time, Timers};
 
-use super::flow::{Change, Changes, Flow, KeyedChanges};
+use super::flow::{Change, ChangeMode, Changes};
+use super::input::{KeyedUpdate, Update};
+use super::pending::Pending;
 use crate::plan::{SortKey, TopN};
-use crate::value::{GroupKey, Row, Value};
+use crate::value::{GroupKey, PackedRow, Value};
 
-pub(super) fn run(input: Flow, keys: usize, top: TopN, name: &str) -> Stream<Changes> {
-    let has_retractions = input.is_updating();
-    input.keyed(keys).process(|state| {
+/// Its own rows have `width` columns.
+pub(super) fn run(
+    input: Keyed<GroupKey, KeyedUpdate>,
+    mode: ChangeMode,
+    (top, width): (TopN, usize),
+    name: &str,
+) -> Stream<Changes> {
+    let rules = Rules { top, width, mode };
+    if rules.top.limit == 1 && rules.top.closes.is_none() && !mode.takes_retractions {
+        return input.process(|state| {
+            state.divide_by_key();
+            First { rules, rows: state.table(name).on_demand() }
+        });
+    }
+    input.process(|state| {
         state.divide_by_key();
         Ranking {
             rows: state.sorted_lists(name),
-            closings: top.closes.map(|_| state.timers(&format!("{name} closings"))),
-            top,
-            has_retractions,
+            closings: rules.top.closes.map(|_| state.timers(&format!("{name} closings"))),
+            pending: Pending::new(),
+            rules,
         }
     })
 }
 
-struct Ranking {
+struct Rules {
     top: TopN,
-    /// With retractions it has all rows, and otherwise only the first.
-    rows: SortedLists<GroupKey, Row>,
-    has_retractions: bool,
-    closings: Option<Timers<GroupKey>>,
+    width: usize,
+    mode: ChangeMode,
 }
 
-fn compare(order: &[SortKey], one: &Row, other: &Row) -> Ordering {
-    let by = |key: &SortKey| {
-        let (one, other) = (&one[key.column], &other[key.column]);
-        let is_reversed =
-            if one.is_null() || other.is_null() { !key.are_nulls_first } else { key.is_descending };
-        if is_reversed { other.cmp(one) } else { one.cmp(other) }
-    };
-    order.iter().map(by).find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
-}
-
-impl Ranking {
-    /// Emits the changes that turn the `old` first rows into the `new` ones.
-    fn emit(&self, old: Vec<Row>, new: Vec<Row>, out: &mut Out<'_, Changes>) {
-        let mut weights = BTreeMap::<Row, i64>::new();
-        for (rows, weight) in [(old, -1), (new, 1)] {
-            for (mut row, number) in rows.into_iter().zip(1..) {
-                row.push(if self.top.has_numbers { Value::Integer(number) } else { Value::Null });
-                *weights.entry(row).or_default() += weight;
-            }
-        }
-        let copies = |(row, sum): (Row, i64)| {
-            std::iter::repeat_n(
-                Change { row, weight: sum.signum() as i8 },
-                sum.unsigned_abs() as usize,
-            )
+impl Rules {
+    fn compare(&self, one: &PackedRow, other: &PackedRow) -> Ordering {
+        let by = |key: &SortKey| {
+            let (one, other) = (one.get(key.column), other.get(key.column));
+            let is_reversed = if one.is_null() || other.is_null() {
+                !key.are_nulls_first
+            } else {
+                key.is_descending
+            };
+            if is_reversed { other.cmp(&one) } else { one.cmp(&other) }
         };
-        let mut changes = Changes::from_iter(weights.into_iter().flat_map(copies));
-        changes.sort_by(|one, other| {
-            (one.weight, one.row.last()).cmp(&(other.weight, other.row.last()))
-        });
-        if !changes.is_empty() {
-            out.emit(changes);
+        self.top.order.iter().map(by).find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    fn precedes(&self, old: &PackedRow, new: &PackedRow) -> bool {
+        match self.compare(old, new) {
+            Ordering::Equal => !self.top.is_newest_first,
+            unequal => unequal.is_lt(),
         }
     }
+
+    fn change(&self, row: &PackedRow, place: usize, weight: i8) -> Change {
+        let mut row = row.unpack(self.width + 1);
+        row.truncate(self.width - 1);
+        row.push(if self.top.has_numbers { Value::Integer(place as i64 + 1) } else { Value::Null });
+        Change { row, weight }
+    }
+
+    /// Emits the changes that turn the `old` first rows into the `new` ones.
+    fn emit(&self, time: Time, old: &[PackedRow], new: &[PackedRow], out: &mut Out<'_, Changes>) {
+        let mut changes = Changes::new();
+        if self.top.has_numbers || self.top.limit == 1 {
+            let replaced = if self.mode.gives_upserts { new.len() } else { 0 };
+            for (rows, from, weight) in [(old, replaced, -1), (new, 0, 1)] {
+                let places = (from..rows.len()).filter(|&at| old.get(at) != new.get(at));
+                changes.extend(places.map(|at| self.change(&rows[at], at, weight)));
+            }
+        } else {
+            let mut weights = BTreeMap::<&PackedRow, i64>::new();
+            old.iter().for_each(|row| *weights.entry(row).or_default() -= 1);
+            new.iter().for_each(|row| *weights.entry(row).or_default() += 1);
+            for (row, sum) in weights {
+                changes.extend((0..sum.abs()).map(|_| self.change(row, 0, sum.signum() as i8)));
+            }
+            changes.sort_by_key(|it| it.weight);
+        }
+        if !changes.is_empty() {
+            out.emit_at(time, changes);
+        }
+    }
+}
+
+/// Keeps one row for each key, of rows that only grow.
+struct First {
+    rules: Rules,
+    rows: Table<GroupKey, PackedRow>,
+}
+
+impl Process for First {
+    type Key = GroupKey;
+    type In = KeyedUpdate;
+    type Out = Changes;
+
+    fn prefetch(&mut self, key: &GroupKey, _: &Self::In) {
+        self.rows.prefetch(key);
+    }
+
+    fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
+        update.for_each(|Change { row, .. }| {
+            match self.rows.get(key).as_deref() {
+                Some(old) if self.rules.precedes(old, &row) => return,
+                old => self.rules.emit(
+                    out.time(),
+                    old.map_or(&[], std::slice::from_ref),
+                    std::slice::from_ref(&row),
+                    out,
+                ),
+            }
+            self.rows.insert(key, row);
+        });
+    }
+}
+
+struct Ranking {
+    rules: Rules,
+    /// With retractions it has all rows. Otherwise it has the first, and without a window also the one that was
+    /// pushed out last.
+    rows: SortedLists<GroupKey, PackedRow>,
+    closings: Option<Timers<GroupKey>>,
+    /// The time of each changed key's last event, and the first rows that the key had before.
+    pending: Pending<GroupKey, (Time, Vec<PackedRow>)>,
 }
 
 impl Process for Ranking {
     type Key = GroupKey;
-    type In = KeyedChanges;
+    type In = KeyedUpdate;
     type Out = Changes;
 
-    fn on_event(&mut self, key: &GroupKey, (_, changes): Self::In, out: &mut Out<'_, Changes>) {
-        let TopN { ref order, is_newest_first, limit, closes, .. } = self.top;
-        let old = self.rows.first(key, limit);
-        let mut is_changed = false;
-        let precedes = |it: &Row, new: &Row| match compare(order, it, new) {
-            Ordering::Equal => !is_newest_first,
-            unequal => unequal.is_lt(),
-        };
-        for change in changes {
-            if self.has_retractions {
-                change.apply(&mut self.rows, key, |one, other| {
-                    compare(order, one, other).then_with(|| one.cmp(other))
-                });
-            } else if !self.rows.insert_among_first(key, limit, change.row, precedes) {
-                continue;
+    fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
+        let Self { rules, rows, closings, pending } = self;
+        let (limit, precedes) =
+            (rules.top.limit, |old: &PackedRow, new: &PackedRow| rules.precedes(old, new));
+        match (update, rules.top.closes.zip(closings.as_mut())) {
+            (Update::Insert(row), Some(((at, delay_ms), closings))) => {
+                rows.insert_among_first(key, limit, row, precedes);
+                let Value::Integer(time) = key.0.get(at) else {
+                    unreachable!("a row's time is never null")
+                };
+                closings.set(key, time.saturating_add(delay_ms));
             }
-            is_changed = true;
+            (Update::Insert(row), None) => {
+                if rows.insert_among_first(key, limit + 1, row.clone(), precedes) {
+                    note_change(pending, key, out.time(), || {
+                        let mut first = rows.first(key, limit + 1);
+                        // It is the first or the last of those that tie with it.
+                        let end = first.partition_point(|it| precedes(it, &row));
+                        first.remove(end - usize::from(!rules.top.is_newest_first));
+                        first
+                    });
+                }
+            }
+            (Update::Changes(changes), _) => {
+                note_change(pending, key, out.time(), || rows.first(key, limit));
+                for change in changes {
+                    change.apply(rows, key, |one, other| {
+                        rules.compare(one, other).then_with(|| one.cmp(other))
+                    });
+                }
+            }
         }
-        if let Some(((at, delay_ms), closings)) = closes.zip(self.closings.as_mut()) {
-            let Value::Integer(time) = key.0[at] else {
-                unreachable!("a row's time is never null")
-            };
-            closings.set(key, time.saturating_add(delay_ms));
-        } else if is_changed {
-            let new = self.rows.first(key, limit);
-            self.emit(old, new, out);
+        // Only such changes go straight to the sink's shuffle.
+        let may_wait = rules.mode.gives_upserts && limit > 1;
+        if !may_wait || pending.is_full() {
+            self.on_turn_end(out);
+        }
+    }
+
+    fn on_turn_end(&mut self, out: &mut Out<'_, Changes>) {
+        for (key, (time, old)) in self.pending.drain() {
+            self.rules.emit(time, &old, &self.rows.first(&key, self.rules.top.limit), out);
         }
     }
 
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {
-        let rows = self.rows.first(key, self.top.limit);
+        let rows = self.rows.first(key, self.rules.top.limit);
         rows.iter().for_each(|_| _ = self.rows.pop(key));
-        self.emit(Vec::new(), rows, out);
+        self.rules.emit(out.time(), &[], &rows, out);
     }
+}
+
+fn note_change(
+    pending: &mut Pending<GroupKey, (Time, Vec<PackedRow>)>,
+    key: &GroupKey,
+    time: Time,
+    old_rows: impl FnOnce() -> Vec<PackedRow>,
+) {
+    if let Some((last, _)) = pending.get_mut(key) {
+        *last = time;
+        return;
+    }
+    let old = old_rows();
+    let bytes = old.iter().map(PackedRow::size_bytes).sum();
+    pending.add(key.clone(), (time, old), bytes);
 }

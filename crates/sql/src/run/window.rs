@@ -4,12 +4,23 @@ use std::iter::successors;
 use std::rc::Rc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tagline_stream::{Time, Window};
 
 use super::accumulator::Accumulator;
 use super::flow::Flow;
+use super::input::KeyedRows;
 use crate::plan::{Aggregate, Windows};
-use crate::value::{GroupKey, Row, Value};
+use crate::value::{PackedRow, Value};
+
+type Accumulators = SmallVec<[Accumulator; 1]>;
+
+#[inline]
+fn start(all: &mut Accumulators, aggregates: &[Aggregate]) {
+    while all.len() < aggregates.len() {
+        all.push(Accumulator::Empty);
+    }
+}
 
 fn window_columns(start: Time, end: Time) -> [Value; 3] {
     [start, end, end - 1].map(Value::Integer)
@@ -25,18 +36,19 @@ pub(super) fn assign(input: Flow, size_ms: i64, slide_ms: i64) -> Flow {
     }))
 }
 
+/// Its own rows have `width` columns.
 pub(super) fn aggregate(
-    input: Flow,
-    keys: usize,
+    keyed: KeyedRows,
+    width: usize,
     windows: Windows,
     aggregates: Vec<Aggregate>,
     name: &str,
 ) -> Flow {
     let aggregates: Rc<[Aggregate]> = aggregates.into();
     let (to_add, to_merge) = (aggregates.clone(), aggregates.clone());
-    let add = move |all: &mut Vec<Accumulator>, row: Row| {
-        all.resize(to_add.len(), Accumulator::Empty);
-        for ((accumulator, aggregate), value) in all.iter_mut().zip(&*to_add).zip(row) {
+    let add = move |all: &mut Accumulators, (_, row): (_, PackedRow)| {
+        start(all, &to_add);
+        for ((accumulator, aggregate), value) in all.iter_mut().zip(&*to_add).zip(row.values()) {
             match value {
                 Value::Null => {}
                 _ if aggregate.is_distinct => accumulator.add_distinct(value),
@@ -44,14 +56,13 @@ pub(super) fn aggregate(
             }
         }
     };
-    let merge = move |all: &mut Vec<Accumulator>, more: &Vec<Accumulator>| {
-        all.resize(to_merge.len(), Accumulator::Empty);
+    let merge = move |all: &mut Accumulators, more: &Accumulators| {
+        start(all, &to_merge);
         for ((accumulator, aggregate), other) in all.iter_mut().zip(&*to_merge).zip(more) {
             accumulator.merge(aggregate.function, other);
         }
     };
     let time = |ms: i64| Duration::from_millis(ms.unsigned_abs());
-    let keyed = input.into_rows().key_by(move |row| GroupKey(row[row.len() - keys..].into()));
     let rows = match windows {
         Windows::Fixed { size_ms, slide_ms } => {
             keyed.hopping(time(size_ms), time(slide_ms)).aggregate(name, add, merge)
@@ -66,6 +77,9 @@ pub(super) fn aggregate(
     Flow::Rows(rows.unordered().map(move |Window { key, start, end, value }| {
         let results =
             value.iter().zip(&*aggregates).map(|(it, aggregate)| it.result(aggregate.function));
-        key.0.into_iter().chain(results).chain(window_columns(start, end)).collect()
+        let mut row = key.0.unpack(width);
+        row.extend(results);
+        row.extend(window_columns(start, end));
+        row
     }))
 }

@@ -74,8 +74,8 @@ pub(crate) fn format(value: &Value, of: Type) -> Result<Cow<'_, str>, Fault> {
         (Value::Text(text), _) => return Ok(text.as_str().into()),
         (&Value::Integer(ms), Type::Date) => time::civil(ms)?.date().to_string(),
         (&Value::Integer(ms), Type::Timestamp) => {
-            let time = time::civil(ms)?;
-            format!("{} {:.3}", time.date(), time.time())
+            let mut text = String::new();
+            time::write(ms, &mut text).map(|()| text)?
         }
         (Value::Integer(value), _) => value.to_string(),
         (&Value::Decimal(digits), _) => decimal::format(digits, of.scale()),

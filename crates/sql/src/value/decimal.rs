@@ -1,10 +1,18 @@
 //! Decimals of up to 38 digits, as integers whose scale is known from their type. Halves round away from zero.
 
 pub(crate) const MAX_PRECISION: u8 = 38;
+static POWERS_OF_TEN: [i128; MAX_PRECISION as usize + 1] = {
+    let (mut powers, mut at) = ([1; MAX_PRECISION as usize + 1], 1);
+    while at < powers.len() {
+        powers[at] = 10 * powers[at - 1];
+        at += 1;
+    }
+    powers
+};
 
 /// `digits` times ten to the power of `places`, unless that overflows.
 pub(crate) fn shift(digits: i128, places: i32) -> Option<i128> {
-    let power = 10_i128.checked_pow(places.unsigned_abs());
+    let power = POWERS_OF_TEN.get(places.unsigned_abs() as usize).copied();
     match places {
         _ if places == 0 || digits == 0 => Some(digits),
         1.. => digits.checked_mul(power?),
@@ -33,7 +41,7 @@ pub(crate) fn divide(dividend: i128, divisor: i128, places: i32) -> Option<i128>
 }
 
 pub(crate) fn fits(digits: i128, precision: u8) -> bool {
-    digits.unsigned_abs() < 10_u128.pow(precision.into())
+    digits.unsigned_abs() < POWERS_OF_TEN[usize::from(precision)].unsigned_abs()
 }
 
 /// The digits of a number such as `-1.5e3` at this scale, and whether they are exact.
@@ -54,13 +62,23 @@ pub(crate) fn parse(text: &str, scale: u8) -> Option<(i128, bool)> {
     Some((if number.starts_with('-') { -digits } else { digits }, dropped().all(|it| it == 0)))
 }
 
-pub(crate) fn format(digits: i128, scale: u8) -> String {
-    let (sign, size) = (if digits < 0 { "-" } else { "" }, digits.unsigned_abs());
-    let (unit, width) = (10_u128.pow(scale.into()), usize::from(scale));
-    match scale {
-        0 => digits.to_string(),
-        _ => format!("{sign}{}.{:0width$}", size / unit, size % unit),
+pub(crate) fn write(digits: i128, scale: u8, out: &mut String) {
+    let (mut buffer, scale) = (itoa::Buffer::new(), usize::from(scale));
+    let all = buffer.format(digits.unsigned_abs());
+    let (whole, fraction) = all.split_at(all.len().saturating_sub(scale));
+    out.extend((digits < 0).then_some('-'));
+    out.push_str(if whole.is_empty() { "0" } else { whole });
+    if scale > 0 {
+        out.push('.');
+        out.extend(std::iter::repeat_n('0', scale - fraction.len()));
+        out.push_str(fraction);
     }
+}
+
+pub(crate) fn format(digits: i128, scale: u8) -> String {
+    let mut text = String::new();
+    write(digits, scale, &mut text);
+    text
 }
 
 #[cfg(test)]

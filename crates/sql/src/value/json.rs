@@ -6,8 +6,11 @@ use std::fmt;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
+use tagline_stream::JsonField;
 
-use super::{Fault, Type, Value, cast};
+use super::{Fault, Type, Value, cast, decimal, time};
+
+const MAX_KEY_BYTES: usize = 1 << 20;
 
 /// A column that is a field of a stream's records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +34,25 @@ impl Field {
             _ => cast::parse(json, self.ty),
         };
         value.map_err(|fault| format!("field {}: {fault}", self.name))
+    }
+
+    /// The same for a value that has been taken out of its text, if it fits.
+    #[inline(always)]
+    pub fn read_into(&self, json: JsonField<'_>, value: &mut Value) -> Option<()> {
+        match (json, self.ty) {
+            (JsonField::Whole(number), Type::Integer(bits)) if number >> (bits - 1) == 0 => {
+                *value = Value::Integer(number as i64);
+            }
+            (JsonField::Text(text), Type::Text) => *value = Value::text(text),
+            (JsonField::Text(text), Type::Timestamp) => *value = Value::Integer(time::parse(text)?),
+            (JsonField::Text(text), ty) => *value = cast::parse(text, ty).ok()?,
+            (JsonField::Whole(number), _) => {
+                *value = self.read(itoa::Buffer::new().format(number)).ok()?
+            }
+            (JsonField::Json(text), _) if !text.is_empty() => *value = self.read(text).ok()?,
+            _ => return None,
+        }
+        Some(())
     }
 
     pub fn check(&self, value: &Value) -> Result<(), Fault> {
@@ -102,32 +124,82 @@ pub(crate) fn scalar_at(json: &str, path: &[String]) -> Option<Value> {
     }
 }
 
-pub(crate) fn write_object<'a>(
-    fields: impl Iterator<Item = (&'a Field, &'a Value)>,
-) -> Result<String, Fault> {
-    let mut out = String::with_capacity(32 * fields.size_hint().0);
-    out.push('{');
-    for (field, value) in fields {
-        field.check(value)?;
-        if out.len() > 1 {
-            out.push(',');
-        }
-        write_string(&field.name, &mut out);
-        out.push(':');
-        match value {
-            Value::Null => out += "null",
-            Value::Boolean(value) => out += if *value { "true" } else { "false" },
-            _ if !field.ty.is_number() => write_string(&cast::format(value, field.ty)?, &mut out),
-            Value::Integer(value) => out += itoa::Buffer::new().format(*value),
-            _ => out += &cast::format(value, field.ty)?,
-        }
-    }
-    Ok(out + "}")
+/// Writes some columns of rows as JSON objects.
+#[derive(Clone)]
+pub(crate) struct RowWriter {
+    /// Each column's place in a row, its field, and the text before its value.
+    columns: Vec<(usize, Field, String)>,
 }
 
-fn write_string(text: &str, out: &mut String) {
-    match text.bytes().fold(false, |found, it| found | matches!(it, ..b' ' | b'"' | b'\\')) {
-        true => out.push_str(&serde_json::Value::from(text).to_string()),
-        false => out.extend(["\"", text, "\""]),
+impl RowWriter {
+    pub fn new(columns: impl IntoIterator<Item = (usize, Field)>) -> Self {
+        let columns = columns.into_iter().enumerate().map(|(number, (at, field))| {
+            let mut before = String::from(if number == 0 { '{' } else { ',' });
+            write_string(&field.name, &mut before);
+            (at, field, before + ":")
+        });
+        Self { columns: columns.collect() }
     }
+
+    /// Replaces `out` with the row's object.
+    pub fn write(&self, row: &[Value], out: &mut String) -> Result<(), Fault> {
+        out.clear();
+        for (at, field, before) in &self.columns {
+            out.push_str(before);
+            match (&row[*at], field.ty) {
+                (Value::Integer(value), Type::Integer(_)) => {
+                    out.push_str(itoa::Buffer::new().format(*value))
+                }
+                (Value::Text(text), _) => write_string(text, out),
+                (&Value::Integer(ms), Type::Timestamp) => {
+                    out.push('"');
+                    time::write(ms, out)?;
+                    out.push('"');
+                }
+                (&Value::Decimal(digits), ty) => decimal::write(digits, ty.scale(), out),
+                (Value::Null, _) => field.check(&Value::Null).map(|()| out.push_str("null"))?,
+                (Value::Boolean(value), _) => out.push_str(if *value { "true" } else { "false" }),
+                (value, ty) if ty.is_number() => out.push_str(&cast::format(value, ty)?),
+                (value, ty) => write_string(&cast::format(value, ty)?, out),
+            }
+        }
+        out.push('}');
+        Ok(())
+    }
+
+    /// The same for a record's key, which is the bare value if it has one column.
+    pub fn write_key(&self, row: &[Value], out: &mut String) -> Result<(), Fault> {
+        match &self.columns[..] {
+            [(at, field, _)] => write_bare(&row[*at], field, out)?,
+            _ => self.write(row, out)?,
+        }
+        if out.len() <= MAX_KEY_BYTES { Ok(()) } else { Err("the key has over 1 MiB".into()) }
+    }
+}
+
+fn write_bare(value: &Value, field: &Field, out: &mut String) -> Result<(), Fault> {
+    field.check(value)?;
+    out.clear();
+    match (value, field.ty) {
+        (Value::Integer(value), Type::Integer(_)) => {
+            out.push_str(itoa::Buffer::new().format(*value))
+        }
+        (value, ty) => out.push_str(&cast::format(value, ty)?),
+    }
+    Ok(())
+}
+
+#[inline]
+pub(crate) fn needs_escapes(text: &str) -> bool {
+    text.bytes().fold(false, |found, it| found | (it < b' ') | (it == b'"') | (it == b'\\'))
+}
+
+#[inline]
+fn write_string(text: &str, out: &mut String) {
+    if needs_escapes(text) {
+        return out.push_str(&serde_json::Value::from(text).to_string());
+    }
+    out.push('"');
+    out.push_str(text);
+    out.push('"');
 }

@@ -3,15 +3,16 @@
 pub(crate) mod cast;
 pub(crate) mod decimal;
 pub(crate) mod json;
+mod packed;
 pub(crate) mod time;
 mod types;
 
 use std::cmp::Ordering;
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub(crate) use packed::{GroupKey, PackedRow};
 pub(crate) use types::Type;
 
 /// Why a row is rejected.
@@ -79,25 +80,6 @@ impl PartialEq for Double {
 
 impl Eq for Double {}
 
-/// The values by which rows are brought together. Its text decides its task, so that must never change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct GroupKey(pub Row);
-
-impl fmt::Display for GroupKey {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (at, value) in self.0.iter().enumerate() {
-            if at > 0 {
-                f.write_str(",")?;
-            }
-            match value {
-                Value::Null => f.write_str("null"),
-                Value::Boolean(value) => value.fmt(f),
-                Value::Integer(value) => f.write_str(itoa::Buffer::new().format(*value)),
-                Value::Decimal(value) => value.fmt(f),
-                Value::Double(value) => value.0.to_bits().fmt(f),
-                Value::Text(value) => f.write_str(value),
-            }?;
-        }
-        Ok(())
-    }
+pub(crate) fn text_bytes(row: &[Value]) -> usize {
+    row.iter().map(|it| if let Value::Text(text) = it { text.len() } else { 0 }).sum()
 }

@@ -1,9 +1,12 @@
 //! Timestamps, which are milliseconds since 1970 in UTC.
 
-use jiff::SignedDuration;
-use jiff::civil::DateTime;
+use jiff::civil::{Date, DateTime};
 use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use smol_str::SmolStr;
 
 use super::Fault;
 
@@ -71,13 +74,43 @@ impl Unit {
 }
 
 pub(crate) fn civil(time_ms: i64) -> Result<DateTime, Fault> {
-    EPOCH
-        .checked_add(SignedDuration::from_millis(time_ms))
+    (Timestamp::from_millisecond(time_ms).map(|it| Offset::UTC.to_datetime(it)))
+        .or_else(|_| EPOCH.checked_add(SignedDuration::from_millis(time_ms)))
         .map_err(|_| "the time is out of range".into())
 }
 
 /// Reads SQL's form or ISO 8601. A time without an offset is in UTC, so it may not name a zone.
 pub(crate) fn parse(text: &str) -> Option<i64> {
+    parse_usual(text.as_bytes()).or_else(|| parse_any(text))
+}
+
+/// Reads `2027-01-04 10:00:00.000`, also with a `T`, with a `Z` or without the fraction.
+#[inline]
+fn parse_usual(text: &[u8]) -> Option<i64> {
+    let number = |digits: &[u8]| {
+        let add =
+            |sum, digit: &u8| digit.is_ascii_digit().then(|| 10 * sum + i64::from(digit - b'0'));
+        digits.iter().try_fold(0, add)
+    };
+    let (text, rest) = text.split_first_chunk::<19>()?;
+    let [b'-', b'-', b' ' | b'T', b':', b':'] = [text[4], text[7], text[10], text[13], text[16]]
+    else {
+        return None;
+    };
+    let ms = match *rest {
+        [] | [b'Z'] => 0,
+        [b'.', a, b, c] | [b'.', a, b, c, b'Z'] => number(&[a, b, c])?,
+        _ => return None,
+    };
+    let pair = |at: usize, end| number(&text[at..at + 2]).filter(|&it| it < end);
+    let date =
+        Date::new(number(&text[..4])? as i16, pair(5, 13)? as i8, pair(8, 32)? as i8).ok()?;
+    let seconds = pair(11, 24)? * 3600 + pair(14, 60)? * 60 + pair(17, 60)?;
+    Some((date.duration_since(EPOCH.date()).as_secs() + seconds) * 1000 + ms)
+}
+
+#[inline(never)]
+fn parse_any(text: &str) -> Option<i64> {
     let pieces = Pieces::parse(text).ok()?;
     let offset_s = match (pieces.to_numeric_offset(), pieces.time_zone_annotation()) {
         (Some(offset), _) => i64::from(offset.seconds()),
@@ -88,6 +121,68 @@ pub(crate) fn parse(text: &str) -> Option<i64> {
     Some(
         (since.as_secs() - offset_s) * 1000 + i64::from(since.subsec_nanos().div_euclid(1_000_000)),
     )
+}
+
+/// The last two digits of a number that is not negative.
+#[inline]
+fn two_digits(number: impl Into<i16>) -> [u8; 2] {
+    let number = number.into() as u16;
+    [b'0' + (number / 10 % 10) as u8, b'0' + (number % 10) as u8]
+}
+
+/// Adds a time as `2027-01-04 10:00:00.000`.
+pub(crate) fn write(time_ms: i64, out: &mut String) -> Result<(), Fault> {
+    let (time, mut text) = (civil(time_ms)?, *b"0000-00-00 00:00:00.000");
+    if time.year() < 0 {
+        out.push_str(&format!("{} {:.3}", time.date(), time.time()));
+        return Ok(());
+    }
+    let mut put = |at: usize, digits: [u8; 2]| text[at..at + 2].copy_from_slice(&digits);
+    put(0, two_digits(time.year() / 100));
+    put(2, two_digits(time.year()));
+    put(5, two_digits(time.month()));
+    put(8, two_digits(time.day()));
+    put(11, two_digits(time.hour()));
+    put(14, two_digits(time.minute()));
+    put(17, two_digits(time.second()));
+    put(20, two_digits(time.millisecond() / 10));
+    put(21, two_digits(time.millisecond()));
+    out.push_str(str::from_utf8(&text).expect("it is ASCII"));
+    Ok(())
+}
+
+/// A time by a pattern that [`strftime_pattern`] has made.
+pub(crate) fn format(time_ms: i64, pattern: &str) -> Result<SmolStr, Fault> {
+    let (time, mut text, mut rest) =
+        (civil(time_ms)?, SmallVec::<[u8; 32]>::new(), pattern.bytes());
+    if time.year() < 0 {
+        let text = jiff::fmt::strtime::format(pattern, time);
+        return text.map(SmolStr::new).map_err(|error| error.to_string());
+    }
+    while let Some(byte) = rest.next() {
+        let digits = match if byte == b'%' { rest.next() } else { None } {
+            Some(b'Y') => {
+                two_digits(time.year() / 100).into_iter().for_each(|it| text.push(it));
+                two_digits(time.year())
+            }
+            Some(b'y') => two_digits(time.year()),
+            Some(b'm') => two_digits(time.month()),
+            Some(b'd') => two_digits(time.day()),
+            Some(b'H') => two_digits(time.hour()),
+            Some(b'M') => two_digits(time.minute()),
+            Some(b'S') => two_digits(time.second()),
+            Some(b'3') if rest.next() == Some(b'f') => {
+                text.push(two_digits(time.millisecond() / 10)[0]);
+                two_digits(time.millisecond())
+            }
+            _ => {
+                text.push(byte);
+                continue;
+            }
+        };
+        digits.into_iter().for_each(|it| text.push(it));
+    }
+    Ok(str::from_utf8(&text).expect("only ASCII was replaced").into())
 }
 
 /// Turns a pattern of Java's, such as `yyyy-MM-dd`, into one for `strftime`, or gives the part that is not known.
@@ -117,4 +212,36 @@ pub(crate) fn strftime_pattern(mut java: &str) -> Result<String, &str> {
         java = rest;
     }
     Ok(pattern)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_shortcuts_read_and_write_times_as_the_library_does() {
+        let (mut rng, mut taken) = (SmallRng::seed_from_u64(1), 0);
+        let pattern = strftime_pattern("yyyy-MM-dd'é%Y'HH:mm:ss.SSS%").unwrap();
+        for _ in 0..20_000 {
+            let ms = rng.random_range(-70_000_000_000_000..253_402_300_800_000);
+            let (time, mut text) = (EPOCH + SignedDuration::from_millis(ms), String::new());
+            write(ms, &mut text).unwrap();
+            assert_eq!(text, std::format!("{} {:.3}", time.date(), time.time()));
+            assert_eq!(format(ms, &pattern).unwrap(), time.strftime(&pattern).to_string());
+            assert_eq!(parse(&text), Some(ms));
+            let at = rng.random_range(0..=text.len());
+            let end = text.len().min(at + [1, 1, 9].choose(&mut rng).unwrap());
+            text.replace_range(
+                at..end,
+                ["", "0", "2", "3", "6", "T", "Z", "-", ":"].choose(&mut rng).unwrap(),
+            );
+            assert_eq!(parse(&text), parse_any(&text), "{text}");
+            taken += u32::from(parse_usual(text.as_bytes()).is_some());
+        }
+        assert!(taken > 3000, "{taken}");
+    }
 }

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use tagline_stream::Scheduler;
+use tagline_stream::{Scheduler, Written};
 
-use crate::harness::{contents, job};
+use crate::harness::{contents, cramped_job, job};
 
 #[derive(Clone, Copy)]
 struct Event {
@@ -41,9 +41,13 @@ fn check(query: &str, key: Option<&str>, answer: impl Fn(&[Event], &[Event]) -> 
         tables.concat()
     );
     let streams = if query.contains(" b ") { &["a", "b"][..] } else { &["a"] };
-    for seed in 0..6 {
+    for seed in 0..8 {
         let (mut rng, mut sent) = (SmallRng::seed_from_u64(seed), [Vec::new(), Vec::new()]);
-        let mut scheduler = Scheduler::new(job(&sql), seed, 20);
+        let job = if seed < 6 { job(&sql) } else { cramped_job(&sql) };
+        let mut scheduler = Scheduler::new(job, seed, 20);
+        if seed >= 6 {
+            scheduler.job().store_as_columns();
+        }
         let send = |scheduler: &mut Scheduler, stream, partition, value: Value| {
             scheduler.job().send_batch(
                 stream,
@@ -67,6 +71,9 @@ fn check(query: &str, key: Option<&str>, answer: impl Fn(&[Event], &[Event]) -> 
             );
             sent[side].push(event);
             scheduler.run(rng.random_range(0..30));
+            if seed >= 6 && number % 60 == 30 {
+                _ = scheduler.job().rescale(rng.random_range(3..12));
+            }
         }
         for (stream, partition) in streams.iter().flat_map(|&it| [(it, 0), (it, 1), (it, 2)]) {
             send(&mut scheduler, stream, partition, json!({"s": 1000}));
@@ -78,7 +85,13 @@ fn check(query: &str, key: Option<&str>, answer: impl Fn(&[Event], &[Event]) -> 
         );
         expected.sort();
         assert!(!expected.is_empty());
-        assert_eq!(contents(scheduler.drained().take_records("r")), expected, "seed {seed}");
+        let records = scheduler.drained().take_records("r");
+        if let Some(Written { key: Some(key), value, is_deletion, .. }) = records.last() {
+            let found =
+                scheduler.job().look_up::<String>("r", str::from_utf8(key).unwrap()).unwrap();
+            assert_eq!(found.map(String::into_bytes).as_ref(), (!is_deletion).then_some(value));
+        }
+        assert_eq!(contents(records), expected, "seed {seed}");
         assert_eq!(contents(scheduler.drained().take_records("r-rejects")), [""; 0]);
     }
 }
@@ -254,6 +267,41 @@ fn each_way_to_ask_for_a_windows_highest_row_appends_it_once() {
                 .into_values()
                 .flat_map(|all| all.into_iter().max_by_key(|it| it.v));
             highest.map(|it| [Some(it.v), it.k, Some(it.second)]).collect()
+        });
+    }
+}
+
+#[test]
+fn groups_that_are_upserted_by_their_own_key_come_and_go() {
+    let query =
+        "SELECT v % 2, SUM(v), k FROM a WHERE k > 0 GROUP BY k, v % 2 HAVING SUM(v) % 5 > 0";
+    check(query, Some("x, z"), |a, _| {
+        let sums = groups(a.iter().filter_map(|it| Some(((it.k?, it.v % 2), it.v)))).into_iter();
+        let rows = sums.map(|((k, odd), all)| [odd, all.iter().sum(), k]);
+        rows.filter(|row| row[1] % 5 > 0).map(|row| row.map(Some)).collect()
+    });
+    let query =
+        "SELECT n, n % 2, COUNT(*) FROM (SELECT COUNT(*) AS n FROM a GROUP BY k) GROUP BY n, n % 2";
+    check(query, Some("y, x"), |a, _| {
+        let counts =
+            groups(a.iter().map(|it| (it.k, ()))).into_values().map(|all| (all.len() as i64, ()));
+        groups(counts).into_iter().map(|(n, all)| [n, n % 2, all.len() as i64].map(Some)).collect()
+    });
+}
+
+#[test]
+fn a_top_n_is_upserted_by_its_own_key_with_or_without_the_number() {
+    for (limit, key) in [(1, "x"), (1, "x, y"), (3, "x, y"), (3, "z")] {
+        let ranked =
+            "SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v) AS n FROM a WHERE k > 0";
+        check(&format!("SELECT k, n, v FROM ({ranked}) WHERE n <= {limit}"), Some(key), |a, _| {
+            let first = |(k, all)| {
+                (1..=limit).zip(BTreeSet::from_iter(all)).map(move |(n, v)| [k, n, v].map(Some))
+            };
+            groups(a.iter().filter_map(|it| Some((it.k?, it.v))))
+                .into_iter()
+                .flat_map(first)
+                .collect()
         });
     }
 }

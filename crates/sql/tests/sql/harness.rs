@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tagline_sql::{Action, SQL, Session};
-use tagline_stream::{JobSpec, Rehearsal, Written};
+use tagline_stream::{Budget, CacheFile, JobSpec, Memory, Rehearsal, Sizes, Written};
 
 /// The final rows of a `SELECT`, sorted, and its rejects. A record is a stream, one of three partitions and a value.
 pub fn select_with_rejects(
@@ -43,6 +43,26 @@ fn spec(sql: &str) -> JobSpec {
 
 pub fn job(sql: &str) -> Rehearsal {
     Rehearsal::with(SQL, &spec(sql)).unwrap_or_else(|error| panic!("{error}: {sql}"))
+}
+
+/// The same with next to no memory, so that its events wait for their state after a crash.
+pub fn cramped_job(sql: &str) -> Rehearsal {
+    job(sql).with_memory(Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7))
+}
+
+#[derive(Default)]
+struct Pages(BTreeMap<u64, Vec<u8>>);
+
+impl CacheFile for Pages {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.insert(offset, bytes.to_vec());
+        Ok(())
+    }
+
+    fn read(&mut self, offset: u64, bytes: &mut [u8]) -> std::io::Result<()> {
+        bytes.copy_from_slice(&self.0[&offset][..bytes.len()]);
+        Ok(())
+    }
 }
 
 /// What a stream has after these records: each value, or with keys the last of each that is not deleted.

@@ -42,6 +42,7 @@ fn an_update_is_one_upsert_and_a_row_that_goes_is_a_tombstone() {
     let mut job = job(&format!("{SALES} {TOTALS} INSERT INTO totals {query}"));
     for cents in [5, 0, 2, -7] {
         job.send("sales", "", &json!({"shopId": "a\"b", "cents": cents}));
+        job.run();
     }
     let records = job.take_records("totals");
     assert!(records.iter().all(|it| it.key.as_deref() == Some(b"a\"b")) && records[2].is_deletion);
@@ -113,6 +114,80 @@ fn a_job_keeps_its_statement_as_it_was_written() {
         panic!("it is a job")
     };
     assert_eq!(job.spec.params[QUERY_PARAM], insert);
+}
+
+#[test]
+fn an_upsert_by_a_groupings_key_needs_no_stage_of_its_own_and_writes_the_same() {
+    for (key, columns) in [("shop", "shopId"), ("cents", "cents"), ("cents, shop", "shopId, cents")]
+    {
+        let run = |around: &str| {
+            let [shop, cents] = ["shopId", "cents"]
+                .map(|it| format!("{}({it})", if columns.contains(it) { around } else { "MIN" }));
+            let tables = format!(
+                "{SALES} SET 'partitions' = '5'; CREATE TABLE r (shop STRING, cents BIGINT, n INT, PRIMARY KEY ({key}));"
+            );
+            let insert = format!(
+                "INSERT INTO r SELECT {shop}, {cents}, 60 / (COUNT(*) - 2) FROM sales GROUP BY {columns}"
+            );
+            let actions =
+                Session::default().prepare(&format!("{tables} EXPLAIN {insert}")).unwrap();
+            let [Action::Print(stages)] = &actions[..] else { panic!("it prints") };
+            let mut job = job(&(tables + &insert));
+            for number in 0..100 {
+                let (shop, cents) = (["a", "NULL", "\"é"][number % 3], (number % 7).checked_sub(1));
+                job.send("sales", "", &json!({"shopId": shop, "cents": cents}));
+                job.run();
+            }
+            let mut records = job.take_records("r");
+            records.sort_by_key(|it| it.key.clone());
+            (stages.contains("stage 2: upsert"), records)
+        };
+        let ((is_direct, direct), (is_other_direct, shuffled)) = (run(""), run("COALESCE"));
+        assert!(is_direct && !is_other_direct && direct.iter().any(|it| it.is_deletion));
+        assert_eq!(direct, shuffled);
+    }
+}
+
+#[test]
+fn records_that_are_stored_as_columns_are_read_as_their_text_is() {
+    let run = |as_columns: bool| {
+        let mut job = job(&format!(
+            "{SALES} CREATE TABLE r (shop STRING, cents BIGINT); INSERT INTO r SELECT * FROM sales"
+        ));
+        if as_columns {
+            job.store_as_columns();
+        }
+        for value in
+            ["7", "-7", "7.0", "7.5", "null", r#""7""#, r#""\u0037""#, r#"{"a": 1}"#, "[7]"]
+        {
+            for fields in [
+                r#""shopId":"a","cents""#,
+                r#""shopId""#,
+                r#""SHOPID""#,
+                r#""shopId":"a","shopId""#,
+                r#""x""#,
+            ] {
+                job.send_batch(
+                    "sales",
+                    0,
+                    [(None, Some(format!("{{{fields}:{value}}}").as_bytes()))],
+                );
+            }
+        }
+        (job.take_records("r"), job.take_records("r-rejects"))
+    };
+    assert_eq!(run(true), run(false));
+}
+
+#[test]
+fn a_key_that_changes_often_in_one_turn_is_written_once() {
+    let query = "SELECT shopId, SUM(cents) FROM sales GROUP BY shopId HAVING SUM(cents) > 0";
+    let mut job = job(&format!("{SALES} {TOTALS} INSERT INTO totals {query}"));
+    for (shop, cents) in [("a", 5), ("b", 1), ("a", 2), ("b", -1)] {
+        job.send("sales", "", &json!({"shopId": shop, "cents": cents}));
+    }
+    assert_eq!(job.take::<serde_json::Value>("totals"), [json!({"shop": "a", "cents": 7})]);
+    assert_eq!(job.look_up::<String>("totals", "b").unwrap(), None);
 }
 
 #[test]

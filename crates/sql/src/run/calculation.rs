@@ -1,0 +1,101 @@
+//! The filters and projections between two operators, as one step that allocates no rows.
+
+use super::rejects::Rejected;
+use crate::expr::Expr;
+use crate::plan::{Node, Operator};
+use crate::value::{Fault, Row, Value, text_bytes};
+
+/// A row may have so many bytes of text. Even as a pair, it then fits an event.
+pub(super) const MAX_ROW_BYTES: usize = 3 << 19;
+
+pub(super) struct Calculation(Vec<Step>);
+
+enum Step {
+    Filter(Expr),
+    Project(Projection),
+}
+
+struct Projection {
+    width: usize,
+    computed: Vec<(usize, Expr)>,
+    /// The places to and from which values are moved, once the others have been computed.
+    moved: Vec<(usize, usize)>,
+    output: Row,
+}
+
+impl Projection {
+    fn new(exprs: &[Expr]) -> Self {
+        let (mut computed, mut moved) = (Vec::new(), Vec::<(usize, usize)>::new());
+        for (to, expr) in exprs.iter().enumerate() {
+            match *expr {
+                Expr::Column(from) if moved.iter().all(|it| it.1 != from) => moved.push((to, from)),
+                Expr::Literal(Value::Null) => {}
+                _ => computed.push((to, expr.clone())),
+            }
+        }
+        Self { width: exprs.len(), computed, moved, output: Row::new() }
+    }
+
+    #[inline]
+    fn apply(&mut self, row: &mut Row) -> Result<&mut Row, Fault> {
+        // The last row may have been taken, or changed.
+        self.output.clear();
+        self.output.resize_with(self.width, Value::default);
+        for (to, expr) in &self.computed {
+            self.output[*to] = expr.eval(row)?.into_owned();
+        }
+        self.moved
+            .iter()
+            .for_each(|&(to, from)| std::mem::swap(&mut self.output[to], &mut row[from]));
+        Ok(&mut self.output)
+    }
+}
+
+impl Calculation {
+    /// The steps that end in this node, and the node that feeds them.
+    pub fn ending_in(mut node: &Node) -> (Self, &Node) {
+        let mut steps = Vec::new();
+        loop {
+            match &node.operator {
+                Operator::Filter(condition) => steps.insert(0, Step::Filter(condition.clone())),
+                Operator::Project(exprs) => steps.insert(0, Step::Project(Projection::new(exprs))),
+                _ => return (Self(steps), node),
+            }
+            node = &node.inputs[0];
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What `finish` makes of the row's result, unless a filter drops it.
+    #[inline]
+    pub fn run<T>(
+        &mut self,
+        row: &mut Row,
+        finish: impl FnOnce(&mut Row) -> Result<T, Fault>,
+    ) -> Result<Option<T>, Rejected> {
+        let Some(row) = self.result(row)? else { return Ok(None) };
+        finish(row).map(Some).map_err(|reason| Rejected::new(reason, row))
+    }
+
+    fn result<'a>(&'a mut self, mut row: &'a mut Row) -> Result<Option<&'a mut Row>, Rejected> {
+        for step in &mut self.0 {
+            match step {
+                Step::Filter(condition) => {
+                    if !condition.holds(row).map_err(|reason| Rejected::new(reason, row))? {
+                        return Ok(None);
+                    }
+                }
+                Step::Project(projection) => {
+                    row = projection.apply(row).map_err(|reason| Rejected::new(reason, row))?;
+                }
+            }
+        }
+        match text_bytes(row) <= MAX_ROW_BYTES {
+            true => Ok(Some(row)),
+            false => Err(Rejected::new("the row has over 1.5 MiB".into(), row)),
+        }
+    }
+}

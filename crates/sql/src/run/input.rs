@@ -1,0 +1,162 @@
+//! An operator's input. Its filters and projections are run in the same step that packs or encodes its rows.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tagline_stream::{Either, Keyed, Stream};
+
+use super::calculation::{Calculation, MAX_ROW_BYTES};
+use super::flow::{Change, Changes, Flow};
+use super::rejects::Rejects;
+use crate::value::json::{Field, RowWriter};
+use crate::value::{Fault, GroupKey, PackedRow, Row, Type};
+
+pub(super) struct Input {
+    pub flow: Flow,
+    pub calculation: Calculation,
+    pub rejects: Rejects,
+}
+
+/// What one event changes for one key.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Update {
+    Insert(PackedRow),
+    Changes(Changes<PackedRow>),
+}
+
+impl Update {
+    pub fn first_row(&self) -> &PackedRow {
+        match self {
+            Self::Insert(row) => row,
+            Self::Changes(changes) => &changes[0].row,
+        }
+    }
+
+    #[inline]
+    pub fn for_each(self, mut visit: impl FnMut(Change<PackedRow>)) {
+        match self {
+            Self::Insert(row) => visit(Change { row, weight: 1 }),
+            Self::Changes(changes) => changes.into_iter().for_each(visit),
+        }
+    }
+}
+
+pub(super) type KeyedRows = Keyed<GroupKey, (GroupKey, PackedRow)>;
+pub(super) type KeyedUpdate = (GroupKey, Update);
+
+/// Takes the key off the end of rows.
+pub(super) struct KeySplitter {
+    keys: usize,
+    /// If set, a key is the text of a record's key, and the rows keep its values.
+    writer: Option<RowWriter>,
+    text: String,
+}
+
+impl KeySplitter {
+    pub fn new(keys: usize) -> Self {
+        Self { keys, writer: None, text: String::new() }
+    }
+
+    /// One whose keys go to the same tasks as those of the records that have these parts of them as their key.
+    pub fn like_records(parts: &[(usize, Field)]) -> Self {
+        let is_alike = matches!(parts, [(_, Field { ty: Type::Integer(_) | Type::Text, .. })]);
+        Self {
+            writer: (!is_alike).then(|| RowWriter::new(parts.to_vec())),
+            ..Self::new(parts.len())
+        }
+    }
+
+    #[inline]
+    fn split(&mut self, row: &Row) -> (GroupKey, PackedRow) {
+        let (rest, key) = row.split_at(row.len() - self.keys);
+        match &self.writer {
+            Some(writer) if writer.write_key(key, &mut self.text).is_ok() => {
+                (GroupKey(PackedRow::of_text(&self.text)), PackedRow::new(row))
+            }
+            // A key that cannot be written gives no record, so any task will do for it.
+            _ => (GroupKey::new(key), PackedRow::new(rest)),
+        }
+    }
+}
+
+impl Input {
+    /// Turns each row into something else. The retraction of a rejected row fails as that row did, and is not
+    /// reported again.
+    pub fn convert<T: 'static>(
+        self,
+        finish: impl FnMut(&mut Row) -> Result<T, Fault> + 'static,
+    ) -> Flow<T> {
+        let steps = RefCell::new((self.calculation, finish));
+        let convert = move |mut row: Row| {
+            let (calculation, finish) = &mut *steps.borrow_mut();
+            calculation.run(&mut row, finish)
+        };
+        match self.flow {
+            Flow::Rows(rows) => {
+                Flow::Rows(self.rejects.divert(rows.filter_map(move |row| match convert(row) {
+                    Ok(converted) => converted.map(Either::Left),
+                    Err(rejected) => Some(Either::Right(rejected)),
+                })))
+            }
+            Flow::Changes(changes) => {
+                Flow::Changes(self.rejects.divert(changes.flat_map(move |changes| {
+                    let (mut kept, mut all_rejected) =
+                        (Vec::with_capacity(changes.len()), Vec::new());
+                    for Change { row, weight } in changes {
+                        match convert(row) {
+                            Ok(row) => kept.extend(row.map(|row| Change { row, weight })),
+                            Err(rejected) => all_rejected.extend((weight > 0).then_some(rejected)),
+                        }
+                    }
+                    let kept = (!kept.is_empty()).then_some(Either::Left(kept));
+                    all_rejected.into_iter().map(Either::Right).chain(kept)
+                })))
+            }
+        }
+    }
+
+    pub fn into_flow(self) -> Flow {
+        if self.calculation.is_empty() {
+            self.flow
+        } else {
+            self.convert(|row| Ok(std::mem::take(row)))
+        }
+    }
+
+    /// The rows of an input that only grows, each without its key.
+    pub fn keyed_rows(self, keys: usize) -> KeyedRows {
+        let mut splitter = KeySplitter::new(keys);
+        self.convert(move |row| Ok(splitter.split(row))).into_rows().key_by(|(key, _)| key.clone())
+    }
+
+    pub fn keyed(self, mut splitter: KeySplitter) -> Keyed<GroupKey, KeyedUpdate> {
+        let updates = match self.convert(move |row| Ok(splitter.split(row))) {
+            Flow::Rows(rows) => rows.map(|(key, row)| (key, Update::Insert(row))),
+            Flow::Changes(changes) => {
+                by_key(changes, PackedRow::size_bytes).map(|(key, all)| (key, Update::Changes(all)))
+            }
+        };
+        updates.key_by(|(key, _)| key.clone()).ahead()
+    }
+}
+
+/// Each key's changes in their order, in pieces that are small enough to be shuffled.
+pub(super) fn by_key<K: Ord + Clone + 'static, T: 'static>(
+    changes: Stream<Changes<(K, T)>>,
+    bytes_of: fn(&T) -> usize,
+) -> Stream<(K, Changes<T>)> {
+    changes.flat_map(move |changes| {
+        let (mut full, mut open) = (Vec::new(), BTreeMap::<K, (usize, Changes<T>)>::new());
+        for Change { row: (key, row), weight } in changes {
+            let (bytes, piece) = open.entry(key.clone()).or_default();
+            if *bytes + bytes_of(&row) > MAX_ROW_BYTES && !piece.is_empty() {
+                full.push((key, std::mem::take(piece)));
+                *bytes = 0;
+            }
+            *bytes += bytes_of(&row) + 8;
+            piece.push(Change { row, weight });
+        }
+        full.into_iter().chain(open.into_iter().map(|(key, (_, piece))| (key, piece)))
+    })
+}

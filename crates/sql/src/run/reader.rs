@@ -1,0 +1,200 @@
+//! Makes rows of a table's records.
+//!
+//! The usual record is read in one quick pass, or from the columns in which the log has stored it. At anything
+//! unusual those give up, and the full parser decides.
+
+use tagline_stream::{FlatObject, JsonField, Message, Time};
+
+use crate::plan::{Origin, Table};
+use crate::value::json;
+use crate::value::{Fault, GroupKey, Row, Value, cast};
+
+/// Stands for a field that has a column's name in another case.
+const OTHER_CASE: usize = usize::MAX;
+
+#[derive(Clone)]
+pub(super) struct RowReader {
+    table: Table,
+    /// The names of its columns, up to the first that JSON would escape.
+    plain_names: Vec<String>,
+    /// The columns that are checked or computed once the fields have been read.
+    completed: Vec<usize>,
+}
+
+impl RowReader {
+    pub fn new(table: &Table) -> Self {
+        let names = table.columns.iter().map(|(field, _)| field.name.clone());
+        let completed = (0..table.columns.len()).filter(|&at| match &table.columns[at] {
+            (field, Origin::Field) => field.is_required,
+            (_, origin) => *origin != Origin::Unused,
+        });
+        Self {
+            table: table.clone(),
+            plain_names: names.take_while(|it| !json::needs_escapes(it)).collect(),
+            completed: completed.collect(),
+        }
+    }
+
+    /// A record's row, and its time.
+    pub fn read(&self, message: &Message<'_>) -> Result<(Row, Time), Fault> {
+        let row = match message.json_text().and_then(|json| self.read_quickly(json)) {
+            Some(row) => row,
+            None => {
+                let json = message.json().ok_or(
+                    "the value is null, which deletes a row only if the table has a PRIMARY KEY",
+                )?;
+                self.read_fully(str::from_utf8(json).map_err(|error| error.to_string())?)?
+            }
+        };
+        self.complete(row, message)
+    }
+
+    /// The same for a record's fields, each with the number that [`Self::column_of`] gave for its name.
+    pub fn read_columns<'a>(
+        &self,
+        mut fields: impl Iterator<Item = (usize, JsonField<'a>)>,
+        message: &Message<'_>,
+    ) -> Option<(Row, Time)> {
+        let mut row = self.empty_row();
+        fields.try_for_each(|(at, value)| self.fill(&mut row, at, value))?;
+        self.complete(row, message).ok()
+    }
+
+    pub fn column_of(&self, name: &str) -> Option<usize> {
+        let names = || self.table.columns.iter().map(|(field, _)| &field.name);
+        (names().position(|it| it == name))
+            .or_else(|| names().any(|it| it.eq_ignore_ascii_case(name)).then_some(OTHER_CASE))
+    }
+
+    fn empty_row(&self) -> Row {
+        let mut row = Row::with_capacity(self.table.columns.len());
+        self.table.columns.iter().for_each(|_| row.push(Value::Null));
+        row
+    }
+
+    fn read_quickly(&self, json: &str) -> Option<Row> {
+        let mut row = self.empty_row();
+        let fill = |at, value| self.fill(&mut row, at, value);
+        FlatObject::for_each(json, &self.plain_names, |name| self.column_of(name), fill)?;
+        Some(row)
+    }
+
+    #[inline(always)]
+    fn fill(&self, row: &mut [Value], at: usize, value: JsonField<'_>) -> Option<()> {
+        match self.table.columns.get(at)? {
+            (field, Origin::Field) => field.read_into(value, &mut row[at]),
+            _ => Some(()),
+        }
+    }
+
+    /// A name in another case fills a column only if no field has that column's very name.
+    fn read_fully(&self, json: &str) -> Result<Row, Fault> {
+        let (mut row, columns, mut fault) = (self.empty_row(), &self.table.columns, None);
+        json::for_each_field(json, |name, value| {
+            let names = || columns.iter().map(|(field, _)| &field.name);
+            let at = names().position(|it| it == name).or_else(|| {
+                names().position(|it| it.eq_ignore_ascii_case(name)).filter(|&at| row[at].is_null())
+            });
+            if let Some(at) = at
+                && let (field, Origin::Field) = &columns[at]
+            {
+                match field.read(value) {
+                    Ok(value) => row[at] = value,
+                    Err(error) => fault = Some(error),
+                }
+            }
+        })?;
+        fault.map_or(Ok(row), Err)
+    }
+
+    #[inline]
+    fn complete(&self, mut row: Row, message: &Message<'_>) -> Result<(Row, Time), Fault> {
+        let Table { columns, watermark, .. } = &self.table;
+        for &at in &self.completed {
+            match &columns[at] {
+                (_, Origin::Computed(expr)) => row[at] = expr.eval(&row)?.into_owned(),
+                (_, Origin::Logged) => row[at] = Value::Integer(message.logged),
+                (_, Origin::Partition) => row[at] = Value::Integer(message.partition.into()),
+                (field, _) => field.check(&row[at])?,
+            }
+        }
+        match watermark.map(|(at, _)| (&row[at], at)) {
+            None => Ok((row, message.logged)),
+            Some((&Value::Integer(time), _)) => Ok((row, time)),
+            Some((_, at)) => {
+                Err(format!("{} is the row's time, and must not be null", columns[at].0.name))
+            }
+        }
+    }
+
+    pub fn key_of(&self, row: &[Value]) -> GroupKey {
+        let mut key = GroupKey::default();
+        self.table.primary_key.iter().for_each(|&at| key.0.push(&row[at]));
+        key
+    }
+
+    /// The primary key that a deletion names: a JSON object, or the bare value of a key of one column.
+    pub fn read_key(&self, message: &Message<'_>) -> Result<GroupKey, Fault> {
+        let Table { columns, primary_key, .. } = &self.table;
+        let text = Message { value: message.key, ..*message }.json_text();
+        let text = text.ok_or("a deletion needs a key that is text")?;
+        let object = self.read_fully(text).and_then(|row| {
+            primary_key.iter().try_for_each(|&at| columns[at].0.check(&row[at]))?;
+            Ok(self.key_of(&row))
+        });
+        match (object, &primary_key[..]) {
+            (Err(_), &[at]) => Ok(GroupKey::new(&[cast::parse(text, columns[at].0.ty)?])),
+            (object, _) => object,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::value::Type;
+    use crate::value::json::Field;
+
+    #[test]
+    fn whatever_the_quick_pass_takes_the_full_parser_reads_alike() {
+        let types = [
+            Type::Text,
+            Type::Integer(8),
+            Type::BIGINT,
+            Type::Decimal(5, 2),
+            Type::Double,
+            Type::Timestamp,
+        ];
+        let column = |(name, ty): (char, _)| {
+            (Field { name: name.into(), ty, is_required: false }, Origin::Field)
+        };
+        let reader = RowReader::new(&Table {
+            columns: ('a'..).zip(types).map(column).collect(),
+            ..Table::default()
+        });
+        let values = r#"0|7|127|128|-3|1.5|2e1|12345678901234567890|null|true|"7"|" 7"|"é\n"|[1, {}]|{"a":1}|"2024-02-29 23:59:59.123""#;
+        let (values, strays) =
+            (Vec::from_iter(values.split('|')), Vec::from_iter("\"\\{}:, \t0.e".chars()));
+        let (mut rng, mut taken) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..30_000 {
+            let fields = [(); 2].map(|()| {
+                let name = ["a", "a", "b", "c", "d", "e", "f", "g", "A"].choose(&mut rng).unwrap();
+                format!(r#""{name}":{}"#, values.choose(&mut rng).unwrap())
+            });
+            let mut json = Vec::from_iter(format!("{{{}}}", fields.join(",")).chars());
+            if rng.random() {
+                json.insert(rng.random_range(0..=json.len()), *strays.choose(&mut rng).unwrap());
+            }
+            let json = String::from_iter(json);
+            if let Some(row) = reader.read_quickly(&json) {
+                assert_eq!(Ok(row), reader.read_fully(&json), "{json}");
+                taken += 1;
+            }
+        }
+        assert!(taken > 5000, "{taken}");
+    }
+}
