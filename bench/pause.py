@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What a 400-task `billing` job costs when idle, and how it catches up after all its workers stop.
 
-The workers get SIGSTOP 10 s into a load of 1,000,000 events/s, and SIGCONT a minute later. The job
+The workers get SIGSTOP 10 s into a load of 1,000,000 events/s, and SIGCONT 30 s later. The job
 has caught up at the first second from which no second's p99 is over 150 ms.
 """
 
@@ -17,7 +17,7 @@ from measure import TAGLINE
 
 PORT = 19400
 CLUSTER = ["--cluster", f"127.0.0.1:{PORT}"]
-STOP_AT, RESUME_AT, SECONDS = 10, 70, 135
+STOP_AT, RESUME_AT, SECONDS = 10, 40, 65
 
 
 def tagline(*arguments):
