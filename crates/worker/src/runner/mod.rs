@@ -361,7 +361,14 @@ impl Runner {
                 (replay.has_backlog() || is_fetching).then_some(now)
             }
             State::Indexing | State::Running(..) if self.fetcher.has_backlog() => Some(now),
-            State::Running(..) if self.inheritance.has_backlog(self.task.as_ref()?) => Some(now),
+            State::Running(live, _) if self.inheritance.is_under_way() => {
+                let task = self.task.as_ref()?;
+                self.inheritance
+                    .due(task, self.is_changing_over)
+                    .into_iter()
+                    .chain(live.due(task))
+                    .min()
+            }
             State::Indexing => None,
             State::Running(live, _) => live.due(self.task.as_ref()?),
         }
@@ -433,7 +440,7 @@ impl Runner {
                     task.load_all_state();
                     self.fetcher.send(link, task, fetcher::BLOCKS);
                 }
-                self.inheritance = Inheritance::open(link, task);
+                self.inheritance = Inheritance::new(now, task, &self.job);
                 task.count(now, &mut self.report);
                 let mut live = RunningTask::open(link, task);
                 // When a job starts, one task on each shard has it join, and the others find it
@@ -447,7 +454,7 @@ impl Runner {
             }
             State::Running(live, _) => {
                 if self.inheritance.is_under_way() {
-                    self.inheritance.turn(link, task, self.is_changing_over)?;
+                    self.inheritance.turn(now, link, task, self.is_changing_over)?;
                 }
                 self.fetcher.receive(link, task)?;
                 live.turn(now, link, task, self.writer.expect("it has fenced"), unpacker)?;
