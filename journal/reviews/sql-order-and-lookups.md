@@ -19,6 +19,7 @@ The first five rows come from one input: 12 versions of each key, numbered from 
 
 Each mend has a test. The model in the Rust API's random test of joins had required the lost row, so its expected answers changed with the rule.
 The first draft for primary keys compared only the logged times. Those can be set back, after which it would have ignored every update. So within one partition, the later record always wins.
+The second took equal partition numbers of a union's two streams for one partition. That is mended too.
 
 ## Left open
 

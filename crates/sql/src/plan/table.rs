@@ -27,5 +27,8 @@ pub(crate) enum Origin {
     /// The query does not need it, so it is null.
     Unused,
     /// The number of the record's partition.
-    Partition,
+    Partition {
+        /// It is added, to tell the partitions of different scans apart.
+        base: i64,
+    },
 }

@@ -53,12 +53,14 @@ impl Plan {
 
 impl Node {
     /// Gives each row of a plan that [upserts records](Plan::upserts_records) two last columns: its record's
-    /// partition, and the time at which that was logged.
-    pub fn append_arrival(&mut self) {
+    /// partition, and the time at which that was logged. `scans` counts the scans so far.
+    pub fn append_arrival(&mut self, scans: &mut i64) {
         match &mut self.operator {
             Operator::Scan(table) => {
                 let field = Field { name: String::new(), ty: Type::BIGINT, is_required: false };
-                table.columns.extend([(field.clone(), Origin::Partition), (field, Origin::Logged)]);
+                *scans += 1;
+                let partition = Origin::Partition { base: *scans << 32 };
+                table.columns.extend([(field.clone(), partition), (field, Origin::Logged)]);
             }
             Operator::Project(exprs) => {
                 exprs.extend([0, 1].map(|it| Expr::Column(self.inputs[0].width + it)))
@@ -66,7 +68,7 @@ impl Node {
             _ => {}
         }
         self.width += 2;
-        self.inputs.iter_mut().for_each(Self::append_arrival);
+        self.inputs.iter_mut().for_each(|it| it.append_arrival(scans));
     }
 
     /// Which part each of these columns is of the key that no two of its rows share, and how many parts that has.

@@ -114,7 +114,9 @@ impl RowReader {
             match &columns[at] {
                 (_, Origin::Computed(expr)) => row[at] = expr.eval(&row)?.into_owned(),
                 (_, Origin::Logged) => row[at] = Value::Integer(message.logged),
-                (_, Origin::Partition) => row[at] = Value::Integer(message.partition.into()),
+                (_, Origin::Partition { base }) => {
+                    row[at] = Value::Integer(base + i64::from(message.partition))
+                }
                 (field, _) => field.check(&row[at])?,
             }
         }

@@ -305,3 +305,19 @@ fn a_top_n_is_upserted_by_its_own_key_with_or_without_the_number() {
         });
     }
 }
+
+#[test]
+fn the_last_logged_row_of_an_upserted_union_counts_whichever_stream_is_read_first() {
+    for seed in 0..10 {
+        let mut job = job("CREATE TABLE a (v INT); CREATE TABLE b (v INT); CREATE TABLE o (k INT PRIMARY KEY, v INT);
+            SET 'tasks' = '3'; INSERT INTO o SELECT 1, v FROM a UNION ALL SELECT 1, v FROM b");
+        // The order of sending stands for that of reading.
+        for (stream, v) in [("a", 2), ("b", 1)] {
+            job.set_log_time(1_000 * v);
+            job.send(stream, "", &json!({"v": v}));
+        }
+        let mut scheduler = Scheduler::new(job, seed, 0);
+        scheduler.run(100);
+        assert_eq!(contents(scheduler.drained().take_records("o")), [r#"{"k":1,"v":2}"#]);
+    }
+}
