@@ -65,17 +65,45 @@ Reading the code for the fourth also showed a fault that has nothing to do with 
 Billing's model passes with rescales on seeds 105 to 207. Seed 104 failed, also without its rescales. It has neither attribution nor grace, and the engine then let an impression go at an age of zero,
 where rule 6 wants more than zero. An entry had no birth whenever its least age was zero, which is right only for a map that the watermark alone empties. That is mended.
 
+## An input is never without a hold
+
+`simulate rescale` lost unread input on about one fresh seed in 70. A task's holds follow its commits by two sweeps, and the rescale ended sooner than that. The old generation's holds were then released, and the
+simulator's producer trimmed the partition. Real retention waits for a job that has yet to hold its input, but the log did not enforce that. CI ran only fixed seeds, which passed.
+
+| option | |
+| --- | --- |
+| Have the simulator wait as retention does | It weakens the test, and leaves the gap to any other trim. |
+| Release an old hold only beside a new one | Every caller of `Release` would have to know which job succeeded a deleted one. |
+| Have each new task hold everything from its start | On a partition's earlier home, the task might never raise that hold. |
+| **A new task copies the old holds, and reports that it has settled only when it sees its own** | It costs two questions and one command for each partition, and no event waits for them. |
+
+Only the last was built. The four known seeds pass with it, and CI runs them. A scripted test fails without it.
+Of 3,600 fresh seeds, one then failed, by [a fault of the age clock](age.md#wrong-guesses) before its first rescale. The last 1,200 ran with that mended. `upgrade` passed 1,600 fresh seeds, and `releases` 1,200.
+
+## A walk over keys always ends
+
+A `Movable` process that wrote an entry for each key that it was shown kept the end of its store ahead of the walk, so a move of state never ended. Stopping where the store ended at first would lose keys,
+since renewals and collisions carry unchanged entries beyond that. Remembering the keys that have come would not stop a process that writes new ones. So the walk follows the end four times, and then takes all remaining keys at once.
+
 ## What it costs
 
-The [figures](earlier-benchmarks.md#rescaling) meet the time and miss the latency. The worst seconds are the first ones, when all new tasks read their parents' changelogs at once. On the way down the disk's queue went
-from 2 to 28, appends took 100 to 150 ms, and then the tasks' threads were full. Only the handovers go in waves. Pacing those reads too is the next thing to try.
+At first all new tasks read their parents' changelogs at once, and the first seconds of a rescale were its worst. With ten minutes of impressions and io_uring, the disk's queue went from 2 to 28, and the p99 to 2,261 ms.
+The markers are small and scattered, so even at 200,000 events/s the nodes read about 1.5 GB of pages for them.
+
+The reads now start over 25 ms for each task, and 10 s at most. These are runs in turn from 400 tasks to 100, at 1,000,000 events/s with 20 s of impressions.
+
+| | took, in s | worst second's p99, in ms | longest wait of a charge, in ms |
+| --- | --- | --- | --- |
+| all at once | 4.5, 4.0, 4.8 | 313, 113, 371 | 536, 206, 633 |
+| **one after another** | 13.9, 13.8, 19.1 | 41, 29, 30 | 75, 46, 58 |
+
+A limit on the reads of each thread was considered instead. But 32 threads would still keep the nodes' 12 reading threads full, and the tasks of a thread would have to know of each other.
+
+Part of the gain may be particular to this load, whose clicks come within 6 s of their impressions. A task that has followed its parent for longer than that fetches few blocks after the handover. Later clicks would wait for theirs, as after any takeover.
 
 ## Not done
 
-- **`simulate rescale` fails on about one fresh seed in 75.** At `25e396cb`, seeds 262395835056137, 262395835056346, 262395835056390 and 262395835056410 end with a task that needs slices which are no longer in the log.
-  In all four traces, the old generation's hold on an input partition is released before the new task has placed its own, and the simulator's producer then trims that partition without a bound.
-  Real retention trims nothing of a partition that a reading job has yet to hold (`Catalog::read_by_all`), so by reading the fault is the simulator's. It is not mended, so that is not confirmed.
-  Having a rescale wait for the new holds would pass the test as it is, and protect against `Trim` from anywhere. CI runs seeds 0 to 59, which pass.
+- The spread reads were not timed on the way up, or with ten minutes of impressions. The spread does not grow with the state.
 - A rescale replaces every task, also for a small change, and does not spread a job over more shards by itself.
 - A stage with `expiring_once` after a shuffle keeps its tasks. A merge would have to keep a floor for each parent's keys.
 - The controller deletes an old generation on its tasks' word. A task withdraws that word when it loses a connection, but a worker that was frozen through a restore of all nodes could give it once more before it notices.

@@ -16,7 +16,7 @@ The price is that, with a short grace, a log that impressions alone overload is 
 In run 1602, billing took no input for five minutes, until the run gave up. Its workers spun, and the cluster's folder grew to 12 GB. `status` blamed the one first-stage task that was not writing.
 The cause was found by reading. `on_moved` wrote an impression again whenever its id also had a waiting click, such as one outside its window. The walk over keys comes to blocks that are written meanwhile,
 so it has no end once those copies fill a block. That needs no fault, and the upgrade from the last release runs the same code. The impression is now written only when it is charged.
-The test is in `billing/tests/placement.rs`. Run 1602 then ended 16 changes of partitioner. Its judge had to learn that an id's `unbilled` rows go on in another partition, as the documents say, and found nothing else. Any other `Movable` process that writes to its map at every visit can still loop in this way.
+The test is in `billing/tests/placement.rs`. Run 1602 then ended 16 changes of partitioner. Its judge had to learn that an id's `unbilled` rows go on in another partition, as the documents say, and found nothing else. Any other `Movable` process that writes to its map at every visit could still loop in this way, until [the walk was given an end](../rescaling.md#a-walk-over-keys-always-ends).
 
 ## What held
 
