@@ -23,6 +23,7 @@ The last release is `be6f487`.
 | [input-warnings](input-warnings.md) | Tasks report what they see in their input, and `status` warns. | One empty partition withheld all `spend` rows for 600 clicks, unnoticed. |
 | [tables](tables.md) | An event joins the table versions that precede it in the log. | The join equals a six-line model in every tested schedule. |
 | [sql](sql.md) | SQL is a stored plan from our own planner, run by one built-in job. | DataFusion's planner was estimated at 95 more crates. |
+| [sql-speed](sql-speed.md) | SQL keeps its interpreter, and stores rows as bytes. | It went from 2.73 to 1.33 times the CPU of Rust. |
 | [nexmark](nexmark.md) | SQL is raced against Flink under two loads, with Flink tuned for each. | One paced run would have shown a draw on a query where Tagline was over four times dearer. |
 
 ### Changing a running job

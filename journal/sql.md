@@ -25,9 +25,13 @@ Comparisons between such columns bound the two rows' times, and the engine's int
 ## Checks
 
 `.ci/suites/sql` runs 20 of Nexmark's queries as jobs on 30,000 events, through librdkafka, with two workers and a log leader killed. All equal DuckDB's answers, as do 2,000 random expressions.
-The events are from our own generator, with a stream for each kind and fewer columns. Query 6 needs `OVER`, 12 depends on the log's time, and 13 is not in the suite. Query 5 finds each window's maximum by a second window.
+The events are from our own generator, with a stream for each kind and fewer columns. Query 6 needs `OVER`. Queries 12 and 13 depend on the log's time, and have [a test of their own](../tests/sql/test_log_time.py). Query 5 finds each window's maximum by a second window.
 The expressions found one fault: `--json` gave two columns of one name as two equal keys.
 
-## What is not known
+Of 23 variants of a file of statements, with other line ends, marks and spaces, 15 gave the same rows. Seven had stray words or signs and were refused at that place, and one was empty.
+None of 41 variants of a file of JSON records was misread. Dates such as `04/01/2027` go to the rejects, as does a whole file that `stream write` is given with carriage returns for line ends.
 
-Nothing has been timed. Sources parse JSON even where the log has columns, and an aggregate that is upserted by its own key is shuffled a second time.
+## Cost
+
+[Another entry](sql-speed.md) has SQL's CPU. In a clean release build, the libraries took 1,153 CPU-seconds. The crate `sql` took 120 of those, `sqlparser` 21 and the shell's editor 5.
+Regular expressions took 38, but other crates need most of that too. So SQL adds 15% to 19%. The last step, which optimizes and links the program, was not timed.

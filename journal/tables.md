@@ -39,3 +39,9 @@ because it would move the timers of released jobs, and makes an idle task commit
 
 The first version dated a partition's last record by the task's own bound on age. The test with rescales failed on its first seed, because a new task inherits the *greatest* bound of its parents.
 Each partition now keeps its own.
+
+## In the simulator
+
+`simulate tables` joins payments to a table that is often on another shard, and counts them in windows that only the idle timeout closes. It judges each row by the positions and times in the log, under all of a job's faults, growth and rescales.
+No join was wrong. But in 6 of the first 300 seeds, windows stayed open or got late rows. In those, most clocks of some shard could be hours off. Its records then have times that the other shards reach
+hours later, or have passed. The guide had promised too much, and now says so. In such runs the checker asks only that no window counts too many. With that, 300 fresh seeds passed.
