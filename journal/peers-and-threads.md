@@ -26,6 +26,7 @@ So the peers had to be tuned again. Each row is one run of about 35 s, of which 
 | | | 14, 1 | 14 | 150 | 520 / 1,352 |
 
 The host was busy during one or both of the last two runs of Streams. A thread of Streams does no work while it commits, so too short an interval starves it. This was a short search, and an expert may do better.
+With fsync, `bench/compare` gives Streams 500,150,30, which was the first setting to hold the rate, though with waits of seconds. Flink's 100 ms with fsync was not tuned again.
 
 ## Worker threads
 
