@@ -31,7 +31,7 @@ It fell 3 s behind while its thread was a quarter busy. Producers may have 2 MiB
 | The mean of its commits | The ledger's shard has many small, quick commits. The mean was 26 ms on a node whose tasks were seconds behind. |
 | The mean weighted by bytes, whatever the cause | It would also cover a CPU quota or a slow link. But in the simulator it took the lead from a busy node with long syncs and lost packets, even from 300 ms on, and such a node must keep it. |
 | The same, unless it leads more than its peers | A slow node commits less than it is offered, so it seemed to lead less. |
-| **That mean from 100 ms, or slow syncs, together with 10% of withheld time** | Both must be three times the peers' median for two seconds. Nodes on one machine lose the same time, so this never fires there. |
+| **That mean from 100 ms, or slow syncs, together with 10% of withheld time** | Both must be three times the peers' median for two seconds. Nodes on one machine lose the same time, so this does not fire there. |
 
 The node stays sick for two minutes, since it cannot tell whether it has recovered without leading again. No node goes while one of its peers is sick, because those that take over get busier.
 A sick leader used to give up a handover after 270 ms. That is less than a commit may take here, so it now waits for two more of its own commits.
@@ -52,6 +52,8 @@ All are from twelve machines with four shards each, but for the first row. The l
 
 In the run with both, the node's commits reached 156 ms, and it handed over in the fifth second. The p99 then stayed between 300 and 1,200 ms, since its neighbours led 1,330,000 events/s each.
 **No run shows a gain from the markers alone.** That change rests on the arithmetic above.
+
+In the last run, at 10,000,000 events/s, one machine lost only half a core on average. The p99 rose to 3 s over half a minute before it called itself sick, and was then 61 to 74 ms. So the handover cures the delay, and the thresholds are too cautious.
 
 ## Wrong guesses
 

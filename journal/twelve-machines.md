@@ -4,6 +4,8 @@
 inputs stored as columns, twelve machines of 8 cores hold 10,000,000 events/s at a p50 of 63 ms and a p99 of 180. The target is a p99 of 150.
 Bulk gets no connection of its own, and the hottest ledgers get no relays. [earlier-benchmarks.md](earlier-benchmarks.md#machines-of-eight-cores) has the last runs.
 
+Founders have since been given [four shards each](four-shards-a-node.md), and [a starved machine](starved-machines.md) now hands over. Those pages answer questions 8 and 9, and follow up the first two items of what is left.
+
 Latencies here are p50 / p99 in ms. Each is one run of 9 to 45 s on virtual machines whose traffic passes a tunnel. Two runs of one setting differed by up to 5 ms at the p50.
 
 ## The questions that one machine cannot answer
