@@ -98,3 +98,18 @@ fn nor_do_repeats_that_each_come_just_before_they_expire() {
         vec![impression(START + n - ATTRIBUTION), heartbeat(START + n + 1)]
     });
 }
+
+#[test]
+fn a_backlog_of_large_batches_takes_little_more_memory_than_one_of_small_batches() {
+    let memory_bytes = |batch_clicks| {
+        let mut job = start();
+        let clicks = Vec::from_iter((0..400_000).map(|n| click(n, FAR_AHEAD).to_string()));
+        for batch in clicks.chunks(batch_clicks) {
+            job.send_batch("clicks", 0, batch.iter().map(|value| (None, Some(value.as_bytes()))));
+        }
+        job.run();
+        job.memory_bytes()
+    };
+    let (small, large) = (memory_bytes(100), memory_bytes(10_000));
+    assert!(large < small * 3 / 2, "{large} bytes against {small}");
+}

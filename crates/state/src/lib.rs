@@ -70,7 +70,7 @@ pub use keys::Keys;
 pub use memory::Unavailable;
 pub use memory::{Budget, Memory, Sizes};
 pub use queues::Queues;
-pub use spill::Evictor;
+pub use spill::{Evict, Evictor};
 pub use store_copy::{CopySource, KeyFilter, StoreCopy};
 pub use table::{Hint, Table, Warmer};
 pub use time_queue::TimeQueue;

@@ -14,16 +14,30 @@ use super::slots::Slots;
 use crate::encoding::Data;
 
 /// Moves one entry of a table to its overflow, if the table is too large. Says whether it did.
-pub type Evictor = Box<dyn FnMut() -> bool>;
+pub type Evictor = Box<dyn FnMut(Evict) -> bool>;
+
+/// How much of a table that is too large is to move.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Evict {
+    /// All that is over the limit.
+    Surplus,
+    /// As many entries as it has gained since the last time.
+    Growth,
+}
 
 pub(super) fn evictor<V: Data>(
     slots: Rc<RefCell<Slots<V>>>,
     arena: Rc<RefCell<BlockStore>>,
 ) -> Evictor {
-    let mut value = Vec::new();
-    Box::new(move || {
+    let (mut value, mut kept) = (Vec::new(), usize::MAX);
+    Box::new(move |evict| {
         let (mut slots, mut arena) = (slots.borrow_mut(), arena.borrow_mut());
         if slots.live_bytes() <= arena.sizes().decoded_bytes {
+            kept = usize::MAX;
+            return false;
+        }
+        kept = kept.min(slots.len());
+        if evict == Evict::Growth && slots.len() == kept {
             return false;
         }
         let Some(slot) = slots.oldest_slot() else { return false };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tagline_state::encoding::put;
 use tagline_state::{
-    BlockStore, Data, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
+    BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
     OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer, key_hash,
 };
 
@@ -544,7 +544,9 @@ impl<P: Process> Operator for Running<P> {
             }
         }
         for evict in &mut self.evictors {
-            while evict() && step.spend(1) {}
+            while evict(Evict::Surplus) && step.spend(1) {}
+            // On a backlog, every turn may end without fuel or with a full marker.
+            while evict(Evict::Growth) {}
         }
         let decoded_bytes =
             self.arenas.first().map_or(u64::MAX, |it| it.borrow().sizes().decoded_bytes);

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tagline_state::encoding::DecodeError;
-use tagline_state::{BlockStore, Evictor, Hint, SharedStore, Table, Time};
+use tagline_state::{BlockStore, Evict, Evictor, Hint, SharedStore, Table, Time};
 
 use super::Origin;
 use super::ranks::{Census, EventBytes, Rank, Ranks, Times};
@@ -243,7 +243,7 @@ impl Sorter {
     /// Says whether there was anything to do.
     pub fn tidy(&mut self) -> bool {
         let has_dropped = self.overflow.borrow_mut().drop_expired_block();
-        has_dropped || (self.evictor)()
+        has_dropped || (self.evictor)(Evict::Surplus)
     }
 }
 
