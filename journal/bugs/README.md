@@ -92,6 +92,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
 - [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
+- [On a backlog of large batches, tables stayed in memory whatever the worker's budget](large-batches-starve-eviction.md)
 - [The last reading of a chaos run could lose a race with retention](last-reading-races-retention.md)
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
 - [A leader counts on a follower that cannot write, although another could serve](leader-counts-on-a-follower-that-cannot-write.md)
