@@ -28,6 +28,9 @@ These were judged by reading.
 | Nexmark's events | They come from the benchmark's generator, with the same number, disorder, nulls and faults. |
 | The test of a silent rack | The first answer is judged as before, 20 ms after the freeze. The limit on connections is lower, but it is met once they have settled, so it would miss many that are opened only briefly. |
 | `simulate tables`, which is new | Joins are always judged exactly. If any clock may have jumped, it does not notice a window that is missing or counts too little. |
+| The model of joins to a table | Only the expected answer changed, with the promise about tombstones. The seeds, the faults and the exact comparison are the same. |
+| `job-reads-a-compacted-input` | The old limit counted records, where the promise is in bytes, so it was wrong. The assertions are the same, and compaction now presses harder on the job's hold. The case no longer tests the default ratio. |
+| Billing's model | It has the same seeds on more threads, and seed 104 again. |
 
 ## Not a test: the check of founders
 

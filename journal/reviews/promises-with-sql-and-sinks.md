@@ -3,7 +3,7 @@
 A model that wrote none of the product recorded what librdkafka clients sent and got while processes and disks failed, and judged that against [the promises](../../audit/PROMISES.md).
 No acknowledged record was lost, and no answer was wrong. In the marathon, which accepts no excuse, every valid click was charged once. Two lesser faults were found and mended.
 
-All runs were on one machine, with release builds and data directories in memory. Its load was 100 to 260 on 32 cores during most of the first pass.
+All runs were on one machine, with release builds, and nearly all with data directories in memory. Its load was 100 to 260 on 32 cores during most of the first pass.
 
 ## What the audit lacked
 
@@ -29,9 +29,10 @@ The other was `unpaid`, which is judged by each key's last value, and whose last
 | | marathon 10: full disks | 299,019 | 41,654 | right |
 | | marathon 11: failing and old disks, on ext4 with io_uring | | | not judged: F |
 | `c0fbbbb8`, with both mends | marathon 12: rolling restarts | 342,328 | 47,678 | right, with no panic |
+| | marathon 11 again, with F corrected | 412,779 | 57,430 | right |
 | | the 21 modules of CI's audit suite | | | right |
 
-The eight marathons that were judged had 15 restores, 12 recoveries and five rolling upgrades. Four earlier ones ended at mistakes in the new script's own commands, before anything was judged.
+The nine marathons that were judged had 17 restores, 14 recoveries and five rolling upgrades. Four earlier ones ended at mistakes in the new script's own commands, before anything was judged.
 
 - **A. A node could panic as it stopped.** An accumulator's queue moves to the log's thread, but keeps a timer of the runtime on which it began. At SIGTERM that runtime was shut down first.
   The node had already handed over, so nothing was lost. Connections move between runtimes too, so a node now exits without shutting any down. Only the marathon tests this, since it is a race.
@@ -44,9 +45,21 @@ The eight marathons that were judged had 15 restores, 12 recoveries and five rol
 - **E. Nothing had been compacted,** which the judge counts as a failure. The likely cause is that a sink holds five minutes of its stream by default. The marathon's sinks now hold 20 s.
 - **F. A node stayed down.** A fault had given it a disk from before a restore, which it refused, as promised. The script now discards such copies when it restores.
 
+## The second pass
+
+This was on `c60047d0`, after the work on SQL's speed, on rescaling and on starved machines. One cluster ran at a time, beside CI. Each run was made once.
+
+| run | records | charges | result |
+| --- | --- | --- | --- |
+| marathon 21, begun by the last release, with a rolling upgrade, two restores and a recovery | 411,931 | 58,670 | right |
+| marathon 22: full, wiped and ruined disks, rolling restarts, and 1 MiB for each worker | 430,677 | 59,793 | right |
+| audit 704, 1301, 1601, 1602 and 1802 | 511,188 | | right |
+
 ## What was not checked
 
-- Nothing ran on separate machines, on a real disk, with io_uring, or at over about 6,000 records a second. So state was small, and speed was not measured.
+- Mends that came after `c60047d0` were in neither pass.
+- Only marathon 11 ran on a real disk, or with io_uring. Nothing ran on separate machines, or at over about 6,000 records a second. So state was small, and speed was not measured.
 - The only clients were librdkafka, and kafka-python in a few runs.
 - `tagline migrate` was not run. The old release of a rolling upgrade was this one, held to format 19.
-- SQL, sinks and compaction did not meet wrong clocks, full disks, TLS between nodes, or a recovery that loses records. SQL had no late rows, and each key's rows were in one partition.
+- SQL, sinks and compaction did not meet wrong clocks, TLS between nodes, or a recovery that loses records. SQL had no late rows, and each key's rows were in one partition.
+  Other reviews found, and mended, wrong answers with keys in several partitions, and losses in `migrate` and in a restore from only some nodes' folders. These runs could not have met those.
