@@ -103,6 +103,9 @@ Part of the gain may be particular to this load, whose clicks come within 6 s of
 
 ## Not done
 
+- **A rescale can fail to end.** One of 200 further seeds, 74818206761089, waited 30 s for it in vain. Trims of the parents' changelogs overtook the new tasks 55 times, and each time one began its copy again, so no group was started.
+  Nothing holds a running parent's changelog for its children. The likely cause of their slowness is that a simulated node serves history at 4 MiB/s, where a real one allows 600. That was not confirmed.
+  The seed passes on later commits, but none of them addresses this. The cure to try is that a parent does not trim its changelog during a rescale, which costs disk for as long as that lasts.
 - The spread reads were not timed on the way up, or with ten minutes of impressions. The spread does not grow with the state.
 - A rescale replaces every task, also for a small change, and does not spread a job over more shards by itself.
 - A stage with `expiring_once` after a shuffle keeps its tasks. A merge would have to keep a floor for each parent's keys.
