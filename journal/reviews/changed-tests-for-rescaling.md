@@ -30,6 +30,7 @@ These were judged by reading.
 | `simulate tables`, which is new | Joins are always judged exactly. If any clock may have jumped, it does not notice a window that is missing or counts too little. |
 | The model of joins to a table | Only the expected answer changed, with the promise about tombstones. The seeds, the faults and the exact comparison are the same. |
 | `job-reads-a-compacted-input` | The old limit counted records, where the promise is in bytes, so it was wrong. The assertions are the same, and compaction now presses harder on the job's hold. The case no longer tests the default ratio. |
+| `hung-shard-holds-up-other-fetches` | Its scene follows the new placement of replicas. The faults, the consumers and the limit are the same. |
 | Billing's model | It has the same seeds on more threads, and seed 104 again. |
 
 ## Not a test: the check of founders

@@ -54,10 +54,11 @@ This was on `c60047d0`, after the work on SQL's speed, on rescaling and on starv
 | marathon 21, begun by the last release, with a rolling upgrade, two restores and a recovery | 411,931 | 58,670 | right |
 | marathon 22: full, wiped and ruined disks, rolling restarts, and 1 MiB for each worker | 430,677 | 59,793 | right |
 | audit 704, 1301, 1601, 1602 and 1802 | 511,188 | | right |
+| marathon 24, on `9bb745c5`, which has the later mends of eviction and of SQL's unions: kills, and 1 MiB for each worker | 322,907 | 45,449 | right |
 
 ## What was not checked
 
-- Mends that came after `c60047d0` were in neither pass.
+- The two mends after `c60047d0` had only that one short run, which has no union.
 - Only marathon 11 ran on a real disk, or with io_uring. Nothing ran on separate machines, or at over about 6,000 records a second. So state was small, and speed was not measured.
 - The only clients were librdkafka, and kafka-python in a few runs.
 - `tagline migrate` was not run. The old release of a rolling upgrade was this one, held to format 19.
