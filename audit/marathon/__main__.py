@@ -2,6 +2,7 @@
 
 import argparse
 import itertools
+import multiprocessing
 import os
 import pickle
 import random
@@ -154,6 +155,8 @@ def main() -> bool:
         cluster.stop(signal.SIGKILL)
         if sinks:
             sinks.postgres.close()
+        for proxy in multiprocessing.active_children():
+            proxy.kill()
     findings = list(history.troubles)
     for log in cluster.folder.glob("*.log"):
         crashes = re.findall(r"panicked at.*\n.*|.*this replica has stopped serving.*", log.read_text(errors="replace"))
