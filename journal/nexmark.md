@@ -55,3 +55,13 @@ Three other differences were the benchmark's own. Query 8's first window began b
   Flink shuffles in memory, and writes only a key's last row in each checkpoint.
 - We expected mini-batches to help Flink, as they do with RocksDB. With state on the heap they did not.
 - We first ran Tagline with its default tasks. With three partitions that is one task in each stage after a shuffle, against Flink's three. Tagline's row above is from such a run.
+
+## The last runs
+
+[The work on SQL's speed](sql-speed.md), with three tasks in each stage, took query 19 from 14,000 events per core-second to 35,000, and query 15 from 43,000 to 145,000. The log is now over half of Tagline's CPU on most queries.
+It takes about 2.5 µs an event even in query 3, which reads no bids, and Flink with Kafka takes 5.7 in all. So no work on SQL alone can make that query three times cheaper than Flink's.
+
+The flood ran with a heap of 10 GB and `--settle 1s`, and the paced load with `--settle 500ms`, to fit the memory and the time. Flink's paced run printed nothing before it was stopped, so that race is still to be run in full.
+
+Before the work on speed, on a busy host and with default tasks, Tagline's p50 / p99 were 119 / 309 (q0), 1,057 / 1,586 (q4), 832 / 1,363 (q5), 193 / 1,556 (q8), 43 / 115 (q17) and 1,600 / 2,507 (q19).
+Those ran beside Flink's paced runs above. How much of the gain since is the code's, and how much the quieter host's, is not known.
