@@ -26,3 +26,16 @@ None was a wrong answer. Each seed holds only for the commit that is named.
 
 At the lowest priority the sweep got almost no CPU beside the builds: a round took up to eleven minutes, where it takes under one on an idle machine.
 The first three faults in the table were therefore found only after the code had been reviewed, and the two fixes have had no review.
+
+## The last sweep
+
+The goal was 200,000 fresh seeds on the final code, and it is missed. The sweep ran at the lowest priority beside the builds, CI, the cases and the audit, and got through about 68,000.
+About 21,000 of them were at 9bb745c5, after which no code that the simulator runs has changed, and 13,000 at c60047d0, which lacks one fix to eviction.
+
+One failed: `recovery` 67328319422576, with "RecordId(591) is in 100/0@0, and not in 100/2@0+". It fails at 496a8d7e too, and is not fixed.
+A shard with one replica was moving to another node. The operator declared the old node lost, and confirmed a plan that could lose records. The new replica's log ended at the snapshot that it had copied.
+Our guess is that the old node trimmed one tag during the copy, and that the entry of that trim was lost with it. The slices would then be missing without a trace. That was not verified.
+
+Separate runs of `rescale` found [an early timer and a rescale that never ends](rescaling.md). The first is fixed.
+
+Beside the sweep, `tagline chaos --seconds 1800 --output-retention 2m` ran at c60047d0, with seed 51746925959647 and 20,000 events/s. Through 1,007 faults, all 587,305 charges were right and all six promises were kept.

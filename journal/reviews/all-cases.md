@@ -19,6 +19,7 @@ Of `tests/cases`, only the one that found the fault in eviction was run on its f
 Side by side, this build created 32,000 topics in 160 s, and the last release 72,000 in 157 s. At about 25,000 topics they made 140 and 500 a second.
 In a node's profile, half of the samples were in the cleaner's thread. While no stream has ever been compacted, it goes through all streams at each change of the catalog (`has_work`, in `crates/compaction/src/driver.rs`),
 and holds the catalog's lock meanwhile. No build without that scan was tried, so it may not be the whole cause.
+After this review, the cleaner was changed to look at most once a second. The case then held, in 388 s on a quieter machine. The rate was not compared with the release's again.
 
 **A worker outgrew its memory on a backlog of large batches. This is [fixed](../bugs/large-batches-starve-eviction.md).** `one-hot-impression-id-kills-every-worker` was broken on `c0fbbbb8`.
 It held on `c60047d0`, which has the same fault: the case reaches it only if its producer runs fast enough to fill large batches. With the fix it held in three runs of three, and the fix has a test that does not depend on timing.
