@@ -34,9 +34,9 @@ pub struct ServerConfig {
     pub membership: Option<Membership>,
     /// Whether the log's own thread writes and syncs, through io_uring, where that is allowed.
     ///
-    /// At 2,000,000 events/s that saved three nodes 0.8 of 5.2 cores, at the same latency. It is off by
-    /// default because most tests of hung and failing disks intercept `fdatasync`, and so do not reach it.
-    /// Turn it on where nodes are short of CPU. See `journal/commit-path.md`.
+    /// At 2,000,000 events/s that saves three nodes about 0.6 of 5 cores. It is off by default because it
+    /// needs a direct write-ahead log, which slows takeovers, and because most tests of hung and failing
+    /// disks do not reach it. Turn it on where nodes are short of CPU. See `journal/commit-path.md`.
     pub uses_io_uring: bool,
     /// The rest.
     pub node: NodeConfig,
@@ -62,8 +62,9 @@ pub struct Server {
 impl Server {
     /// Recovers the node from its folder, which blocks, and starts it.
     pub fn start(
-        ServerConfig { dir, listener, membership, uses_io_uring, node: config }: ServerConfig,
+        ServerConfig { dir, listener, membership, uses_io_uring, node: mut config }: ServerConfig,
     ) -> Result<Self, StartError> {
+        config.store.is_wal_direct |= uses_io_uring;
         let identity = config.identity.clone();
         let started = std::time::Instant::now();
         let mut node =

@@ -21,6 +21,10 @@ pub struct StoreConfig {
     /// Whether a sound folder stays unchanged until [`begin_writing`](super::Store::begin_writing).
     /// No job is given out till then. A node begins once a peer has confirmed its cluster.
     pub is_read_only: bool,
+    /// Whether the write-ahead log bypasses the page cache, which takes less CPU and lets io_uring write it.
+    /// It is off by default because a takeover then reads older markers from the disk, and takes twice as
+    /// long. Turn it on where CPU counts for more than that. See `journal/commit-path.md`.
+    pub is_wal_direct: bool,
     /// The size at which a segment is full.
     pub segment_bytes: u64,
     /// The store reports its space as if the disk were no bigger than this.
@@ -60,6 +64,7 @@ impl Default for StoreConfig {
             salt: 0,
             disk_id: DiskId::default(),
             is_read_only: false,
+            is_wal_direct: false,
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
             low_space_bytes: 1024 * MIB,
@@ -87,6 +92,7 @@ impl StoreConfig {
             salt: 0,
             disk_id: DiskId::default(),
             is_read_only: false,
+            is_wal_direct: false,
             segment_bytes: 4 * KIB,
             max_disk_bytes: None,
             low_space_bytes: 96 * KIB,

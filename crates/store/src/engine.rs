@@ -115,6 +115,7 @@ impl Store {
             pages,
             shards,
         };
+        store.logs.wal.is_cached = !store.config.is_wal_direct;
         store
             .cut_at_once()
             .map_err(|error| OpenError::Io { folder: store.pages.disk.location(), error })?;
@@ -384,7 +385,7 @@ impl Store {
             .or_else(|| {
                 self.folder.poll_blank(&self.config).then_some(Work::Blank {
                     len: self.config.segment_bytes,
-                    is_cached: self.folder.is_caching,
+                    is_cached: self.folder.is_caching || self.logs.wal.is_cached,
                 })
             })
             .or_else(|| self.poll_chore().map(Work::Chore))?;

@@ -59,6 +59,7 @@ fn slices_that_bypassed_the_page_cache_come_back_at_once_and_after_a_restart() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let config = StoreConfig {
         page_bytes: 4096,
+        is_wal_direct: true,
         segment_bytes: 64 << 10,
         cut_bytes: 128 << 10,
         ..StoreConfig::tiny()
@@ -94,8 +95,12 @@ fn second_write(directory: &Path) -> Option<(Store, DirectWrite)> {
 
 fn open_store(directory: &Path) -> (Store, Recovered) {
     let identity = Identity { cluster: ClusterIdentity::new("shop", 1), node: NodeId(1) };
-    Store::open(Arc::new(FileDisk::open(directory).unwrap()), &identity, StoreConfig::default())
-        .unwrap()
+    Store::open(
+        Arc::new(FileDisk::open(directory).unwrap()),
+        &identity,
+        StoreConfig { is_wal_direct: true, ..StoreConfig::default() },
+    )
+    .unwrap()
 }
 
 #[test]

@@ -79,7 +79,7 @@ pub struct Args {
     /// The most disk that it may use, such as 500GiB
     #[arg(long, value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
-    /// Write the log through io_uring, which takes less CPU. Where that is forbidden, threads write it
+    /// Write the log through io_uring, which takes less CPU but slows takeovers. Where that is forbidden, threads write it
     #[arg(long, env = "TAGLINE_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
     io_uring: bool,
     /// The most threads that serve Kafka clients. As many again take large requests and answers
