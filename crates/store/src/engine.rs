@@ -382,9 +382,10 @@ impl Store {
             .map(|batch| Work::Write(Box::new(batch)))
             .or_else(|| self.reads.poll().map(|query| Work::Query(Box::new(query))))
             .or_else(|| {
-                self.folder
-                    .poll_blank(&self.config)
-                    .then_some(Work::Blank(self.config.segment_bytes))
+                self.folder.poll_blank(&self.config).then_some(Work::Blank {
+                    len: self.config.segment_bytes,
+                    is_cached: self.folder.is_caching,
+                })
             })
             .or_else(|| self.poll_chore().map(Work::Chore))?;
         Some(IoJob { pages: self.pages.clone(), work })

@@ -37,6 +37,8 @@ pub(super) struct FilePool {
     /// Segments started lately, each counting for less as the rounds go by.
     demand: f64,
     blank: SpareSegment,
+    /// Whether the last segment was started by a log that goes through the page cache.
+    pub is_caching: bool,
     /// Files to delete.
     doomed: BTreeSet<FileName>,
 }
@@ -62,6 +64,7 @@ impl FilePool {
             spare_bytes: 0,
             demand: 0.0,
             blank,
+            is_caching: false,
             doomed,
         }
     }
@@ -114,7 +117,8 @@ impl FilePool {
     }
 
     /// Notes a new segment, and returns the spare that is to be renamed to it, if there is one.
-    pub fn start_segment(&mut self, file: FileName) -> Option<FileName> {
+    pub fn start_segment(&mut self, file: FileName, is_cached: bool) -> Option<FileName> {
+        self.is_caching = is_cached;
         self.demand += 1.0;
         let spare = self.take_spare().or_else(|| self.take_blank());
         self.start(file, spare)

@@ -43,7 +43,10 @@ pub(super) enum Work {
     Write(Box<Batch>),
     Query(Box<Query>),
     /// Makes a blank of this length.
-    Blank(u64),
+    Blank {
+        len: u64,
+        is_cached: bool,
+    },
     Chore(MaintenanceJob),
 }
 
@@ -118,7 +121,7 @@ impl IoJob {
         match &self.work {
             Work::Write(batch) if LogId::of_segment(batch.segment()) == LogId::WAL => IoClass::Log,
             Work::Write(_) => IoClass::Values,
-            Work::Query(_) | Work::Blank(_) => IoClass::Read,
+            Work::Query(_) | Work::Blank { .. } => IoClass::Read,
             Work::Chore(_) => IoClass::Background,
         }
     }
@@ -134,8 +137,8 @@ impl IoJob {
                 let result = query.run(&self.pages);
                 Outcome::Queried(query, result)
             }
-            Work::Blank(len) => {
-                Outcome::Blank(preallocate::make(&self.pages, len).ok().map(|()| len))
+            Work::Blank { len, is_cached } => {
+                Outcome::Blank(preallocate::make(&self.pages, len, is_cached).ok().map(|()| len))
             }
             Work::Chore(mut chore) => {
                 let result = chore.run(&self.pages);

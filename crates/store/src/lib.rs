@@ -53,3 +53,4 @@ pub use disk::{Disk, DiskSnapshot, FileDisk, FileKind, FileName, MemoryDisk};
 pub use engine::Store;
 pub use interface::*;
 pub use io_job::{IoClass, IoJob, IoResult};
+pub use value_log::READ_ONCE;

@@ -142,7 +142,7 @@ impl Pages {
         u64::from(page) * u64::from(self.page_bytes)
     }
 
-    /// Fills `buffer` with pages from `first` on that hold the pieces, the last one padded.
+    /// Adds to `buffer` the pages from `first` on that hold the pieces, the last one padded.
     pub fn pack<'a>(
         &self,
         (file, first): (FileName, u32),
@@ -151,16 +151,15 @@ impl Pages {
         buffer: &mut Vec<u8>,
     ) {
         let (page_bytes, payload_bytes) = (self.page_bytes as usize, self.payload_bytes() as usize);
-        let keys = self.keys(file);
+        let (keys, base) = (self.keys(file), buffer.len());
         let close = |buffer: &mut Vec<u8>| {
-            let index = buffer.len() / page_bytes;
-            let (start, page) = (index * page_bytes, first + index as u32);
+            let index = (buffer.len() - base) / page_bytes;
+            let (start, page) = (base + index * page_bytes, first + index as u32);
             buffer.resize(start + payload_bytes, 0);
             buffer.put_u64_le(label_of(page));
             buffer.put_u32_le(label_checksum(label_of(page)) ^ keys(page).label);
             buffer.put_u32_le(checksum(&buffer[start..]) ^ keys(page).page);
         };
-        buffer.clear();
         let mut room = payload_bytes;
         for mut piece in pieces {
             while let Some((fitting, rest)) = piece.split_at_checked(room) {

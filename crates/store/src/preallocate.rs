@@ -1,7 +1,7 @@
 //! The blank: a segment made ready ahead of time, for a busy stream that has no spare to reuse.
 //!
-//! It is allocated and read, never written. That costs the disk nothing, but fills the page cache,
-//! which is most of what a write to a new file would otherwise wait for.
+//! It is allocated, and never written. For a log that goes through the page cache it is also read. That costs
+//! the disk nothing, but fills the cache, which is most of what a write to a new file would otherwise wait for.
 
 use std::io;
 
@@ -21,8 +21,11 @@ pub(super) enum SpareSegment {
     Ready,
 }
 
-pub(super) fn make(pages: &Pages, len: u64) -> io::Result<()> {
+pub(super) fn make(pages: &Pages, len: u64, is_cached: bool) -> io::Result<()> {
     pages.disk.allocate(BLANK, len)?;
+    if !is_cached {
+        return Ok(());
+    }
     let mut buffer = vec![0; READ_BYTES.min(len as usize)];
     (0..len)
         .step_by(READ_BYTES)

@@ -136,6 +136,7 @@ impl TableCompaction {
         let (file, rest) = (self.file(), &self.builder.pending[self.flushed..]);
         let (payload, mut buffer) = (&rest[..step.min(rest.len())], Vec::new());
         if !payload.is_empty() {
+            buffer.clear();
             pages.pack((file, self.pages_written), [payload], |_| 0, &mut buffer);
             pages.disk.write(file, pages.start_of(self.pages_written), &buffer)?;
             synced(pages.disk.sync(file))?;

@@ -20,6 +20,8 @@ use super::page::{Pages, Place};
 use super::wal::{Batch, Boundary, LogWriter};
 use super::wal_frame::{Head, RaftSummaries};
 
+/// Set in the key of entries that their readers take as they commit. Those bypass the page cache.
+pub const READ_ONCE: u32 = 1 << 31;
 /// With more busy keys than this, some share a log, and their entries may have to be copied.
 pub(super) const VALUE_LOGS: usize = 6;
 /// The bits of a segment's number above these say which log it is of.
@@ -113,6 +115,7 @@ impl Logs {
         let rank = |log: &&mut ValueLog| (log.key != Some(key), log.key.is_some(), log.used_at);
         let log = self.values.iter_mut().min_by_key(rank).expect("there are value logs");
         (log.key, log.used_at) = (Some(key), now);
+        log.stream.is_cached = key & READ_ONCE == 0;
         let place = log.stream.push(&Head::Value, data, RaftSummaries::new);
         self.unsynced.push_back((self.wal.written, log.stream.written));
         place

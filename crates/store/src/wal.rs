@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::disk::AlignedBuffer;
 use super::file_pool::FilePool;
 use super::io_job::{IoFailure, synced};
 use super::page::{Pages, Place};
@@ -53,7 +54,8 @@ pub(super) struct Batch {
     spare: Option<FileName>,
     is_named: bool,
     zero_pages: u32,
-    buffer: Vec<u8>,
+    is_cached: bool,
+    buffer: AlignedBuffer,
 }
 
 pub(super) struct LogWriter {
@@ -73,7 +75,9 @@ pub(super) struct LogWriter {
     is_resting: bool,
     /// When the last batch with any content was synced, unless another followed it.
     unwitnessed_since: Option<Duration>,
-    buffer: Vec<u8>,
+    buffer: AlignedBuffer,
+    /// Whether its batches go through the page cache, because they may well be read again.
+    pub is_cached: bool,
     pub written: WriteSeq,
     pub synced: WriteSeq,
     /// Paces the cuts. It leaves out roll calls, so it falls ever further behind `synced_bytes`.
@@ -97,7 +101,8 @@ impl LogWriter {
             is_refused: false,
             is_resting: false,
             unwitnessed_since: None,
-            buffer: Vec::new(),
+            buffer: AlignedBuffer::default(),
+            is_cached: false,
             written: start,
             synced: start,
             queued_bytes: 0,
@@ -194,7 +199,7 @@ impl LogWriter {
         let is_allowed = |end| limit.is_none_or(|limit| end <= limit);
         let mut batch = self.closed.pop_front_if(|next| is_allowed(next.end_mark(&self.pages)))?;
         if batch.start.page == 0 && folder.len_of(batch.file()).is_none() {
-            batch.spare = folder.start_segment(batch.file());
+            batch.spare = folder.start_segment(batch.file(), self.is_cached);
             let reused = folder.len_of(batch.file()).filter(|_| batch.spare != Some(BLANK));
             self.prewritten_bytes = reused.unwrap_or(0);
         }
@@ -205,7 +210,7 @@ impl LogWriter {
         {
             batch.zero_pages = GROWTH_PAGES.min(self.segment_pages.saturating_sub(end));
         }
-        batch.buffer = std::mem::take(&mut self.buffer);
+        (batch.buffer, batch.is_cached) = (std::mem::take(&mut self.buffer), self.is_cached);
         self.is_writing = true;
         Some(batch)
     }
@@ -244,6 +249,7 @@ impl Batch {
             spare: None,
             is_named: start.page > 0,
             zero_pages: 0,
+            is_cached: false,
             buffer,
         };
         batch.push(&Head::RollCall(standings), Bytes::new());
@@ -293,14 +299,20 @@ impl Batch {
         });
         let batch = self.start.batch;
         let label = |page| Label { batch, is_first: page == first, is_last: page + 1 == end };
-        pages.pack((file, first), pieces, |page| label(page).to_bits(), &mut self.buffer);
-        pages.disk.write(file, pages.start_of(first), &self.buffer)?;
-        if self.zero_pages > 0 {
-            let zeros = vec![0; pages.start_of(self.zero_pages) as usize];
-            // Only an aid to speed, which a nearly full disk can do without.
-            if pages.disk.write(file, pages.start_of(end), &zeros).is_err() {
-                self.zero_pages = 0;
-            }
+        let [len, zeros] = [end - first, self.zero_pages].map(|it| pages.start_of(it) as usize);
+        let pack = |buffer: &mut _| {
+            pages.pack((file, first), pieces, |page| label(page).to_bits(), buffer)
+        };
+        self.buffer.fill(len + zeros, pack);
+        let write = |page, data| match self.is_cached {
+            true => pages.disk.write(file, pages.start_of(page), data),
+            false => pages.disk.write_uncached(file, pages.start_of(page), data),
+        };
+        let (data, zeros) = self.buffer.bytes().split_at(len);
+        write(first, data)?;
+        // The zeros are only an aid to speed, which a nearly full disk can do without.
+        if !zeros.is_empty() && write(end, zeros).is_err() {
+            self.zero_pages = 0;
         }
         synced(pages.disk.sync(file))?;
         // Frees the data on this thread rather than the caller's.

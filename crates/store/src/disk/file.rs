@@ -3,15 +3,21 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::num::NonZero;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::fs::{Advice, OFlags, fadvise};
 
+use super::direct::{self, ReadAhead};
+use super::recent_writes::RecentWrites;
 use super::{Disk, FileName};
 use crate::interface::OpenError;
+use crate::value_log::LogId;
 
 const MAX_OPEN_FILES: usize = 128;
 
@@ -22,12 +28,24 @@ pub struct FileDisk {
     /// Holds the lock for as long as it is open.
     folder: File,
     open: Mutex<OpenFiles>,
+    writes_directly: bool,
+    recent_writes: Mutex<RecentWrites>,
+    read_ahead: Mutex<ReadAhead>,
+}
+
+/// A file is opened once for each way in which it is used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Access {
+    Cached,
+    /// Cached, but the kernel reads no more than it is asked for.
+    Exact,
+    Direct,
 }
 
 #[derive(Debug, Default)]
 struct OpenFiles {
     /// Each file, and the value of `uses` when it was last used.
-    files: FxHashMap<FileName, (Arc<File>, u64)>,
+    files: FxHashMap<(FileName, Access), (Arc<File>, u64)>,
     uses: u64,
     /// Counts renamings and removals, so that a file opened during one is not kept.
     changes: u64,
@@ -50,7 +68,14 @@ impl FileDisk {
         create_durably(&path).map_err(refused)?;
         let folder = File::open(&path).map_err(refused)?;
         match folder.try_lock() {
-            Ok(()) => Ok(Self { path, folder, open: Mutex::default() }),
+            Ok(()) => Ok(Self {
+                writes_directly: direct::is_supported(&folder),
+                path,
+                folder,
+                open: Mutex::default(),
+                recent_writes: Mutex::default(),
+                read_ahead: Mutex::default(),
+            }),
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse { folder: name() }),
             Err(TryLockError::Error(error)) => Err(refused(error)),
         }
@@ -61,35 +86,47 @@ impl FileDisk {
     }
 
     /// Opens and closes outside the lock, since either can wait for the disk.
-    fn file(&self, name: FileName, create: bool) -> io::Result<Arc<File>> {
+    fn file(&self, name: FileName, access: Access, create: bool) -> io::Result<Arc<File>> {
         let changes = {
             let open = &mut *self.open.lock();
             open.uses += 1;
-            if let Some((file, used)) = open.files.get_mut(&name) {
+            if let Some((file, used)) = open.files.get_mut(&(name, access)) {
                 *used = open.uses;
                 return Ok(file.clone());
             }
             open.changes
         };
         let mut options = File::options();
+        if access == Access::Direct {
+            options.custom_flags(OFlags::DIRECT.bits() as i32);
+        }
         let file = options.read(true).write(true).create(create).open(self.path_of(name))?;
+        if access == Access::Exact {
+            _ = fadvise(&file, 0, None, Advice::Random);
+        }
         let file = Arc::new(file);
-        let _closed_after_unlocking = self.open.lock().keep(name, &file, changes);
+        let _closed_after_unlocking = self.open.lock().keep((name, access), &file, changes);
         Ok(file)
     }
 
-    fn forget(&self, name: FileName) -> Option<(Arc<File>, u64)> {
+    fn forget(&self, name: FileName) -> [Option<(Arc<File>, u64)>; 3] {
+        self.recent_writes.lock().forget(name, 0);
         let mut open = self.open.lock();
         open.changes += 1;
-        open.files.remove(&name)
+        [Access::Cached, Access::Exact, Access::Direct].map(|it| open.files.remove(&(name, it)))
     }
 }
 
 impl OpenFiles {
     /// Returns the file that had to make room.
-    fn keep(&mut self, name: FileName, file: &Arc<File>, changes: u64) -> Option<Arc<File>> {
+    fn keep(
+        &mut self,
+        key: (FileName, Access),
+        file: &Arc<File>,
+        changes: u64,
+    ) -> Option<Arc<File>> {
         if changes == self.changes {
-            self.files.insert(name, (file.clone(), self.uses));
+            self.files.insert(key, (file.clone(), self.uses));
         }
         if self.files.len() <= MAX_OPEN_FILES {
             return None;
@@ -97,6 +134,10 @@ impl OpenFiles {
         let (&oldest, _) = self.files.iter().min_by_key(|(_, (_, used))| *used)?;
         self.files.remove(&oldest).map(|(file, _)| file)
     }
+}
+
+fn is_wal(name: FileName) -> bool {
+    matches!(name, FileName::Segment(number) if LogId::WAL.segments().contains(&number))
 }
 
 /// Creates a folder and its missing parents, so that a power cut cannot undo it.
@@ -123,8 +164,24 @@ impl Disk for FileDisk {
         Ok(files)
     }
 
-    fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let file = self.file(file, false)?;
+    fn read(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        if is_wal(name) && self.recent_writes.lock().read(name, offset, buffer, Instant::now()) {
+            return Ok(buffer.len());
+        }
+        let is_settled = self.read_ahead.lock().unsettled_from(name).is_none();
+        let file =
+            self.file(name, if is_settled { Access::Cached } else { Access::Exact }, false)?;
+        let is_cold = self.writes_directly && is_wal(name);
+        if let Some(region) =
+            is_cold.then(|| self.read_ahead.lock().note_read(name, offset)).flatten()
+        {
+            _ = fadvise(
+                &*file,
+                region.start,
+                NonZero::new(region.end - region.start),
+                Advice::WillNeed,
+            );
+        }
         let mut filled = 0;
         while filled < buffer.len() {
             match file.read_at(&mut buffer[filled..], offset + filled as u64) {
@@ -138,25 +195,43 @@ impl Disk for FileDisk {
     }
 
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.file(file, true)?.write_all_at(data, offset)
+        self.recent_writes.lock().forget(file, offset);
+        self.file(file, Access::Cached, true)?.write_all_at(data, offset)
+    }
+
+    fn write_uncached(&self, name: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        if !self.writes_directly || !direct::is_aligned(offset, data) {
+            return self.write(name, offset, data);
+        }
+        self.read_ahead.lock().note_write(name, offset);
+        match self.file(name, Access::Direct, true).and_then(|file| file.write_all_at(data, offset))
+        {
+            // The device has larger blocks, or the file is encrypted.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                return self.write(name, offset, data);
+            }
+            written => written?,
+        }
+        if is_wal(name) {
+            self.recent_writes.lock().add(name, offset, data, Instant::now());
+        }
+        Ok(())
     }
 
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {
-        let file = self.file(file, true)?;
+        let file = self.file(file, Access::Cached, true)?;
         // Reading ahead in it would zero megabytes without giving up the core, on which the
         // kernel's own disk thread may be waiting, and behind that every sync of the machine.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::Random);
+        _ = fadvise(&*file, 0, None, Advice::Random);
         Ok(rustix::fs::fallocate(&*file, rustix::fs::FallocateFlags::empty(), 0, len)?)
     }
 
     fn sync(&self, file: FileName) -> io::Result<()> {
-        let file = self.file(file, false)?;
+        let file = self.file(file, Access::Cached, false)?;
         file.sync_data().inspect_err(|_| {
             // Linux now treats the unwritten pages as clean. The next process must not read them
             // from the cache and take them for durable.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::DontNeed);
+            _ = fadvise(&*file, 0, None, Advice::DontNeed);
         })
     }
 

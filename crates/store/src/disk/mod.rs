@@ -1,11 +1,15 @@
 //! One data folder, reduced to the few operations that the store needs.
 
+mod aligned;
+mod direct;
 mod file;
 mod memory;
+mod recent_writes;
 
 use std::collections::BTreeMap;
 use std::{fmt, io};
 
+pub(crate) use aligned::AlignedBuffer;
 pub use file::FileDisk;
 pub use memory::{DiskSnapshot, MemoryDisk};
 
@@ -99,6 +103,12 @@ pub trait Disk: Send + Sync {
 
     /// Writes all of `data`, creating the file if need be. A failure may have written a part.
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()>;
+
+    /// The same for the next part of a log, which need not pass through the page cache. It still has
+    /// to be synced.
+    fn write_uncached(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.write(file, offset, data)
+    }
 
     /// Makes a file at least this long, with zeros, creating it if need be.
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()>;

@@ -49,3 +49,26 @@ fn more_files_than_are_kept_open_can_be_used_in_turn() {
     }
     assert_eq!(disk.list().unwrap().len(), 300);
 }
+
+/// Pages of the usual size are written directly, if the file system allows it.
+#[test]
+fn slices_that_bypassed_the_page_cache_come_back_at_once_and_after_a_restart() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let config = StoreConfig {
+        page_bytes: 4096,
+        segment_bytes: 64 << 10,
+        cut_bytes: 128 << 10,
+        ..StoreConfig::tiny()
+    };
+    let open =
+        || Harness::with(Arc::new(FileDisk::open(directory.path()).unwrap()), config.clone());
+    let (mut harness, mut kept) = (open(), Vec::new());
+    for round in 0..100 {
+        kept.push(harness.write(&[(tag(0), 100 * round), (tag(1), 30)]).remove(1));
+        harness.store.trim(SHARD, tag(0), Stamp(harness.applied));
+        assert_eq!(harness.read(tag(1), 0).unwrap(), kept);
+    }
+    harness.settle();
+    drop(harness);
+    assert_eq!(open().read(tag(1), 0).unwrap(), kept);
+}

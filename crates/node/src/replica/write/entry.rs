@@ -11,8 +11,9 @@
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Entry, EntryType};
 use serde::{Deserialize, Serialize};
-use tagline_log::shard::{Change, Proposal, TermStart};
-use tagline_log::{DiskId, LogEnd, NodeId, VariantSince, format};
+use tagline_log::shard::{Change, ClockReading, Proposal, TermStart};
+use tagline_log::{DiskId, LogEnd, NodeId, PublishItem, Stamp, VariantSince, format};
+use tagline_store::READ_ONCE;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Payload<B> {
@@ -47,10 +48,21 @@ enum Prefix {
     Begin,
 }
 
+/// How a [`Proposal`] that only publishes begins: its own fields, the number of commands, the first one's
+/// kind and number of items, and its first item.
+type FirstItem<'a> = ((Stamp, Stamp, ClockReading), (usize, u32, usize), PublishItem<&'a [u8]>);
+
 /// The key under which an entry belongs in a value log, if it does. That affects only its place.
 pub(crate) fn value_log_key(entry: &Entry) -> Option<u32> {
     match (entry.entry_type, format::decode(&entry.data)) {
-        (EntryType::EntryNormal, Ok(Prefix::Values(space))) => Some(space),
+        (EntryType::EntryNormal, Ok(Prefix::Values(space))) => {
+            let start = format::decode::<(Prefix, FirstItem)>(&entry.data);
+            Some(if start.is_ok_and(|(_, (.., item))| item.is_input) {
+                space | READ_ONCE
+            } else {
+                space
+            })
+        }
         _ => None,
     }
 }
@@ -132,7 +144,22 @@ pub(crate) fn start(entry: &Entry) -> TermStart {
 
 #[cfg(test)]
 mod tests {
+    use tagline_log::{Command, ShardId, Tag};
+
     use super::*;
+
+    #[test]
+    fn only_the_input_of_jobs_bypasses_the_page_cache() {
+        let key = |is_input| {
+            let item = PublishItem::new(Tag::local(ShardId(1), 70, 0), 1, None, "x".into());
+            let commands = vec![Command::Publish(vec![PublishItem { is_input, ..item }])];
+            let (floor, ceiling, clock) = (Stamp(1 << 60), Stamp(9), ClockReading::default());
+            let data =
+                encode(&Payload::Values(70, Proposal { floor, ceiling, clock, commands }), 0);
+            value_log_key(&Entry { data: data.into(), ..Entry::default() })
+        };
+        assert_eq!([false, true].map(key), [Some(70), Some(70 | READ_ONCE)]);
+    }
 
     #[test]
     fn the_longest_enrolment_is_recognised() {

@@ -83,7 +83,9 @@ impl Run {
             // Keys are few, as a rule, but sometimes more than there are value logs.
             match self.random.random_range(0..40) {
                 key @ 0..8 => self.store.append_to_value_log(shard, entry, key),
-                key @ 8..20 => self.store.append_to_value_log(shard, entry, key % 2),
+                key @ 8..20 => {
+                    self.store.append_to_value_log(shard, entry, key % 2 * tagline_store::READ_ONCE)
+                }
                 _ => self.store.append(shard, vec![entry]),
             }
             self.note_end(shard, end, matched);
