@@ -277,9 +277,36 @@ impl Node {
         self.context.store.handle_done(done);
     }
 
+    /// Does the most urgent part of a [flush](Self::flush): it starts the writes and sends the messages
+    /// that commits wait for, but applies nothing. The flush must follow before any more input.
+    pub fn replicate(&mut self) {
+        self.handle_store_events();
+        self.replicas.values_mut().for_each(|replica| replica.replicate(&mut self.context));
+        self.start_jobs();
+    }
+
+    /// Does the next most urgent part: it applies what has committed in the shards that it leads, for which
+    /// clients are waiting. False if there was nothing.
+    pub fn apply_as_leader(&mut self) -> bool {
+        let due = self
+            .replicas
+            .values_mut()
+            .filter(|it| it.has_committed() && it.leading_term().is_some());
+        let mut has_applied = false;
+        for replica in due {
+            replica.flush(&mut self.context);
+            has_applied = true;
+        }
+        self.start_jobs();
+        has_applied
+    }
+
     /// Does all that the input so far has made possible. The more was handed in since the last
     /// flush, the more shares each entry, message and fsync.
     pub fn flush(&mut self) {
+        for replica in self.replicas.values_mut() {
+            replica.apply_waiting(&mut self.context);
+        }
         self.handle_store_events();
         loop {
             self.replicas.values_mut().for_each(|replica| replica.flush(&mut self.context));
@@ -293,7 +320,11 @@ impl Node {
         if !cx.store.is_read_only() {
             cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());
         }
-        // The disk is the slowest, so its work starts first.
+        self.start_jobs();
+    }
+
+    /// The disk is the slowest, so its work starts first.
+    fn start_jobs(&mut self) {
         while let Some(job) = self.context.store.poll_job() {
             self.context.outputs.push_front(Output::Job(job));
         }

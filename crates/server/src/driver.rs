@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
@@ -91,6 +92,19 @@ pub(crate) fn now(started: Instant) -> Now {
     Now { monotonic: started.elapsed(), wall_ns: wall.as_nanos() as u64 }
 }
 
+/// Goes to the back of the runtime's queue. Tokio's own `yield_now` would also ask the kernel for events.
+async fn let_connections_write() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
 impl Driver {
     pub fn new(
         node: Node,
@@ -171,11 +185,26 @@ impl Driver {
                 self.handle_tick();
             }
             self.relieve_congested();
-            self.node.flush();
-            if let Err(failure) = self.carry_out() {
+            if let Err(failure) = self.flush().await {
                 return failure;
             }
         }
+    }
+
+    /// Each part's output leaves before the next part is worked out. So the disk and the peers work while
+    /// entries are applied, and clients do not wait for the shards that this node only follows.
+    async fn flush(&mut self) -> Result<(), String> {
+        self.node.replicate();
+        self.carry_out()?;
+        let_connections_write().await;
+        if self.node.apply_as_leader() {
+            self.carry_out()?;
+            let_connections_write().await;
+        }
+        self.node.flush();
+        self.carry_out()?;
+        let_connections_write().await;
+        Ok(())
     }
 
     fn handle(&mut self, arrival: DriverEvent) {

@@ -73,6 +73,8 @@ pub(crate) struct Replica {
     patience: ElectionTimeout,
     quiescence: Quiescence,
     unsynced: SyncQueue,
+    /// Committed entries between [`Self::replicate`] and the flush that follows it.
+    committed: Vec<raft::eraftpb::Entry>,
     deferred_sends: DeferredSends,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (DurableRaftState, WriteSeq),
@@ -160,6 +162,7 @@ impl Replica {
             patience: ElectionTimeout::default(),
             quiescence: Quiescence::default(),
             unsynced: SyncQueue::default(),
+            committed: Vec::new(),
             deferred_sends: DeferredSends::default(),
             ballot: (ballot, WriteSeq::default()),
             state,
@@ -229,8 +232,9 @@ impl Replica {
         self.tick_wholeness(cx);
     }
 
-    /// Does all that the input so far has made possible.
-    pub fn flush(&mut self, cx: &mut Context) {
+    /// The first part of a flush: the writes and messages that commits wait for. A flush must follow
+    /// before any more input, so no rule meets entries that are handed out and not applied.
+    pub fn replicate(&mut self, cx: &mut Context) {
         self.release_synced(cx);
         self.accept_offer(cx);
         loop {
@@ -240,6 +244,21 @@ impl Replica {
                 break;
             }
             self.handle_ready(cx);
+        }
+    }
+
+    /// Whether [`Self::replicate`] has left entries to apply.
+    pub fn has_committed(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
+    /// Does all that the input so far has made possible.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if !self.has_committed() {
+            self.replicate(cx);
+        }
+        while self.apply_waiting(cx) {
+            self.replicate(cx);
         }
         self.note_warmth();
         self.check_past(cx);

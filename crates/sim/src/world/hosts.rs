@@ -362,6 +362,8 @@ impl World {
                 accepted.extend(accept_clocks(node, self.now));
             }
         }
+        node.replicate();
+        node.apply_as_leader();
         node.flush();
         for (shard, logged_ms) in node.logged_times_ms() {
             if times_before.iter().any(|&(it, before_ms)| it == shard && logged_ms < before_ms) {

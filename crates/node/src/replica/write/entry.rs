@@ -67,6 +67,12 @@ pub(crate) fn value_log_key(entry: &Entry) -> Option<u32> {
     }
 }
 
+/// Whether an entry says that it holds only clients' commands.
+pub(crate) fn is_proposal(entry: &Entry) -> bool {
+    entry.entry_type == EntryType::EntryNormal
+        && matches!(format::decode(&entry.data), Ok(Prefix::Proposal | Prefix::Values(_)))
+}
+
 /// A decoded entry.
 pub(crate) enum Decoded<'a> {
     /// With the version of the topology that it follows from.

@@ -75,11 +75,29 @@ impl Replica {
             messages,
         });
 
-        let committed = ready.take_committed_entries();
+        self.committed.append(&mut ready.take_committed_entries());
         self.raft.advance_append_async(ready);
+        // Entries wait only while nothing but clients and readers depends on them.
+        let is_steady = self.is_caught_up()
+            && self.raft.raft.term == self.applied.term
+            && self.committed.iter().all(entry::is_proposal);
+        if !is_steady {
+            self.apply_waiting(cx);
+        }
+        self.follow_role(cx);
+        self.release_synced(cx);
+    }
+
+    /// Applies what has committed. True if there was anything.
+    pub(crate) fn apply_waiting(&mut self, cx: &mut Context) -> bool {
+        if self.committed.is_empty() {
+            return false;
+        }
+        let committed = std::mem::take(&mut self.committed);
         self.apply_committed(committed, cx);
         self.follow_role(cx);
         self.release_synced(cx);
+        true
     }
 
     /// Sends a follower entries, now or at the next tick.
