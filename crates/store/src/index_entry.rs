@@ -58,9 +58,18 @@ const FIXED_BYTES: usize = 12;
 #[inline(always)]
 fn predict(previous: Fields) -> Fields {
     let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = previous;
-    let [count, len] = [count, len].map(|field| u64::from(field as u32));
+    let (count, len) = (u64::from(count as u32), u64::from(len as u32));
     let past = |start: u64| start.wrapping_add(len);
     [stamp, offset.wrapping_add(count), 1, logged_ms, peak_ms, past(bytes_before), past(address), 0]
+}
+
+/// A plain loop, because the compiler leaves `array::from_fn` and `map` as a call for each field.
+#[inline(always)]
+fn combine(mut fields: Fields, others: Fields, by: impl Fn(u64, u64) -> u64) -> Fields {
+    for nth in 0..fields.len() {
+        fields[nth] = by(fields[nth], others[nth]);
+    }
+    fields
 }
 
 /// Packs items whose bytes are all in segments, or all in tables.
@@ -85,8 +94,8 @@ impl Packer {
         if (stamp | address) >> 24 | small >> 8 | len >> 16 | offset | bytes_before == 0 {
             let low = stamp << 8 | count << 32 | logged_ms << 40 | peak_ms << 48 | len << 56;
             let high = len >> 8 | address << 8;
-            let form = u128::from(low) | u128::from(high) << 64;
-            output.extend_from_slice(&form.to_le_bytes()[..FIXED_BYTES]);
+            output.extend_from_slice(&low.to_le_bytes());
+            output.extend_from_slice(&(high as u32).to_le_bytes());
         } else {
             put_varints_aside(differences, output);
         }
@@ -97,7 +106,7 @@ impl Packer {
     fn advance(&mut self, item: &IndexEntry) -> Fields {
         let fields = item.fields();
         let expected = std::mem::replace(&mut self.expected, predict(fields));
-        std::array::from_fn(|nth| fields[nth].wrapping_sub(expected[nth]))
+        combine(fields, expected, u64::wrapping_sub)
     }
 
     /// The stamp of the last item, and the address at which its bytes end.
@@ -134,10 +143,9 @@ fn take_differences(input: &mut &[u8]) -> Option<Fields> {
     if mask == 0 {
         let [s0, s1, s2, count, logged_ms, peak_ms, l0, l1, a0, a1, a2] =
             input.split_off(..FIXED_BYTES - 1)?.try_into().ok()?;
-        let [stamp, len, address] =
-            [[s0, s1, s2, 0], [l0, l1, 0, 0], [a0, a1, a2, 0]].map(u32::from_le_bytes);
-        let (count, logged_ms, peak_ms) = (count.into(), logged_ms.into(), peak_ms.into());
-        return Some([stamp, 0, count, logged_ms, peak_ms, 0, address, len].map(u64::from));
+        let wide = |low, middle, high| u64::from(u32::from_le_bytes([low, middle, high, 0]));
+        let (stamp, len, address) = (wide(s0, s1, s2), wide(l0, l1, 0), wide(a0, a1, a2));
+        return Some([stamp, 0, count.into(), logged_ms.into(), peak_ms.into(), 0, address, len]);
     }
     let mut differences = Fields::default();
     while mask != 0 {
@@ -160,7 +168,7 @@ pub(super) fn unpack(
     let mut expected = Fields::default();
     std::iter::from_fn(move || {
         let differences = take_differences(&mut input)?;
-        let fields = std::array::from_fn(|nth| expected[nth].wrapping_add(differences[nth]));
+        let fields = combine(expected, differences, u64::wrapping_add);
         expected = predict(fields);
         Some(IndexEntry::from_fields(kind, fields))
     })
