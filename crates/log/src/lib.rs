@@ -68,3 +68,10 @@ pub use validation::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 
 /// How often a driver calls `handle_tick`. All timeouts are counted in these.
 pub const TICK: Duration = Duration::from_millis(10);
+
+/// Whether `TAGLINE_RACE` names this design, for racing it against the others in one build.
+pub fn races(design: &str) -> bool {
+    static NAMED: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TAGLINE_RACE").unwrap_or_default());
+    NAMED.contains(design)
+}

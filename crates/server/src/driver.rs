@@ -62,6 +62,7 @@ pub(crate) struct Driver {
     arrivals: mpsc::Receiver<DriverEvent>,
     done: mpsc::UnboundedReceiver<IoResult>,
     lanes: IoThreads,
+    ring: crate::ring::Ring,
     peers: Peers,
     link_monitor: LinkMonitor,
     clients: FxHashMap<ConnectionId, ConnectedClient>,
@@ -146,6 +147,7 @@ impl Driver {
             door,
             arrivals,
             done,
+            ring: crate::ring::Ring::open()?,
             lanes: IoThreads::start(&done_in)?,
             clients: FxHashMap::default(),
             last_connection: 0,
@@ -158,6 +160,9 @@ impl Driver {
 
     /// Runs until the disk fails or another process is found to be this node, and says which.
     pub async fn run(mut self) -> String {
+        if tagline_log::races("slice") {
+            crate::time_slice::ask_for_short_time_slice();
+        }
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut arrivals = Vec::new();
@@ -166,6 +171,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => is_tick = true,
+                job = self.ring.next_done() => done = Some(job),
                 Some(job) = self.done.recv() => done = Some(job),
                 _ = self.arrivals.recv_many(&mut arrivals, ARRIVALS) => {}
                 Ok(()) = self.wiring.offers.changed() => {
@@ -173,7 +179,9 @@ impl Driver {
                 }
             }
             self.node.set_time(now(self.wiring.started));
-            for job in done.into_iter().chain(std::iter::from_fn(|| self.done.try_recv().ok())) {
+            for job in done.into_iter().chain(std::iter::from_fn(|| {
+                self.done.try_recv().ok().or_else(|| self.ring.poll_done())
+            })) {
                 self.node.handle_done(job);
             }
             arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()));
@@ -194,6 +202,10 @@ impl Driver {
     /// Each part's output leaves before the next part is worked out. So the disk and the peers work while
     /// entries are applied, and clients do not wait for the shards that this node only follows.
     async fn flush(&mut self) -> Result<(), String> {
+        if tagline_log::races("apply-first") {
+            self.node.flush();
+            return self.carry_out();
+        }
         self.node.replicate();
         self.carry_out()?;
         let_connections_write().await;
@@ -336,6 +348,10 @@ impl Driver {
     fn carry_out(&mut self) -> Result<(), String> {
         while let Some(output) = self.node.poll_output() {
             match output {
+                Output::Job(job) if tagline_log::races("ring") => match job.into_direct() {
+                    Ok(write) => self.ring.submit(write),
+                    Err(job) => self.lanes.run(job),
+                },
                 Output::Job(job) => self.lanes.run(job),
                 Output::Send { to, route, envelope } => {
                     self.peers.send(to, route, &envelope, self.node.topology())

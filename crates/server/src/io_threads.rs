@@ -31,7 +31,12 @@ impl IoThreads {
             for _ in 0..threads {
                 let (jobs, done) = (Arc::clone(&jobs), done.clone());
                 let next = move || jobs.lock().recv().ok();
-                let work = move || while next().is_some_and(|job| done.send(job.run()).is_ok()) {};
+                let work = move || {
+                    if tagline_log::races("slice") {
+                        crate::time_slice::ask_for_short_time_slice();
+                    }
+                    while next().is_some_and(|job| done.send(job.run()).is_ok()) {}
+                };
                 lanes.threads.push(std::thread::Builder::new().name(name.into()).spawn(work)?);
             }
         }

@@ -8,8 +8,10 @@ mod link_monitor;
 mod listener;
 mod peer_verification;
 mod peers;
+mod ring;
 mod server;
 mod starting;
+mod time_slice;
 mod tls_acceptor;
 
 pub use events::{Presence, Question};

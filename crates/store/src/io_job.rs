@@ -168,3 +168,40 @@ impl MaintenanceJob {
         Ok(())
     }
 }
+
+/// A group commit that its caller writes and syncs.
+pub struct DirectWrite {
+    /// The file.
+    pub file: Arc<std::fs::File>,
+    /// Where in it.
+    pub offset: u64,
+    batch: Box<Batch>,
+}
+
+impl IoJob {
+    /// The job as one direct write, if it is no more than that.
+    pub fn into_direct(self) -> Result<DirectWrite, Self> {
+        let Work::Write(mut batch) = self.work else { return Err(self) };
+        match batch.prepare(&self.pages) {
+            Some((file, offset)) => Ok(DirectWrite { file, offset, batch }),
+            None => Err(Self { pages: self.pages, work: Work::Write(batch) }),
+        }
+    }
+}
+
+impl DirectWrite {
+    /// What to write.
+    pub fn bytes(&self) -> &[u8] {
+        self.batch.bytes()
+    }
+
+    /// Takes the number of bytes that were written and synced, or a negated error number.
+    pub fn finish(self, result: i32) -> IoResult {
+        let result = match usize::try_from(result) {
+            Ok(len) if len == self.bytes().len() => Ok(()),
+            Ok(_) => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
+            Err(_) => Err(io::Error::from_raw_os_error(-result).into()),
+        };
+        IoResult(Outcome::Written(self.batch, result))
+    }
+}

@@ -52,5 +52,5 @@ pub use config::StoreConfig;
 pub use disk::{Disk, DiskSnapshot, FileDisk, FileKind, FileName, MemoryDisk};
 pub use engine::Store;
 pub use interface::*;
-pub use io_job::{IoClass, IoJob, IoResult};
+pub use io_job::{DirectWrite, IoClass, IoJob, IoResult};
 pub use value_log::READ_ONCE;

@@ -281,6 +281,35 @@ impl Batch {
         WriteSeq(Place { file: self.file(), offset, len: 0 }.address())
     }
 
+    fn pack(&mut self, pages: &Pages) -> usize {
+        let (file, first, end) = (self.file(), self.start.page, self.end_page(pages));
+        let mut start = 0;
+        let pieces = self.frames.iter().flat_map(|(head_end, data)| {
+            [&self.heads[std::mem::replace(&mut start, *head_end)..*head_end], data]
+        });
+        let batch = self.start.batch;
+        let label = |page| Label { batch, is_first: page == first, is_last: page + 1 == end };
+        let [len, zeros] = [end - first, self.zero_pages].map(|it| pages.start_of(it) as usize);
+        let pack = |buffer: &mut _| {
+            pages.pack((file, first), pieces, |page| label(page).to_bits(), buffer)
+        };
+        self.buffer.fill(len + zeros, pack);
+        len
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.buffer.bytes()
+    }
+
+    /// Packs a batch that takes only one direct write, and says where that goes.
+    pub fn prepare(&mut self, pages: &Pages) -> Option<(std::sync::Arc<std::fs::File>, u64)> {
+        if !self.is_named || self.is_cached {
+            return None;
+        }
+        let (len, offset) = (self.pack(pages), pages.start_of(self.start.page));
+        Some((pages.disk.for_direct_write(self.file(), offset, &self.bytes()[..len])?, offset))
+    }
+
     /// Writes and syncs the batch. It can be tried again after [`IoFailure::NoRoom`].
     pub fn write(&mut self, pages: &Pages) -> Result<(), IoFailure> {
         let (file, first, end) = (self.file(), self.start.page, self.end_page(pages));
@@ -293,17 +322,7 @@ impl Batch {
             // The name is durable before any page is valid under it, so it is never given twice.
             synced(pages.disk.sync_names())?;
         }
-        let mut start = 0;
-        let pieces = self.frames.iter().flat_map(|(head_end, data)| {
-            [&self.heads[std::mem::replace(&mut start, *head_end)..*head_end], data]
-        });
-        let batch = self.start.batch;
-        let label = |page| Label { batch, is_first: page == first, is_last: page + 1 == end };
-        let [len, zeros] = [end - first, self.zero_pages].map(|it| pages.start_of(it) as usize);
-        let pack = |buffer: &mut _| {
-            pages.pack((file, first), pieces, |page| label(page).to_bits(), buffer)
-        };
-        self.buffer.fill(len + zeros, pack);
+        let len = self.pack(pages);
         let write = |page, data| match self.is_cached {
             true => pages.disk.write(file, pages.start_of(page), data),
             false => pages.disk.write_uncached(file, pages.start_of(page), data),

@@ -69,7 +69,7 @@ impl FileDisk {
         let folder = File::open(&path).map_err(refused)?;
         match folder.try_lock() {
             Ok(()) => Ok(Self {
-                writes_directly: direct::is_supported(&folder),
+                writes_directly: direct::is_supported(&folder) && !tagline_log::races("cached"),
                 path,
                 folder,
                 open: Mutex::default(),
@@ -216,6 +216,17 @@ impl Disk for FileDisk {
             self.recent_writes.lock().add(name, offset, data, Instant::now());
         }
         Ok(())
+    }
+
+    fn for_direct_write(&self, name: FileName, offset: u64, data: &[u8]) -> Option<Arc<File>> {
+        if !self.writes_directly || !direct::is_aligned(offset, data) {
+            return None;
+        }
+        self.read_ahead.lock().note_write(name, offset);
+        if is_wal(name) {
+            self.recent_writes.lock().add(name, offset, data, Instant::now());
+        }
+        self.file(name, Access::Direct, false).ok()
     }
 
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {

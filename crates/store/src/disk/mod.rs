@@ -110,6 +110,16 @@ pub trait Disk: Send + Sync {
         self.write(file, offset, data)
     }
 
+    /// A file that is about to get this direct write from the caller.
+    fn for_direct_write(
+        &self,
+        _: FileName,
+        _: u64,
+        _: &[u8],
+    ) -> Option<std::sync::Arc<std::fs::File>> {
+        None
+    }
+
     /// Makes a file at least this long, with zeros, creating it if need be.
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()>;
 

@@ -88,7 +88,11 @@ impl Proposer {
         let (count, bytes) = (alike.clone().count(), alike.map(|entry| entry.bytes).sum());
         let is_worthwhile =
             self.queued_bytes + tuning.proposal_slack_bytes >= tuning.proposal_bytes.min(bytes);
-        count < tuning.proposals_in_flight && (count < 2 || is_worthwhile || is_for_value_log)
+        count < tuning.proposals_in_flight
+            && (count < 1
+                || !tagline_log::races("single")
+                    && (count < 2 || is_worthwhile && !tagline_log::races("double"))
+                || is_for_value_log)
     }
 
     /// The space that the next operation publishes to, if it is large and has only that one.
