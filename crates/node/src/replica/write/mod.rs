@@ -9,6 +9,7 @@ mod proposals;
 pub(crate) mod raft_log;
 mod ready;
 mod replication_waits;
+mod round_pacer;
 mod sync_queue;
 
 use raft::eraftpb::Entry;

@@ -16,6 +16,7 @@ use tagline_store::DiskSpace;
 
 use super::entry::{self, Payload};
 use super::expiry_check::{Holds, drop_held_trims};
+use super::round_pacer::RoundPacer;
 use crate::context::Context;
 use crate::interface::ClientRequest;
 use crate::replica::clock::intake;
@@ -37,6 +38,7 @@ pub(super) struct Proposer {
     queue: VecDeque<(ClientRequest, Operation, usize, LeftOut)>,
     queued_bytes: usize,
     in_flight: VecDeque<InFlight>,
+    pacer: RoundPacer,
     /// Proposals not yet made will be stamped above this.
     promised: Stamp,
     /// The ceiling that readers need, and the highest that has been proposed.
@@ -68,6 +70,7 @@ impl Proposer {
             queue: VecDeque::new(),
             queued_bytes: 0,
             in_flight: VecDeque::new(),
+            pacer: RoundPacer::default(),
             promised: Stamp::ZERO,
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
@@ -89,6 +92,12 @@ impl Proposer {
         let is_worthwhile =
             self.queued_bytes + tuning.proposal_slack_bytes >= tuning.proposal_bytes.min(bytes);
         count < tuning.proposals_in_flight && (count < 2 || is_worthwhile || is_for_value_log)
+    }
+
+    fn start_round(&mut self, cx: &Context) -> bool {
+        let cannot_wait =
+            self.in_flight.is_empty() || self.queued_bytes >= cx.tuning.proposal_bytes;
+        self.pacer.admit(cx.time(), cx.tuning.round_interval, cannot_wait)
     }
 
     /// The space that the next operation publishes to, if it is large and has only that one.
@@ -175,7 +184,7 @@ impl Proposer {
         is_current: bool,
         cx: &Context,
     ) -> Option<Vec<u8>> {
-        if !self.has_work() || !self.has_room(&cx.tuning) {
+        if !self.has_work() || !self.has_room(&cx.tuning) || !self.start_round(cx) {
             return None;
         } else if std::mem::take(&mut self.owes_format_switch) {
             return Some(entry::encode(&Payload::Format(FORMAT), 0));
