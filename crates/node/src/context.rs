@@ -12,6 +12,7 @@ use tagline_store::{DiskSpace, Store, StoreReadId};
 
 use super::catch_up_throttle::CatchUpThrottle;
 use super::deferred_answers::DeferredAnswers;
+use super::deferred_apply::ApplyJob;
 use super::push_limit::PushLimiter;
 use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport, PERIOD_TICKS};
 use crate::interface::{ClientRequest, ConnectionId, Now, Output, ReadPurpose};
@@ -235,6 +236,10 @@ impl Context {
         let envelope =
             Envelope { wall_ns, space, vitals, losses, topology_version, recoveries, contents };
         self.outputs.push_back(Output::Send { to, route, envelope });
+    }
+
+    pub fn start_applying(&mut self, shard: ShardId, job: ApplyJob) {
+        self.outputs.push_back(Output::Apply(shard, job));
     }
 
     pub fn respond(&mut self, connection: ConnectionId, response: Response) {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tagline_log::protocol::{RequestId, Response};
-use tagline_log::{NodeId, Route, SliceRange, Tag};
+use tagline_log::{NodeId, Route, ShardId, SliceRange, Tag};
 use tagline_store::IoJob;
 
+use crate::deferred_apply::ApplyJob;
 use crate::peer::envelope::Envelope;
 
 /// A reading of both clocks. Neither affects what is promised.
@@ -37,6 +38,8 @@ pub enum Output {
     },
     /// Run this off the node's thread, and give the result to [`Node::handle_done`](crate::Node::handle_done).
     Job(IoJob),
+    /// Run this off the node's thread if a core is free, or else on it.
+    Apply(ShardId, ApplyJob),
     /// Put this to the node's owner, and send the client a
     /// [`Reply::Owner`](tagline_log::protocol::Reply).
     Question(ConnectionId, RequestId, Bytes),

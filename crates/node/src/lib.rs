@@ -8,6 +8,7 @@ mod backup;
 mod catch_up_throttle;
 mod context;
 mod deferred_answers;
+mod deferred_apply;
 pub mod health;
 mod interface;
 mod link_probes;
@@ -21,6 +22,7 @@ mod tuning;
 
 pub use backup::copied_directory::{CopiedDirectory, CopiedReplica};
 pub use backup::restored_directory::RestoredDirectory;
+pub use deferred_apply::ApplyJob;
 pub use health::ClientContact;
 pub use peer::processes::{AddressCheck, PeerProcesses, VerifiedProcess};
 

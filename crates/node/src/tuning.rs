@@ -25,6 +25,8 @@ pub struct Tuning {
     /// For each shard, the most that may wait to be proposed, that may wait for the disk, and that
     /// is kept in memory for a follower that lags.
     pub backlog_bytes: usize,
+    /// A follower has its entries applied by another thread once this much has gathered.
+    pub apply_job_bytes: usize,
     /// How much one read of the store returns.
     pub page_bytes: usize,
     /// How fast the node serves history to peers that catch up and to readers of followers.
@@ -49,6 +51,7 @@ impl Default for Tuning {
             value_log_bytes: 80 << 10,
             near_round_trip: Duration::from_micros(400),
             backlog_bytes: 64 << 20,
+            apply_job_bytes: 256 << 10,
             page_bytes: 1 << 20,
             replay_bytes_per_second: 600 << 20,
             busy_bytes_per_second: 64 << 20,
@@ -70,6 +73,7 @@ impl Tuning {
             value_log_bytes: 100,
             near_round_trip: Duration::from_micros(400),
             backlog_bytes: 32 << 10,
+            apply_job_bytes: 1 << 10,
             page_bytes: 4 << 10,
             replay_bytes_per_second: 4 << 20,
             busy_bytes_per_second: 64 << 20,

@@ -25,6 +25,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::client_budget::{self, Holding, subscription_bytes};
 use crate::events::{DriverEvent, Presence, Question};
+use crate::helper_threads::{HelperThreads, LoadMeter};
 use crate::io_threads::IoThreads;
 use crate::link_monitor::LinkMonitor;
 use crate::listener::{PortListener, report};
@@ -63,6 +64,8 @@ pub(crate) struct Driver {
     arrivals: mpsc::Receiver<DriverEvent>,
     done: mpsc::UnboundedReceiver<IoResult>,
     io: IoThreads,
+    helpers: Arc<HelperThreads>,
+    load_meter: LoadMeter,
     peers: Peers,
     link_monitor: LinkMonitor,
     clients: FxHashMap<ConnectionId, ConnectedClient>,
@@ -140,9 +143,12 @@ impl Driver {
                 drop(arrivals_in.send(DriverEvent::LocalClient(client)).await);
             }
         });
+        let helpers = HelperThreads::new();
         Ok(Self {
             node,
-            peers: Peers::new(callers, port.arrivals.clone()),
+            peers: Peers::new(callers, port.arrivals.clone(), Arc::clone(&helpers)),
+            helpers,
+            load_meter: LoadMeter::new(),
             link_monitor: LinkMonitor::new(connections),
             wiring,
             port,
@@ -181,7 +187,7 @@ impl Driver {
             })) {
                 self.node.handle_done(job);
             }
-            arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()));
+            arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()).take(ARRIVALS));
             arrivals.drain(..).for_each(|arrival| self.handle(arrival));
             if let Some(reason) = self.displaced.take() {
                 return reason;
@@ -208,7 +214,11 @@ impl Driver {
         }
         self.node.flush();
         self.carry_out()?;
-        let_connections_write().await;
+        match self.helpers.has_sockets() {
+            // They are still registered here, so it is this thread that must ask the kernel which are ready.
+            true => tokio::task::yield_now().await,
+            false => let_connections_write().await,
+        }
         Ok(())
     }
 
@@ -236,7 +246,10 @@ impl Driver {
                 self.peers.adopt(peer, process, route, stream)
             }
             DriverEvent::PeerLinked(peer, endpoints) => self.link_monitor.watch(peer, endpoints),
-            DriverEvent::Envelopes(peer, route, envelopes) => {
+            // Another thread may have found it replaced while this was on its way here.
+            DriverEvent::Envelopes((peer, process), ..)
+                if self.port.callers.processes.lock().is_replaced(peer, process) => {}
+            DriverEvent::Envelopes((peer, _), route, envelopes) => {
                 if self.port.callers.processes.lock().take_news_of_self() {
                     self.node.handle_other_process();
                 }
@@ -271,6 +284,7 @@ impl Driver {
     fn handle_tick(&mut self) {
         assert!(!self.io.is_broken(), "a disk thread has died");
         self.link_monitor.handle_tick(&mut self.node);
+        self.load_meter.handle_tick(&self.helpers);
         self.node.handle_tick();
         self.peers.handle_tick(self.node.patience_ticks());
     }
@@ -285,14 +299,16 @@ impl Driver {
         let is_visitor = pass.is_some();
         let (connection, port, name) =
             (ConnectionId(self.last_connection), Arc::clone(&self.port), from.clone());
-        let link = FrameSender::spawn(|backlog| async move {
-            let error = tokio::select! {
-                biased;
-                error = backlog.drain_into(output) => error,
-                error = port.listen_to_client(connection, input, pass) => error,
-            };
-            report(&name, &error);
-            drop(port.arrivals.send(DriverEvent::Disconnected(connection)).await);
+        let link = FrameSender::spawn(|backlog| {
+            Arc::clone(&self.helpers).serve(async move {
+                let error = tokio::select! {
+                    biased;
+                    error = backlog.drain_into(output) => error,
+                    error = port.listen_to_client(connection, input, pass) => error,
+                };
+                report(&name, &error);
+                drop(port.arrivals.send(DriverEvent::Disconnected(connection)).await);
+            })
         });
         self.add_client(connection, Link::Socket(link), from, is_visitor);
     }
@@ -347,6 +363,7 @@ impl Driver {
         while let Some(output) = self.node.poll_output() {
             match output {
                 Output::Job(job) => self.io.run(job),
+                Output::Apply(shard, job) => self.helpers.apply(shard, job),
                 Output::Send { to, route, envelope } => {
                     self.peers.send(to, route, &envelope, self.node.topology())
                 }

@@ -22,7 +22,7 @@ pub(crate) enum DriverEvent {
     Peer(NodeId, ProcessId, Route, FramedConnection),
     /// The live connection to a peer is now this one.
     PeerLinked(NodeId, Endpoints),
-    Envelopes(NodeId, Route, Vec<Envelope>),
+    Envelopes((NodeId, ProcessId), Route, Vec<Envelope>),
     /// A peer's frame is slow to arrive, but is arriving.
     Trickle(NodeId, Route),
     PeerLost(NodeId),

@@ -3,6 +3,7 @@
 mod client_budget;
 mod driver;
 mod events;
+mod helper_threads;
 mod io_threads;
 mod link_monitor;
 mod listener;

@@ -22,6 +22,7 @@ use tagline_node::Envelope;
 use tokio::sync::mpsc;
 
 use crate::events::DriverEvent;
+use crate::helper_threads::HelperThreads;
 use crate::listener::report;
 use crate::peer_verification::PeerVerifier;
 
@@ -44,6 +45,7 @@ const FRESH_TICKS: u64 = 500;
 pub(crate) struct Peers {
     callers: Arc<PeerVerifier>,
     arrivals: mpsc::Sender<DriverEvent>,
+    helpers: Arc<HelperThreads>,
     lines: BTreeMap<(NodeId, Route), Line>,
     /// When we first wrote on each route that has been silent since.
     unanswered: BTreeMap<(NodeId, Route), u64>,
@@ -73,8 +75,19 @@ impl Line {
 }
 
 impl Peers {
-    pub fn new(callers: Arc<PeerVerifier>, arrivals: mpsc::Sender<DriverEvent>) -> Self {
-        Self { callers, arrivals, lines: BTreeMap::new(), unanswered: BTreeMap::new(), ticks: 0 }
+    pub fn new(
+        callers: Arc<PeerVerifier>,
+        arrivals: mpsc::Sender<DriverEvent>,
+        helpers: Arc<HelperThreads>,
+    ) -> Self {
+        Self {
+            callers,
+            arrivals,
+            helpers,
+            lines: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+            ticks: 0,
+        }
     }
 
     pub fn send(&mut self, to: NodeId, route: Route, envelope: &Envelope, topology: &Topology) {
@@ -110,7 +123,14 @@ impl Peers {
         if !(has_crossed && self.callers.identity.node < peer) {
             let (callers, arrivals) = (Arc::clone(&self.callers), self.arrivals.clone());
             let link = FrameSender::spawn(|backlog| {
-                converse((peer, process), route, stream, backlog, arrivals, callers)
+                Arc::clone(&self.helpers).serve(converse(
+                    (peer, process),
+                    route,
+                    stream,
+                    backlog,
+                    arrivals,
+                    callers,
+                ))
             });
             let (opened_tick, has_reached) = (self.ticks, Arc::new(AtomicBool::new(true)));
             self.lines.insert(
@@ -146,13 +166,23 @@ impl Peers {
     fn dial(&self, peer: NodeId, route: Route, call: Call) -> Line {
         let (callers, arrivals) = (Arc::clone(&self.callers), self.arrivals.clone());
         let has_reached = Arc::new(AtomicBool::new(false));
+        let helpers = Arc::clone(&self.helpers);
         let reach = Arc::clone(&has_reached);
         let on_reach = move || reach.store(true, Relaxed);
         let link = FrameSender::spawn(|backlog| async move {
             match callers.dial(peer, call, Some(route), on_reach).await {
                 Ok((stream, process)) => match callers.judge(peer, process).await {
                     Ok(()) => {
-                        converse((peer, process), route, stream, backlog, arrivals, callers).await
+                        helpers
+                            .serve(converse(
+                                (peer, process),
+                                route,
+                                stream,
+                                backlog,
+                                arrivals,
+                                callers,
+                            ))
+                            .await
                     }
                     Err(_) => tokio::time::sleep(REDIAL_TIME).await,
                 },
@@ -208,7 +238,11 @@ async fn converse(
                     if callers.judge(peer, process).await.is_err() {
                         return WireError::OtherProcess;
                     }
-                    drop(arrivals.send(DriverEvent::Envelopes(peer, route, envelopes)).await)
+                    drop(
+                        arrivals
+                            .send(DriverEvent::Envelopes((peer, process), route, envelopes))
+                            .await,
+                    )
                 }
                 Err(error) => return error,
             }

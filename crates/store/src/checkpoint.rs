@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tagline_log::{DiskId, Identity};
@@ -129,7 +130,7 @@ impl Store {
     fn progress(&self) -> Progress {
         Progress {
             bytes: self.logs.all().map(|log| log.queued_bytes).sum(),
-            items: self.shards.items,
+            items: self.shards.items.load(Relaxed),
         }
     }
 
@@ -228,7 +229,7 @@ impl Store {
         let cut = Arc::new(StoreCheckpoint::of(&self.shards, self.cuts.next_cut(), at, values_at));
         let mut runs = BTreeMap::<LogId, Vec<_>>::new();
         for shard in self.shards.present.values_mut() {
-            for (&tag, tail) in &mut shard.tails {
+            for (&tag, tail) in &mut shard.tails.0 {
                 for run in tail.begin_cut() {
                     runs.entry(run.log()).or_default().push((shard.tenancy, tag, run.clone()));
                 }
@@ -321,7 +322,7 @@ impl Store {
             self.shards.leaving.retain(|shard| cut.includes(shard.tenancy));
             self.shards.trims_version += u64::from(self.shards.leaving.len() < leaving);
             for shard in self.shards.all_mut() {
-                shard.tails.values_mut().for_each(|tail| tail.end_cut());
+                shard.tails.0.values_mut().for_each(|tail| tail.end_cut());
                 shard.mended.retain(|&(filled_by, _)| filled_by > cut.number);
             }
         }

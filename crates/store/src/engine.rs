@@ -2,18 +2,14 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tagline_log::{
-    Identity, LogEnd, ShardId, Slice, SliceMeta, Spaces, Stamp, StoredSnapshot, Tag,
-};
+use tagline_log::{Identity, LogEnd, ShardId, Slice, Spaces, Stamp, StoredSnapshot, Tag};
 
 use super::checkpoint::Checkpointer;
 use super::file_pool::FilePool;
-use super::index_entry::IndexEntry;
 use super::io_job::{IoFailure, Outcome, Work};
 use super::maintenance::Maintenance;
 use super::page::Pages;
@@ -178,14 +174,14 @@ impl Store {
 
     /// Replaces a shard's whole log with a checkpoint, as one write. Its slices stay.
     pub fn reset(&mut self, shard: ShardId, StoredSnapshot { end, state }: StoredSnapshot) {
-        let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails);
+        let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails.0);
         let tags: Vec<Tag> = tails.map(|(&tag, _)| tag).collect();
         tags.into_iter().for_each(|tag| self.write_indexed(shard, tag));
         self.write(Head::Reset { shard, end }, state);
     }
 
     fn write_indexed(&mut self, shard: ShardId, tag: Tag) {
-        let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.get(&tag));
+        let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.0.get(&tag));
         if let Some((trimmed, packed)) = tail.and_then(|it| Some((it.trimmed, it.unstreamed()?))) {
             self.write(Head::Indexed { shard, tag, trimmed }, packed.into());
         }
@@ -202,28 +198,6 @@ impl Store {
     /// Clears a shard's [`lost_through`](super::RecoveredShard::lost_through).
     pub fn forget_loss(&mut self, shard: ShardId) {
         self.write(Head::ForgetLoss(shard), Bytes::new());
-    }
-
-    /// Files ranges of a synced, committed entry's data as slices of `tag`. A tag's slices must come
-    /// in stamp order. One that was indexed before, or is trimmed, is ignored.
-    ///
-    /// # Panics
-    /// If the entry is not in the log after the checkpoint, or is shorter than a range.
-    pub fn index(
-        &mut self,
-        shard: ShardId,
-        entry_index: u64,
-        tag: Tag,
-        slices: impl IntoIterator<Item = (Range<usize>, SliceMeta)>,
-    ) {
-        let Shards { present, items, run_len, .. } = &mut self.shards;
-        let shard = present.get_mut(&shard).expect("an indexed entry is in a log");
-        let entry = *shard.log.entry(entry_index).expect("an indexed entry is in the log");
-        let tail = shard.tails.entry(tag).or_default();
-        for (within, mark) in slices {
-            *items +=
-                u64::from(tail.index(IndexEntry { mark, place: entry.part(within) }, *run_len));
-        }
     }
 
     /// Writes slices that were copied from a peer. They may overlap what is here.
@@ -283,13 +257,13 @@ impl Store {
 
     /// The stamp of a tag's newest slice, even if that is now trimmed; zero if it never had one.
     pub fn held_through(&self, shard: ShardId, tag: Tag) -> Stamp {
-        let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.get(&tag));
+        let tail = self.shards.present.get(&shard).and_then(|shard| shard.tails.0.get(&tag));
         tail.map_or(Stamp::ZERO, |tail| tail.held)
     }
 
     /// Each of a shard's tags, with its [trim point](Self::trimmed) and its [newest stamp](Self::held_through).
     pub fn extents(&self, shard: ShardId) -> Vec<(Tag, Stamp, Stamp)> {
-        let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails);
+        let tails = self.shards.present.get(&shard).into_iter().flat_map(|shard| &shard.tails.0);
         tails.map(|(&tag, tail)| (tag, tail.trimmed, tail.held)).collect()
     }
 

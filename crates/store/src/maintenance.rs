@@ -294,7 +294,7 @@ impl Store {
 
     fn note_loss(&mut self, loss: &Loss) {
         let note = |shard: &mut Shard| {
-            let tails = shard.tails.iter().filter(|(tag, _)| loss.tags.contains(tag));
+            let tails = shard.tails.0.iter().filter(|(tag, _)| loss.tags.contains(tag));
             let (after, through) = (loss.after, loss.through);
             let gaps: Vec<Gap> = tails
                 .filter_map(|(&tag, tail)| {

@@ -66,7 +66,7 @@ impl StoreCheckpoint {
         values_at: [Boundary; VALUE_LOGS],
     ) -> Self {
         let of_shard = |(&id, shard): (&ShardId, &Shard)| {
-            let tags = shard.tails.iter().map(|(&tag, tail)| (tag, tail.passed, tail.held));
+            let tags = shard.tails.0.iter().map(|(&tag, tail)| (tag, tail.passed, tail.held));
             ShardAtCheckpoint {
                 id,
                 tenancy: shard.tenancy,
@@ -249,7 +249,7 @@ impl Manifest {
             let gaps = self.gaps.iter().filter(|gap| gap.0 == tenancy).map(|gap| gap.1).collect();
             let mut shard = Shard { tenancy, log, gaps, ..Shard::default() };
             for &(tag, passed, held) in &saved.tags {
-                let tail = shard.tails.entry(tag).or_default();
+                let tail = shard.tails.0.entry(tag).or_default();
                 (tail.passed, tail.streamed, tail.held, tail.filed) = (passed, passed, held, held);
             }
             if let Some(trims) = self.trims.0.get(&tenancy) {

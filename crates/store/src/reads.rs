@@ -112,7 +112,7 @@ impl Question {
             Self::Seek(tag, seek) => {
                 // A run in memory that starts too early rules out all that came before it.
                 let runs =
-                    shard.tails.get(&tag).map(|tail| tail.runs_between(Stamp::ZERO, Stamp::MAX));
+                    shard.tails.0.get(&tag).map(|tail| tail.runs_between(Stamp::ZERO, Stamp::MAX));
                 let in_memory = runs.into_iter().flatten().filter_map(|run| run.items().next());
                 let too_early =
                     in_memory.filter(|it| !seek.is_met_by(&it.mark)).map(|it| it.stamp());
@@ -199,7 +199,8 @@ impl Store {
         for (tag, after) in tags {
             let own_gaps = shard.gaps.iter().filter(|gap| gap.tag == tag);
             gaps.extend(own_gaps.filter_map(|gap| gap.within(after, through)));
-            let Some(tail) = shard.tails.get(&tag).filter(|it| after < it.held.min(through)) else {
+            let Some(tail) = shard.tails.0.get(&tag).filter(|it| after < it.held.min(through))
+            else {
                 continue;
             };
             if after < tail.filed {

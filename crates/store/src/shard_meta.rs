@@ -4,6 +4,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -11,10 +14,9 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{LogEnd, ShardId, Spaces, Stamp, StoredSnapshot, Tag};
 
 use super::index_entry::{self, IndexEntry};
-use super::memtable::TagMemtable;
 use super::page::Place;
 use super::wal_frame::{Head, RaftSummaries, RaftSummary};
-use super::{DurableRaftState, Event, FileName};
+use super::{DurableRaftState, Event, FileName, Lendable, ShardIndex};
 
 /// One stay of a shard on this node, from its first write to its removal. Tables know shards by
 /// this, so a shard that comes back finds nothing of its earlier stay.
@@ -115,7 +117,7 @@ impl Gap {
 pub(super) struct Shard {
     pub tenancy: ShardGeneration,
     pub log: RaftLog,
-    pub tails: FxHashMap<Tag, TagMemtable>,
+    pub tails: Lendable<ShardIndex>,
     pub retired: Spaces,
     /// None of them reaches below its tag's trim point. Each is reported once, and mended by
     /// itself.
@@ -131,7 +133,7 @@ pub(super) struct Shard {
 impl Shard {
     /// Says whether the trim point rose.
     pub fn trim(&mut self, tag: Tag, through: Stamp) -> bool {
-        let tail = self.tails.entry(tag).or_default();
+        let tail = self.tails.0.entry(tag).or_default();
         let rises = through > tail.trimmed;
         tail.trim(through);
         self.gaps.retain_mut(|gap| {
@@ -150,7 +152,7 @@ impl Shard {
 
     pub fn retire(&mut self, spaces: &Spaces) {
         self.retired = self.retired.union(spaces);
-        self.tails.retain(|&tag, _| !spaces.has(tag));
+        self.tails.0.retain(|&tag, _| !spaces.has(tag));
         self.gaps.retain(|gap| !spaces.has(gap.tag));
     }
 
@@ -158,7 +160,7 @@ impl Shard {
         if self.retired.has(tag) {
             return Stamp::MAX;
         }
-        self.tails.get(&tag).map_or(Stamp::ZERO, |tail| tail.trimmed)
+        self.tails.0.get(&tag).map_or(Stamp::ZERO, |tail| tail.trimmed)
     }
 }
 
@@ -190,7 +192,7 @@ pub(super) struct Shards {
     pub leaving: Vec<Shard>,
     pub last_tenancy: ShardGeneration,
     /// How many items have been added to tails.
-    pub items: u64,
+    pub items: Arc<AtomicU64>,
     /// Rises whenever slices may have died.
     pub trims_version: u64,
     /// The most items in one run of a tail.
@@ -225,7 +227,7 @@ impl Shards {
 
     pub fn trims(&self) -> Trims {
         let of_shard = |shard: &Shard| {
-            let trimmed = shard.tails.iter().filter(|(_, tail)| tail.trimmed > Stamp::ZERO);
+            let trimmed = shard.tails.0.iter().filter(|(_, tail)| tail.trimmed > Stamp::ZERO);
             let points = trimmed.map(|(&tag, tail)| (tag, tail.trimmed)).collect();
             let (retired, ballot) = (shard.retired.clone(), shard.log.ballot);
             (shard.tenancy, ShardTrims { points, retired, ballot })
@@ -245,9 +247,10 @@ impl Shards {
             Head::Ballot(shard, ballot) => self.admit(shard).log.ballot = ballot,
             Head::Topology => self.topology = Some(Bytes::copy_from_slice(data)),
             Head::Import { shard, tag, mark } => {
-                self.items += 1;
+                self.items.fetch_add(1, Relaxed);
                 self.admit(shard)
                     .tails
+                    .0
                     .entry(tag)
                     .or_default()
                     .import(IndexEntry { mark, place }, run_len);
@@ -259,7 +262,7 @@ impl Shards {
             }
             Head::Indexed { shard, tag, trimmed } => {
                 let shard = self.admit(shard);
-                let tail = shard.tails.entry(tag).or_default();
+                let tail = shard.tails.0.entry(tag).or_default();
                 for item in index_entry::unpack(FileName::Segment, data) {
                     tail.index(item, run_len);
                 }

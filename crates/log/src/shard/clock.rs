@@ -128,7 +128,7 @@ impl fmt::Display for ClockNotice {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Clock {
     /// Goes back only when an operator accepts an earlier time.
     logged_ns: u64,

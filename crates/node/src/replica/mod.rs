@@ -23,6 +23,7 @@ use tagline_log::{DiskId, Halt, LogEnd, NodeId, ReplicaStatus, Role, ShardId, St
 use tagline_store::{DurableRaftState, RecoveredShard, WriteSeq};
 
 use crate::context::Context;
+use crate::deferred_apply::ReplicaState;
 use crate::peer::message::Incarnation;
 use disk_full::admission::DiskAdmission;
 use disk_full::incomplete_replicas::IncompleteReplicas;
@@ -45,7 +46,7 @@ pub(crate) struct Replica {
     writes: Writes,
     /// The last ballot written, and the mark that makes it durable.
     ballot: (DurableRaftState, WriteSeq),
-    state: ShardState,
+    state: ReplicaState,
     applied: LogEnd,
     leadership: Option<Leadership>,
     subscriptions: Subscriptions,
@@ -107,7 +108,7 @@ impl Replica {
             elections: Elections::new(cx),
             writes: Writes::default(),
             ballot: (ballot, WriteSeq::default()),
-            state,
+            state: ReplicaState::new(state),
             applied,
             leadership: None,
             subscriptions: Subscriptions::new(shard),
@@ -201,7 +202,7 @@ impl Replica {
     }
 
     fn checkpoint(&self) -> StoredSnapshot {
-        let state = tagline_log::format::encode(&self.state);
+        let state = tagline_log::format::encode(&*self.state);
         StoredSnapshot { end: self.applied, state: state.into() }
     }
 
@@ -211,7 +212,7 @@ impl Replica {
     }
 
     pub fn logged_ms(&self) -> u64 {
-        self.state.clock.logged_ms()
+        self.state.logged_ms()
     }
 
     /// Whether it has never had an entry.

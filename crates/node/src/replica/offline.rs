@@ -6,6 +6,7 @@ use tagline_log::{FORMAT, LogEnd, Placement, ShardId, StoredSnapshot};
 use tagline_store::{RecoveredShard, Store};
 
 use super::write::entry::{self, Decoded, Payload};
+use crate::deferred_apply::locate;
 use crate::peer::message;
 
 /// Gives the state after the log's last entry, and that entry. The slices are indexed in `store`.
@@ -34,12 +35,8 @@ pub(crate) fn replay(
                 state.members = state.members.after(&change, version).unwrap_or(state.members);
             }
             Some(Decoded::Payload(payload)) => {
-                let locate = |&Stored { mark, data, .. }: &Stored| {
-                    let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
-                    (start..start + data.len(), mark)
-                };
                 apply(&mut state, payload, end, |slices| {
-                    store.index(shard, entry.index, slices[0].tag, slices.iter().map(locate));
+                    store.index(shard, entry.index, slices[0].tag, locate(slices, &entry.data));
                 })?;
             }
         }

@@ -47,6 +47,7 @@ fn flush_but_for(stuck: Option<IoClass>, trio: &mut Trio) -> Vec<Response> {
         for output in Vec::from_iter(std::iter::from_fn(|| trio.node(from).poll_output())) {
             match output {
                 Output::Job(job) if Some(job.class()) == stuck => {}
+                Output::Apply(_, job) => job.run(),
                 Output::Job(job) => trio.node(from).handle_done(job.run()),
                 Output::Send { to, envelope, .. } => trio.node(to).handle_envelope(from, envelope),
                 Output::Respond(_, response) => responses.push(response),

@@ -126,6 +126,7 @@ impl Trio {
             Some((id, node.poll_output()?))
         }) {
             match output {
+                Output::Apply(_, job) => job.run(),
                 Output::Job(job) => self.nodes.get_mut(&from).unwrap().handle_done(job.run()),
                 Output::Send { to, route: Route::Bulk, envelope }
                     if let Some(bulk) = &mut self.bulk =>

@@ -380,6 +380,9 @@ impl World {
                     self.process(id).expect("it just ran").jobs.insert(serial, job);
                     self.schedule(time + disk_delay, Event::JobEnds(id, serial));
                 }
+                // The others are as good as late: a later job does their work, or the node does.
+                Output::Apply(_, job) if self.next_serial().is_multiple_of(2) => job.run(),
+                Output::Apply(..) => {}
                 Output::Send { to, envelope, .. } => self.send_envelope(id, to, envelope),
                 Output::Respond(connection, mut response) => {
                     self.saboteur.tamper_with_response(id, wall_ns, &mut response);

@@ -18,7 +18,7 @@ impl Replica {
         if self.raft.raft.state == StateRole::Leader && !self.raft.raft.promotable() {
             self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
         }
-        self.state.members = members;
+        self.state.edit(|it| it.members = members);
         tracing::info!(shard = %self.shard, ?change, "membership changed");
     }
 

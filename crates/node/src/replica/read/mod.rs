@@ -58,6 +58,9 @@ impl Replica {
     }
 
     pub(crate) fn serve_readers(&mut self, cx: &mut Context) {
+        if self.subscriptions.is_empty() {
+            return;
+        }
         if self.is_caught_up() && self.is_in_touch(cx) {
             self.subscriptions.flush(self.frontier(), &self.state, cx);
         } else {

@@ -87,6 +87,10 @@ impl Subscriptions {
         Self { shard, subscribers, listeners, due, nudged, hungry, reads: 0, gathered_bytes: 0 }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.subscribers.is_empty() && self.due.is_empty() && self.hungry.is_empty()
+    }
+
     pub fn subscribe(&mut self, asker: ClientRequest, wish: Subscription, state: &ShardState) {
         let mut news = Delivery::default();
         let mut tags = Vec::with_capacity(wish.tags.len());

@@ -26,8 +26,9 @@ impl Replica {
 
     /// Notes whether a living leader has got past the proposal that it would have marked.
     pub(crate) fn note_warmth(&mut self) {
-        self.rejoin.continuity.is_warm |= self.leader().is_some()
-            && self.applied.term == self.raft.raft.term
-            && self.state.has_proposal_in_term;
+        self.rejoin.continuity.is_warm = self.rejoin.continuity.is_warm
+            || self.leader().is_some()
+                && self.applied.term == self.raft.raft.term
+                && self.state.has_proposal_in_term;
     }
 }

@@ -146,8 +146,10 @@ impl Replica {
         tracing::warn!(shard = %self.shard, ?recovery, "an operator has confirmed a recovery from this replica's log");
         self.apply_whole_log(cx);
         self.applied = recovery.end();
-        self.state.give_up_unlogged(cx.store.extents(self.shard), &cx.store.retired(self.shard));
-        self.state.recover(recovery, moves);
+        self.state.edit(|state| {
+            state.give_up_unlogged(cx.store.extents(self.shard), &cx.store.retired(self.shard));
+            state.recover(recovery, moves);
+        });
 
         // This write decides. If a crash loses those after it, the next start makes up for them.
         cx.store.reset(self.shard, self.checkpoint());
@@ -173,7 +175,7 @@ impl Replica {
         }));
         for entry in &entries {
             if skips.contains(&entry.index) || !self.apply(entry, cx) {
-                self.state.skipped.push(entry.index);
+                self.state.edit(|it| it.skipped.push(entry.index));
                 self.advance_to(entry);
             }
         }

@@ -408,7 +408,8 @@ impl Replica {
     pub(crate) fn install_snapshot(&mut self, cx: &mut Context) {
         let offer = self.copier.offer.take().expect("Raft has only the snapshots that we show it");
         self.subscriptions.end_all(self.leader(), |_| true, cx);
-        (self.state, self.applied) = (offer.state, offer.checkpoint.end);
+        self.state.edit(|it| *it = offer.state);
+        self.applied = offer.checkpoint.end;
         self.raft.mut_store().reset(self.applied);
         cx.store.reset(self.shard, offer.checkpoint);
         self.trim_store(cx);

@@ -67,7 +67,7 @@ impl Replica {
 
     /// Applies a [`Payload::Compare`].
     pub(crate) fn take_digest(&mut self, cx: &mut Context) {
-        let (index, digest) = (self.applied.index, self.state.next_digest());
+        let (index, digest) = (self.applied.index, self.state.edit(|it| it.next_digest()));
         self.comparison.next_tick = cx.ticks + cx.tuning.comparison_ticks;
         for peer in self.state.members.all().filter(|&node| node != cx.me).collect::<Vec<_>>() {
             let known = self.comparison.digests.get(&index);

@@ -72,7 +72,7 @@ impl Replica {
                 continue;
             } else if entries.iter().any(|later| entry::skips(later, entry.index)) {
                 tracing::warn!(shard = %self.shard, index = entry.index, "skipping an entry, as an operator has ordered");
-                self.state.skipped.push(entry.index);
+                self.state.edit(|it| it.skipped.push(entry.index));
                 self.advance_to(&entry);
             } else {
                 self.halt(Halt::Undecodable { index: entry.index }, cx);
@@ -236,7 +236,8 @@ impl Replica {
         backlog.retain(|entry| entry.index > at.end.index);
         self.step_down();
         self.reconfigure(&state.members);
-        (self.state, self.applied) = (state, at.end);
+        self.state.edit(|it| *it = state);
+        self.applied = at.end;
         self.raft.advance_apply_to(at.end.index);
         self.raft.mut_store().shrink(at.end.index, 0);
         cx.store.checkpoint(self.shard, at);

@@ -167,11 +167,11 @@ impl Replica {
 
     /// Moves each repair past what has been trimmed or given up, and ends those that need no more.
     pub(crate) fn skip_needless_repairs(&mut self, cx: &mut Context) {
-        let (shard, losses, copier) = (self.shard, &self.state.losses, &mut self.copier);
+        let (shard, state, copier) = (self.shard, &self.state, &mut self.copier);
         copier.wants.retain_mut(|want| {
             let Some(damaged_after) = want.damaged_after else { return true };
             let (tag, after) = want.tags[0];
-            let next = losses.skip(tag, after.max(cx.store.trimmed(shard, tag)));
+            let next = state.losses.skip(tag, after.max(cx.store.trimmed(shard, tag)));
             if next == after {
                 return true;
             }

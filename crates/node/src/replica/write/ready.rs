@@ -2,7 +2,7 @@
 //! wait for the disk, and committed entries are applied.
 
 use raft::eraftpb::{Entry, MessageType};
-use tagline_log::shard::{Effect, Proposal, Stored};
+use tagline_log::shard::{Effect, Proposal, ShardState};
 use tagline_log::{Command, FORMAT, Halt, LogEnd, NodeId};
 use tagline_store::DurableRaftState;
 
@@ -10,6 +10,7 @@ use super::entry::{self, Decoded, Payload};
 use super::raft_log;
 use super::sync_queue::Unsynced;
 use crate::context::Context;
+use crate::deferred_apply::locate;
 use crate::peer::message::{PeerMessage, to_stored};
 use crate::replica::Replica;
 
@@ -195,16 +196,16 @@ impl Replica {
         }
         match decoded {
             Decoded::Payload(Payload::Begin(_)) => {}
-            Decoded::Payload(Payload::Format(format)) => self.state.format = format,
+            Decoded::Payload(Payload::Format(format)) => self.state.edit(|it| it.format = format),
             Decoded::Payload(Payload::Enrol((node, disk))) => {
-                self.state.disks.enrol(node, disk, self.applied)
+                self.state.edit(|it| it.disks.enrol(node, disk, self.applied))
             }
             Decoded::Change(change, version) => self.apply_change(&change, version),
             Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
                 self.apply_proposal(proposal, entry, cx)
             }
             Decoded::Payload(Payload::ColdStart(proposal)) => {
-                self.state.start_cold();
+                self.state.edit(ShardState::start_cold);
                 self.apply_proposal(proposal, entry, cx)
             }
             Decoded::Payload(Payload::Compare) => self.take_digest(cx),
@@ -217,8 +218,10 @@ impl Replica {
     pub(crate) fn advance_to(&mut self, entry: &Entry) {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         if entry.term != self.applied.term {
-            self.state.begin_term();
-            self.state.lineage.push(entry::start(entry));
+            self.state.edit(|state| {
+                state.begin_term();
+                state.lineage.push(entry::start(entry));
+            });
         }
         self.applied = LogEnd { term: entry.term, index: entry.index };
     }
@@ -234,14 +237,15 @@ impl Replica {
             self.comparison.note_change();
             self.writes.changed_index = entry.index;
         }
+        if self.can_defer(&proposal, cx) {
+            return self.defer(proposal, entry, cx);
+        }
         let Self { shard, state, subscriptions, .. } = self;
-        let locate = |&Stored { mark, data, .. }: &Stored| {
-            let start = data.as_ptr().addr() - entry.data.as_ptr().addr();
-            (start..start + data.len(), mark)
-        };
+        let (mut indexer, index) =
+            (cx.store.indexer(*shard, entry.index), &mut **cx.store.shard_index(*shard));
         let (outcomes, effects) = state.apply(proposal, |batch_start, slices| {
             subscriptions.push(batch_start, slices, &entry.data);
-            cx.store.index(*shard, entry.index, slices[0].tag, slices.iter().map(locate));
+            indexer.index(index, slices[0].tag, locate(slices, &entry.data));
         });
         let mut has_trimmed = false;
         for effect in effects {
@@ -262,6 +266,28 @@ impl Replica {
             self.remember_applied(cx);
         }
         self.answer(outcomes, cx);
+    }
+
+    /// Whether no client, reader or repair can tell if a proposal is applied later.
+    fn can_defer(&self, proposal: &Proposal<&[u8]>, cx: &Context) -> bool {
+        self.leadership.is_none()
+            && self.subscriptions.is_empty()
+            && self.is_caught_up()
+            && cx.store.is_whole(self.shard)
+            && self.state.can_defer(proposal, cx.tuning.backlog_bytes / 8)
+    }
+
+    fn defer(&mut self, proposal: Proposal<&[u8]>, entry: &Entry, cx: &mut Context) {
+        let is_trim = |it: &Command<_>| matches!(it, Command::Trim(_) | Command::Expire { .. });
+        if proposal.commands.iter().any(is_trim) {
+            cx.store.expect_trims();
+            self.remember_applied(cx);
+        }
+        let index = (cx.store.indexer(self.shard, entry.index), cx.store.shard_index(self.shard));
+        if let Some(job) = self.state.defer(proposal, &entry.data, index, cx.tuning.apply_job_bytes)
+        {
+            cx.start_applying(self.shard, job);
+        }
     }
 
     /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.
