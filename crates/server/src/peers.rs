@@ -103,7 +103,10 @@ impl Peers {
                 *told_version = processes.version();
                 link.push(&envelope.with_sightings(processes.sightings()));
             }
-            link.push(envelope);
+            let mut payloads = envelope.payloads();
+            link.push_sharing(envelope, |part| {
+                payloads.find(|it| std::ptr::eq(&it[..], part)).cloned()
+            });
         }
         if envelope.expects_answer() {
             self.unanswered.entry((to, route)).or_insert(self.ticks);

@@ -1,5 +1,6 @@
 //! Connections: how one is opened, and the sending half that its owner holds.
 
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +15,8 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use super::delayed_ack::DelayedAck;
-use super::frame::{Decoder, Encoder, WireError, preamble};
+use super::encoder::{Encoder, Frames};
+use super::frame::{Decoder, WireError, preamble};
 use super::socket::{Layers, Socket, tune};
 use super::tcp_info::Endpoints;
 use super::traffic::CONNECTIONS;
@@ -179,7 +181,9 @@ impl FramedConnection {
     pub async fn greet(&mut self, message: &impl Serialize) -> Result<(), WireError> {
         let mut encoder = Encoder::default();
         encoder.push(message);
-        self.output.write_all(&[preamble(), encoder.take()].concat()).await?;
+        let mut bytes = preamble();
+        bytes.extend(encoder.take().pieces().flatten());
+        self.output.write_all(&bytes).await?;
         Ok(self.output.flush().await?)
     }
 
@@ -202,14 +206,14 @@ impl FramedConnection {
 /// [`FrameSender::backlog_bytes`]. Dropping it closes the connection.
 pub struct FrameSender {
     encoder: Encoder,
-    chunks: mpsc::UnboundedSender<Vec<u8>>,
+    chunks: mpsc::UnboundedSender<Frames>,
     backlog: Arc<AtomicUsize>,
     task: AbortHandle,
 }
 
 /// What a [`FrameSender`] has sent, on its way to the socket.
 pub struct Backlog {
-    chunks: mpsc::UnboundedReceiver<Vec<u8>>,
+    chunks: mpsc::UnboundedReceiver<Frames>,
     bytes: Arc<AtomicUsize>,
 }
 
@@ -233,12 +237,21 @@ impl FrameSender {
         is_first
     }
 
+    /// The same, without a copy of the large payloads whose owners `find_payload` gives.
+    pub fn push_sharing(
+        &mut self,
+        message: &impl Serialize,
+        find_payload: impl FnMut(&[u8]) -> Option<Bytes>,
+    ) {
+        self.encoder.push_sharing(message, find_payload);
+    }
+
     pub fn flush(&mut self) {
         if self.encoder.len() > 0 {
             let mut chunk = self.encoder.take();
             // Small chunks that pile up must not take many times the memory that is counted.
-            if chunk.capacity() > 2 * chunk.len() && self.backlog.load(Relaxed) > PILE_BYTES {
-                chunk = chunk.as_slice().to_vec();
+            if self.backlog.load(Relaxed) > PILE_BYTES {
+                chunk.compact();
             }
             self.backlog.fetch_add(chunk.len(), Relaxed);
             // If the task has ended, it has told the owner in its own way.
@@ -266,11 +279,27 @@ impl Backlog {
     /// Writes until the connection fails.
     pub async fn drain_into(mut self, mut output: Output) -> WireError {
         while let Some(chunk) = self.chunks.recv().await {
-            if let Err(error) = output.write_all(&chunk).await.and(output.flush().await) {
+            if let Err(error) = write(&chunk, &mut output).await {
                 return error.into();
             }
             self.bytes.fetch_sub(chunk.len(), Relaxed);
         }
         std::future::pending().await
     }
+}
+
+async fn write(frames: &Frames, output: &mut Output) -> io::Result<()> {
+    let mut pieces = Vec::from_iter(frames.pieces().map(IoSlice::new));
+    let mut rest = &mut pieces[..];
+    while !rest.is_empty() {
+        let written = match &*rest {
+            [piece] => output.write(piece).await?,
+            pieces => output.write_vectored(pieces).await?,
+        };
+        if written == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut rest, written);
+    }
+    output.flush().await
 }

@@ -13,22 +13,21 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::traffic::{RECEIVED, SENT};
+use super::traffic::RECEIVED;
 use super::{ConnectionPermit, RequestReader, in_place};
 use crate::format::in_format;
-use crate::{BufferFlavor, FORMAT, WIRE_VERSION};
+use crate::{FORMAT, WIRE_VERSION};
 
 /// The first bytes in each direction. Read as a Kafka request's length, they are negative.
 pub const MAGIC: [u8; 4] = *b"\xffTGL";
 
-const HEADER_BYTES: usize = 8;
+pub(super) const HEADER_BYTES: usize = 8;
 /// A frame takes no more messages once it is this large.
-const FULL_BYTES: usize = 128 << 10;
-const MAX_MESSAGES: usize = 4096;
+pub(super) const FULL_BYTES: usize = 128 << 10;
+pub(super) const MAX_MESSAGES: usize = 4096;
 /// Room for a frame of up to this size is made at once.
 const SMALL_BYTES: usize = 2 * FULL_BYTES;
 /// Handling a frame of this size can keep a node that is short of CPU silent for an election's
@@ -83,53 +82,6 @@ pub enum WireError {
 
 pub(super) fn preamble() -> Vec<u8> {
     [MAGIC, WIRE_VERSION.to_le_bytes()].concat()
-}
-
-/// Packs messages into frames.
-#[derive(Default)]
-pub(super) struct Encoder {
-    bytes: Vec<u8>,
-    /// Where the open frame starts, and how many messages it has.
-    open: Option<(usize, usize)>,
-    /// How much was taken last time. Growing to that by doubling would copy it all again.
-    last_len: usize,
-}
-
-impl Encoder {
-    pub fn push(&mut self, message: &impl Serialize) {
-        let (start, messages) = self.open.unwrap_or_else(|| {
-            self.bytes.reserve((2 * self.last_len).clamp(1024, FULL_BYTES));
-            self.bytes.extend([0; HEADER_BYTES]);
-            (self.bytes.len() - HEADER_BYTES, 0)
-        });
-        in_format(FORMAT, || {
-            postcard::serialize_with_flavor(message, BufferFlavor(&mut self.bytes))
-        })
-        .expect("our messages can be serialized");
-        self.open = Some((start, messages + 1));
-        if self.bytes.len() - start >= FULL_BYTES || messages + 1 == MAX_MESSAGES {
-            self.seal();
-        }
-    }
-
-    pub fn len(&self) -> usize {
-        self.bytes.len()
-    }
-
-    /// All that was pushed, as whole frames.
-    pub fn take(&mut self) -> Vec<u8> {
-        self.seal();
-        self.last_len = self.bytes.len();
-        std::mem::take(&mut self.bytes)
-    }
-
-    fn seal(&mut self) {
-        let Some((start, messages)) = self.open.take() else { return };
-        SENT.count_frame(messages, self.bytes.len() - start);
-        let (header, body) = self.bytes[start..].split_at_mut(HEADER_BYTES);
-        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
-    }
 }
 
 /// Reads frames.

@@ -4,6 +4,7 @@ mod address_book;
 pub mod connection;
 pub mod connection_limit;
 mod delayed_ack;
+mod encoder;
 pub mod frame;
 mod handoff;
 pub mod in_place;

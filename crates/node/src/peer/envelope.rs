@@ -1,11 +1,12 @@
 //! Messages between nodes. They may be lost, delayed, reordered or repeated.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_log::recovery::Recovery;
 use tagline_log::{ShardId, Topology};
 use tagline_store::DiskSpace;
 
-use super::message::PeerMessage;
+use super::message::{Message, PeerMessage};
 use super::processes::VerifiedProcess;
 use crate::health::HealthReport;
 
@@ -57,6 +58,17 @@ impl Envelope {
             Contents::Sightings(sightings) => Some(sightings),
             _ => None,
         }
+    }
+
+    /// The data of the Raft entries that it carries, in order.
+    pub fn payloads(&self) -> impl Iterator<Item = &Bytes> {
+        let entries = match &self.contents {
+            Contents::Letter(_, PeerMessage { message: Message::Raft(raft), .. }) => {
+                &raft.entries[..]
+            }
+            _ => &[],
+        };
+        entries.iter().map(|entry| &entry.data)
     }
 
     /// Whether silence after it means that the connection is broken.

@@ -250,7 +250,7 @@ pub(crate) struct RaftMessage {
     reject_hint: u64,
     is_transfer: bool,
     #[serde(deserialize_with = "entries_in_place")]
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
     /// In the answer to a candidate, the disk that votes.
     pub voter: Option<DiskId>,
 }
