@@ -16,6 +16,7 @@ pub(super) struct Run {
     pub weight: u64,
     /// Its slices can be read once this is synced.
     pub written: WriteSeq,
+    pub len: u32,
     /// Whether a replay of the stream finds these items by itself.
     is_imported: bool,
 }
@@ -67,6 +68,7 @@ impl OpenRun {
             last,
             weight: *weight,
             written: WriteSeq(end),
+            len: self.len,
             is_imported: *is_imported,
         })
     }

@@ -160,15 +160,10 @@ impl TableBuilder {
         mut item: IndexEntry,
         data: Option<&[u8]>,
     ) {
-        let next = Some((tenancy, tag, data.is_some()));
-        let in_order = self.items.last().is_none_or(|last| last.stamp() < item.stamp());
-        if next != self.current || !in_order || self.items.len() >= self.block_len {
-            self.end_block();
-            if self.blocks.len() >= self.block_len || self.current.is_some_and(|it| it.0 != tenancy)
-            {
-                self.end_section();
-            }
-            self.current = next;
+        let next = (tenancy, tag, data.is_some());
+        let in_order = self.items.last().is_some_and(|last| last.stamp() < item.stamp());
+        if Some(next) != self.current || !in_order || self.items.len() >= self.block_len {
+            self.begin_block(next);
         }
         if let Some(data) = data {
             item.place = Place { file: self.file(), offset: self.offset(), len: item.place.len };
@@ -177,7 +172,26 @@ impl TableBuilder {
         self.items.push(item);
     }
 
+    /// Adds a run of slices that stay in their segments, as a block that keeps its packed form.
+    pub fn push_run(&mut self, tenancy: ShardGeneration, tag: Tag, packed: &[u8]) {
+        self.begin_block((tenancy, tag, false));
+        self.items.extend(index_entry::unpack(FileName::Segment, packed));
+        self.end_block_with(|_, output| output.extend_from_slice(packed));
+    }
+
+    fn begin_block(&mut self, next: (ShardGeneration, Tag, bool)) {
+        self.end_block();
+        if self.blocks.len() >= self.block_len || self.current.is_some_and(|it| it.0 != next.0) {
+            self.end_section();
+        }
+        self.current = Some(next);
+    }
+
     fn end_block(&mut self) {
+        self.end_block_with(|items, output| index_entry::pack(items.iter().copied(), output));
+    }
+
+    fn end_block_with(&mut self, pack: impl FnOnce(&[IndexEntry], &mut Vec<u8>)) {
         let (Some((_, tag, is_moved)), Some(last)) = (self.current, self.items.last()) else {
             return;
         };
@@ -195,7 +209,8 @@ impl TableBuilder {
         }
         let (offset, first, weight) = (self.offset(), self.items[0].stamp(), weigh(&self.items));
         let last = last.mark;
-        index_entry::pack(self.items.drain(..), &mut self.pending);
+        pack(&self.items, &mut self.pending);
+        self.items.clear();
         let len = self.offset() - offset;
         self.blocks.push(Block { tag, first, last, layout, weight, offset, len });
         self.table.weights.add(layout, weight);

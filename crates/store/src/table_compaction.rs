@@ -22,6 +22,9 @@ const GATHERED_STEPS: u64 = 16;
 /// A cut moves the slices of its rarest tags at once, up to this fraction of all that it files.
 const RARE_SHARE: u64 = 32;
 
+/// A cut's index is written in about this many steps at most. Each waits for a sync, and writes wait for cuts.
+const MAX_FILING_STEPS: u64 = 12;
+
 /// A table to be replaced.
 pub(super) struct Input {
     pub table: Arc<Table>,
@@ -49,6 +52,9 @@ struct Piece {
 
 enum Source {
     Memory(Bytes),
+    /// A whole block's worth, none of it trimmed or to be moved. Only a busy tag has that, so it is not packed
+    /// again, which would save a third of its bytes and take longer than all the rest.
+    FullRun(Bytes),
     Table(Block, FileName),
 }
 
@@ -58,6 +64,7 @@ pub(super) struct TableCompaction {
     runs: Vec<(ShardGeneration, Tag, Run)>,
     trims: Trims,
     step_bytes: u64,
+    block_slices: usize,
     /// What is left to do, last first. Listed by the first step.
     pieces: Option<Vec<Piece>>,
     builder: TableBuilder,
@@ -82,11 +89,13 @@ impl TableCompaction {
         trims: Trims,
         config: &StoreConfig,
     ) -> Self {
+        let packed_bytes: usize = runs.iter().map(|(.., run)| run.packed.len()).sum();
         Self {
             inputs,
             runs,
             trims,
-            step_bytes: config.step_bytes,
+            step_bytes: config.step_bytes.max(packed_bytes as u64 / MAX_FILING_STEPS),
+            block_slices: config.block_slices,
             pieces: None,
             builder: TableBuilder::new(number, config.page_bytes, config.block_slices),
             flushed: 0,
@@ -192,8 +201,10 @@ impl TableCompaction {
                 && index_entry::is_scattered(&Vec::from_iter(sample.items()), pages.page_bytes);
             budget -= if moves { weigh(runs) } else { 0 };
             for (.., run) in runs.iter().filter(|(.., run)| run.last > trimmed) {
-                let (first, weight, source) =
-                    (run.first, run.weight, Source::Memory(run.packed.clone()));
+                let is_full =
+                    run.len as usize == self.block_slices && run.first > trimmed && !moves;
+                let source = if is_full { Source::FullRun } else { Source::Memory };
+                let (first, weight, source) = (run.first, run.weight, source(run.packed.clone()));
                 pieces.push(Piece { tenancy, tag, first, weight, moves, source });
             }
         }
@@ -230,6 +241,10 @@ impl TableCompaction {
         let mut fetched = pages.fetch(&places)?.into_iter();
 
         for (piece @ &Piece { tenancy, tag, .. }, items) in runs() {
+            if let Source::FullRun(packed) = &piece.source {
+                self.builder.push_run(tenancy, tag, packed);
+                continue;
+            }
             let loss = |first: Stamp, through| Loss {
                 tenancy,
                 tags: tag..=tag,
@@ -269,12 +284,12 @@ impl TableCompaction {
 /// Each piece's packed items, or `None` if its block is damaged.
 fn load_runs(pages: &Pages, pieces: &[&Piece]) -> Result<Vec<Option<Bytes>>, IoFailure> {
     let place = |piece: &&Piece| match &piece.source {
-        Source::Memory(_) => None,
+        Source::Memory(_) | Source::FullRun(_) => None,
         Source::Table(block, file) => Some(block.place_in(*file)),
     };
     let mut blocks = pages.fetch(&pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
     let load = |piece: &&Piece| match &piece.source {
-        Source::Memory(packed) => Some(packed.clone()),
+        Source::Memory(packed) | Source::FullRun(packed) => Some(packed.clone()),
         Source::Table(..) => blocks.next().flatten(),
     };
     Ok(pieces.iter().map(load).collect())
