@@ -46,7 +46,7 @@ impl Default for Tuning {
         Self {
             proposals_in_flight: 8,
             proposal_slack_bytes: 32 << 10,
-            round_interval: Duration::from_millis(1),
+            round_interval: Duration::from_micros(std::env::var("ROUND").map_or(1000, |it| it.parse().unwrap())),
             proposal_bytes: 2 << 20,
             value_log_bytes: 80 << 10,
             near_round_trip: Duration::from_micros(400),

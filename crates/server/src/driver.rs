@@ -169,7 +169,10 @@ impl Driver {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut arrivals = Vec::new();
+        let gap = std::time::Duration::from_micros(std::env::var("TURN").map_or(0, |it| it.parse().unwrap()));
+        let mut last = Instant::now();
         loop {
+            if let Some(rest) = gap.checked_sub(last.elapsed()) { std::thread::sleep(rest); tokio::task::yield_now().await; }
             let (mut is_tick, mut done) = (false, None);
             tokio::select! {
                 biased;
@@ -181,6 +184,7 @@ impl Driver {
                     self.node.set_topology(self.wiring.offers.borrow_and_update().clone());
                 }
             }
+            last = Instant::now();
             self.node.set_time(now(self.wiring.started));
             for job in done.into_iter().chain(std::iter::from_fn(|| {
                 self.done.try_recv().ok().or_else(|| self.io.poll_ring())

@@ -145,7 +145,7 @@ impl LoadMeter {
             self.calm_since = now;
         }
         if load > HIGH_LOAD || now > self.calm_since + CALM_TIME {
-            helpers.has_sockets.store(load > HIGH_LOAD, Relaxed);
+            helpers.has_sockets.store(load > HIGH_LOAD && std::env::var("NOSOCK").is_err(), Relaxed);
         }
     }
 }

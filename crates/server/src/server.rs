@@ -64,7 +64,7 @@ impl Server {
     pub fn start(
         ServerConfig { dir, listener, membership, uses_io_uring, node: mut config }: ServerConfig,
     ) -> Result<Self, StartError> {
-        config.store.is_wal_direct |= uses_io_uring;
+        config.store.is_wal_direct |= uses_io_uring || std::env::var("DIRECT").is_ok();
         let identity = config.identity.clone();
         let started = std::time::Instant::now();
         let mut node =

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use super::FileName;
 
 const CHUNK_BYTES: usize = 1 << 20;
-const MAX_CHUNKS: usize = 128;
+const MAX_CHUNKS: usize = 512;
 /// Nothing is kept for longer, so a quiet node needs little memory, and damage on disk is not hidden.
-const MAX_AGE: Duration = Duration::from_secs(5);
+const MAX_AGE: Duration = Duration::from_secs(20);
 
 /// Copies of the latest writes, oldest first. No byte is in two of them.
 #[derive(Debug, Default)]

@@ -270,7 +270,8 @@ impl Replica {
 
     /// Whether no client, reader or repair can tell if a proposal is applied later.
     fn can_defer(&self, proposal: &Proposal<&[u8]>, cx: &Context) -> bool {
-        self.leadership.is_none()
+        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NODEFER").is_ok());
+ !*OFF && self.leadership.is_none()
             && self.subscriptions.is_empty()
             && self.is_caught_up()
             && cx.store.is_whole(self.shard)
