@@ -28,7 +28,7 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Less than this is in nobody's way.
 pub const BACKGROUND_BYTES: usize = 64 << 10;
 /// A byte that is written counts for so many that are read: it is in a Raft log, and on three disks.
-const WRITE_COST: usize = 4;
+static WC: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("WC").map_or(4, |it| it.parse().unwrap()));
 
 pub struct Headroom {
     bytes_per_second: f64,
@@ -122,7 +122,7 @@ impl WriteTurns {
         if self.unpaid_bytes < BACKGROUND_BYTES {
             return;
         }
-        let (now, cost) = (Instant::now(), WRITE_COST * std::mem::take(&mut self.unpaid_bytes));
+        let (now, cost) = (Instant::now(), *WC * std::mem::take(&mut self.unpaid_bytes));
         let turn = self.limit.min(now + headroom.lock().reserve(now, cost));
         if turn > now {
             tokio::time::sleep_until(turn.into()).await;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tagline_log::TICK;
 
+static STRICT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("STRICT").map_or(0, |it| it.parse().unwrap()));
 /// The rate changes once in so many ticks.
 const PERIOD_TICKS: u64 = 10;
 /// Copying is over when no page has come or gone for so many ticks.
@@ -88,7 +89,7 @@ impl CatchUpThrottle {
 
     fn judge_latency(&mut self, ticks: u64) {
         let (worst, usual) = (self.worst.take(), self.usual.unwrap_or(ASSUMED_LATENCY));
-        self.is_strained = worst.is_some_and(|worst| worst > usual * 3 / 2 + SLACK);
+        self.is_strained = worst.is_some_and(|worst| worst > if *STRICT > 0 { usual * 5 / 4 + SLACK / 10 } else { usual * 3 / 2 + SLACK });
         if let Some(worst) = worst.filter(|_| ticks >= self.copying_until.max(self.serving_until)) {
             // One stall, such as an election, must not pass for usual.
             let worst = worst.min(4 * usual + SLACK);

@@ -17,7 +17,7 @@ use tagline_metadata::Priority;
 use crate::pace::Pace;
 
 /// The delays at which bulk and normal streams settle under overload. See `journal/overload.md`.
-const BULK_TOLERANCE: Duration = Duration::from_millis(60);
+static TOL: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TOL").map_or(60, |it| it.parse().unwrap()));
 const NORMAL_TOLERANCE: Duration = Duration::from_millis(120);
 /// A normal stream is paced once the delay has been beyond bulk's tolerance for this long.
 const BULK_FIRST: Duration = Duration::from_secs(2);
@@ -85,7 +85,7 @@ impl Throttle {
             if now < self.ignores_jobs_until { Duration::ZERO } else { self.job_latency };
         // The jobs' latency includes the first of the two commits.
         let delay = queueing.max(job_latency.saturating_sub(quickest)) + queueing;
-        self.late_since = (delay > BULK_TOLERANCE).then(|| self.late_since.unwrap_or(now));
+        self.late_since = (delay > Duration::from_millis(*TOL)).then(|| self.late_since.unwrap_or(now));
         if !self.wait().is_zero() {
             self.waited_at = Some(now);
         }
@@ -93,7 +93,7 @@ impl Throttle {
             || self.late_since.is_some_and(|since| now >= since + BULK_FIRST)
             || self.waited_at.is_some_and(|at| now < at + BULK_FIRST);
         self.paced_since = is_paced.then(|| self.paced_since.unwrap_or(now));
-        let tolerance = if is_bulk { BULK_TOLERANCE } else { NORMAL_TOLERANCE };
+        let tolerance = if is_bulk { Duration::from_millis(*TOL) } else { NORMAL_TOLERANCE };
         self.pace.update(now, delay.div_duration_f64(tolerance), SAVING + self.last_commit);
     }
 
