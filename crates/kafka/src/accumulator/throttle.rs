@@ -24,7 +24,7 @@ const BULK_FIRST: Duration = Duration::from_secs(2);
 /// After that it is held back for a job's sake for this long, and is then left to catch up for as long.
 const NORMAL_SPELL: Duration = Duration::from_secs(30);
 /// Each stream gets this much on each shard, since the delay may not be its doing.
-const LEAST_BYTES_PER_SECOND: f64 = 250e3;
+const LEAST_BYTES_PER_SECOND: f64 = 50e3;
 /// A new leader may be met by a backlog, and by the slow disks that made the last one hand over.
 const FIRST_BYTES_PER_SECOND: f64 = 4e6;
 /// Producers send in bursts, so a stream may save its allowance for this long, and for one commit.
