@@ -29,3 +29,8 @@ Here we had guessed one more round trip, and it is four times the latency. Each 
 whenever it has a slice in hand. That doubles the packets, which fills the machines, and then each ledger waits for the slowest of 56.
 So order costs the square of the shards. It stays the default because it is the one without surprises, but a job on dozens of shards
 should say `ahead` wherever it can.
+
+## By default, where events are sorted
+
+A sorter takes events by their senders' watermarks, whatever their order in the log. So a feed that has only sorted shuffles is read ahead without being asked. It stays the feed that it
+was, with the same cursors and the same shape, so running jobs need no upgrade. This has not been timed by itself. Other shuffles keep the total order, which a `scan` or a `table_join` can tell from any other.

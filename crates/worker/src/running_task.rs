@@ -243,7 +243,7 @@ impl RunningTask {
 /// The read of a feed from the task's cursor.
 fn spec(link: &TaskSession<'_>, task: &Task, feed: InputGroup) -> ReadSpec {
     let (tags, cursor) = task.subscription(feed);
-    let order = if feed.is_ordered() { Order::Ordered } else { Order::Ahead };
+    let order = if task.reads_in_order(feed) { Order::Ordered } else { Order::Ahead };
     let push_interval = push_interval(link, task);
     let tag_starts = task.separate_starts(feed);
     ReadSpec {

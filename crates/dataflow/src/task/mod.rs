@@ -314,6 +314,23 @@ impl Task {
         self.inputs.queues.keys().copied().filter(|_| !self.handover.is_paused())
     }
 
+    /// Whether a feed must be read in the log's total order. It need not be if all that it has is sorted anyway.
+    /// Cursors are kept for each shard, so they mean the same either way.
+    pub fn reads_in_order(&self, feed: InputGroup) -> bool {
+        let is_sorted = |input| match input {
+            Input::Events { lane, shuffle } | Input::Watermarks { lane, shuffle } => {
+                let OperatorChain { graph, sorters, .. } = &self.lanes[lane];
+                let it = &graph.shuffles[shuffle];
+                it.received.needs_order()
+                    && !it.is_serial
+                    && sorters.iter().any(|it| it.sorts(shuffle))
+            }
+            Input::Source { .. } | Input::Forwarded(_) => false,
+        };
+        let mut roles = self.inputs.roles.values();
+        feed.is_ordered() && roles.any(|&(its_feed, input)| its_feed == feed && !is_sorted(input))
+    }
+
     /// The tags of a feed, and where to go on reading them. Slices may be offered again.
     pub fn subscription(&self, feed: InputGroup) -> (Vec<Tag>, Cursor) {
         let mut tags = self.inputs.tags(feed);

@@ -245,3 +245,17 @@ fn sinks_of_one_stream_in_different_stages_keep_their_order() {
         odd.write(Sink::json("out").keyed_by(|_| "key"));
     });
 }
+
+#[test]
+fn a_shuffle_is_read_ahead_by_default_only_if_its_events_are_sorted_anyway() {
+    let ordered_stages = |define: fn(&mut Job)| {
+        let (_, tasks) = crate::rehearse(define, 2, 2).into_tasks();
+        Vec::from_iter(tasks.iter().map(|task| task.feeds().any(|it| task.reads_in_order(it))))
+    };
+    fn shuffled(job: &mut Job) -> tagline_stream::Stream<u32> {
+        job.read(Source::json("in")).key_by(u32::clone).shuffled()
+    }
+    assert_eq!(ordered_stages(|job| shuffled(job).write(Sink::json("out"))), [true, true]);
+    let sorted = |job: &mut Job| shuffled(job).split_late().0.write(Sink::json("out"));
+    assert_eq!(ordered_stages(sorted), [true, false]);
+}
