@@ -12,8 +12,8 @@ use rand::{RngExt, SeedableRng};
 pub(crate) const MAX_EVENTS: u64 = 2_000_000_000;
 const MONTH: &str = "2024-03-";
 const DAY_MS: u64 = 86_400_000;
-/// The first event's time in the month. Even a short run passes midnight.
-const START_MS: u64 = DAY_MS - 12_000;
+/// The first event's time in the month. No result has an earlier one, and every run passes midnight.
+const START_MS: u64 = DAY_MS - 10_000;
 
 /// Each round of events has a person, then the auctions, and then bids.
 const ROUND: u64 = 50;
@@ -245,7 +245,7 @@ mod tests {
     #[test]
     fn an_events_time_gives_its_number() {
         let (generator, mut json) = (Generator::new(1), Vec::new());
-        for number in [0, 11_999, 12_000, 123_456_789, MAX_EVENTS] {
+        for number in [0, 9_999, 10_000, 123_456_789, MAX_EVENTS] {
             generator.event(number, &mut json);
             let event: Value = serde_json::from_slice(&json).unwrap();
             assert_eq!(number_at(event["ts"].as_str().unwrap()), Some(number));

@@ -152,6 +152,6 @@ mod tests {
         let window = r#"{"ts":"2024-03-01 23:59:50","closed":"2024-03-02 00:00:00"}"#;
         let displaced = r#"{"ts":"2024-03-01 23:59:50","place":2}"#;
         let arrivals = read(&[(None, Some(window)), (None, Some(displaced))]).arrivals;
-        assert_eq!(arrivals.iter().map(|it| it.0).collect::<Vec<_>>(), [Cause::Event(16_000)]);
+        assert_eq!(arrivals.iter().map(|it| it.0).collect::<Vec<_>>(), [Cause::Event(14_000)]);
     }
 }
