@@ -33,6 +33,9 @@ pub struct BenchNexmark {
     /// Decides every event. Runs with one seed and equally many events must print equal digests
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// How long the producers hold an event back, to batch it. The default is the Java client's
+    #[arg(long, default_value = "5ms", value_parser = parse_duration, value_name = "TIME")]
+    linger: Duration,
     /// The output has ended once it has paused for this much longer than it ever did
     #[arg(long, default_value = "1s", value_parser = parse_duration, value_name = "TIME")]
     settle: Duration,
@@ -89,7 +92,8 @@ impl BenchNexmark {
         if self.queries.is_empty() {
             self.queries.extend(Query::all());
         }
-        let load = Load { generator, rate, warmup_events, measured_events, settle: self.settle };
+        let Self { linger, settle, .. } = self;
+        let load = Load { generator, rate, warmup_events, measured_events, linger, settle };
         if !self.json {
             println!("query  events/core-s   p50 ms   p99 ms        rows  digest            cores");
         }

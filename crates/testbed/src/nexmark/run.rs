@@ -23,8 +23,9 @@ use super::{Event, Generator, Query};
 use crate::cluster::Process;
 use crate::kafka::{self, Consumer, Delivery, Directory, Edge, Producer};
 
-/// The default of Kafka's Java producer.
-const LINGER: Duration = Duration::from_millis(5);
+/// A sender that is behind still sends after so many.
+const EVENTS_PER_PUMP: u64 = 1024;
+const PUMP_GAP: Duration = Duration::from_micros(200);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// In Kafka's protocol. An event has its time in its JSON.
 const NO_TIMESTAMP: i64 = -1;
@@ -36,6 +37,7 @@ pub(crate) struct Load {
     pub rate: u64,
     pub warmup_events: u64,
     pub measured_events: u64,
+    pub linger: Duration,
     /// The output has ended once it has paused for this much longer than it ever did.
     pub settle: Duration,
 }
@@ -191,7 +193,10 @@ impl<'a> Sender<'a> {
         activity: &'a Mutex<Activity>,
     ) -> Result<Self> {
         let open = |stream| {
-            Ok((Producer::open(directory, stream, LINGER)?, partitions(directory, stream).cycle()))
+            Ok((
+                Producer::open(directory, stream, load.linger)?,
+                partitions(directory, stream).cycle(),
+            ))
         };
         let producers = Event::STREAMS.into_iter().map(open).collect::<Result<_>>()?;
         Ok(Self {
@@ -228,14 +233,16 @@ impl<'a> Sender<'a> {
         let (mut json, mut now) = (Vec::new(), start);
         for number in events.clone() {
             let due = start + self.load.time_for(number - events.start);
+            if number % EVENTS_PER_PUMP == 0 {
+                now = self.pump_after(Duration::ZERO)?;
+            }
             while due > now || !self.producers.iter().all(|(it, _)| it.has_room()) {
-                self.pump()?;
-                now = Instant::now();
+                now = self.pump_after(PUMP_GAP)?;
             }
             let event = self.load.generator.event(number, &mut json);
             self.first_bids.note(number, event);
             let (producer, turns) = &mut self.producers[event.stream()];
-            producer.push(turns.next().unwrap_or(0), due, NO_TIMESTAMP, (None, Some(&json)));
+            producer.push(turns.next().unwrap_or(0), now, NO_TIMESTAMP, (None, Some(&json)));
         }
         if events == self.load.measured() {
             let json = end_of_input(events.end);
@@ -246,15 +253,15 @@ impl<'a> Sender<'a> {
             }
         }
         while !self.producers.iter().all(|(it, _)| it.is_idle()) {
-            self.pump()?;
+            self.pump_after(PUMP_GAP)?;
         }
         Ok(())
     }
 
-    fn pump(&mut self) -> Result<()> {
+    fn pump_after(&mut self, pause: Duration) -> Result<Instant> {
+        thread::sleep(pause);
         self.producers.iter_mut().try_for_each(|(it, _)| it.pump())?;
-        thread::sleep(Duration::from_micros(200));
-        Ok(())
+        Ok(Instant::now())
     }
 
     fn cpu_seconds(&self) -> Result<BTreeMap<String, f64>> {
