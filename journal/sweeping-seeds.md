@@ -39,3 +39,6 @@ Our guess is that the old node trimmed one tag during the copy, and that the ent
 Separate runs of `rescale` found [an early timer and a rescale that never ends](rescaling.md). The first is fixed.
 
 Beside the sweep, `tagline chaos --seconds 1800 --output-retention 2m` ran at c60047d0, with seed 51746925959647 and 20,000 events/s. Through 1,007 faults, all 587,305 charges were right and all six promises were kept.
+
+A further 22,000 seeds ran at d16fd39d. One failed, and fails at 496a8d7e too: `recovery` 224946139562105, with "waited 30s for the recovered cluster to be whole again".
+Its scene is the same as that of the other `recovery` seed, a lossy recovery from a new replica whose log ends at its snapshot. It was not traced.
