@@ -25,7 +25,7 @@ pub use since::{FieldSince, VariantSince, in_format};
 pub(crate) use since::{in_oldest_format, in_oldest_format_from};
 
 /// The newest disk format that this build reads and writes.
-pub const FORMAT: u32 = 20;
+pub const FORMAT: u32 = 21;
 /// The oldest disk format that this build reads.
 pub const OLDEST_FORMAT: u32 = 18;
 /// The format of a message between Tagline's own processes, unless it needs a later one and says so. Both
