@@ -8,15 +8,19 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, Item, Variant};
 
 /// The crates that store things, or send them to other processes.
-const CRATES: [&str; 12] = [
+const CRATES: [&str; 16] = [
+    "backup",
     "compaction",
+    "connect",
     "controller",
     "dataflow",
     "kafka",
     "log",
     "metadata",
     "node",
+    "security",
     "server",
+    "sql",
     "state",
     "store",
     "stream",
