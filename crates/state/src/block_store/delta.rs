@@ -225,6 +225,7 @@ impl Store for BlockStore {
     }
 
     fn apply(&mut self, place: u64, delta: &[u8]) -> Result<(), DecodeError> {
+        self.last_lookup.1 = None;
         let steps = 2 + 2 * delta.len() / self.sizes().block_bytes;
         let (clocks, mut delta) = Delta::parse(delta)?;
         self.clocks.apply(clocks);

@@ -219,3 +219,18 @@ fn figures_for_one_partition_of_billing() {
         );
     }
 }
+
+#[test]
+fn a_copy_that_is_asked_for_one_key_again_and_again_shows_each_change() {
+    let mut store = Harness::new(Sizes::TINY, 0, 0, ExpireBy::Watermark);
+    let (mut copy, mut rng) = ((store.make)(), SmallRng::seed_from_u64(1));
+    for number in 0..2_000_u32 {
+        let value = rng.random_ratio(3, 4).then(|| number.to_le_bytes().to_vec());
+        let entry = value.as_ref().map(|value| Entry::lasting(b"acme", Form::FIRST, value));
+        store.arena.write(entry.unwrap_or(Entry::removal(b"acme")));
+        let place = store.end;
+        store.commit();
+        copy.apply(place, &store.log[&place]).unwrap();
+        assert_eq!(copy.get(b"acme").map(|it| it.value.to_vec()), value, "commit {number}");
+    }
+}
