@@ -27,6 +27,8 @@ use crate::watermark::{Watermark, millis};
 pub struct Job {
     pub(super) graph: Rc<RefCell<Graph>>,
     rejects: Downstream<Reject>,
+    /// One for each call of [`Job::rejects`].
+    reject_streams: Vec<Downstream<Reject>>,
     params: Params,
     /// The parameters that were asked for, with their values.
     known: Vec<(String, String)>,
@@ -40,6 +42,7 @@ impl Job {
         let mut job = Self {
             graph: Rc::default(),
             rejects: Downstream::new(),
+            reject_streams: Vec::new(),
             params: params.clone(),
             known: Vec::new(),
             adjustable: vec!["marker-interval".into(), "history".into()],
@@ -49,11 +52,22 @@ impl Job {
         define(&mut job);
         job.known.append(&mut job.graph.borrow_mut().initial_gaps.used);
         job.apply_replay();
+        job.connect_rejects();
         align_sinks(&job.graph);
         let interval = job.duration("marker-interval", Duration::ZERO);
         job.graph.borrow_mut().marker_interval = Some(interval).filter(|it| !it.is_zero());
         job.graph.borrow_mut().history = job.duration("history", Duration::ZERO);
         job
+    }
+
+    /// Sends each reject to every stream that takes them. If none does, a bad record stops the job.
+    fn connect_rejects(&mut self) {
+        let streams = std::mem::take(&mut self.reject_streams);
+        if streams.iter().any(Downstream::is_attached) {
+            self.rejects.attach(move |step, reject| {
+                streams.iter().for_each(|stream| stream.push(step, reject.clone()));
+            });
+        }
     }
 
     pub(super) fn knows(&self, parameter: &str) -> bool {
@@ -143,10 +157,11 @@ impl Job {
     }
 
     /// The records of all sources that could not be decoded. A job that does not take them stops
-    /// at such a record, and shows it in `tagline status`.
+    /// at such a record, and shows it in `tagline status`. Each call gives a stream of all of them.
     pub fn rejects(&mut self) -> Stream<Reject> {
         let timeless = Stream::new(self.graph.clone(), Watermark::least(Vec::new()), Vec::new());
-        Stream { outlet: self.rejects.clone(), ..timeless }
+        self.reject_streams.push(timeless.outlet.clone());
+        timeless
     }
 
     /// Names the job's tasks: first those that read its sources, then those after each shuffle.

@@ -206,3 +206,17 @@ fn a_bad_record_is_rejected_however_much_of_it_the_error_quotes() {
     assert_eq!(job.take::<u8>("out"), [7]);
     assert_eq!(job.take::<Reject>("rejects").len(), 1);
 }
+
+#[test]
+fn every_call_of_rejects_gets_each_bad_record() {
+    let define = |job: &mut Job| {
+        job.rejects().write(Sink::json("rejects"));
+        job.read(Source::<u8>::json("in")).write(Sink::json("out"));
+        job.rejects().map(|it| it.offset).write(Sink::json("alerts"));
+    };
+    let mut job = rehearse(define, 1, 1);
+    job.send("in", "", &7);
+    job.send("in", "", &"bad");
+    assert_eq!(job.take::<Reject>("rejects").len(), 1);
+    assert_eq!(job.take::<u64>("alerts"), [1]);
+}
