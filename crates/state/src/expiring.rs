@@ -104,14 +104,13 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow_mut().prefetch(&self.key);
     }
 
-    /// The key's value and expiry, unless the watermark and the time of what is being handled are
-    /// both above that, or the entry is no longer held.
+    /// The key's value and expiry, unless the time of what is being handled is above that expiry, or
+    /// the entry is no longer held.
     pub fn get<Q>(&mut self, key: &Q) -> Option<(V, Time)>
     where
         Q: Lookup<K> + ?Sized,
     {
-        let watermark = self.arena.borrow().watermark();
-        self.read(key, watermark.min(self.moment.get().time))
+        self.read(key, self.moment.get().time)
     }
 
     /// The key's value and expiry for as long as they are held, whatever the time.

@@ -346,3 +346,27 @@ fn a_key_is_found_by_each_of_its_borrowed_forms() {
     job.send("in", "", &0);
     assert_eq!(job.take::<[bool; 6]>("out"), [[true; 6]]);
 }
+
+#[test]
+fn the_first_event_after_a_pause_sees_no_entry_that_expired_during_it() {
+    struct Debounce(Expiring<u8, ()>);
+    impl Process for Debounce {
+        type Key = u8;
+        type In = Time;
+        type Out = Time;
+
+        fn on_event(&mut self, key: &u8, time: Time, out: &mut Out<Time>) {
+            if self.0.get(key).is_none() {
+                self.0.insert(key, &(), time + 60);
+                out.emit(time);
+            }
+        }
+    }
+    let define = |job: &mut Job| {
+        let presses = job.read(Source::json("in").timed_by(|&time: &Time| time)).key_by(|_| 0);
+        presses.process(|state| Debounce(state.expiring("seen"))).write(Sink::json("out"));
+    };
+    let mut job = rehearse(define, 1, 2);
+    [0, 60, 61, 900, 1_800].iter().for_each(|time| job.send("in", "", time));
+    assert_eq!(job.take::<Time>("out"), [0, 61, 900, 1_800]);
+}
