@@ -31,9 +31,9 @@ impl Task {
 
     /// Given the changelog's last marker, gives the first that has to be replayed, unless all do.
     pub fn recent_start(&mut self, last: &Slice) -> Result<Option<Stamp>, TaskError> {
-        let start = replay_start(last)?;
-        self.markers.is_recent_only = start.is_some() && self.can_start_early();
-        if let Some(start) = start.filter(|_| self.markers.is_recent_only) {
+        let start = replay_start(last)?.filter(|_| self.can_start_early());
+        self.markers.is_recent_only = start.is_some();
+        if let Some(start) = start {
             tracing::debug!(task = ?self.id, %start, "replaying only the recent markers");
         }
         Ok(start)

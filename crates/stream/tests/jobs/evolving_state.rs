@@ -415,3 +415,37 @@ fn a_state_is_never_dropped_unless_the_job_says_so() {
     let advice = "state \"table\" would be gone; keep its name, or say job.drop_state(\"table\")";
     assert!(refusal.contains(advice), "{refusal}");
 }
+
+#[test]
+fn a_job_goes_on_after_a_rollback_takes_away_its_only_state_on_demand() {
+    struct Count(Table<u32, u32>);
+    impl Process for Count {
+        type Key = u32;
+        type In = u32;
+        type Out = u32;
+
+        fn on_event(&mut self, key: &u32, _: u32, out: &mut Out<u32>) {
+            let count = self.0.get(key).map_or(1, |it| *it + 1);
+            self.0.insert(key, count);
+            out.emit(count);
+        }
+    }
+    fn counts(job: &mut Job) -> tagline_stream::Stream<u32> {
+        let keyed = job.read(Source::json("in")).key_by(|_| 0).already_partitioned();
+        keyed.process(|state| Count(state.table("count")))
+    }
+    let second = |job: &mut Job| {
+        let keyed = counts(job).key_by(|count| format!("{count:0100}")).already_partitioned();
+        keyed.deduplicate("seen").write(Sink::json("out"));
+    };
+    let first = Definition::new("test", |job| counts(job).write(Sink::json("out")));
+    let mut job = Rehearsal::new(first).with_memory(tiny_memory());
+    job.upgrade(Definition::new("test", second).version(2)).unwrap();
+    for _ in 0..100 {
+        (0..10).for_each(|_| job.send("in", "", &0));
+        assert_eq!(job.take::<u32>("out").len(), 10);
+    }
+    job.roll_back().unwrap();
+    job.send("in", "", &0);
+    assert_eq!(job.take::<u32>("out"), [1_001]);
+}
