@@ -15,6 +15,7 @@ use super::SchemaHistory;
 use super::topology::shuffle_in;
 use super::wording::{explain, given_names, in_the_jobs_words};
 use crate::graph::Graph;
+use crate::graph::idleness::Quiet;
 use crate::plan::binding::event_codecs;
 use crate::plan::history::{Place, Trial};
 
@@ -38,7 +39,7 @@ pub(super) fn evolve(
     graph: &Graph,
 ) -> Result<(SchemaHistory, Vec<String>), Vec<String>> {
     let conversions = DeclaredConversion::resolve(&graph.conversions).map_err(|it| vec![it])?;
-    let mut history = history.unwrap_or_else(|| first_history(old, graph));
+    let mut history = history.unwrap_or_else(|| first_history(old));
     let places_before = history.places.len();
     history.version += 1;
     let (differences, refusals) = Default::default();
@@ -62,30 +63,26 @@ pub(super) fn evolve(
 }
 
 /// The history of a job whose state is still as its first release had it.
-fn first_history(release: &Release, graph: &Graph) -> SchemaHistory {
-    let all = states(&release.shape);
-    let places = Vec::from_iter(all.iter().map(|state| place_for(state, &all, graph)));
+pub(super) fn first_history(release: &Release) -> SchemaHistory {
+    let places = Vec::from_iter(states(&release.shape).iter().map(|it| place_for(it, release)));
     SchemaHistory { first_places: places.len(), places, ..SchemaHistory::default() }
 }
 
-fn place_for(state: &DeclaredState<'_>, all: &[DeclaredState<'_>], graph: &Graph) -> Place {
-    let in_stage = graph.stores.iter().filter(|it| it.stage == state.stage);
-    let earlier_namesakes = all
-        .iter()
-        .take_while(|it| *it != state)
-        .filter(|it| (it.name, it.stage) == (state.name, state.stage));
-    let built =
-        in_stage.filter(|it| escaped(&it.name) == state.name).nth(earlier_namesakes.count());
-    let stores = built.map_or_else(|| stores_of(state, all), |it| it.parts().count());
+/// Tables and queues have a second store for their overflow, unless the engine keeps them for itself.
+fn place_for(state: &DeclaredState<'_>, release: &Release) -> Place {
+    let overflows =
+        state.kind == "queues" || state.kind == "a table" && !is_engines_table(state.name, release);
+    let stores = 1 + usize::from(overflows);
     Place { name: Some(state.name.into()), stage: state.stage, stores, shuffle: None }
 }
 
-/// Tables and queues have a second store for their overflow, but for the two tables that a window keeps.
-pub(super) fn stores_of(state: &DeclaredState<'_>, all: &[DeclaredState<'_>]) -> usize {
-    let window = state.name.strip_suffix(" stamps of late events");
-    let window = window.or(state.name.strip_prefix("pieces of "));
-    let is_of_window = all.iter().any(|it| Some(it.name) == window && it.kind.starts_with("panes"));
-    1 + usize::from(state.kind == "queues" || state.kind == "a table" && !is_of_window)
+/// Whether a table is one of the two that a window keeps, or that of a source's idle timeout.
+fn is_engines_table(name: &str, Release { shape, .. }: &Release) -> bool {
+    let window = name.strip_suffix(" stamps of late events").or(name.strip_prefix("pieces of "));
+    let kind = window.and_then(|window| shape.get(&format!("state \"{window}\"")));
+    kind.is_some_and(|kind| kind.contains("panes of "))
+        || name.starts_with("idleness of ")
+            && Shape::of_subject(shape, &values_of(name)) == Shape::of_type::<Quiet>()
 }
 
 impl Successor<'_> {
@@ -105,7 +102,7 @@ impl Successor<'_> {
             });
             if was.is_empty() {
                 let added = new.iter().filter(|state| state.name == *name);
-                self.history.places.extend(added.map(|state| place_for(state, &new, self.graph)));
+                self.history.places.extend(added.map(|state| place_for(state, self.new)));
                 self.differences.push(format!("state \"{}\" is added", given_name(name, self.new)));
             } else if would_be.is_empty() {
                 self.drop_state(name);
@@ -198,7 +195,7 @@ impl Successor<'_> {
                 || event_codecs(self.graph)
                     .any(|(it, _)| was.contains_key(&it) && below(subject, &it).is_some())
                 || !is_in_both
-                    && (subject.starts_with("window \"") || subject.starts_with("join \""))
+                    && ["window \"", "join \"", "top \""].iter().any(|it| subject.starts_with(it))
                 || begins_forwarding
                     && subject.starts_with(Release::FORWARDING)
                     && subject != Release::IMMOVABLE_STATE

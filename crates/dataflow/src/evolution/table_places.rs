@@ -8,12 +8,12 @@ use std::rc::Rc;
 use tagline_metadata::Job;
 use tagline_state::encoding::DecodeError;
 use tagline_state::schema::codec::Translator;
-use tagline_state::schema::facts::{states, values_of};
+use tagline_state::schema::facts::values_of;
 use tagline_state::schema::shape::Shape;
 use tagline_state::{Changelog, SharedStore, UntypedTable, dropped_store};
 
 use super::SchemaHistory;
-use super::succession::stores_of;
+use super::succession::first_history;
 use crate::plan::PlannedJob;
 use crate::plan::binding::SHUFFLE_STORES;
 use crate::plan::history::Place;
@@ -27,16 +27,7 @@ pub(crate) struct TablePlaces {
 
 impl TablePlaces {
     pub fn new(job: &Job, name: &str, values: Shape) -> Result<Self, DecodeError> {
-        let history = SchemaHistory::of(job)?.unwrap_or_else(|| {
-            let all = states(&job.plan.release.shape);
-            let places = Vec::from_iter(all.iter().map(|state| Place {
-                name: Some(state.name.into()),
-                stage: state.stage,
-                stores: stores_of(state, &all),
-                shuffle: None,
-            }));
-            SchemaHistory { first_places: places.len(), places, ..SchemaHistory::default() }
-        });
+        let history = SchemaHistory::of(job)?.unwrap_or_else(|| first_history(&job.plan.release));
         let changes = history.changes.get(&values_of(name)).map_or(&[][..], |it| it);
         let translator = Rc::new(Translator::untyped(values, changes));
         Ok(Self { name: name.into(), history, translator })

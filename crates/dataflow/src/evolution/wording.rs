@@ -5,7 +5,10 @@ use crate::graph::Graph;
 
 /// How the operators that have several states name them after the name that the job gave.
 const NAME_PREFIX: &str = "pieces of ";
-const NAME_SUFFIXES: [&str; 12] = [
+const NAME_SUFFIXES: [&str; 15] = [
+    " directory",
+    " waiting events",
+    " young expiries",
     " spans",
     " floor",
     " left",
@@ -76,7 +79,7 @@ pub(super) fn explain(
     };
     let differs_in = |word| was.map(|it| it.contains(word)) != would_be.map(|it| it.contains(word));
     Some(match subject.split(' ').next() {
-        Some("window" | "join") => format!(
+        Some("window" | "join" | "top") => format!(
             "{change}, but what it holds was cut for the old size; keep it, and add another under a \
              new name"
         ),

@@ -137,7 +137,10 @@ impl OperatorChain {
         let (Some(upcoming), mut offset) = (upcoming, first.mark.end_offset()) else {
             return Ok(());
         };
-        for slice in upcoming.iter().take(BATCH_SLICES).filter(|it| it.tag == first.tag) {
+        // A tick can then raise the watermark beyond any that the batch's own records bring.
+        let ends_at_tick = self.graph.inlets[inlet].idleness.is_some();
+        let upcoming = upcoming.iter().take_while(|it| !(ends_at_tick && it.tag.is_ticks()));
+        for slice in upcoming.take(BATCH_SLICES).filter(|it| it.tag == first.tag) {
             let is_next = (slice.shard, slice.mark.offset) == (first.shard, offset);
             offset = slice.mark.end_offset();
             if !is_next || offset > limit || slice.data.len() > SMALL_SLICE_BYTES {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tagline_stream::{Job, Rehearsal, Scheduler, Sink, Source, Time};
+use tagline_stream::{Definition, Job, Rehearsal, Scheduler, Sink, Source, Time};
 
 use crate::rehearse;
 
@@ -110,4 +110,59 @@ fn no_timing_crash_or_rescale_changes_which_events_idleness_has_made_late() {
     let as_a_backlog = run(0, 0);
     assert!(as_a_backlog.len() > 50, "some events must be late");
     (0..8).for_each(|seed| assert_eq!(run(seed, 20 << (seed % 3)), as_a_backlog, "seed {seed}"));
+}
+
+#[test]
+fn a_backlog_finds_an_event_late_that_idleness_has_made_late() {
+    let define = |job: &mut Job| {
+        let source = Source::json("in").timed_by(|&time: &Time| time);
+        let source = source.lateness(Duration::from_secs(2)).idle_timeout(Duration::from_secs(5));
+        job.read(source).split_late().1.write(Sink::json("late"));
+    };
+    let mut job = rehearse(define, 1, 1);
+    tick(&mut job, 1..=1);
+    send(&mut job, 0, 900);
+    tick(&mut job, 2..=20);
+    send(&mut job, 0, 901);
+    assert_eq!(job.take::<Time>("late"), [901]);
+}
+
+/// Keeps the number and the sum of its events in two tables of the reading task.
+fn totals(job: &mut Job, source: Source<Time>) {
+    let counted = job.read(source).key_by(|_| 0).scan("counts", |count: &mut Time, cost, out| {
+        *count += 1;
+        out.emit((*count, cost));
+    });
+    let summed = counted.key_by(|_| 0).scan("costs", |sum: &mut Time, (count, cost), out| {
+        *sum += cost;
+        out.emit((count, *sum));
+    });
+    summed.write(Sink::json("out"));
+}
+
+fn totals_with_a_timeout() -> Rehearsal {
+    let mut job =
+        rehearse(|job| totals(job, Source::json("in").idle_timeout(Duration::ZERO)), 1, 1);
+    send(&mut job, 0, 1_000);
+    assert_eq!(job.take::<(Time, Time)>("out"), [(1, 1_000)]);
+    job
+}
+
+#[test]
+fn a_lookup_beside_an_idle_timeout_reads_the_table_that_it_names() {
+    let job = totals_with_a_timeout();
+    let found = ["counts", "costs"].map(|table| job.look_up::<Time>(table, "0").unwrap());
+    assert_eq!(found, [Some(1), Some(1_000)]);
+}
+
+#[test]
+fn other_state_goes_on_when_an_upgrade_drops_an_idle_timeout() {
+    let without = |job: &mut Job| {
+        job.drop_state("idleness of in");
+        totals(job, Source::json("in"));
+    };
+    let mut job = totals_with_a_timeout();
+    job.upgrade(Definition::new("test", without).version(2)).unwrap();
+    send(&mut job, 0, 1_000);
+    assert_eq!(job.take::<(Time, Time)>("out"), [(2, 2_000)]);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde::de::DeserializeOwned;
-use tagline_stream::{Job, Keyed, Scheduler, Sink, Source, Time};
+use tagline_stream::{Definition, Job, Keyed, Scheduler, Sink, Source, Time};
 
 use crate::rehearse;
 
@@ -74,4 +74,32 @@ fn duplicates_are_dropped_for_ever_or_within_a_period() {
         passed.sort_by_key(|it| it.1);
         assert_eq!(passed, sent);
     }
+}
+
+#[test]
+fn an_upgrade_can_add_a_top_n_and_drop_it_but_not_change_its_size() {
+    fn define(job: &mut Job, n: Option<usize>) {
+        let firsts = events(job).deduplicate("seen");
+        match n {
+            Some(n) => {
+                let keyed = firsts.key_by(|it| it.0).still_partitioned();
+                keyed.top_n("best", n, Event::cmp).map(|it| it.1[0]).write(Sink::json("out"));
+            }
+            None => firsts.write(Sink::json("out")),
+        }
+    }
+    let version = |number, define| Definition::new("test", define).version(number);
+    let mut job = rehearse(|job| define(job, None), 1, 2);
+    let changes = job.upgrade(version(2, |job| define(job, Some(2)))).unwrap();
+    assert_eq!(changes, [r#"state "best" is added"#]);
+    job.finalize().unwrap();
+    job.send("in", "", &(1, 2, 3));
+    assert_eq!(job.take::<Event>("out"), [(1, 2, 3)]);
+    let refusal = job.upgrade(version(3, |job| define(job, Some(3)))).unwrap_err().to_string();
+    assert!(refusal.contains("was cut for the old size"), "{refusal}");
+    let without = |job: &mut Job| {
+        job.drop_state("best");
+        define(job, None);
+    };
+    assert_eq!(job.upgrade(version(3, without)).unwrap(), [r#"state "best" is dropped"#]);
 }
