@@ -26,7 +26,7 @@ pub(crate) struct ReplicaState {
     pub disks: ReadOnly<Disks>,
     pub lineage: ReadOnly<TermHistory>,
     pub recoveries: ReadOnly<Vec<Recovery>>,
-    /// Only its times are kept up to date.
+    /// Only its logged time is kept up to date, which is the same in every format.
     queued_clock: Clock,
     whole: Lendable<Box<ShardState>>,
     backlog: Arc<Backlog>,
@@ -124,7 +124,7 @@ impl ReplicaState {
         job_bytes: usize,
     ) -> Option<ApplyJob> {
         self.lend(index);
-        self.queued_clock.advance(clock);
+        self.queued_clock.advance(clock, tagline_log::format::FORMAT);
         let commands = map_payloads(commands, |payload| range_of(payload, data));
         let proposal = Proposal { floor, ceiling, clock, commands };
         let entry = QueuedEntry { proposal, data: data.clone(), indexer };

@@ -33,6 +33,10 @@ const MAX_STEP_NS: u64 = 30 * MINUTE_NS;
 const MAX_JUMP_NS: u64 = MINUTE_NS;
 /// The steady time's largest jump at an election. An idle leader leaves up to a minute unmeasured.
 const MAX_STEADY_GAP_NS: u64 = MAX_JUMP_NS + MINUTE_NS;
+/// The steady time's largest jump under a leader that has kept running. It gains as much in 20 s of catching up.
+const MAX_STEADY_STEP_NS: u64 = 20 * SECOND_NS;
+/// Before this format, the steady time jumped whenever it was within [`MAX_JUMP_NS`] of the wall clocks.
+const CAUTIOUS_FORMAT: u32 = 21;
 /// Jobs wait this long before they follow a leap in full.
 const HARMLESS_LEAP_DURATION_NS: u64 = 30 * SECOND_NS;
 /// A job's input is refused if its producer's clock is this far ahead. That begins just short of the
@@ -213,8 +217,8 @@ impl Clock {
         self.producer_ahead = Some((skew, self.uptime_ns));
     }
 
-    /// Takes in the reading of the next proposal.
-    pub fn advance(&mut self, reading: ClockReading) {
+    /// Takes in the reading of the next proposal, by the rules of the shard's `format`.
+    pub fn advance(&mut self, reading: ClockReading, format: u32) {
         let ClockReading { wall_ns, elapsed_ns, paused_ns } = reading;
         // An election or a restart does not make clocks plausible that were already in doubt.
         self.has_gap |= elapsed_ns.is_none() && self.doubted_ns.is_none();
@@ -225,7 +229,7 @@ impl Clock {
         if self.is_plausible(wall_ns, expected_ns) {
             let slowest =
                 |from_ns: u64, by_ns: u64| from_ns.saturating_add(by_ns - by_ns / SLEW_DIVISOR);
-            let jump_ns = if self.has_gap { MAX_STEADY_GAP_NS } else { MAX_JUMP_NS };
+            let jump_ns = self.largest_steady_jump_ns(paused_ns, format);
             // The idle time before a leap was seen is not time spent catching up with it.
             let (from_ns, doubled_ns) = match self.wall_lead_ns {
                 0 if self.steady_ns > 0 => (self.steady_ns.saturating_add(running_ns), 0),
@@ -243,6 +247,16 @@ impl Clock {
         } else {
             (self.logged_ns, self.doubted_ns) = (expected_ns, Some(wall_ns));
             self.steady_ns = self.steady_ns.saturating_add(running_ns);
+        }
+    }
+
+    fn largest_steady_jump_ns(&self, paused_ns: u64, format: u32) -> u64 {
+        match (format >= CAUTIOUS_FORMAT, self.has_gap) {
+            // What is left of a leap is no more to be trusted than the whole of it was.
+            (true, _) if self.wall_lead_ns > 0 => 0,
+            (_, true) => MAX_STEADY_GAP_NS,
+            (true, false) => MAX_STEADY_STEP_NS.saturating_add(paused_ns).min(MAX_JUMP_NS),
+            (false, false) => MAX_JUMP_NS,
         }
     }
 

@@ -233,7 +233,7 @@ impl ShardState {
         proposal: Proposal<&'a [u8]>,
         mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
-        self.clock.advance(proposal.clock);
+        self.clock.advance(proposal.clock, self.format);
         self.has_proposal_in_term = true;
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);

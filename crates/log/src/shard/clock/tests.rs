@@ -1,4 +1,5 @@
 use super::*;
+use crate::format::FORMAT;
 
 const START: u64 = 1_000_000;
 const DAY: u64 = 24 * 60;
@@ -6,7 +7,7 @@ const DAY: u64 = 24 * 60;
 /// Times in these tests are in minutes.
 fn read(clock: &mut Clock, wall: u64, elapsed: Option<u64>) -> (u64, bool) {
     let elapsed_ns = elapsed.map(|minutes| minutes * MINUTE_NS);
-    clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns, paused_ns: 0 });
+    clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns, paused_ns: 0 }, FORMAT);
     (clock.logged_ns / MINUTE_NS, clock.skew().is_none())
 }
 
@@ -107,7 +108,7 @@ fn the_steady_time_makes_no_leap_over_a_pause_whatever_the_wall_clocks_show() {
     for wall in [START + 26, START + DAY] {
         let mut clock = started();
         let (elapsed_ns, paused_ns) = (Some(26 * MINUTE_NS), 25 * MINUTE_NS);
-        clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns, paused_ns });
+        clock.advance(ClockReading { wall_ns: wall * MINUTE_NS, elapsed_ns, paused_ns }, FORMAT);
         assert_eq!((clock.logged_ns / MINUTE_NS, leads(&clock)[0]), (START + 26, 25));
         read(&mut clock, START + 1, Some(0));
         assert_eq!(clock.steady_ns, (START + 1) * MINUTE_NS);
@@ -119,7 +120,7 @@ fn stall(clock: &mut Clock, minutes: u64, paused_s: u64) {
     let (elapsed_ns, paused_ns) = (20 * SECOND_NS, paused_s * SECOND_NS);
     for _ in 0..3 * minutes {
         let wall_ns = clock.logged_ns + elapsed_ns;
-        clock.advance(ClockReading { wall_ns, elapsed_ns: Some(elapsed_ns), paused_ns });
+        clock.advance(ClockReading { wall_ns, elapsed_ns: Some(elapsed_ns), paused_ns }, FORMAT);
     }
 }
 
@@ -141,6 +142,26 @@ fn a_leader_that_keeps_pausing_catches_up_if_it_mostly_runs_or_the_clocks_are_ac
         stall(&mut clock, 60, paused_s);
         assert_eq!((leads(&clock), clock.notice()), ([0, 0], None));
     }
+}
+
+/// By how many seconds the steady time is ahead once the clocks have been `step_s` ahead for ten seconds.
+fn steady_gain_s(step_s: u64, format: u32) -> u64 {
+    let mut clock = started();
+    for second in 1..=11 {
+        let wall_ns = START * MINUTE_NS + (second + step_s) * SECOND_NS;
+        clock.advance(ClockReading { wall_ns, elapsed_ns: Some(SECOND_NS), paused_ns: 0 }, format);
+    }
+    clock.steady_ns / SECOND_NS - START * 60 - 11
+}
+
+#[test]
+fn a_short_step_moves_the_steady_time_only_by_as_long_as_it_lasts() {
+    assert_eq!([21, 59, 65, 300].map(|step_s| steady_gain_s(step_s, FORMAT)), [10; 4]);
+}
+
+#[test]
+fn a_shard_of_format_20_keeps_the_steady_time_that_its_other_replicas_have() {
+    assert_eq!([21, 59, 65, 300].map(|step_s| steady_gain_s(step_s, 20)), [21, 59, 65, 10]);
 }
 
 #[test]
