@@ -5,7 +5,8 @@
 //! every entry that is gone is at or below it, and no wrong clock can lift it above a cap.
 //!
 //! Entries may be on disk or only in the log by then. So the best offers of each period of age are kept
-//! in a small table.
+//! in a small table. A period starts as a single birth, and is merged with its neighbours as it gets older. Its length
+//! thus follows the age of its entries, and suits any grace that the job is given later.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{BlockStore, Table};
 use crate::encoding::Time;
 
-/// A map's least age has this many periods, so entries are held longer by one such part.
+/// A period is at most one such part of its entries' age, and they are held longer by as much.
 const PERIODS: Time = 64;
 
 /// The last age of a period, and whether the offer is below its entry's expiry.
@@ -27,6 +28,13 @@ pub struct Offer {
     expiry: Time,
     /// How far below that the offer is.
     excess: u64,
+}
+
+impl Offer {
+    /// A period's caps are much alike, so the best of those is the one that is passed first.
+    fn is_better_than(self, other: Self, is_capped: bool) -> bool {
+        if is_capped { self.expiry < other.expiry } else { self.expiry > other.expiry }
+    }
 }
 
 /// Raises the floor of one store as its entries' offers fall due.
@@ -63,23 +71,38 @@ impl Floor {
         if cap >= expiry && self.last_offer.is_some_and(|last| last.0 == born && expiry <= last.1) {
             return;
         }
-        let (arena, offered) = (self.arena.borrow(), expiry.min(cap));
-        if offered < arena.cutoff().expiry || expiry == Time::MAX {
+        let (offered, is_capped) = (expiry.min(cap), cap < expiry);
+        if offered < self.arena.borrow().cutoff().expiry || expiry == Time::MAX {
             return;
         }
-        let period = arena.least_age() / PERIODS + 1;
-        let (end, is_capped) = ((born - born % period).saturating_add(period - 1), cap < expiry);
         if !is_capped {
             self.last_offer = Some((born, expiry));
         }
-        // A period's caps are much alike, so the best of those is the one that is passed first.
-        let is_better =
-            |old: &Offer| if is_capped { expiry < old.expiry } else { expiry > old.expiry };
-        if self.offers.get(&(end, is_capped)).is_none_or(|old| is_better(&old)) {
-            let offer = Offer { expiry, excess: expiry.abs_diff(offered) };
-            self.offers.insert(&(end, is_capped), offer);
-            self.next_born = self.next_born.min(end);
+        if self.offers.get(&(born, is_capped)).is_none() {
+            self.merge_periods(born);
         }
+        self.add((born, is_capped), Offer { expiry, excess: expiry.abs_diff(offered) });
+    }
+
+    fn add(&mut self, key: OfferKey, offer: Offer) {
+        if self.offers.get(&key).is_none_or(|old| offer.is_better_than(*old, key.1)) {
+            self.offers.insert(&key, offer);
+            self.next_born = self.next_born.min(key.0);
+        }
+    }
+
+    /// Gives each offer the period that suits it once an entry is born at `now`. Lengths are powers of two, so each
+    /// period lies within one of the next length.
+    fn merge_periods(&mut self, now: Time) {
+        let (least_age, mut moves) = (self.arena.borrow().least_age(), Vec::new());
+        self.offers.for_each(|key, &offer| {
+            let length = 1 << (now.saturating_sub(key.0).clamp(0, least_age) / PERIODS + 1).ilog2();
+            // Format 20 stored the end of a period that was still open.
+            let end = (key.0 | (length - 1)).min(now);
+            moves.extend((end != key.0).then_some((key, end, offer)));
+        });
+        moves.iter().for_each(|(key, ..)| _ = self.offers.remove(key));
+        moves.into_iter().for_each(|(key, end, offer)| self.add((end, key.1), offer));
     }
 
     /// Takes the offers that the arena's clocks have made due.

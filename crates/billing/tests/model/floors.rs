@@ -39,3 +39,25 @@ fn a_partition_that_holds_no_impression_keeps_its_floor_through_a_takeover() {
     job.crash();
     assert_eq!(show_and_click(&mut job), 0);
 }
+
+#[test]
+fn a_shortened_grace_applies_to_what_is_held_although_age_stands_still() {
+    let mut job = Rehearsal::new(BILLING);
+    job.upgrade_with(BILLING, &[("attribution", "1s"), ("grace", "24h")]).unwrap();
+    for second in 0..300 {
+        let ts = START + 1_000 * second;
+        job.set_log_time(ts);
+        let shown = json!({"impression_id": second, "advertiser": 1, "cpc": 1, "ts": ts});
+        job.send("impressions", "", &shown);
+        job.send("clicks", "", &json!({"heartbeat": true, "ts": ts}));
+        job.pass_age(Duration::from_secs(1));
+    }
+    job.run();
+    job.upgrade_with(BILLING, &[("grace", "10s")]).unwrap();
+    job.run();
+    for second in 0..300 {
+        let click = json!({"impression_id": second, "click_id": 1, "ts": START + 1_000 * second});
+        job.send("clicks", "", &click);
+    }
+    assert_eq!(job.take::<Value>("charges").len(), 11);
+}

@@ -198,7 +198,14 @@ impl BlockStore {
         }
     }
 
-    pub(super) fn finish_loading(&mut self) {
+    /// Makes the fingerprints that have been loaded searchable, once no more are on their way.
+    pub(super) fn finish_loading_unless_fetching(&mut self) {
+        if !self.is_fetching() {
+            self.finish_loading();
+        }
+    }
+
+    fn finish_loading(&mut self) {
         if let Some((items, blocks)) = self.cold.loading.take() {
             tracing::debug!(blocks, "loaded the index of cold blocks into the cache");
             self.cold.runs.push(items.into_run(self.ring.memory.clone()));

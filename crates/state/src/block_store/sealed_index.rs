@@ -215,9 +215,7 @@ impl BlockStore {
             self.ring.set_body(number, Body::InLog);
             self.load_fingerprints(number, bytes);
         }
-        if !self.is_fetching() {
-            self.finish_loading();
-        }
+        self.finish_loading_unless_fetching();
         Ok(())
     }
 }

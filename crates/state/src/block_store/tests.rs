@@ -191,6 +191,40 @@ fn what_is_held_only_for_its_age_takes_little_memory_and_few_reads_however_long_
 }
 
 #[test]
+fn a_standby_finds_cold_entries_though_the_last_index_that_it_awaited_was_trimmed() {
+    let sizes = Sizes { block_bytes: 256, fingerprint_bits: 32, ..Sizes::TINY };
+    for full_s in 100..104 {
+        let mut store = Harness::new(sizes, 100_000, 1_000, ExpireBy::Floor);
+        store.feed(0..full_s, 100, 1_000);
+        let mut standby = (store.make)();
+        let replay = |standby: &mut BlockStore, store: &Harness, from: u64| {
+            for (&place, delta) in store.log.range(from..) {
+                standby.apply(place, delta).unwrap();
+                note_saved(standby, place);
+            }
+        };
+        replay(&mut standby, &store, store.arena.recent_from().unwrap());
+        standby.fetch_indexes();
+        let oldest = standby.poll_fetch().unwrap();
+
+        let (replayed, later) = (store.end, 1_000 * (full_s + 10));
+        store.arena.expire(later, later);
+        store.arena.raise_floor(later - 101_000);
+        store.commit();
+        replay(&mut standby, &store, replayed);
+        while let Some(span) = standby.poll_fetch() {
+            let deltas = store.log.range(span.from.0 - 1..span.through.0);
+            let deltas = Vec::from_iter(deltas.map(|(_, delta)| &delta[..]));
+            assert_eq!(standby.supply(span, &deltas), Ok(true));
+        }
+        assert_eq!(standby.supply(oldest, &[]), Ok(true));
+        standby.resume();
+        store.arena = standby;
+        assert!((2_000..100 * full_s).all(|key| store.get(&key.to_le_bytes()).is_some()));
+    }
+}
+
+#[test]
 #[ignore = "prints the figures in journal/cold-state.md; run it with --release and --nocapture"]
 fn figures_for_one_partition_of_billing() {
     const PER_SECOND: Time = 3_000;
