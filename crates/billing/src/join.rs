@@ -9,7 +9,7 @@ use tagline_stream::{
 };
 
 use crate::events::{Click, Id, Impression};
-use crate::moving::OldFloors;
+use crate::old_floors::OldFloors;
 use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
@@ -135,8 +135,14 @@ impl Join {
         }
     }
 
-    pub fn set_deadline(&mut self, id: &Id, click: &Waiting) {
-        self.deadlines.set(id, click.ts + self.skew + 1);
+    /// Sets the deadline of a click that has waited in another partition.
+    pub fn resume_deadline(&mut self, id: &Id, click: &Waiting) {
+        self.deadlines.set_moved(id, self.deadline(click), click.birth);
+    }
+
+    /// Rule 6: the watermark of `impressions` up to which a click is held.
+    fn deadline(&self, click: &Waiting) -> Time {
+        click.ts + self.skew + 1
     }
 
     fn on_click(
@@ -155,7 +161,7 @@ impl Join {
                 charge(id, &mut held, click, out);
                 return self.held.insert_capped(&key, &held, expiry, Time::MIN);
             }
-            None => self.set_deadline(id, &click),
+            None => self.deadlines.set(id, self.deadline(&click)),
         }
         self.waiting.push(id, click);
         self.release(id, out);
@@ -193,7 +199,7 @@ impl Join {
     fn release_and_rearm(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         self.release(id, out);
         if let Some(click) = self.waiting.first(id) {
-            self.deadlines.set_from(id, click.ts + self.skew + 1, click.birth);
+            self.deadlines.set_from(id, self.deadline(&click), click.birth);
         }
     }
 }

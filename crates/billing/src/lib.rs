@@ -14,6 +14,7 @@ mod json;
 mod ledger;
 mod moving;
 mod number;
+mod old_floors;
 mod spend;
 mod waiting_clicks;
 

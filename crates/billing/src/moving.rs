@@ -2,54 +2,29 @@
 //! at a rescale that gives ids other own partitions.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Keys, Movable, Out, Packed, State, Table, Time};
+use tagline_stream::{Keys, Movable, Out, Packed, Placement, Time};
 
-use crate::events::{Id, Impression};
+use crate::events::Id;
 use crate::join::{Held, Join, Reason, pack};
 use crate::waiting_clicks::Waiting;
-
-/// Stands for all partitions, as the source of a floor.
-const ANY_PARTITION: u32 = u32::MAX;
 
 /// A piece of the join's state, on its way to another partition.
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
-    Impression { key: Packed, held: Held, expiry: Time },
-    Click { id: Id, click: Waiting },
-    Floor { partition: u32, floor: Time },
-}
-
-/// The greatest expiry that each partition had let go before the move, and when it said so. `None` has the
-/// greatest of those expiries, and the earliest of those times, which is that of this version's first commit.
-pub struct OldFloors(Table<Option<u32>, (Time, Time)>);
-
-impl OldFloors {
-    pub fn new(state: &mut State<Id>) -> Self {
-        Self(state.table("floors before the move"))
-    }
-
-    /// Whether the impression may have been charged and let go before the move.
-    ///
-    /// One that was logged after the move began and after its expiry may be old input that is sent again, to
-    /// any partition. Any other may be in the backlog of a partition that was far behind the rest, and is
-    /// judged by that partition alone, as version 1 would have judged it.
-    ///
-    /// Later versions let nothing go while any partition is behind, so their floors hold for every impression.
-    pub fn cover(&mut self, impression: &Impression, expiry: Time) -> bool {
-        let mut covering = |key| self.0.get(&key).filter(|it| expiry <= it.0).map(|it| it.1);
-        let Some(moved) = covering(None) else { return false };
-        impression.logged > expiry.max(moved)
-            || [impression.partition, ANY_PARTITION]
-                .into_iter()
-                .any(|it| covering(Some(it)).is_some())
-    }
-
-    fn raise(&mut self, partition: u32, floor: Time, logged: Time) {
-        for key in [Some(partition), None] {
-            let known = self.0.get(&key).map_or((floor, logged), |known| *known);
-            self.0.insert(&key, (floor.max(known.0), logged.min(known.1)));
-        }
-    }
+    Impression {
+        key: Packed,
+        held: Held,
+        expiry: Time,
+    },
+    Click {
+        id: Id,
+        click: Waiting,
+    },
+    /// `partition` is a key of [`OldFloors`](crate::old_floors::OldFloors).
+    Floor {
+        partition: u32,
+        floor: Time,
+    },
 }
 
 impl Movable for Join {
@@ -68,10 +43,9 @@ impl Movable for Join {
         Some(Entry::Click { id: id.clone(), click: self.waiting.pop_if(id, |_| true)? })
     }
 
-    /// Even a partition that has let nothing go says so, since it may be the first to run this version.
-    fn take_entry_for_all(&mut self, partition: u32, was_placed: bool) -> Option<Entry> {
-        let partition = if was_placed { ANY_PARTITION } else { partition };
-        Some(Entry::Floor { partition, floor: self.held.take_floor() })
+    fn take_entries_for_all(&mut self, partition: u32, placement: Placement) -> Vec<Entry> {
+        let floors = self.old_floors.to_share(partition, placement, self.held.take_floor());
+        floors.into_iter().map(|(partition, floor)| Entry::Floor { partition, floor }).collect()
     }
 
     fn on_entry(&mut self, entry: Entry, logged: Time) {
@@ -85,7 +59,7 @@ impl Movable for Join {
             }
             Entry::Click { id, click } => {
                 if click.reason == Some(Reason::NoImpression) {
-                    self.set_deadline(&id, &click);
+                    self.resume_deadline(&id, &click);
                 }
                 self.waiting.push(&id, click);
             }

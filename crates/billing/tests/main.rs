@@ -10,5 +10,6 @@ mod model;
 mod pages;
 mod placement;
 mod producers;
+mod repartitioning;
 mod rules;
 mod silent_side;

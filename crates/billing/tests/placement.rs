@@ -9,15 +9,15 @@ use serde_json::{Value, json};
 use tagline_billing::BILLING;
 use tagline_stream::{JobSpec, Partitioner, Rehearsal, RescaleSpec, Scheduler};
 
-const PARTITIONS: u32 = 5;
-const START: i64 = 1_800_000_000_000;
+pub const PARTITIONS: u32 = 5;
+pub const START: i64 = 1_800_000_000_000;
 const STEP_MS: i64 = 200;
 const STEPS: i64 = 1_500;
 
 /// How one producer chooses partitions. `None` is one that sends no key.
 type Placer = Option<Partitioner>;
 
-fn start(partitioner: Partitioner, tasks: u32) -> Rehearsal {
+pub fn start(partitioner: Partitioner, tasks: u32) -> Rehearsal {
     let params =
         [("attribution", "20s"), ("grace", "10s"), ("partitioner", &partitioner.to_string())];
     let params = params.map(|(name, value)| (name.into(), value.into())).into();
@@ -26,11 +26,11 @@ fn start(partitioner: Partitioner, tasks: u32) -> Rehearsal {
     Rehearsal::with(BILLING, &spec).unwrap()
 }
 
-fn send(job: &mut Rehearsal, stream: &str, partition: u32, value: &Value) {
+pub fn send(job: &mut Rehearsal, stream: &str, partition: u32, value: &Value) {
     job.send_batch(stream, partition, [(None, Some(value.to_string().as_bytes()))]);
 }
 
-fn heartbeats(job: &mut Rehearsal, ts: i64) {
+pub fn heartbeats(job: &mut Rehearsal, ts: i64) {
     job.set_log_time(ts);
     for stream in ["bids", "impressions", "clicks"] {
         (0..job.partitions(stream))
@@ -144,7 +144,7 @@ fn a_job_that_has_caught_up_has_settled_every_click_whose_grace_ended_while_it_w
     }
 }
 
-fn partitioned_by(partitioner: Partitioner) -> RescaleSpec {
+pub fn partitioned_by(partitioner: Partitioner) -> RescaleSpec {
     RescaleSpec {
         partitioner: Some(("partitioner".into(), partitioner.to_string())),
         ..RescaleSpec::default()

@@ -17,8 +17,8 @@ pub use tagline_dataflow::Rollout;
 pub use tagline_dataflow::millis;
 pub use tagline_dataflow::{
     AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, LogClocks, Message,
-    Movable, Out, Params, Process, Reject, Sessions, Side, Sink, Source, State, Stream, Timers,
-    Window, Windowed,
+    Movable, Out, Params, Placement, Process, Reject, Sessions, Side, Sink, Source, State, Stream,
+    Timers, Window, Windowed,
 };
 pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};

@@ -34,8 +34,13 @@ impl<K: Key> AgedTimers<K> {
     /// above `time`, and the [birth](super::process::Out::birth) of what is being handled is before
     /// [`AgedTimers::grace_start`]. A timer that is set twice may fire twice.
     pub fn set(&mut self, key: &K, time: Time) {
+        let birth = Birth(self.0.borrow().moment.get().birth);
+        self.set_moved(key, time, birth);
+    }
+
+    /// The same for something that has [moved](super::Movable::on_entry) here, and has brought its birth.
+    pub fn set_moved(&mut self, key: &K, time: Time, birth: Birth) {
         let young = &mut *self.0.borrow_mut();
-        let birth = Birth(young.moment.get().birth);
         young.push(birth, key.clone(), time);
         young.note_birth(birth);
     }

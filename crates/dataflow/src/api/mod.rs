@@ -29,7 +29,7 @@ pub use definition::Definition;
 pub use intake::Reject;
 pub use job::Job;
 pub use keyed::Keyed;
-pub use movable::Movable;
+pub use movable::{Movable, Placement};
 pub use process::{Out, Process, State};
 pub use sink::Sink;
 pub use sorted_lists::SortedLists;

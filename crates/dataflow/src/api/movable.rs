@@ -8,6 +8,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use tagline_metadata::Partitioner;
 use tagline_state::encoding::spell;
 use tagline_state::schema::codec::Codec;
 use tagline_state::schema::stored_type::StoredType;
@@ -18,6 +19,18 @@ use super::process::{Out, Process, Running, State};
 use super::stream::Stream;
 use crate::graph::OperatorContext;
 use crate::graph::forward::{ItemHeader, ItemKind, Mover, Pass};
+
+/// Which partition had a key's state before a move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// Each one to which producers had sent the key's events.
+    ByProducers,
+    /// The one that this partitioner chooses among so many partitions.
+    By(Partitioner, u32),
+    /// The key's own partition. A cluster does not say which that was until it uses format 21, since the workers
+    /// of an earlier release could not act on what a process stored about it.
+    Unspecified,
+}
 
 /// A [`Process`] whose state can move between partitions. It is run by [`Keyed::process_movable`].
 ///
@@ -40,6 +53,12 @@ pub trait Movable: Process {
     /// `was_placed`, it was kept by the job's earlier partitioning, and not by where producers put each event.
     fn take_entry_for_all(&mut self, _partition: u32, _was_placed: bool) -> Option<Self::Entry> {
         None
+    }
+
+    /// As [`Movable::take_entry_for_all`], for a process that has several such entries, or needs to know which keys
+    /// the partition had. It is called again if a task takes over in the middle of a move.
+    fn take_entries_for_all(&mut self, partition: u32, placement: Placement) -> Vec<Self::Entry> {
+        Vec::from_iter(self.take_entry_for_all(partition, placement != Placement::ByProducers))
     }
 
     /// Merges an entry into what this partition has. Those from one partition keep their order.
@@ -109,13 +128,12 @@ impl<P: Movable> Walk<P> {
         let (mut running, here, kind) = (self.running.borrow_mut(), step.outbox.lane(), self.kind);
         self.pass.take_if(|(begun, _)| *begun != pass);
         let (_, keys) = self.pass.get_or_insert_with(|| {
-            if let Pass::Send { was_placed } = pass
+            if let Pass::Send(placement) = pass
                 && here < partitions
-                && let Some(entry) =
-                    running.call(step, |process, _| process.take_entry_for_all(here, was_placed))
             {
-                (0..partitions)
-                    .for_each(|partition| send(step, partition, kind, &self.codec, &entry));
+                for entry in running.call(step, |it, _| it.take_entries_for_all(here, placement)) {
+                    (0..partitions).for_each(|to| send(step, to, kind, &self.codec, &entry));
+                }
             }
             (pass, running.call(step, |process, _| process.keys()).peekable())
         });

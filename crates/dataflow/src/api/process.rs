@@ -219,9 +219,19 @@ impl<K: Key> State<K> {
         lifetime: Time,
     ) -> ExpiringLists<Q, V> {
         let (queues, grace) = (self.queues(name), self.graph.borrow().grace.clone());
-        self.graph.borrow_mut().read_age(self.stage);
+        self.read_age();
         self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
         ExpiringLists::new(queues, &grace, lifetime, &self.moment)
+    }
+
+    /// Notes that the process gives up on its events as they age.
+    fn read_age(&self) {
+        let mut graph = self.graph.borrow_mut();
+        graph.read_age(self.stage);
+        let inlets = graph.inlets.iter_mut().filter(|it| self.clock.follows(&it.clock));
+        if let inlets @ [_, _, ..] = &mut Vec::from_iter(inlets)[..] {
+            inlets.iter_mut().for_each(|it| it.is_joined = true);
+        }
     }
 
     fn keep_arena<Q: Data, V: Data>(
@@ -232,7 +242,7 @@ impl<K: Key> State<K> {
     ) -> Rc<RefCell<BlockStore>> {
         let arena = Rc::new(RefCell::new(BlockStore::new()));
         arena.borrow_mut().hold_for(self.graph.borrow().grace.clone(), lifetime, expire_by);
-        self.graph.borrow_mut().read_age(self.stage);
+        self.read_age();
         self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
         self.followed.push(self.clock.clone());
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
@@ -260,7 +270,7 @@ impl<K: Key> State<K> {
 
     /// Timers that wait for what `timers` wait for, and for the job's [grace](super::job::Job::grace) as well.
     pub fn aged_timers(&mut self, name: &str, timers: Timers<K>) -> AgedTimers<K> {
-        self.graph.borrow_mut().read_age(self.stage);
+        self.read_age();
         let grace = self.graph.borrow().grace.clone();
         let first = self.graph.borrow().stores.len();
         let young = YoungTimers::new(self.queues(name), timers, grace, self.moment.clone());
@@ -369,6 +379,8 @@ pub(super) struct Running<P: Process> {
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
     is_all_here: bool,
     is_after_shuffle: bool,
+    /// Whether the process has been called since its last [`Process::on_turn_end`].
+    is_in_turn: bool,
     /// For the tables with keys of its own type, in which a timer most likely looks its key up.
     warmers: Vec<Warmer>,
     evictors: Vec<Evictor>,
@@ -425,7 +437,8 @@ impl<P: Process> Running<P> {
 
     /// Tells its stores what is about to be handled.
     #[inline]
-    fn show_stores(&self, step: &OperatorContext) {
+    fn show_stores(&mut self, step: &OperatorContext) {
+        self.is_in_turn = true;
         self.moment.set(Moment { time: step.time, logged: step.age.logged, birth: step.birth() });
     }
 
@@ -529,7 +542,12 @@ impl<P: Process> Operator for Running<P> {
         true
     }
 
+    fn buffers_events(&self) -> bool {
+        self.is_in_turn
+    }
+
     fn advance(&mut self, step: &mut OperatorContext) {
+        self.is_in_turn = false;
         let (outlet, input) = (&self.outlet, &self.input);
         self.process.on_turn_end(&mut Out { step, outlet, input, firing: None });
         if !self.upkeep.starts(step) && self.is_all_here {
@@ -630,6 +648,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             arenas,
             is_all_here: false,
             is_after_shuffle: stage > 0,
+            is_in_turn: false,
             evictors,
             young_timers: state.young_timers,
             floors: state.floors,

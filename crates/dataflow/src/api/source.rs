@@ -219,6 +219,7 @@ impl<T: 'static> Source<T> {
             intake: Box::new(intake),
             stated_priority: priority,
             is_awaited: false,
+            is_joined: false,
         }
     }
 }

@@ -13,6 +13,7 @@ use tagline_state::schema::stored_type::StoredType;
 use super::key_sampler::KeySampler;
 use super::shuffle::Receiver;
 use super::{Graph, OperatorContext};
+use crate::api::Placement;
 use crate::error::PlanError;
 use crate::watermark::Watermark;
 
@@ -62,10 +63,8 @@ pub enum ItemKind {
 /// One of the two passes over a process's keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pass {
-    /// It says whether each key's state is in what was its own partition until now.
-    Send {
-        was_placed: bool,
-    },
+    /// It says where each key's state has been until now.
+    Send(Placement),
     Reconcile,
 }
 
@@ -78,6 +77,17 @@ pub struct Mover {
     pub receive: Receiver,
     pub entry: StoredType,
     pub(crate) codec: Codec,
+}
+
+/// What a job's shape says of its partitioner.
+fn fact(partitioner: Partitioner) -> String {
+    format!("by {partitioner}")
+}
+
+/// The partitioner by which a release checks its keys, if it does.
+pub(crate) fn partitioner_of(release: &Release) -> Option<Partitioner> {
+    let recorded = release.shape.get(Release::FORWARDING)?;
+    Partitioner::ALL.into_iter().find(|&it| fact(it) == *recorded)
 }
 
 impl Graph {
@@ -130,7 +140,7 @@ impl Graph {
 
     /// What the [shape](Graph::shape) says of forwarding.
     pub(crate) fn forwarding_facts(&self) -> impl Iterator<Item = (String, String)> {
-        let partitioner = self.forwards.first().map(|it| format!("by {}", it.partitioner));
+        let partitioner = self.forwards.first().map(|it| fact(it.partitioner));
         let is_stuck = self.keyed_by_forwarding > self.movers.len();
         let stuck = is_stuck.then(|| (Release::IMMOVABLE_STATE.into(), "not movable".into()));
         partitioner.map(|fact| (Release::FORWARDING.into(), fact)).into_iter().chain(stuck)

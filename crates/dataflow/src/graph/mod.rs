@@ -107,6 +107,8 @@ pub struct SourceNode {
     pub stated_priority: Option<Priority>,
     /// Whether its events can reach a sink without passing through a window.
     pub is_awaited: bool,
+    /// Whether the events of another input wait for its own, but only for the grace.
+    pub is_joined: bool,
 }
 
 impl SourceNode {
@@ -115,10 +117,12 @@ impl SourceNode {
         Some(self.uncapped.get()).filter(|&uncapped| uncapped > self.clock.get())
     }
 
-    /// As the job has stated, or else urgent if an output waits for its events, and bulk if none does.
+    /// As the job has stated, or else urgent if an output waits for its events, and bulk if none does. An input
+    /// of a join is never bulk, since its partners would age while nodes held it back.
     pub fn priority(&self) -> Priority {
         let derived = if self.is_awaited { Priority::Urgent } else { Priority::Bulk };
-        self.stated_priority.unwrap_or(derived)
+        let lowest = if self.is_joined { Priority::Normal } else { Priority::Bulk };
+        self.stated_priority.unwrap_or(derived).min(lowest)
     }
 }
 

@@ -163,6 +163,11 @@ pub trait Operator {
 
     /// At the end of a turn, does what no event has to wait for, as far as [`OperatorContext::spend`] allows.
     fn advance(&mut self, step: &mut OperatorContext);
+
+    /// Whether it may have events that are in no store until it is next [advanced](Operator::advance).
+    fn buffers_events(&self) -> bool {
+        false
+    }
 }
 
 /// A timer or a window that the watermark has reached.

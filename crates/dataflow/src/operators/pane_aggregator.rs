@@ -167,6 +167,10 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> Operator
         spare::give_back(batch);
         step.origin = current;
     }
+
+    fn buffers_events(&self) -> bool {
+        self.batch.is_some()
+    }
 }
 
 /// A source's events, whose panes are on their way to the cache.

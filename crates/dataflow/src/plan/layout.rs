@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::Tag;
-use tagline_metadata::{Access, Job, MAX_TASKS};
+use tagline_metadata::{Access, Job, MAX_TASKS, Plan};
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{KeyGroup, KeyGroups};
 
@@ -90,6 +90,21 @@ impl Stage {
         parents.into_iter().map(Vec::from_iter).collect()
     }
 
+    /// For the first stage of the `new` plan: an old task that read every input, and the tasks that need its
+    /// watermarks, because they read an input that none of their parents did.
+    pub(super) fn donation(&self, old: &PlannedJob, new: &Plan) -> (u32, BTreeSet<u32>) {
+        let (owners, parents) = (&old.layout.stages[0].owners, self.parents(old, 0));
+        let mut recipients = BTreeSet::new();
+        for (before, after) in old.job.plan.streams.iter().zip(&new.streams) {
+            let readers = BTreeSet::from_iter(owners.iter().take(before.homes.len()));
+            let gainers = self.owners.iter().take(after.homes.len()).skip(before.homes.len());
+            recipients.extend(gainers.filter(|&&task| {
+                !parents[task as usize].iter().any(|parent| readers.contains(parent))
+            }));
+        }
+        (owners[0], recipients)
+    }
+
     /// How many tasks have this partition.
     fn sharers(&self, partition: u32) -> u32 {
         (self.tasks.max(self.partitions()) - partition).div_ceil(self.partitions())
@@ -128,16 +143,16 @@ pub(crate) struct Ancestry {
     pub old: Rc<PlannedJob>,
     /// By stage, and then by a new task's number in it: the numbers of its parents.
     pub parents: Vec<Vec<Vec<u32>>>,
-    /// The same the other way round.
+    /// The same the other way round. A donor counts as a parent here.
     pub children: Vec<Vec<Vec<u32>>>,
-    /// Whether some input gains partitions.
-    pub has_more_partitions: bool,
+    /// The old task that has partition 0 of every input.
+    donor: u32,
+    /// The new tasks of the first stage that get a partition of an input of which their parents had none.
+    recipients: BTreeSet<u32>,
 }
 
 impl Ancestry {
     fn new(old: Job, job: &Job, new: &Layout) -> Result<Self, DecodeError> {
-        let mut streams = old.plan.streams.iter().zip(&job.plan.streams);
-        let has_more_partitions = streams.any(|(old, new)| old.homes.len() < new.homes.len());
         let old = Rc::new(PlannedJob::new(old.into())?);
         let (mut parents, mut children) = (Vec::new(), Vec::new());
         for (number, (stage, before)) in new.stages.iter().zip(&old.layout.stages).enumerate() {
@@ -149,7 +164,19 @@ impl Ancestry {
             parents.push(its_parents);
             children.push(its_children);
         }
-        Ok(Self { old, parents, children, has_more_partitions })
+        let (donor, mut recipients) = new.stages[0].donation(&old, &job.plan);
+        // An earlier release may have planned for a task to take over before the donor is told to close.
+        let groups = job.lineage.rescale.iter().flat_map(|rescale| &rescale.groups);
+        for earlier in groups.take_while(|group| !group.parents.contains(&donor)) {
+            earlier.children.iter().for_each(|child| _ = recipients.remove(child));
+        }
+        children[0][donor as usize].extend(&recipients);
+        Ok(Self { old, parents, children, donor, recipients })
+    }
+
+    /// The old task whose watermarks a new task of this stage needs besides those of its parents.
+    pub fn donor(&self, stage: usize, task: u32) -> Option<u32> {
+        (stage == 0 && self.recipients.contains(&task)).then_some(self.donor)
     }
 }
 

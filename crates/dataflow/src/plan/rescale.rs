@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use tagline_log::ShardId;
 use tagline_metadata::{
-    Access, Catalog, Edit, HandoverGroup, Job, MAX_TASKS, RescalePlan, TaskPlan,
+    Access, Catalog, Edit, HandoverGroup, Job, MAX_TASKS, Plan, RescalePlan, TaskPlan,
 };
 use tagline_state::encoding::put;
 
@@ -109,9 +109,8 @@ impl Definition {
         put(&mut plan.layout, &new);
         let is_same = (&plan.layout, &plan.streams, &plan.release)
             == (&job.plan.layout, &job.plan.streams, &job.plan.release);
-        let gains_senders = old.senders(0) == 1 && plan.streams != job.plan.streams;
         let (moves_state, groups) =
-            (graph.places_keys_anew(&job.plan, &plan), rescaler.groups(&new, gains_senders));
+            (graph.places_keys_anew(&job.plan, &plan), rescaler.groups(&new, &plan));
         let (name, from) = (job.plan.name.clone(), (job.id, job.revision));
         let describe = |(stage, (Bounds { tasks, reason }, &count)): (usize, (&Bounds, _))| {
             let (name, before) = (rescaler.name(stage), old.layout.stages[stage].tasks);
@@ -320,7 +319,8 @@ impl Rescaler<'_> {
     }
 
     /// The smallest groups in which each new task is with all of its parents, those of later stages first.
-    fn groups(&self, new: &Layout, gains_senders: bool) -> Vec<HandoverGroup> {
+    fn groups(&self, new: &Layout, plan: &Plan) -> Vec<HandoverGroup> {
+        let gains_senders = self.old.senders(0) == 1 && plan.streams != self.old.job.plan.streams;
         let old = &self.old.layout.stages;
         let mut leaders = Leaders((0..self.old.job.plan.tasks.len() as u32).collect());
         let (mut children, last) = (BTreeMap::new(), old.len() - 1);
@@ -337,6 +337,8 @@ impl Rescaler<'_> {
                 others.for_each(|other| leaders.unite(first, other));
             }
         }
+        let (donor, recipients) = new.stages[0].donation(self.old, plan);
+        recipients.iter().for_each(|child| leaders.unite(children[child].1, donor));
         let mut groups = BTreeMap::new();
         for (child, (stage, parent)) in children {
             let empty =

@@ -97,6 +97,8 @@ impl Task {
     }
 
     pub(super) fn commit(&mut self, now: Duration) {
+        let is_whole = !self.lanes.iter().any(|lane| lane.buffers_events());
+        assert!(is_whole, "a commit would leave out events that are only in memory");
         let (mut outputs, cadence) = (self.step.outbox.take(), &mut self.cadence);
         if now >= cadence.next_watermark {
             for announcer in self.announcers.iter_mut().filter(|it| it.has_news()) {

@@ -87,7 +87,8 @@ pub struct Task {
     aging: Aging,
     announcers: Vec<WatermarkSender>,
     gatherers: BTreeMap<usize, WatermarkMerger>,
-    /// The watermark of each shuffle whose events bring watermarks of their own.
+    /// The watermark of each shuffle whose events bring watermarks of their own, and of each partition as of the
+    /// last handover.
     received: Table<usize, Time>,
     forwarding: Option<Forwarding>,
     handover: Handover,
@@ -299,8 +300,11 @@ impl Task {
         self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
         for lane in &mut self.lanes {
             lane.sorters.iter_mut().for_each(Sorter::resume);
-            self.received.for_each(|shuffle, &to| lane.graph.shuffles[shuffle].received.raise(to));
+            for (number, shuffle) in lane.graph.shuffles.iter().enumerate() {
+                self.received.get(&number).inspect(|to| shuffle.received.raise(**to));
+            }
         }
+        self.resume_source_watermarks();
         self.inputs.reached.for_each(|(tag, _), reached| {
             if let (Some(watermark), (_, Input::Source { lane, inlet })) =
                 (reached.watermark, self.inputs.roles[&tag])

@@ -127,6 +127,19 @@ impl OperatorChain {
         !step.is_deferring() && operators.any(|(_, it)| it.borrow_mut().do_chore(step))
     }
 
+    /// Ends its part in a turn. While events wait for their state, that is left until the state has come, which
+    /// wakes every lane.
+    pub fn end_turn(&self, step: &mut OperatorContext) {
+        if !step.is_deferring() {
+            self.graph.operators.iter().for_each(|(_, it)| it.borrow_mut().advance(step));
+        }
+    }
+
+    /// Whether a commit might leave out events that its operators have taken.
+    pub fn buffers_events(&self) -> bool {
+        self.graph.operators.iter().any(|(_, it)| it.borrow().buffers_events())
+    }
+
     /// Pushes on the events of a shuffled slice, or gives them to their sorter: those from number `skip`
     /// until `admit` says no or the turn is over. Gives how many that was.
     pub fn receive(

@@ -84,10 +84,7 @@ impl Task {
             if takes_input || !step.is_deferring() {
                 while settle(&lane.graph, step) && does_chores && lane.do_chore(step) {}
             }
-            // Otherwise every lane is woken when the state comes.
-            if !step.is_deferring() {
-                lane.graph.operators.iter().for_each(|(_, it)| it.borrow_mut().advance(step));
-            }
+            lane.end_turn(step);
             (lane.wake, step.may_have_due) = (step.wake.take(), true);
         }
         self.advance_forwarding();

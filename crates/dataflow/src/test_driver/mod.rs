@@ -353,6 +353,7 @@ impl Rehearsal {
         task.fetch_indexes();
         supply(&self.log, &mut task)?;
         task.resume(1, None)?;
+        task.note_format(tagline_log::format::FORMAT);
         task.follow_rescale(&self.catalog.jobs[&task.id().job]);
         let mut reader = Reader { task, feeds: Vec::new(), is_ready: false };
         reader.subscribe();

@@ -47,8 +47,8 @@ pub use self::queue::{AppendResult, Submission};
 
 /// The most that may wait in all queues of bulk streams, and again in all others.
 const MAX_WAITING_BYTES: usize = 256 << 20;
-/// So much more may wait of jobs' urgent input, so that it is the last to be refused.
-const URGENT_RESERVE_BYTES: usize = 16 << 20;
+/// So much more may wait of jobs' input that is not bulk, so that it is the last to be refused.
+const INPUT_RESERVE_BYTES: usize = 16 << 20;
 /// A queue that has had nothing for this long is dropped. One that has had no answer stops waiting.
 const IDLE: Duration = Duration::from_secs(30);
 
@@ -122,9 +122,7 @@ impl Accumulator {
     fn make_room(&self, submission: &Submission) -> Option<Room> {
         let (waiting, limit) = match (submission.priority, submission.batches[0].is_input) {
             (Priority::Bulk, _) => (&self.bulk_bytes, MAX_WAITING_BYTES),
-            (Priority::Urgent, true) => {
-                (&self.other_bytes, MAX_WAITING_BYTES + URGENT_RESERVE_BYTES)
-            }
+            (_, true) => (&self.other_bytes, MAX_WAITING_BYTES + INPUT_RESERVE_BYTES),
             _ => (&self.other_bytes, MAX_WAITING_BYTES),
         };
         let bytes = submission.batches.iter().map(ProducedBatch::weight).sum();

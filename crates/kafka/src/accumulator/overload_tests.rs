@@ -3,12 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tagline_metadata::Priority::{Bulk, Normal};
+use tagline_metadata::Priority::{Bulk, Normal, Urgent};
 
 use super::ProducedBatch;
 use super::queue::{Queue, Submission};
 use super::tests::{batch, ms, sources, stored, submission};
-use super::throttle::Throttle;
 
 const BATCH_BYTES: usize = 10_000;
 const PLENTY: f64 = 1000.0;
@@ -86,44 +85,22 @@ fn twice_what_the_log_or_the_workers_can_take_costs_only_bulk_its_throughput() {
 }
 
 #[test]
-fn a_normal_stream_is_held_back_too_if_it_alone_is_too_much() {
-    for scene in [Scene { log: 10.0, ..OVERLOAD }, Scene { workers: 10.0, ..OVERLOAD }] {
-        let outcome = run(scene);
-        assert!(matches!(outcome, ([0, 9..=10], ..200)), "{outcome:?}");
+fn a_job_that_is_too_slow_for_a_normal_stream_leaves_its_lag_in_the_log() {
+    for seconds in [20, 50, 80] {
+        assert_eq!(run(Scene { workers: 10.0, seconds, ..OVERLOAD }).0, [0, 12]);
     }
 }
 
 #[test]
-fn a_job_that_stays_too_slow_for_a_normal_stream_leaves_its_lag_in_the_log() {
-    assert_eq!(run(Scene { workers: 10.0, seconds: 50, ..OVERLOAD }).0, [0, 12]);
-}
-
-/// The most seconds by which a normal stream falls behind in two minutes of commits that are slow, though
-/// not by its doing.
-fn longest_lag_behind_slow_commits(job_latency: Duration) -> u64 {
-    let (mut throttle, mut released_ms, mut longest_ms) = (Throttle::default(), 0, 0);
-    throttle.job_latency = job_latency;
-    for now_ms in 0..120_000 {
-        throttle.note_commit(ms(now_ms), ms(if now_ms < 1000 { 2 } else { 150 }));
-        throttle.update(ms(now_ms), Normal, Duration::ZERO);
-        while released_ms < now_ms && throttle.wait().is_zero() {
-            throttle.note_released(BATCH_BYTES);
-            released_ms += 1;
-        }
-        longest_ms = longest_ms.max(now_ms - released_ms);
-    }
-    longest_ms / 1000
-}
-
-#[test]
-fn slow_commits_do_not_hold_back_a_normal_stream_that_no_job_reports_on() {
-    assert_eq!(longest_lag_behind_slow_commits(Duration::ZERO), 0);
-}
-
-#[test]
-fn slow_commits_hold_back_a_normal_stream_only_for_a_while() {
-    let lag = longest_lag_behind_slow_commits(ms(300));
-    assert!((25..35).contains(&lag), "{lag} s");
+fn a_slow_log_is_sent_as_much_of_a_normal_stream_as_of_an_urgent_one() {
+    let sent = [Urgent, Normal].map(|priority| {
+        let mut queue = Queue::default();
+        queue.set_job_latency(ms(300));
+        queue.push(ms(0), submission(priority, vec![batch(0, 0, BATCH_BYTES); 1_000]), ());
+        let commands = (1..10).filter_map(|second| queue.poll_command(ms(1_000 * second)));
+        commands.map(|items| items.len()).sum::<usize>()
+    });
+    assert_eq!(sent, [1_000; 2]);
 }
 
 #[test]

@@ -167,7 +167,7 @@ impl<R> Queue<R> {
                 .serial
                 .map_or(Sender::Connection(connection), |it| Sender::Numbered(it.source));
             let waiting = Waiting { batch, origin: (number, place), expires };
-            if is_mixed || priority == Priority::Urgent {
+            if is_mixed || priority != Priority::Bulk {
                 self.held.release_all(sender, &mut self.waiting);
                 self.waiting.push_back(waiting);
             } else {
@@ -229,7 +229,7 @@ impl<R> Queue<R> {
             return;
         }
         let unanswered = self.in_flight.front().map_or(Duration::ZERO, |it| now - it.sent);
-        self.throttle.update(now, self.priority, unanswered);
+        self.throttle.update(now, unanswered);
         let room = WINDOW_BYTES.saturating_sub(self.bytes_in_flight()).min(COMMAND_BYTES);
         let mut bytes: usize = self.waiting.iter().map(|it| it.batch.weight()).sum();
         while let Some(next) = self.held.pop_if(|_| bytes < room && self.throttle.wait().is_zero())

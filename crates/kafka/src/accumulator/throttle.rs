@@ -1,4 +1,4 @@
-//! How fast a job's input that is not urgent may enter the log.
+//! How fast a job's bulk input may enter the log.
 //!
 //! Such input shares a Raft log, links, disks and tasks with what is urgent, and nothing can overtake it
 //! there. So it must not queue there: it waits in the broker instead. It is [paced](crate::pace) by one
@@ -6,26 +6,14 @@
 //! and committed again in a marker. That covers a slow disk, a full link, a starved thread and a busy
 //! worker alike.
 //!
-//! Bulk is always paced. A normal stream is paced only once holding back bulk has had time to work.
-//! An urgent record may need a normal one, and gives up on it after the job's grace. Lag in the log does
-//! no such harm. So a normal stream is held back only for a while, and only if a job has lately reported
-//! its latency for that stream, which a job with a short grace never does.
+//! No other input is paced. It may be one side of a join, whose other side would age meanwhile.
 
 use std::time::Duration;
 
-use tagline_metadata::Priority;
-
 use crate::pace::Pace;
 
-/// The delays at which bulk and normal streams settle under overload. See `journal/overload.md`.
-const BULK_TOLERANCE: Duration = Duration::from_millis(60);
-const NORMAL_TOLERANCE: Duration = Duration::from_millis(120);
-/// A normal stream is paced once the delay has been beyond bulk's tolerance for this long.
-const BULK_FIRST: Duration = Duration::from_secs(2);
-/// After that it is held back for this long, and is then left to catch up for as long.
-const NORMAL_SPELL: Duration = Duration::from_secs(30);
-/// A job's report allows that for this long.
-const CONSENT: Duration = Duration::from_secs(2);
+/// The delay at which bulk streams settle under overload. See `journal/overload.md`.
+const TOLERANCE: Duration = Duration::from_millis(60);
 /// Each stream gets this much on each shard, since the delay may not be its doing.
 const LEAST_BYTES_PER_SECOND: f64 = 50e3;
 /// A new leader may be met by a backlog, and by the slow disks that made the last one hand over.
@@ -37,15 +25,6 @@ const MEMORY: Duration = Duration::from_secs(60);
 
 pub struct Throttle {
     pace: Pace,
-    /// Set while the stream is paced.
-    paced_since: Option<Duration>,
-    catches_up_until: Duration,
-    /// Until when a job's last report lets a normal stream be held back.
-    has_consent_until: Duration,
-    /// Since when the delay has been beyond bulk's tolerance.
-    late_since: Option<Duration>,
-    /// When a batch last had to wait. Pacing goes on for a while, so that no backlog is let in at once.
-    waited_at: Option<Duration>,
     last_commit: Duration,
     /// The quickest commit of the last period of [`MEMORY`], and of this one.
     quickest: [Duration; 2],
@@ -58,11 +37,6 @@ impl Default for Throttle {
     fn default() -> Self {
         Self {
             pace: Pace::new(LEAST_BYTES_PER_SECOND, FIRST_BYTES_PER_SECOND),
-            paced_since: None,
-            catches_up_until: Duration::ZERO,
-            has_consent_until: Duration::ZERO,
-            late_since: None,
-            waited_at: None,
             last_commit: Duration::ZERO,
             quickest: [Duration::MAX; 2],
             period_end: Duration::ZERO,
@@ -80,42 +54,20 @@ impl Throttle {
     }
 
     /// Lets time pass. `unanswered` is for how long the oldest command has been on its way.
-    pub fn update(&mut self, now: Duration, priority: Priority, unanswered: Duration) {
+    pub fn update(&mut self, now: Duration, unanswered: Duration) {
         let quickest = self.quickest[0].min(self.quickest[1]);
         let queueing = self.last_commit.max(unanswered).saturating_sub(quickest);
-        let is_bulk = priority == Priority::Bulk;
-        if !is_bulk && self.paced_since.is_some_and(|since| now >= since + NORMAL_SPELL) {
-            self.catches_up_until = now + NORMAL_SPELL;
-        }
-        if !self.job_latency.is_zero() {
-            self.has_consent_until = now + CONSENT;
-        }
-        let may_hold = is_bulk || (self.catches_up_until..self.has_consent_until).contains(&now);
         // The jobs' latency includes the first of the two commits.
         let delay = queueing.max(self.job_latency.saturating_sub(quickest)) + queueing;
-        let delay = if may_hold { delay } else { Duration::ZERO };
-        self.late_since = (delay > BULK_TOLERANCE).then(|| self.late_since.unwrap_or(now));
-        if !self.wait().is_zero() {
-            self.waited_at = Some(now);
-        }
-        let is_paced = is_bulk
-            || self.late_since.is_some_and(|since| now >= since + BULK_FIRST)
-            || self.waited_at.is_some_and(|at| now < at + BULK_FIRST);
-        self.paced_since = is_paced.then(|| self.paced_since.unwrap_or(now));
-        let tolerance = if is_bulk { BULK_TOLERANCE } else { NORMAL_TOLERANCE };
-        self.pace.update(now, delay.div_duration_f64(tolerance), SAVING + self.last_commit);
+        self.pace.update(now, delay.div_duration_f64(TOLERANCE), SAVING + self.last_commit);
     }
 
     /// How long after the last update the next batch must wait. The rate may rise, so it is never long.
     pub fn wait(&self) -> Duration {
-        if self.paced_since.is_some() { self.pace.wait().min(SAVING) } else { Duration::ZERO }
+        self.pace.wait().min(SAVING)
     }
 
     pub fn note_released(&mut self, bytes: usize) {
-        if self.paced_since.is_some() {
-            self.pace.spend(bytes)
-        } else {
-            self.pace.note_unpaced(bytes)
-        }
+        self.pace.spend(bytes);
     }
 }

@@ -155,7 +155,7 @@ impl Catalog {
         if old.lineage.rescale.take().is_some_and(|rescale| rescale.started > 0) {
             return Err(Rejection::HandingOver(name.into()));
         }
-        old.plan.name = new.plan.name;
+        (old.plan.name, old.plan.standbys) = (new.plan.name, new.plan.standbys);
         let outputs = self.pass_outputs(new.id, old.id);
         Ok(outputs.chain([Change::JobGone(new.id), old.into()]).collect())
     }

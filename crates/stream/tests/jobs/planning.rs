@@ -6,7 +6,9 @@ use tagline_log::{NodeId, Placement, Session, ShardId, Topology};
 use tagline_metadata::{
     Access, AssignedTask, AssignedTasks, Catalog, Change, Edit, Movable, Settings,
 };
-use tagline_stream::{Definition, Job, JobSpec, PlanError, Priority, Sink, Source, Worker};
+use tagline_stream::{
+    Definition, Job, JobSpec, PlanError, Priority, RescaleSpec, Sink, Source, Worker,
+};
 
 const JOIN: Definition = Definition::new("join", join);
 
@@ -283,6 +285,27 @@ fn a_worker_that_lacks_a_plans_release_does_not_report_that_as_a_failure_of_the_
     assert!(report.error.is_some() && report.revision != job.revision, "{report:?}");
 }
 
+#[test]
+fn a_cancelled_rescale_keeps_the_standbys_that_were_set_meanwhile() {
+    let mut catalog = cluster(1, &[]);
+    let start = |plan| Edit::StartJob {
+        plan,
+        input_retention: None,
+        keeps_standbys: false,
+        reprocess: false,
+    };
+    let plan = JOIN.plan(&spec(Some(4), Some(2)), &catalog).unwrap();
+    edit(&mut catalog, start(plan));
+    let rescaling = JOIN.rescale(catalog.job("join").unwrap(), &RescaleSpec::tasks(4), &catalog);
+    edit(&mut catalog, rescaling.unwrap().edit.unwrap());
+    let mut plan = catalog.job("join").unwrap().plan.clone();
+    plan.standbys = 1;
+    edit(&mut catalog, start(plan));
+    edit(&mut catalog, Edit::CancelRescale("join".into()));
+    let plan = &catalog.job("join").unwrap().plan;
+    assert_eq!((plan.tasks.len(), plan.standbys), (2, 1));
+}
+
 fn mixed(job: &mut Job) {
     let is_relaxed = job.param("relaxed", false);
     job.adjustable("relaxed");
@@ -314,6 +337,19 @@ fn an_input_that_only_feeds_windows_is_bulk_and_any_other_is_urgent_unless_the_j
     assert_eq!(derived, [Priority::Bulk, Priority::Urgent, Priority::Urgent]);
     assert_eq!(stated, [Priority::Bulk, Priority::Normal, Priority::Urgent]);
     assert_eq!(first.check_successor(&second), Ok(()));
+}
+
+#[test]
+fn no_input_of_a_join_is_bulk() {
+    fn define(job: &mut Job) {
+        let left = job.read(Source::<u32>::json("left").priority(Priority::Bulk));
+        let right = job.read(Source::<u32>::json("right")).key_by(u32::clone);
+        let second = Duration::from_secs(1);
+        let pairs = left.key_by(u32::clone).interval_join("pairs", right, 0..=1_000);
+        pairs.key_by(|_| 0).tumbling(second).count("counts").write(Sink::json("counts"));
+    }
+    let graph = Definition::new("joined", define).build(&Default::default()).unwrap();
+    assert!(graph.inlets.iter().all(|inlet| inlet.priority() == Priority::Normal));
 }
 
 /// How many shards have tasks of the first stage, of the second, and of both.

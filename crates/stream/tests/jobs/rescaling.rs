@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_stream::{
-    AgedTimers, Budget, Expiring, Job, Memory, Out, Partitioner, Process, Rehearsal, RescaleSpec,
-    Scheduler, Sink, Sizes, Source, State, Stream, Table, Time,
+    AgedTimers, Budget, Definition, Expiring, Job, JobSpec, Memory, Out, Partitioner, Process,
+    Rehearsal, RescaleSpec, Scheduler, Sink, Sizes, Source, State, Stream, Table, Time,
 };
 
 use crate::rehearse;
@@ -274,6 +274,37 @@ fn a_window_waits_for_the_partitions_that_its_input_has_gained() {
             (before..3).for_each(|partition| send(&mut job, partition, time));
         }
         assert_eq!(job.take::<Event>("out"), [(7, 3)]);
+    }
+}
+
+/// With more tasks than input partitions, some parents have no watermark of their own to pass on.
+#[test]
+fn an_event_for_a_closed_window_is_late_in_a_partition_that_the_input_has_gained() {
+    fn define(job: &mut Job) {
+        let (punctual, late) = events(job).split_late();
+        late.write(Sink::json("late"));
+        let windows = punctual.key_by(|it| it.0).tumbling(Duration::from_secs(1)).count("counts");
+        write(windows.map(|row| (row.key, row.value as Time)));
+    }
+    let send_to_all = |job: &mut Rehearsal, time: Time| {
+        for partition in 0..job.partitions("in") {
+            job.send_batch("in", partition, [(None, Some(format!("[7,{time}]").as_bytes()))]);
+        }
+    };
+    for (before, outputs, tasks) in [(1, 1, 2), (2, 2, 1), (2, 2, 4), (2, 4, 8), (1, 4, 8)] {
+        let spec = JobSpec { partitions: Some(outputs), tasks: Some(tasks), ..JobSpec::default() };
+        let definition = Definition::new("test", define);
+        let mut job = Rehearsal::over(&[("in", before)], definition, &spec).unwrap();
+        [500, 1_500].into_iter().for_each(|time| send_to_all(&mut job, time));
+        assert_eq!(job.take::<Event>("out"), [(7, before.into())]);
+        for spec in [wider(5), RescaleSpec::tasks(9), wider(7)] {
+            job.rescale_with(&spec).unwrap();
+            job.run();
+            job.crash();
+        }
+        [600, 2_500].into_iter().for_each(|time| send_to_all(&mut job, time));
+        assert_eq!(job.take::<Event>("late").len(), 7, "{before}, {outputs}, {tasks}");
+        assert_eq!(job.take::<Event>("out"), [(7, before.into())]);
     }
 }
 

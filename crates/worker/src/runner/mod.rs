@@ -177,11 +177,7 @@ impl Runner {
         let task = self.task.as_mut()?;
         let latency = task.take_latency()?;
         self.timeliness = self.timeliness.after(latency);
-        (self.timeliness == Timeliness::Live).then(|| Sample {
-            job: &self.job,
-            grace: task.grace(),
-            latency,
-        })
+        (self.timeliness == Timeliness::Live).then(|| Sample { job: &self.job, latency })
     }
 
     /// Whether it runs and has committed. While that lasts, only sweeps change its report.
@@ -453,6 +449,7 @@ impl Runner {
                 self.follow_rescale();
             }
             State::Running(live, _) => {
+                task.note_format(link.session.topology().format());
                 if self.inheritance.is_under_way() {
                     self.inheritance.turn(now, link, task, self.is_changing_over)?;
                 }

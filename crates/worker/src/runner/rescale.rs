@@ -35,7 +35,13 @@ impl Runner {
     /// A task that has yet to take over shows as restoring, and then as following.
     pub(super) fn report_handover(&mut self) {
         let running = self.task.as_ref().filter(|_| matches!(self.state, State::Running(..)));
-        self.report.handover = running.and_then(|task| task.handover_report());
+        // A failure undoes no takeover, and the upgrade that would cure it waits until all are reported.
+        let has_failed = self.report.error.is_some();
+        let committed = self.report.handover.take().filter(|it| it.step >= HandoverStep::Draining);
+        self.report.handover = match running {
+            Some(task) => task.handover_report(),
+            None => committed.filter(|_| has_failed),
+        };
         let needs_old_holds =
             self.is_rescaling() && !self.hold_transfer.as_ref().is_some_and(HoldTransfer::is_done);
         if let Some(report) = self.report.handover.as_mut().filter(|_| needs_old_holds) {

@@ -133,11 +133,6 @@ impl Aging {
 }
 
 impl Task {
-    /// The job's grace.
-    pub fn grace(&self) -> std::time::Duration {
-        std::time::Duration::from_millis(self.lanes[0].graph.grace.get() as u64)
-    }
-
     /// Saves ages from which it can resume in place of these tasks. Nothing then seems older than it did to any.
     pub(super) fn inherit_age(&mut self, parents: &[&Task]) {
         let (mut ages, mut all_ticks) = (BTreeMap::<usize, (Time, Time)>::new(), Vec::new());

@@ -24,6 +24,7 @@ use super::Part;
 use super::inputs::{Input, Inputs};
 use super::operator_chain::{OperatorChain, settle};
 use super::{Origin, Task};
+use crate::api::Placement;
 use crate::graph::forward::Pass;
 use crate::graph::forward::{ItemHeader, ItemKind};
 use crate::graph::{InputGroup, OperatorContext};
@@ -220,7 +221,7 @@ impl Forwarding {
         &mut self,
         lanes: &mut [OperatorChain],
         step: &mut OperatorContext,
-        was_placed: bool,
+        placement: Placement,
     ) {
         step.fuel = MOVE_FUEL;
         let mut finishes = |pass, count: usize| {
@@ -228,12 +229,16 @@ impl Forwarding {
                 // That asks for the next turn too.
                 lane.wake = Some(Duration::ZERO);
                 lane.enter(index, step);
-                lane.graph.movers.iter_mut().all(|mover| (mover.advance)(step, pass))
+                let is_done = lane.graph.movers.iter_mut().all(|mover| (mover.advance)(step, pass));
+                // A commit may follow, so what the process has emitted or made overdue cannot wait.
+                settle(&lane.graph, step);
+                lane.end_turn(step);
+                is_done
             })
         };
         let next = match (self.phase, self.phase_of_all()) {
             (own, all) if all < own => return,
-            (Phase::Sending, _) if finishes(Pass::Send { was_placed }, self.lanes) => Phase::Sent,
+            (Phase::Sending, _) if finishes(Pass::Send(placement), self.lanes) => Phase::Sent,
             (Phase::Sent, _) if finishes(Pass::Reconcile, self.lanes) => Phase::Reconciled,
             (Phase::Reconciled, _) => Phase::Running,
             _ => return,
@@ -359,10 +364,10 @@ impl Task {
     pub(super) fn advance_forwarding(&mut self) {
         // What the old tasks of a rescale have forwarded must find the state where it was.
         let moves = self.is_moving_state() && !self.awaits_old_forwards();
-        let was_placed = moves && self.was_repartitioned();
+        let placement = moves.then(|| self.former_placement());
         let Some(forwarding) = &mut self.forwarding else { return };
-        if moves {
-            forwarding.move_state(&mut self.lanes, &mut self.step, was_placed);
+        if let Some(placement) = placement {
+            forwarding.move_state(&mut self.lanes, &mut self.step, placement);
         }
         let Forwarding { phase, age, lanes, report, .. } = forwarding;
         report.is_outdated = report.is_outdated

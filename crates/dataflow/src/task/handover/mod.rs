@@ -15,6 +15,7 @@
 mod ancestors;
 mod old_inputs;
 mod parents;
+mod source_watermarks;
 mod takeover;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,8 @@ use parents::Parent;
 
 /// The slice with which a task ends each tag that it shuffles to. Any event is longer.
 const CLOSING: &[u8] = &[0];
+/// From this format on, a handover passes on the watermarks of partitions, and how keys were placed.
+const TIME_FORMAT: u32 = 21;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Phase {
@@ -99,6 +102,8 @@ impl HandoverStore {
 pub(super) struct Handover {
     definition: Definition,
     pub memory: Memory,
+    /// The format that the cluster uses, as far as the task has been told.
+    format: u32,
     store: HandoverStore,
     /// The saved one, once the task has resumed.
     phase: Phase,
@@ -106,6 +111,7 @@ pub(super) struct Handover {
     closes: Option<bool>,
     /// The old changelogs that the catalog keeps, unless a rescale is under way.
     kept_changelogs: Option<BTreeSet<Tag>>,
+    /// Its [donor](Task::watermark_donor) comes last, if it has one.
     parents: Vec<Parent>,
     /// Whether it follows those from their oldest markers, even where it could leave some blocks behind.
     follows_all: bool,
@@ -124,6 +130,7 @@ impl Handover {
         Self {
             definition,
             memory: Memory::unlimited(),
+            format: 0,
             store: HandoverStore::new(job),
             phase: Phase::Settled,
             closes: None,
@@ -160,6 +167,10 @@ impl Handover {
         self.phase != Phase::Settled || self.closes.is_some() || self.is_loading
     }
 
+    fn hands_over_time(&self) -> bool {
+        self.format >= TIME_FORMAT
+    }
+
     fn enter(&mut self, phase: Phase) {
         (self.phase, self.store.table.entry(&()).phase) = (phase, phase);
     }
@@ -184,6 +195,11 @@ impl Task {
         self.handover.kept_changelogs =
             job.lineage.rescale.is_none().then(|| job.lineage.changelogs.clone());
         group.is_some()
+    }
+
+    /// Takes note of the format that the cluster uses.
+    pub fn note_format(&mut self, format: u32) {
+        self.handover.format = format;
     }
 
     /// Ends a replay. Says whether the task runs.
@@ -246,6 +262,7 @@ impl Task {
     /// The closing marker has a commit to itself. A large commit's outputs follow it in further markers,
     /// and a child must not write before those.
     fn close(&mut self, now: Duration) {
+        self.save_source_watermarks();
         if self.has_changes() {
             self.commit(now);
         }

@@ -194,14 +194,11 @@ impl Task {
             (self.lanes[0].graph.shuffles[shuffle].from, self.lanes[0].graph.shuffles[shuffle].to);
         let (ancestry, known) =
             (self.wiring.ancestry.as_ref().ok_or(DecodeError)?, &mut self.handover.old_senders);
-        // An old task cannot speak for partitions that it never had.
-        if from == 0 && ancestry.has_more_partitions {
-            return Ok(());
-        }
         known.entry((tag, sender)).and_modify(|it| *it = time.max(*it)).or_insert(time);
         for &child in ancestry.children[from].get(sender as usize).ok_or(DecodeError)? {
-            let parents = ancestry.parents[from][child as usize].iter();
-            let Some(&least) = parents.map(|&it| known.get(&(tag, it))).min().flatten() else {
+            let parents = ancestry.parents[from][child as usize].iter().copied();
+            let parents = parents.chain(ancestry.donor(from, child));
+            let Some(&least) = parents.map(|it| known.get(&(tag, it))).min().flatten() else {
                 continue;
             };
             match tag == ancestry.old.ages(shuffle, to) {

@@ -13,7 +13,9 @@ use tagline_state::encoding::DecodeError;
 
 use super::parents::Parent;
 use super::{Phase, Saved};
+use crate::api::Placement;
 use crate::graph::division::Division;
+use crate::graph::forward::partitioner_of;
 use crate::graph::position_of;
 use crate::task::{Task, TaskError};
 
@@ -25,8 +27,23 @@ impl Task {
     }
 
     /// Whether the rescale that made it did.
-    pub(in crate::task) fn was_repartitioned(&self) -> bool {
+    fn was_repartitioned(&self) -> bool {
         self.handover.store.read(|saved| saved.is_repartitioned)
+    }
+
+    /// Where the state that it has to move was placed.
+    pub(in crate::task) fn former_placement(&self) -> Placement {
+        if !self.was_repartitioned() {
+            return Placement::ByProducers;
+        }
+        let graph = &self.lanes[0].graph;
+        let stream = &graph.inlets[graph.forwards[0].inlet].stream;
+        let ancestry = self.wiring.ancestry.as_ref().filter(|_| self.handover.hands_over_time());
+        let placement = ancestry.and_then(|ancestry| {
+            let old = &ancestry.old;
+            Some(Placement::By(partitioner_of(&old.job.plan.release)?, old.partitions_of(stream)))
+        });
+        placement.unwrap_or(Placement::Unspecified)
     }
 
     pub(super) fn can_take_over(&self) -> bool {
@@ -35,7 +52,9 @@ impl Task {
     }
 
     pub(super) fn take_over(&mut self, now: Duration) -> Result<(), TaskError> {
-        let parents = std::mem::take(&mut self.handover.parents);
+        let mut parents = std::mem::take(&mut self.handover.parents);
+        self.inherit_source_watermarks(&parents);
+        parents.pop_if(|_| self.watermark_donor().is_some());
         let tasks = Vec::from_iter(parents.iter().map(|parent| &parent.task));
         let mut saved = Saved { ancestors: self.take_over_arenas(&parents)?, ..Saved::default() };
         finish_copies(&parents);

@@ -1,0 +1,69 @@
+//! The watermark at which a partition starts, if a rescale adds it to an input.
+//!
+//! Each partition decides which of its events are late. One that started with no watermark would take an event
+//! for a closed window as punctual, and the window would be written again. So a task that closes saves the
+//! watermarks of its partitions, and a new partition starts at the least that its task's parents had in the
+//! same stream. No receiver's watermark has passed that.
+
+use std::collections::BTreeMap;
+
+use tagline_log::Tag;
+use tagline_state::Time;
+
+use super::parents::Parent;
+use crate::task::Task;
+use crate::task::inputs::Input;
+use crate::watermark::Watermark;
+
+/// A partition's key in [`Task::received`]. No stream has space 0, so it is above the number of any shuffle.
+fn key(partition: Tag) -> usize {
+    (partition.space() as usize) << u32::BITS | partition.index() as usize
+}
+
+impl Task {
+    /// The old task that it follows only for its watermarks, because its parents have no partition of some input.
+    pub(super) fn watermark_donor(&self) -> Option<u32> {
+        let (stages, number) = self.wiring.locate(self.id.index);
+        self.wiring.ancestry.as_ref()?.donor(stages.start, number)
+    }
+
+    /// Its partitions, each with its watermark.
+    fn source_clocks(&self) -> BTreeMap<Tag, Watermark> {
+        let clocks = self.inputs.roles.iter().filter_map(|(&tag, &(_, input))| {
+            let Input::Source { lane, inlet } = input else { return None };
+            Some((tag, self.lanes[lane].graph.inlets[inlet].clock.clone()))
+        });
+        clocks.collect()
+    }
+
+    /// Called just before it closes.
+    pub(super) fn save_source_watermarks(&mut self) {
+        if self.handover.hands_over_time() {
+            for (tag, clock) in self.source_clocks() {
+                self.received.insert(&key(tag), clock.get());
+            }
+            self.step.outbox.state_bytes = self.changelog.pending_bytes();
+        }
+    }
+
+    pub(super) fn inherit_source_watermarks(&mut self, parents: &[Parent]) {
+        let (mut saved, mut least) = (BTreeMap::new(), BTreeMap::<u32, Option<Time>>::new());
+        for Parent { task, .. } in parents {
+            task.received.for_each(|key, &time| saved.extend([(key, time)]));
+            for (tag, _) in task.inputs.partitions() {
+                let time = saved.get(&key(tag)).copied();
+                least.entry(tag.space()).and_modify(|it| *it = time.min(*it)).or_insert(time);
+            }
+        }
+        for tag in self.source_clocks().into_keys() {
+            let time = saved.get(&key(tag)).copied().or_else(|| *least.get(&tag.space())?);
+            time.into_iter().for_each(|time| self.received.insert(&key(tag), time));
+        }
+    }
+
+    pub(in crate::task) fn resume_source_watermarks(&mut self) {
+        for (tag, clock) in self.source_clocks() {
+            self.received.get(&key(tag)).inspect(|time| clock.raise(**time));
+        }
+    }
+}
