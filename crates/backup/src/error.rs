@@ -66,7 +66,9 @@ pub enum BackupError {
         cluster: ClusterIdentity,
     },
     /// The login is not an administrator's.
-    #[error("a backup takes a member's certificate, or a user with --admin '*'")]
+    #[error(
+        "a backup takes a member's certificate, because it holds password hashes that no user may see"
+    )]
     Forbidden,
     /// Holding back trims would have kept a disk full.
     #[error(

@@ -70,27 +70,25 @@ pub async fn streams(visitor: Principal) -> Json<Vec<Listing>> {
 }
 
 pub async fn records(
-    visitor: Principal,
+    mut visitor: Principal,
     State(console): State<Shared>,
     Query(Place { stream, partition, offset }): Query<Place>,
 ) -> Result<Json<Page>, Problem> {
-    let unknown =
-        || Problem(StatusCode::NOT_FOUND, format!("{stream} has no partition {partition}"));
-    let tag = visitor.stream(&stream)?.tag(partition).ok_or_else(unknown)?;
+    let tag = visitor.partition(&console, &stream, partition).await?;
     patiently(read_page(console.host.admin.client(), tag, offset)).await
 }
 
 pub async fn explain(
-    visitor: Principal,
+    mut visitor: Principal,
     State(console): State<Shared>,
     Query(Place { stream, partition, offset }): Query<Place>,
 ) -> Result<Json<Explanation>, Problem> {
     let offset = offset.ok_or(Problem(StatusCode::BAD_REQUEST, "an offset is needed".into()))?;
-    visitor.stream(&stream)?;
+    visitor.partition(&console, &stream, partition).await?;
     // A replay keeps a thread busy, so it gets its own, and only one runs at a time.
     let turn = console.replays.clone().lock_owned().await;
     let replay = spawn_blocking(move || {
-        let (client, catalog, _turn) = (console.host.admin.client(), console.catalog(), turn);
+        let (client, catalog, _turn) = (console.host.admin.client(), visitor.catalog, turn);
         let found = inspect::explain(client, &catalog, &stream, partition, offset);
         Handle::current().block_on(patiently(found.err_into()))
     });

@@ -23,7 +23,7 @@ use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use tagline_dataflow::inspect::InspectError;
-use tagline_log::{Failure, NodeId};
+use tagline_log::{Failure, NodeId, Stamp};
 use tagline_metadata::{Admin, Catalog};
 use tagline_security::Authenticator;
 use tokio::sync::{Mutex, watch};
@@ -48,6 +48,8 @@ pub struct Host {
     pub admin: Admin,
     /// Its copy of the catalog.
     pub catalog: watch::Receiver<Catalog>,
+    /// How far it has read the control shard's log, and the catalog as of there.
+    pub logged_catalog: watch::Receiver<(Stamp, Catalog)>,
     /// Whether it listens only on loopback.
     pub is_local: bool,
     /// If there is one, visitors must log in, and see only the streams that they may read.
@@ -82,6 +84,7 @@ pub fn routes(host: Host) -> Router {
         .route("/api/streams", get(browse::streams))
         .route("/api/records", get(browse::records))
         .route("/api/explain", get(browse::explain))
+        .route("/api/jobs/{job}/state/{table}/", get(lookup::state))
         .route("/api/jobs/{job}/state/{table}/{*key}", get(lookup::state))
         .merge(assets::routes())
         .layer(map_response(harden))

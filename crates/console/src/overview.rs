@@ -12,21 +12,21 @@ use serde::Serialize;
 use tagline_dataflow::inspect::Outline;
 use tagline_log::{Client, NodeId, TagInfo};
 use tagline_metadata::status::Status;
-use tagline_metadata::{Catalog, Latencies};
+use tagline_metadata::{Catalog, Latencies, Viewer};
 use tokio::sync::Mutex;
 
 use crate::consumption::describe;
 use crate::principal::Principal;
 use crate::{Console, Shared};
 
-/// However many are watching, the cluster is surveyed only once in this time.
+/// However many pages are open, the cluster is surveyed only once in this time for each viewer.
 const FRESH: Duration = Duration::from_millis(500);
 /// How long a shard has to say where its streams end.
 const PATIENCE: Duration = Duration::from_millis(800);
 
-/// The last overview as JSON, and when it was finished.
+/// Each viewer's last overview as JSON, and when it was finished.
 #[derive(Default)]
-pub struct Cache(Mutex<Option<(Instant, Bytes)>>);
+pub struct Cache(Mutex<BTreeMap<Viewer, (Instant, Bytes)>>);
 
 #[derive(Serialize)]
 struct Overview {
@@ -42,23 +42,26 @@ struct Overview {
     latency_bounds_ms: &'static [u32],
 }
 
-pub async fn overview(_: Principal, State(console): State<Shared>) -> impl IntoResponse {
-    let mut cache = console.overviews.0.lock().await;
-    let json = match &*cache {
-        Some((made, json)) if made.elapsed() < FRESH => json.clone(),
-        _ => {
-            let json = serde_json::to_vec(&survey(&console).await).expect("it is plain data");
-            cache.insert((Instant::now(), json.into())).1.clone()
+pub async fn overview(visitor: Principal, State(console): State<Shared>) -> impl IntoResponse {
+    let (mut cache, viewer) = (console.overviews.0.lock().await, visitor.viewer());
+    cache.retain(|_, (made, _)| made.elapsed() < FRESH);
+    let json = match cache.get(&viewer) {
+        Some((_, json)) => json.clone(),
+        None => {
+            let overview = survey(&console, &viewer).await;
+            let json = Bytes::from(serde_json::to_vec(&overview).expect("it is plain data"));
+            cache.insert(viewer, (Instant::now(), json.clone()));
+            json
         }
     };
     ([(CONTENT_TYPE, "application/json")], json)
 }
 
-async fn survey(console: &Console) -> Overview {
+async fn survey(console: &Console, viewer: &Viewer) -> Overview {
     let (admin, catalog) = (&console.host.admin, console.catalog());
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let client = admin.client().with_patience(PATIENCE);
-    let (status, records) = join(admin.status(), count_records(&client, &catalog)).await;
+    let (status, records) = join(admin.status_for(viewer), count_records(&client, &catalog)).await;
     let outlines = catalog.jobs.values().map(|job| (job.plan.name.clone(), Outline::of(job)));
     Overview {
         at_ms: now.as_millis() as u64,

@@ -9,11 +9,12 @@ use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use tagline_metadata::{Catalog, Job, Right, Stream};
+use tagline_log::Tag;
+use tagline_metadata::{Catalog, ConfirmedCatalog, Job, Right, Stream, Viewer};
 use tagline_monitor::Challenge;
 use tagline_security::Login;
 
-use crate::{Problem, Shared};
+use crate::{Console, Problem, Shared};
 
 pub struct Principal {
     pub catalog: Catalog,
@@ -22,13 +23,47 @@ pub struct Principal {
 }
 
 impl Principal {
+    /// Who they are to a status. Nothing is hidden from those who may read every stream.
+    pub fn viewer(&self) -> Viewer {
+        let restricted = self.login.as_ref().filter(|_| !self.may_read(""));
+        restricted.map_or(Viewer::Unrestricted, |it| Viewer::User(it.account().name.clone()))
+    }
+
+    /// Brings their catalog up to date. Until then, what it lacks may exist all the same.
+    pub(crate) async fn confirm_catalog(&mut self, console: &Console) -> Result<(), Problem> {
+        let confirmed =
+            ConfirmedCatalog::read(console.host.admin.client(), &console.host.logged_catalog).await;
+        let confirmed = confirmed.map_err(|error| {
+            let reason = format!("this node cannot tell whether that exists: {error}");
+            Problem(StatusCode::SERVICE_UNAVAILABLE, reason)
+        })?;
+        self.catalog = confirmed.clone();
+        Ok(())
+    }
+
+    /// The tag of a partition that they may read.
+    pub(crate) async fn partition(
+        &mut self,
+        console: &Console,
+        stream: &str,
+        partition: u32,
+    ) -> Result<Tag, Problem> {
+        let known = self.catalog.stream(stream).and_then(|it| it.tag(partition));
+        if known.is_none() && self.may_read(stream) {
+            self.confirm_catalog(console).await?;
+        }
+        let unknown =
+            || Problem(StatusCode::NOT_FOUND, format!("{stream} has no partition {partition}"));
+        self.stream(stream)?.tag(partition).ok_or_else(unknown)
+    }
+
     /// The streams that they may read.
     pub fn streams(&self) -> impl Iterator<Item = &Arc<Stream>> {
         self.catalog.streams.values().filter(|it| self.may_read(&it.name))
     }
 
     /// A stream that they may read.
-    pub fn stream(&self, name: &str) -> Result<&Arc<Stream>, Problem> {
+    fn stream(&self, name: &str) -> Result<&Arc<Stream>, Problem> {
         if !self.may_read(name) {
             return Err(Problem(
                 StatusCode::FORBIDDEN,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tagline_log::net::local::LocalNode;
 use tagline_log::{Client, NodeId, ShardId, Stamp};
 use tagline_metadata::protocol::JobLatency;
-use tagline_metadata::{Admin, Catalog};
+use tagline_metadata::{Admin, AdminError, Catalog, ConfirmedCatalog};
 use tagline_security::Authenticator;
 use tokio::sync::{broadcast, watch};
 
@@ -40,4 +40,11 @@ pub struct Host {
     pub admin: Admin,
     /// If there is one, clients must log in, and may do only what their rights allow.
     pub gatekeeper: Option<Authenticator>,
+}
+
+impl Host {
+    /// A catalog with every edit that any node has confirmed so far.
+    pub(crate) async fn confirmed_catalog(&self) -> Result<ConfirmedCatalog, AdminError> {
+        ConfirmedCatalog::read(&self.client, &self.logged_catalog).await
+    }
 }

@@ -487,6 +487,11 @@ pub struct TagInfo {
 }
 
 impl TagInfo {
+    /// Whether the tag has been deleted for good. Only such a tag has a trim point and no last slice.
+    pub fn is_retired(&self) -> bool {
+        self.last.is_none() && self.trimmed > Stamp::ZERO
+    }
+
     /// This home's state and the next one's, as if the tag had had one home all along.
     pub fn followed_by(self, mut later: Self) -> Self {
         later.gaps.merge(&self.gaps);

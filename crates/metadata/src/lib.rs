@@ -6,6 +6,7 @@
 
 mod admin;
 pub mod catalog;
+mod confirmed_catalog;
 mod edit;
 mod entry;
 mod input_report;
@@ -18,18 +19,21 @@ mod rolling_restart;
 pub mod status;
 mod survey_request;
 pub mod ticker;
+mod viewer;
 mod worker_session;
 
 pub use protocol::{SizeReport, StreamSize};
 
 pub use admin::{Admin, AdminError, NotRunning};
 pub use catalog::*;
+pub use confirmed_catalog::ConfirmedCatalog;
 pub use edit::{Addition, Edit, Evolution, Rejection, RescalePlan, check_name};
 pub use entry::Entry;
 pub use input_report::{Incident, Incidents, InputReport, PartitionWatermark};
 pub use partitioning::{KeyPlacement, Partitioner};
 pub use reassignment::Movable;
 pub use survey_request::SurveyRequest;
+pub use viewer::Viewer;
 pub use worker_session::WorkerSession;
 
 use protocol::{Reply, Request, WorkerHeartbeat};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tagline_log::format::VariantSince;
 use tagline_log::{CommitPoint, Leader, NodeId, ShardId, Symptom, Topology};
 
 use crate::{
@@ -70,6 +71,10 @@ pub enum Request {
     Survey(Vec<ShardId>),
     /// For the leader of a task's home. Gives [`Reply::Noted`].
     JobLatency(JobLatency),
+    /// What a user's [`Request::Sightings`] becomes: see [`Viewer`](crate::Viewer). It never leaves
+    /// the node that makes it, so it is used whatever the cluster's format is.
+    #[serde(with = "VariantSince::<21>")]
+    SightingsFor(String),
 }
 
 /// A worker's word that a job is slow to give output.

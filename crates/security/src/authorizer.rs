@@ -1,13 +1,13 @@
 //! What a user may ask of the log and of the catalog, on the log's own protocol.
 //!
 //! Only what is listed here passes. No user, not even an administrator, can fence a writer, append
-//! a marker, trim, pose as a worker or read the catalog's tag, where the password hashes are.
+//! a marker, trim, or pose as a worker. Nor can one read the catalog's tag or take a backup, which both
+//! hold password hashes and sinks' passwords.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tagline_batch::{Batch, Compression, Unpacker};
-use tagline_log::backup::BackupStep;
 use tagline_log::protocol::{EndReason, NodeQuery, Reply, Request, RequestId, Response};
 use tagline_log::{Authorization, Command, Operation, PublishItem, Query, Refusal, Stamp, Tag};
 use tagline_metadata::protocol::{self, decode, encode};
@@ -50,11 +50,10 @@ impl Authorizer {
                 | NodeQuery::Ends(_)
                 | NodeQuery::PrepareToStop
                 | NodeQuery::Skip(..)
-                | NodeQuery::Backup(..)
                 | NodeQuery::Milestones(_),
             ) => (!self.account.is_administrator())
                 .then_some(Response::Reply(*id, Reply::Owner(None))),
-            Request::Inquire(id, NodeQuery::NoShardsFrom { .. }) => {
+            Request::Inquire(id, NodeQuery::NoShardsFrom { .. } | NodeQuery::Backup(..)) => {
                 Some(Response::Reply(*id, Reply::Owner(None)))
             }
             Request::Inquire(id, NodeQuery::Owner(question)) => {
@@ -103,11 +102,6 @@ impl Authorizer {
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
-            }
-            Operation::Command(Command::Backup((_, step))) => {
-                let is_far =
-                    matches!(step, BackupStep::SetCut { cut, .. } if *cut > self.horizon());
-                self.account.is_administrator() && !is_far
             }
             Operation::Command(Command::Advance(stamp)) => *stamp <= self.horizon(),
             // The leader takes it only for what every replica has lost.
@@ -163,7 +157,7 @@ impl Authorizer {
             |it| Authorization::Answered(Response::Reply(id, Reply::Owner(Some(encode(&it)))));
         match Some(body).filter(|it| it.len() <= protocol::MAX_REQUEST_BYTES).and_then(decode) {
             Some(Catalog) => pass(CatalogFor(self.account.name.clone())),
-            Some(Sightings) => pass(Sightings),
+            Some(Sightings) => pass(SightingsFor(self.account.name.clone())),
             Some(Edit { token, edit }) if self.account.may_edit(&edit) => {
                 pass(EditBy { author: Account::clone(&self.account), token, edit })
             }

@@ -18,8 +18,8 @@ pub(super) struct EndFinder {
     client: Client,
     /// As of the last query that committed.
     topology: RefCell<Topology>,
-    /// Where such a query last found each changelog, and how far it had come by then.
-    homes: RefCell<BTreeMap<Tag, (ShardId, Stamp)>>,
+    /// Where such a query last found each changelog.
+    homes: RefCell<BTreeMap<Tag, ShardId>>,
 }
 
 /// The questions that were put at one moment.
@@ -37,7 +37,7 @@ impl EndFinder {
     pub fn ask(self: &Rc<Self>, tags: BTreeSet<Tag>) -> Rc<Questions> {
         let (topology, homes) = (self.topology.borrow(), self.homes.borrow());
         let mut shards = BTreeMap::<ShardId, (Vec<Tag>, Vec<NodeReports>)>::new();
-        for (tag, (home, _)) in tags.iter().filter_map(|tag| homes.get_key_value(tag)) {
+        for (tag, home) in tags.iter().filter_map(|tag| homes.get_key_value(tag)) {
             shards.entry(*home).or_default().0.push(*tag);
         }
         let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
@@ -65,12 +65,16 @@ impl EndFinder {
 
     async fn by_commit(&self, tags: &[Tag]) -> Option<Vec<Stamp>> {
         let trails = self.client.trace(tags).await.ok()?;
+        // The job was rescaled or removed, and this node's catalog does not say so yet.
+        if trails.iter().flatten().any(|(_, info)| info.is_retired()) {
+            return None;
+        }
         self.topology.replace(self.client.topology().await);
         let mut ends = Vec::new();
         for (&tag, trail) in tags.iter().zip(trails) {
             let lasts = trail.iter().filter_map(|(_, info)| Some(info.last?.stamp));
             let end = lasts.max().unwrap_or_default();
-            self.homes.borrow_mut().insert(tag, (trail.last()?.0, end));
+            self.homes.borrow_mut().insert(tag, trail.last()?.0);
             ends.push(end);
         }
         Some(ends)
@@ -97,9 +101,8 @@ impl Questions {
                 }
             }
         }
-        // A tag's new home knows nothing of it until the move is over.
-        let homes = self.finder.homes.borrow();
-        tags.iter().zip(ends).map(|(tag, end)| Some(end?.max(homes[tag].1))).collect()
+        // A shard has no end for a tag that it has retired, or that has only just moved there.
+        ends.into_iter().map(|end| end.filter(|&end| end > Stamp::ZERO)).collect()
     }
 }
 

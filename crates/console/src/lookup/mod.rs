@@ -16,6 +16,7 @@ use std::time::Duration;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use serde::Deserialize;
 use tagline_dataflow::inspect::{Found, TableReplica};
 use tagline_log::Client;
 use tagline_metadata::Job;
@@ -103,21 +104,40 @@ async fn dispatch(client: Client, mut requests: mpsc::UnboundedReceiver<Request>
     }
 }
 
+#[derive(Deserialize)]
+pub struct Target {
+    job: String,
+    table: String,
+    /// The empty key has a route of its own, since a wildcard does not match it.
+    #[serde(default)]
+    key: String,
+}
+
 pub async fn state(
     State(console): State<Shared>,
     mut principal: Principal,
-    Path((job, table, key)): Path<(String, String, String)>,
+    Path(Target { job, table, key }): Path<Target>,
 ) -> Result<impl IntoResponse, Problem> {
     let ask = async {
+        let mut is_confirmed = false;
         loop {
-            if let Some(answer) =
-                console.host.lookups.get(principal.state_of(&job)?, &table, &key).await
-            {
-                return answer;
+            let answer = match principal.state_of(&job) {
+                Ok(job) => console.host.lookups.get(job, &table, &key).await,
+                Err(problem) => Some(Err(problem)),
+            };
+            match answer {
+                // The job or its table may be newer than this node's catalog.
+                Some(Err(Problem(StatusCode::NOT_FOUND, _))) if !is_confirmed => {
+                    principal.confirm_catalog(&console).await?;
+                    is_confirmed = true;
+                }
+                Some(answer) => return answer,
+                // The markers may be of a release that this node has yet to hear of.
+                None => {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    (principal.catalog, is_confirmed) = (console.catalog(), false);
+                }
             }
-            // The markers may be of a release that this node has yet to hear of.
-            tokio::time::sleep(RETRY_PAUSE).await;
-            principal.catalog = console.catalog();
         }
     };
     let late =

@@ -13,7 +13,7 @@ use tagline_log::{Client, Failure, NodeId, ShardId, Traffic};
 use tagline_metadata::protocol::{
     JobLatency, MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
 };
-use tagline_metadata::{Catalog, SurveyRequest};
+use tagline_metadata::{Catalog, SurveyRequest, Viewer};
 use tagline_node::ConnectionId;
 use tagline_server::{Presence, Question};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -265,6 +265,11 @@ impl RequestHandler {
                 return Some(show(self.catalogs.live.borrow().seen_by(&user)));
             }
             (Some(Request::Sightings), _) => return Some(Reply::Sightings(self.sightings())),
+            (Some(Request::SightingsFor(user)), _) => {
+                let mut seen = self.sightings();
+                Viewer::User(user).restrict_reports(&self.catalogs.live.borrow(), &mut seen);
+                return Some(Reply::Sightings(seen));
+            }
             (Some(Request::Worker(beat)), None)
                 if beat.searching && self.parked.len() < MAX_SIGHTINGS =>
             {

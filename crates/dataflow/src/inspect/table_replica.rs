@@ -167,11 +167,12 @@ impl TableReplica {
         self.memory_bytes
     }
 
-    /// The stored form of a key: a string or a number as it is, or else JSON.
+    /// The stored form of a key: a string or a number as it is, or else JSON. Other text may still
+    /// name a key, as `10.0.0.1` does an `IpAddr`, but only the job's code can tell.
     pub fn encode_key(&self, text: &str) -> Result<Vec<u8>, InspectError> {
         let refusal =
-            || format!("{text:?} is not a key of this table, whose keys are {}", self.keys);
-        self.keys.encode_key(text).ok_or_else(|| InspectError::Unknown(refusal()))
+            || format!("{text:?} is not how this table stores its keys, which is as {}", self.keys);
+        self.keys.encode_key(text).ok_or_else(|| InspectError::NeedsCode(refusal()))
     }
 
     /// A task that has an entry for the key, so far.

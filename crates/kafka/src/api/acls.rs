@@ -6,8 +6,10 @@
 //! | read or write on every stream | the topic `*` | `READ` or `WRITE` |
 //! | admin on every stream | the cluster | `ALL` |
 
-use kafka_protocol::ResponseError::{ClusterAuthorizationFailed, SecurityDisabled};
-use tagline_metadata::{Catalog, Grant, Right};
+use kafka_protocol::ResponseError::{
+    ClusterAuthorizationFailed, RequestTimedOut, SecurityDisabled,
+};
+use tagline_metadata::{Catalog, ConfirmedCatalog, Grant, Right};
 
 use super::topics::TOPIC;
 use super::{ApiError, ClientContext};
@@ -50,6 +52,14 @@ pub fn binding(grant: &Grant) -> Binding<'_> {
         ("", _) => (TOPIC, LITERAL, WILDCARD, operation),
         (prefix, _) => (TOPIC, PREFIXED, prefix, operation),
     }
+}
+
+/// The catalog in which an administrator's request looks for rights. The node's own copy may lack a
+/// right that another node has just granted.
+pub async fn catalog_for(caller: &ClientContext<'_>) -> Result<ConfirmedCatalog, ApiError> {
+    check_caller(caller)?;
+    let catalog = caller.broker.host.confirmed_catalog().await;
+    catalog.map_err(|error| ApiError::new(RequestTimedOut, error))
 }
 
 pub fn check_caller(caller: &ClientContext) -> Result<(), ApiError> {

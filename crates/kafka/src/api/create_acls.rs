@@ -32,7 +32,11 @@ async fn create(call: &RequestContext<'_>, acl: &AclCreation) -> Result<(), ApiE
                 .await
         }
         (Some(user), None)
-            if call.broker.catalog().accounts.get(user).is_some_and(|it| is_implied(it, acl)) =>
+            if acls::catalog_for(call.caller)
+                .await?
+                .accounts
+                .get(user)
+                .is_some_and(|it| is_implied(it, acl)) =>
         {
             Ok(())
         }

@@ -5,15 +5,19 @@ use kafka_protocol::messages::delete_acls_response::{
     DeleteAclsFilterResult, DeleteAclsMatchingAcl,
 };
 use kafka_protocol::messages::{DeleteAclsRequest, DeleteAclsResponse};
-use tagline_metadata::{Edit, UserEdit};
+use tagline_metadata::{Catalog, Edit, UserEdit};
 
 use super::acls::{self, ALLOW, Filter, USER, WILDCARD};
 use super::{ApiError, RequestContext, topics};
 
 pub async fn serve(call: &RequestContext<'_>, request: DeleteAclsRequest) -> DeleteAclsResponse {
-    let mut results = Vec::new();
+    let (catalog, mut results) = (acls::catalog_for(call.caller).await, Vec::new());
+    let mut catalog = catalog.map(|confirmed| confirmed.clone());
     for filter in &request.filters {
-        let deleted = delete(call, filter).await;
+        let deleted = match &mut catalog {
+            Ok(catalog) => Ok(delete(call, catalog, filter).await),
+            Err(ApiError(code, message)) => Err(ApiError(*code, message.clone())),
+        };
         let (code, message) = ApiError::of(&deleted);
         let result =
             DeleteAclsFilterResult::default().with_error_code(code).with_error_message(message);
@@ -22,11 +26,12 @@ pub async fn serve(call: &RequestContext<'_>, request: DeleteAclsRequest) -> Del
     DeleteAclsResponse::default().with_filter_results(results)
 }
 
+/// Also takes the rights out of `catalog`, so that the request's later filters do not match them.
 async fn delete(
     call: &RequestContext<'_>,
+    catalog: &mut Catalog,
     filter: &DeleteAclsFilter,
-) -> Result<Vec<DeleteAclsMatchingAcl>, ApiError> {
-    acls::check_caller(call.caller)?;
+) -> Vec<DeleteAclsMatchingAcl> {
     let filter = Filter {
         resource_type: filter.resource_type_filter,
         pattern_type: filter.pattern_type_filter,
@@ -39,10 +44,15 @@ async fn delete(
     // Each filter looks at every grant, and a request can have many.
     tokio::task::yield_now().await;
     let mut deleted = Vec::new();
-    for (user, grant) in filter.grants(&call.broker.catalog()) {
+    for (user, grant) in filter.grants(catalog) {
         let (resource_type, pattern_type, name, operation) = acls::binding(&grant);
         let revoke = Edit::User(user.clone(), UserEdit::Revoke(vec![grant.clone()]));
-        let (code, message) = ApiError::of(&topics::edit(call.caller, revoke, false).await);
+        let changes = catalog.judge(&revoke).unwrap_or_default();
+        let outcome = topics::edit(call.caller, revoke, false).await;
+        if outcome.is_ok() {
+            changes.iter().for_each(|change| catalog.apply(change));
+        }
+        let (code, message) = ApiError::of(&outcome);
         deleted.push(
             DeleteAclsMatchingAcl::default()
                 .with_error_code(code)
@@ -56,5 +66,5 @@ async fn delete(
                 .with_permission_type(ALLOW),
         );
     }
-    Ok(deleted)
+    deleted
 }

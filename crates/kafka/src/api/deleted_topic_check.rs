@@ -10,12 +10,11 @@ use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::{self, NotCoordinator};
 use parking_lot::Mutex;
-use tagline_log::{ShardId, Stamp, Tag};
-use tagline_metadata::{CATALOG_TAG, Catalog};
+use tagline_log::{ShardId, Tag, TagInfo};
+use tagline_metadata::Catalog;
 use tokio::time::timeout;
 
 use super::RequestContext;
-use super::list_offsets::is_retired;
 use super::silent_shards::SilentShards;
 use crate::Host;
 use crate::groups::shard_of;
@@ -47,12 +46,9 @@ pub async fn doubted_spaces(
 async fn are_deleted(host: &Host, shard: ShardId, tags: Vec<Tag>) -> Option<Vec<bool>> {
     if shard != ShardId::CONTROL {
         let infos = host.client.describe(shard, tags).await.ok()?;
-        return Some(infos.iter().map(is_retired).collect());
+        return Some(infos.iter().map(TagInfo::is_retired).collect());
     }
-    let infos = host.client.describe(shard, vec![CATALOG_TAG]).await.ok()?;
-    let end = infos.first()?.last.map_or(Stamp::ZERO, |last| last.stamp);
-    let mut logged = host.logged_catalog.clone();
-    let catalog = logged.wait_for(|(read, _)| *read >= end).await.ok()?.1.clone();
+    let catalog = host.confirmed_catalog().await.ok()?;
     Some(tags.iter().map(|tag| catalog.is_dead_space(tag.space())).collect())
 }
 

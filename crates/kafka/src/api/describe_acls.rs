@@ -21,7 +21,7 @@ pub async fn serve(
         operation: request.operation,
         permission: request.permission_type,
     };
-    let grants = acls::check_caller(call.caller).map(|()| filter.grants(&call.broker.catalog()));
+    let grants = acls::catalog_for(call.caller).await.map(|catalog| filter.grants(&catalog));
     let mut resources = BTreeMap::<_, Vec<_>>::new();
     for (user, grant) in grants.iter().flatten() {
         let (resource_type, pattern_type, name, operation) = acls::binding(grant);

@@ -12,7 +12,7 @@ use kafka_protocol::messages::list_offsets_response::{
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use tagline_batch::Batch;
 use tagline_compaction::Log;
-use tagline_log::{Stamp, Tag, TagInfo};
+use tagline_log::{Tag, TagInfo};
 
 use super::{RequestContext, code_of};
 use crate::broker::{Broker, tag_of};
@@ -68,12 +68,7 @@ pub async fn describe(broker: &Broker, tags: BTreeSet<Tag>) -> BTreeMap<Tag, Tag
     let survey = |_, lot: Vec<Tag>| async move { broker.host.client.survey(&lot).await };
     let answers = ask_in_lots(Vec::from_iter(tags), |&tag| broker.home(tag), survey);
     let infos = answers.await.into_iter().flatten().flatten();
-    infos.filter(|info| !is_retired(info)).map(|info| (info.tag, info)).collect()
-}
-
-/// Only a partition of a deleted stream has a trim point and no last slice.
-pub fn is_retired(info: &TagInfo) -> bool {
-    info.last.is_none() && info.trimmed > Stamp::ZERO
+    infos.filter(|info| !info.is_retired()).map(|info| (info.tag, info)).collect()
 }
 
 /// An offset, and its record's timestamp if that was the question.

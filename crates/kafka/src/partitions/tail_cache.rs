@@ -158,18 +158,19 @@ impl TailCache {
     }
 
     /// Learns from the leader of `shard` where these tags end, and starts the tails that are
-    /// missing. Gives the ends, in order, and none for a tag that has moved away.
+    /// missing. Gives the ends, in order, and none for a tag that has moved away or been deleted.
     pub async fn confirm(
         &self,
         shard: ShardId,
         tags: Vec<Tag>,
     ) -> Result<Vec<Option<u64>>, Failure> {
         let described = self.client.describe(shard, tags).await?;
+        let is_here = |info: &TagInfo| info.moved_to.is_none() && !info.is_retired();
         // The answer is of one moment, so none of the tags has a slice between its own last one
         // and the highest of all their stamps.
         let (mut new_tags, mut stamp) = (Vec::new(), Stamp::ZERO);
         let tails = &mut self.state.lock().tails;
-        for info in described.iter().filter(|info| info.moved_to.is_none()) {
+        for info in described.iter().filter(|info| is_here(info)) {
             let end = info.end_offset();
             let tail = tails.entry(info.tag).or_insert_with(|| {
                 new_tags.push(info.tag);
@@ -187,7 +188,7 @@ impl TailCache {
             let spec = ReadSpec { from, order: Order::Ahead, ..ReadSpec::new(new_tags.clone()) };
             self.runtime.spawn(self.clone().feed(shard, self.client.reader(spec), new_tags));
         }
-        Ok(described.iter().map(|it| it.moved_to.is_none().then(|| it.end_offset())).collect())
+        Ok(described.iter().map(|it| is_here(it).then(|| it.end_offset())).collect())
     }
 
     async fn feed(self, shard: ShardId, mut reader: Reader, tags: Vec<Tag>) {

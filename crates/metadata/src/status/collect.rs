@@ -19,7 +19,7 @@ use super::{
 use crate::protocol::RecentWorkers;
 use crate::{
     Admin, Catalog, CodeVersion, InputReport, Job, Phase, Reply, Request, TaskId, TaskReport,
-    WorkerHeartbeat, WorkerId,
+    Viewer, WorkerHeartbeat, WorkerId,
 };
 
 /// A node has so many times as long to answer as a majority took, within these limits.
@@ -46,8 +46,13 @@ struct NodeReplies {
 impl Admin {
     /// The state of the cluster. It takes under two seconds, whatever is down.
     pub async fn status(&self) -> Status {
+        self.status_for(&Viewer::Unrestricted).await
+    }
+
+    /// The same, for a member to pass on to `viewer`.
+    pub async fn status_for(&self, viewer: &Viewer) -> Status {
         let deadline = Instant::now() + STATUS_LIMIT;
-        let (mut status, catalog) = self.survey().await;
+        let (mut status, catalog) = self.survey(viewer).await;
         let client = self.client().with_patience(LOG_PATIENCE);
         // If the time runs out, the tasks' own word stands.
         let now_ms = timeout_at(deadline, status.log_time_ms(&client));
@@ -61,18 +66,20 @@ impl Admin {
 
     /// The same, with only the tasks' own word on their lag. For callers that poll for other things.
     pub async fn brief_status(&self) -> Status {
-        self.survey().await.0
+        self.survey(&Viewer::Unrestricted).await.0
     }
 
-    async fn survey(&self) -> (Status, Catalog) {
+    async fn survey(&self, viewer: &Viewer) -> (Status, Catalog) {
         let admin = Self::new(self.client().with_patience(PATIENCE).lingering());
         let topology = admin.client().topology().await;
-        let (nodes, sightings) = admin.call_roll(&topology).await;
+        let (nodes, mut sightings) = admin.call_roll(&topology).await;
         let best = sightings.iter().max_by_key(|(_, it)| (it.catalog_version, it.controller));
         let catalog = admin.newest_catalog(best.map(|(&id, _)| id).into_iter().collect()).await;
         let has_catalog = catalog.is_some();
         let catalog =
             catalog.unwrap_or_else(|| Catalog::founded("", &topology, Default::default()));
+        let catalog = viewer.restrict_catalog(catalog);
+        sightings.values_mut().for_each(|seen| viewer.restrict_reports(&catalog, seen));
         let survey = NodeReplies::new(catalog.clone(), nodes, sightings);
         (survey.into_status(self.client().cluster(), has_catalog), catalog)
     }

@@ -26,7 +26,7 @@ pub(super) async fn look_up(
     let wanted = Vec::from_iter(keys.flat_map(|key| tables.iter().map(move |&it| (it, key))));
     for (table, key) in wanted {
         let response = timeout(TIMEOUT, get(address, [job, table, key])).await.ok()?.ok()?;
-        if response.starts_with("HTTP/1.0 404") {
+        if response.starts_with("HTTP/1.0 404") && response.contains(" has no entry for ") {
             continue;
         }
         let (_, body) = response.strip_prefix("HTTP/1.0 200")?.split_once("\r\n\r\n")?;

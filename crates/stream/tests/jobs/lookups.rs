@@ -120,5 +120,5 @@ fn what_only_the_jobs_code_can_read_is_refused_and_never_guessed() {
     assert!(matches!(refusal("seen", "key/0"), InspectError::NeedsCode(_)));
     assert!(matches!(refusal("windows", "0"), InspectError::NeedsCode(_)));
     assert!(matches!(refusal("unseen", "0"), InspectError::Unknown(_)));
-    assert!(matches!(refusal("local", "one"), InspectError::Unknown(_)));
+    assert!(matches!(refusal("local", "one"), InspectError::NeedsCode(_)));
 }

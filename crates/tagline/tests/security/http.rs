@@ -7,7 +7,7 @@ use tagline_testbed::cluster::free_ports;
 
 use crate::harness::{Harness, PASSWORD, TAGLINE, eventually, last_words, plain, run};
 
-fn request(path: &str, login: Option<(&str, &str)>) -> Vec<u8> {
+pub fn request(path: &str, login: Option<(&str, &str)>) -> Vec<u8> {
     let login = login.map(|(name, password)| BASE64_STANDARD.encode(format!("{name}:{password}")));
     let header = login.map(|it| format!("Authorization: Basic {it}\r\n")).unwrap_or_default();
     format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n{header}\r\n").into()

@@ -7,6 +7,7 @@ use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use tagline_batch::BatchBuilder;
+use tagline_testbed::cluster::Role;
 
 use crate::harness::{Harness, PASSWORD, Tls, eventually, last_words, plain, run};
 
@@ -195,4 +196,28 @@ fn a_kafka_connection_ends_with_its_account() {
     run(&mut rig.as_member(), "user remove rob").unwrap();
     eventually("it is closed", || call(rob, 0, &ApiVersionsRequest::default()).is_err());
     assert_eq!(produce(ann, "ads.clicks"), 0);
+}
+
+#[test]
+fn a_node_that_cannot_confirm_its_catalog_denies_no_right_job_or_stream() {
+    let rig = Harness::start(3, 0);
+    let status = rig.cluster.cli().as_member(&rig.member).status().unwrap();
+    let (root, any) = (&mut session(&rig, "root"), 1);
+    let peers = [2, 3].map(|id| status.node(Role::Log, id).unwrap().process());
+    peers.iter().for_each(|peer| peer.pause().unwrap());
+
+    let filter = delete_acls_request::DeleteAclsFilter::default()
+        .with_resource_type_filter(any)
+        .with_pattern_type_filter(any)
+        .with_principal_filter(Some("User:newcomer".into()))
+        .with_operation(any)
+        .with_permission_type(any);
+    let deleted = call(root, 2, &DeleteAclsRequest::default().with_filters(vec![filter])).unwrap();
+    let paths = ["/api/jobs/new/state/accounts/acme", "/api/records?stream=new&partition=0"];
+    let codes = paths.map(|path| {
+        let request = crate::http::request(path, Some(("root", PASSWORD)));
+        last_words(rig.tls(&rig.addresses[0], None), &request)[9..12].parse::<u16>().unwrap()
+    });
+    peers.iter().for_each(|peer| peer.resume().unwrap());
+    assert_eq!((deleted.filter_results[0].error_code, codes), (RequestTimedOut.code(), [503; 2]));
 }

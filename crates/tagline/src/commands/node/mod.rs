@@ -146,6 +146,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         node: id,
         admin: admin.clone(),
         catalog: agent.catalog(),
+        logged_catalog: agent.logged_catalog(),
         is_local,
         lookups,
         gatekeeper: gatekeeper.clone(),

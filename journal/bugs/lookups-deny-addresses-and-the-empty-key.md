@@ -1,0 +1,13 @@
+# Lookups denied IP addresses and the empty key
+
+**Found by** an independent test of sinks and lookups, by a model that had not written the code. Its case is `lookups-deny-addresses-and-the-empty-key`.
+
+**How it showed.** A node answered 404 for keys that had values, and `state --key` printed no entries.
+
+**Cause.** Text that did not fit a key's stored form counted as an unknown key, no route matched the empty key, and the command took every 404 for an absent value.
+
+**Fix.** Such text gets a 501, and the empty key has a route. The command reads the changelogs itself unless the node says that the key has no entry.
+
+**Test.** `crates/stream/tests/jobs/lookups.rs` checks the refusal, and the case checks the rest.
+
+**Not fixed.** By reading, the text of a key that is stored as bytes, such as a `Uuid`, is taken for those bytes and still gets a 404.
