@@ -274,6 +274,12 @@ impl Controller {
         ) {
             self.place_at = Some(now);
         }
+        if matches!(
+            edit,
+            Edit::Configure(_) | Edit::Drain(..) | Edit::Forget(_) | Edit::AddShard(_)
+        ) {
+            self.healer.plan_again();
+        }
         if let (&Edit::Forget(id), Ok(())) = (edit, &verdict) {
             self.names.retain(|_, it| it.0 != id);
             self.drop_worker(WorkerId(id));

@@ -55,6 +55,11 @@ impl ReplicaPlacer {
         self.is_content && catalog.nodes.keys().all(|id| self.heard.contains(id) || is_given_up(id))
     }
 
+    /// Discards what the last round found, because where shards belong may have changed.
+    pub fn plan_again(&mut self) {
+        (self.is_content, self.planned_for) = (false, None);
+    }
+
     /// Whether the node is beating.
     pub fn is_alive(&self, catalog: &Catalog, node: NodeId) -> bool {
         self.heard.contains(&node) && ROUND * self.silent[&node] <= fresh_for(catalog)
@@ -65,7 +70,7 @@ impl ReplicaPlacer {
         self.silent.insert(beat.id, 0);
         self.led.insert(beat.id, beat.led.clone());
         if self.heard.insert(beat.id) {
-            (self.is_content, self.planned_for) = (false, None);
+            self.plan_again();
         }
         let settled = |(shard, voters): &(ShardId, Vec<NodeId>)| {
             let place = catalog.shards.get(shard).filter(|place| !place.leaving.is_empty())?;

@@ -251,3 +251,16 @@ fn a_removed_node_that_is_switched_on_cannot_enrol_itself_again() {
     world.edit(Edit::Forget(77)).unwrap();
     assert!(world.edit(enrolment()).is_err(), "the removed node is a member again");
 }
+
+#[test]
+fn replicas_count_as_being_placed_from_the_moment_that_more_are_asked_for() {
+    let mut world = World::new(0);
+    world.run(millis(60_000));
+    assert!(!world.controller.is_placing());
+    world.edit(Edit::Configure(vec![Setting::Replicas(5)])).unwrap();
+    for _ in 0..40 {
+        world.run(millis(25));
+        let is_done = world.catalog.shards.values().all(|place| place.replicas.len() == 5);
+        assert!(is_done || world.controller.is_placing());
+    }
+}
