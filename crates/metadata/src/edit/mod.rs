@@ -288,6 +288,20 @@ pub enum Rejection {
 }
 
 impl Catalog {
+    /// Makes `edit` in this copy alone, as if every move ended at once. A command of several edits tries
+    /// them all in this way first, so that it is refused before it has changed anything.
+    pub fn dry_run(&mut self, edit: &Edit) -> Result<(), Rejection> {
+        self.judge(edit)?.iter().for_each(|change| self.apply(change));
+        self.assume_moves_made();
+        Ok(())
+    }
+
+    /// Ends the moves that are under way, in this copy alone.
+    pub fn assume_moves_made(&mut self) {
+        let ends = Vec::from_iter(self.moves().map(|(number, _)| Change::MoveEnded(number, true)));
+        ends.iter().for_each(|change| self.apply(change));
+    }
+
     /// The changes that would make `edit`, or why it must not be made.
     pub fn judge(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
         let change = match edit {

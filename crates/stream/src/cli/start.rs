@@ -7,7 +7,7 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use tagline_dataflow::graph::Graph;
 use tagline_dataflow::inspect::Outline;
-use tagline_metadata::{Admin, AdminError, Catalog, Change, Edit, Plan, TaskPlan};
+use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan, TaskPlan};
 
 use super::replay::{ReplayArgs, check_outputs_are_free};
 use crate::{Definition, JobSpec, Replay};
@@ -102,13 +102,7 @@ impl StartArgs {
         let (name, mut catalog) =
             (self.name.as_ref().unwrap_or(&self.kind), admin.catalog().await?);
         let (definition, spec, graph) = self.resolve(name, admin, definitions, &catalog).await?;
-        while let Some(edit) =
-            definition.fitting(&spec, &catalog).context("the job cannot start")?.first()
-        {
-            catalog.judge(edit)?.iter().for_each(|change| catalog.apply(change));
-            catalog.apply(&Change::MoveEnded(catalog.version, true));
-        }
-        let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
+        let plan = plan_on_copy(definition, &spec, &mut catalog)?;
         let stage_of =
             |task: &TaskPlan| task.name.rsplit_once('-').map(|(stage, _)| stage.to_owned());
         let stages = plan.tasks.chunk_by(|a, b| stage_of(a) == stage_of(b)).map(|tasks| {
@@ -166,17 +160,57 @@ impl StartArgs {
         catalog: Catalog,
     ) -> anyhow::Result<(Plan, String)> {
         let (definition, spec, graph) = self.resolve(name, admin, definitions, &catalog).await?;
-        let (&Self { input_retention, reprocess, wait, .. }, keeps_standbys) =
-            (self, self.standbys.is_none());
-        let fitted = tokio::time::timeout(*wait, fit_outputs(admin, definition, &spec, catalog));
+        // Growing and moving the outputs cannot be undone, so the start is judged before that.
+        if !definition.fitting(&spec, &catalog).context("the job cannot start")?.is_empty() {
+            let mut copy = catalog.clone();
+            let plan = plan_on_copy(definition, &spec, &mut copy)?;
+            copy.judge(&self.start_edit(plan))?;
+        }
+        let fitted =
+            tokio::time::timeout(*self.wait, fit_outputs(admin, definition, &spec, catalog));
         let catalog =
             fitted.await.context("the job's outputs are still being moved; try again")??;
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
-        let input_retention = input_retention.map(Duration::from);
-        admin
-            .edit(Edit::StartJob { plan: plan.clone(), input_retention, keeps_standbys, reprocess })
-            .await?;
+        admin.edit(self.start_edit(plan.clone())).await?;
         Ok((plan, describe_narrow_stages(&graph)))
+    }
+
+    /// Starts the job only in `copy`, and fails where [`StartArgs::start`] would be refused.
+    pub async fn dry_run(
+        &self,
+        admin: &Admin,
+        definitions: &[Definition],
+        copy: &mut Catalog,
+    ) -> anyhow::Result<()> {
+        let name = self.name.as_ref().unwrap_or(&self.kind);
+        let (definition, spec, _) = self.resolve(name, admin, definitions, copy).await?;
+        let plan = plan_on_copy(definition, &spec, copy)?;
+        Ok(copy.dry_run(&self.start_edit(plan))?)
+    }
+
+    fn start_edit(&self, plan: Plan) -> Edit {
+        Edit::StartJob {
+            plan,
+            input_retention: self.input_retention.map(Duration::from),
+            keeps_standbys: self.standbys.is_none(),
+            reprocess: self.reprocess,
+        }
+    }
+}
+
+/// The job's plan, after its outputs have been grown and moved in this copy of the catalog.
+fn plan_on_copy(
+    definition: Definition,
+    spec: &JobSpec,
+    copy: &mut Catalog,
+) -> anyhow::Result<Plan> {
+    copy.assume_moves_made();
+    loop {
+        let edits = definition.fitting(spec, copy).context("the job cannot start")?;
+        if edits.is_empty() {
+            return definition.plan(spec, copy).context("the job cannot start");
+        }
+        edits.iter().take(EDITS_AT_ONCE).try_for_each(|edit| copy.dry_run(edit))?;
     }
 }
 

@@ -198,3 +198,29 @@ fn people_and_scripts_are_told_of_a_single_replica() {
         cluster.cli().wait_until("the status tells of it", PATIENCE, tells).unwrap();
     }
 }
+
+#[test]
+fn a_refused_command_adds_no_partitions() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
+    run("stream create prices --partitions 2 --cleanup compact").unwrap();
+    run("stream create charges --partitions 2").unwrap();
+    let before = run("stream list").unwrap();
+    for (line, reason) in [
+        ("stream alter prices --partitions 8 --stream-bytes 1GiB", "compacted"),
+        ("job start billing --partitions 8 --standbys 5", "standbys"),
+    ] {
+        assert!(run(line).unwrap_err().to_string().contains(reason), "{line}");
+        assert_eq!(run("stream list").unwrap(), before, "{line}");
+    }
+}
+
+#[test]
+fn a_script_whose_second_insert_is_refused_starts_no_job() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let script = "CREATE TABLE sales (n BIGINT); CREATE TABLE copies (n BIGINT); \
+                  INSERT INTO copies SELECT n FROM sales; INSERT INTO copies SELECT n + 1 FROM sales";
+    let refusal = cluster.cli().run(&["sql", "-e", script]).unwrap_err().to_string();
+    assert!(refusal.contains("another plan"), "{refusal}");
+    assert!(!cluster.cli().run(&["job", "list"]).unwrap().contains("copies"));
+}

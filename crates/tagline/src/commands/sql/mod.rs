@@ -7,7 +7,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use tagline_metadata::{Admin, CleanupPolicy, Edit, Limit};
+use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
 use tagline_sql::{Action, Insert, QUERY_PARAM, SQL, Session};
@@ -62,6 +62,24 @@ pub async fn run(Args { cluster, files, execute, interactive, json }: Args) -> a
 impl Executor {
     async fn execute(&self, actions: Vec<Action>) -> anyhow::Result<()> {
         let admin = || self.admin.get_or_try_init(|| self.cluster.connect());
+        // Every INSERT is judged, after those before it, before any job starts.
+        if actions.iter().any(|it| matches!(it, Action::Insert(_))) {
+            let admin = admin().await?;
+            let catalog = admin.catalog().await?;
+            let mut copy = catalog.clone();
+            for action in &actions {
+                if let Action::Insert(insert) = action {
+                    let name = insert.spec.name.as_deref().unwrap_or_default();
+                    let args = start_args(insert, &copy);
+                    ensure!(
+                        args.is_ok() || catalog.job(name).is_some(),
+                        "an earlier INSERT gives the job {name} another plan, so no job was started. \
+                         Insert into another table"
+                    );
+                    args?.dry_run(admin, &[SQL], &mut copy).await?;
+                }
+            }
+        }
         for action in actions {
             match action {
                 Action::Print(text) => line(text)?,
@@ -73,8 +91,8 @@ impl Executor {
     }
 }
 
-async fn start(admin: &Admin, mut insert: Insert) -> anyhow::Result<String> {
-    let (catalog, name) = (admin.catalog().await?, insert.spec.name.as_deref().unwrap_or_default());
+fn start_args(insert: &Insert, catalog: &Catalog) -> anyhow::Result<StartArgs> {
+    let (mut spec, name) = (insert.spec.clone(), insert.spec.name.as_deref().unwrap_or_default());
     ensure!(
         catalog.job(name).is_none_or(|job| insert.has_plan_of(&job.plan.release.params)),
         "the job {name} exists, and has another plan. `tagline job start sql --name {name}` resumes it. \
@@ -82,10 +100,15 @@ async fn start(admin: &Admin, mut insert: Insert) -> anyhow::Result<String> {
     );
     // The same query resumes its job however it is written now.
     if catalog.job(name).is_some() {
-        insert.spec.params.remove(QUERY_PARAM);
+        spec.params.remove(QUERY_PARAM);
     }
+    Ok(StartArgs::of(SQL, spec))
+}
+
+async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
+    let catalog = admin.catalog().await?;
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
-    let started = StartArgs::of(SQL, insert.spec).start(admin, &[SQL]).await;
+    let started = start_args(&insert, &catalog)?.start(admin, &[SQL]).await;
     // The stream may have been made even if the tasks have yet to run.
     let is_new = catalog.stream(&insert.stream).is_none();
     if insert.is_upsert && is_new && admin.catalog().await?.stream(&insert.stream).is_some() {

@@ -103,10 +103,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Alter { name, partitions, limits } => {
             let stream = known(&catalog, &name)?;
+            let limit = Edit::LimitStream(name.clone(), limits.given());
             if let Some(partitions) = partitions.filter(|&it| it != stream.partitions()) {
-                edit(&admin, Edit::GrowStream { name: name.clone(), partitions }).await?;
+                // Partitions cannot be taken away again.
+                catalog.judge(&limit)?;
+                edit(&admin, Edit::GrowStream { name, partitions }).await?;
             }
-            edit(&admin, Edit::LimitStream(name, limits.given())).await
+            edit(&admin, limit).await
         }
         Action::Describe { name } => describe(client, &catalog, &name, args.json).await,
         Action::Delete { name } => edit(&admin, Edit::DeleteStream(name)).await,
