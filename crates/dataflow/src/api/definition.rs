@@ -99,7 +99,14 @@ impl Definition {
         }
         let (shape, params) = (graph.shape(), params.clone());
         let first_outputs = first_outputs(&graph);
-        Ok(Release { code: self.code(), params, fixed: graph.fixed, shape, first_outputs })
+        Ok(Release {
+            code: self.code(),
+            params,
+            fixed: graph.fixed,
+            shape,
+            first_outputs,
+            wiring: Vec::new(),
+        })
     }
 
     /// The `changes`, and those `earlier` parameters that this version still has.

@@ -367,6 +367,8 @@ impl<K: Key> State<K> {
 
     fn keep<Q: Data, V: Data>(&mut self, kind: &str, name: &str, store: SharedStore, view: View) {
         self.graph.borrow_mut().keep::<Q, V>((self.stage, kind, name), store, view);
+        let inputs = self.sides.as_ref().map_or(std::slice::from_ref(&self.clock), |sides| sides);
+        self.graph.borrow_mut().feed_last(inputs);
     }
 }
 

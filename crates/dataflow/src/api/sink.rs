@@ -93,7 +93,12 @@ impl<T: 'static> Stream<T> {
     /// goes where Kafka's Java client would have put that key.
     pub fn write(self, mut sink: Sink<T>) {
         let number = self.graph.borrow().outputs.len();
-        let output = Output { stage: self.stage, stream: sink.stream, shuffle: self.shuffle };
+        let output = Output {
+            stage: self.stage,
+            stream: sink.stream,
+            shuffle: self.shuffle,
+            clock: self.clock.clone(),
+        };
         self.graph.borrow_mut().outputs.push(output);
         let detour: ForwardedRecords = self.sibling();
         let records = detour.outlet.clone();
@@ -134,7 +139,7 @@ fn write_in_stage(stage: usize, number: usize, detour: ForwardedRecords) {
     let records = detour.relayed_to(stage, InputGroup::Ordered, |_, record| record.0 & !IS_WRAPPED);
     records.clock.mark_prompt();
     let output = &mut records.graph.borrow_mut().outputs[number];
-    (output.stage, output.shuffle) = (stage, records.shuffle);
+    (output.stage, output.shuffle, output.clock) = (stage, records.shuffle, records.clock);
     records.outlet.attach_in_order(move |step, (partition, key, value)| {
         let (value, headers): (Option<&[u8]>, Headers) = match partition & IS_WRAPPED {
             0 => (Some(&value), Vec::new()),

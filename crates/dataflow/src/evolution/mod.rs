@@ -6,6 +6,7 @@
 //! for each state and shuffle. Nothing is converted ahead of need, so an upgrade costs a takeover no more
 //! than any other move of a task, and a job that has never changed has no history at all.
 
+mod rewiring;
 mod rollout;
 mod succession;
 mod table_places;

@@ -4,11 +4,12 @@ use tagline_metadata::{Addition, Edit, Evolution, Job, Rejection, Release};
 use tagline_state::schema::conversion::DeclaredConversion;
 
 use super::SchemaHistory;
+use super::rewiring::{Rewiring, check_late_events};
 use super::succession::evolve;
 use super::topology::additions;
 use crate::api::Definition;
 use crate::error::PlanError;
-use crate::graph::Params;
+use crate::graph::{Graph, Params};
 use crate::initial_values;
 use crate::plan::PlannedJob;
 use crate::plan::binding::Binding;
@@ -27,17 +28,39 @@ pub struct Rollout {
 }
 
 impl Rollout {
-    /// Has the job go on with this code and these parameters.
-    pub fn upgrade(job: &Job, definition: &Definition, params: &Params) -> Result<Self, PlanError> {
-        let (name, now) = (&job.plan.name, &job.plan.release);
+    /// Has the job go on with this code and these parameters, in a cluster that uses this `format`.
+    pub fn upgrade(
+        job: &Job,
+        definition: &Definition,
+        params: &Params,
+        format: u32,
+    ) -> Result<Self, PlanError> {
+        let now = &job.plan.release;
         let mut all_params = initial_values::to_keep(now, &definition.release(params)?);
         all_params.extend(params.clone());
-        let (release, graph) = (definition.release(&all_params)?, definition.build(&all_params)?);
+        let (mut release, graph) =
+            (definition.release(&all_params)?, definition.build(&all_params)?);
         if [FROM, UNTIL].iter().any(|&it| now.fixed.get(it) != release.fixed.get(it)) {
             return Err(misfit("the times between which a job reads are set when it first starts"));
         }
+        let planned = PlannedJob::new(job.clone().into()).map_err(misfit)?;
+        let rewiring = Rewiring::new(&planned, &graph);
+        // Asking for a release from before format 21 again changes nothing, or is a rollback.
+        if release != *now && job.previous.as_ref() != Some(&release) {
+            release.wiring = rewiring.wiring().to_bytes(format);
+        }
+        let refusals = rewiring.refusals(!release.wiring.is_empty());
+        check_late_events(now, &release).map_err(misfit)?;
+        let rollout = Self::reshape(&planned, release, &graph)?;
+        if refusals.is_empty() { Ok(rollout) } else { Err(summarize(refusals)) }
+    }
+
+    /// Judges what a release changes about the job's shape.
+    fn reshape(planned: &PlannedJob, release: Release, graph: &Graph) -> Result<Self, PlanError> {
+        let job = &*planned.job;
+        let (name, now) = (&job.plan.name, &job.plan.release);
         let mut history = SchemaHistory::of(job).map_err(misfit)?;
-        let check_functions = |history: &_| Binding::new(history, &graph).map(drop).map_err(misfit);
+        let check_functions = |history: &_| Binding::new(history, graph).map(drop).map_err(misfit);
         DeclaredConversion::resolve(&graph.conversions).map_err(misfit)?;
         if release.shape == now.shape && release.first_outputs.is_superset(&now.first_outputs) {
             job.check_upgrade(&release).map_err(misfit)?;
@@ -49,10 +72,10 @@ impl Rollout {
             let rollout = Self::undo(job, release, &mut history)?;
             return check_functions(&history).map(|()| rollout);
         }
-        let (history, changes) = evolve(history, [now, &release], &graph).map_err(summarize)?;
+        let (history, changes) = evolve(history, [now, &release], graph).map_err(summarize)?;
         check_functions(&history)?;
         let step = if history.trial.is_some() { Evolution::OnTrial } else { Evolution::Final };
-        let additions = additions(&PlannedJob::new(job.clone().into()).map_err(misfit)?, &graph);
+        let additions = additions(planned, graph);
         Ok(Self { edit: edit(job, release, &history, step, additions), changes })
     }
 
@@ -102,6 +125,7 @@ impl Rollout {
                 job.plan.name
             ))
         })?;
+        check_late_events(&job.plan.release, &release).map_err(misfit)?;
         if job.previous.as_ref() != Some(&release) {
             let now = Release { shape: release.shape.clone(), ..job.plan.release.clone() };
             now.check_successor(&release).map_err(misfit)?;

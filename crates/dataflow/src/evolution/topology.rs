@@ -20,7 +20,7 @@ pub(super) fn shuffle_in(text: &str) -> Option<usize> {
     text.strip_prefix("shuffle ")?.split(' ').next()?.parse().ok()
 }
 
-fn shuffles(release: &Release) -> usize {
+pub(super) fn shuffles(release: &Release) -> usize {
     release.shape.keys().filter_map(|it| shuffle_in(it)).max().map_or(0, |last| last + 1)
 }
 

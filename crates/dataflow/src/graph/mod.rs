@@ -178,6 +178,8 @@ pub struct Output {
     pub stream: String,
     /// One of the shuffles that brought its events to the stage.
     pub shuffle: Option<usize>,
+    /// The watermark of its events.
+    pub clock: Watermark,
 }
 
 /// The way for a sink's records to a later stage, in case that has to write them.
@@ -200,6 +202,8 @@ pub struct NamedStore {
     pub overflow: Option<SharedStore>,
     /// Shows its entries to those who do not know their types.
     pub view: View,
+    /// The watermark of each input of its operator.
+    pub inputs: Vec<Watermark>,
     /// How many shuffles the job had declared before it.
     pub shuffles_before: usize,
     /// How a rescale shares its entries among the new tasks.
@@ -267,6 +271,8 @@ pub struct Graph {
     pub grace: Grace,
     /// Age is sent through shuffles as far as this stage.
     pub last_aged_stage: usize,
+    /// For each state that waits for age: its stage, and the place in `stores` of a store of its operator.
+    pub(crate) age_readers: Vec<(usize, usize)>,
     /// Whether anything in any stage waits for age.
     pub reads_age: bool,
     /// For each state that is held for the grace: its stage, and for how much longer it is held.
@@ -312,6 +318,7 @@ impl Graph {
             name,
             store,
             overflow: None,
+            inputs: Vec::new(),
             view,
             shuffles_before,
             division,
@@ -319,9 +326,15 @@ impl Graph {
         });
     }
 
-    /// Notes that something in this stage waits for age.
+    /// Says where the events come from that fill the store that was kept last.
+    pub(crate) fn feed_last(&mut self, inputs: &[Watermark]) {
+        self.stores.last_mut().expect("one was kept").inputs = inputs.into();
+    }
+
+    /// Notes that something in this stage waits for age: the operator that keeps the next store.
     pub fn read_age(&mut self, stage: usize) {
         self.reads_age = true;
+        self.age_readers.push((stage, self.stores.len()));
         self.last_aged_stage = self.last_aged_stage.max(stage);
     }
 

@@ -116,12 +116,23 @@ impl Graph {
     /// Whether relayed events of a group are written to one stream with keyed ones. Each partition's must
     /// then go to one task, even if several tasks share the partition.
     pub fn needs_whole_partitions(&self, group: usize) -> bool {
+        self.is_partly_keyed(group) && self.written_behind(group).next().is_some()
+    }
+
+    /// Whether a group has both relayed and keyed events.
+    pub(crate) fn is_partly_keyed(&self, group: usize) -> bool {
         let members =
             || self.shuffles.iter().filter(|it| it.group == group && it.feed != InputGroup::Bulk);
-        let mut written = self.outputs.iter().filter_map(|output| output.shuffle);
-        members().any(|it| it.is_keyed)
-            && members().any(|it| !it.is_keyed)
-            && written.any(|it| self.shuffles[it].group == group)
+        members().any(|it| it.is_keyed) && members().any(|it| !it.is_keyed)
+    }
+
+    /// The streams that the receivers of a group write its events to.
+    pub(crate) fn written_behind(&self, group: usize) -> impl Iterator<Item = &str> {
+        let is_member = move |shuffle: usize| self.shuffles[shuffle].group == group;
+        self.outputs
+            .iter()
+            .filter(move |it| it.shuffle.is_some_and(is_member))
+            .map(|it| &*it.stream)
     }
 
     /// A shuffle of the same group whose events have an order to keep, as partial aggregates have not.

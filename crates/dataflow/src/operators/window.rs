@@ -280,6 +280,7 @@ impl<T: 'static> Stream<T> {
         let mut graph = self.graph.borrow_mut();
         let (kind, view) = (format!("panes of {width} ms"), TimeQueue::view(agenda.clone()));
         graph.keep::<K, A>((self.stage, &kind, name), agenda, view);
+        graph.feed_last(std::slice::from_ref(&self.clock));
         graph.divide_last(Division::by_timed_key::<Q>());
         graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
         next

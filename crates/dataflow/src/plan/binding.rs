@@ -26,6 +26,8 @@ pub struct Binding {
     translators: BTreeMap<String, Rc<Translator>>,
     added_inputs: BTreeMap<String, u32>,
     added_shuffles: BTreeMap<usize, u32>,
+    /// The stages in which upgrades have added all the state that waits for age, each with the first one's place.
+    pub(crate) added_aging: BTreeMap<usize, usize>,
 }
 
 impl Binding {
@@ -56,6 +58,7 @@ impl Binding {
             translators,
             added_inputs: history.added_inputs.clone(),
             added_shuffles: history.added_shuffles.clone(),
+            added_aging: added_aging(history, graph),
         })
     }
 
@@ -117,6 +120,19 @@ impl Binding {
         assert!(unplaced.iter().all(|(_, states)| states.is_empty()), "each state has a place");
         [first, added]
     }
+}
+
+fn added_aging(history: &SchemaHistory, graph: &Graph) -> BTreeMap<usize, usize> {
+    let place_of = |&(stage, store): &(usize, usize)| {
+        let name = Some(escaped(&graph.stores.get(store)?.name));
+        history.places.iter().position(|it| it.stage == stage && it.name == name)
+    };
+    let first = |stage| {
+        let place =
+            graph.age_readers.iter().filter(|it| it.0 == stage).filter_map(place_of).min()?;
+        (place >= history.first_places).then_some((stage, place))
+    };
+    (1..graph.stages()).filter_map(first).collect()
 }
 
 /// What a lane of this stage has in a place. That state is taken from `states`.

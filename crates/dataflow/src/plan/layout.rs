@@ -23,8 +23,10 @@ use tagline_state::{KeyGroup, KeyGroups};
 
 use super::binding::Binding;
 use super::outline::Outline;
+use super::wiring::Wiring;
 use crate::api::Definition;
 use crate::error::TaskError;
+use crate::graph::Graph;
 use crate::graph::outbox::Destinations;
 use crate::watermark::gcd;
 
@@ -133,6 +135,8 @@ pub struct PlannedJob {
     pub job: Arc<Job>,
     /// Its plan's layout, decoded.
     pub layout: Layout,
+    /// Its release's wiring, unless that is from before format 21.
+    pub(crate) recorded: Option<Wiring>,
     binding: OnceCell<Result<Binding, TaskError>>,
     /// Set if it is the new generation of a rescale.
     pub(crate) ancestry: Option<Ancestry>,
@@ -186,7 +190,13 @@ impl PlannedJob {
         let layout = take(&mut &job.plan.layout[..])?;
         let ancestry =
             job.predecessor().map(|old| Ancestry::new(old, &job, &layout)).transpose()?;
-        Ok(Self { layout, job, binding: OnceCell::new(), ancestry })
+        Ok(Self {
+            layout,
+            recorded: Wiring::of(&job.plan.release)?,
+            job,
+            binding: OnceCell::new(),
+            ancestry,
+        })
     }
 
     /// How the code from which its tasks are made fits the job's state.
@@ -196,9 +206,24 @@ impl PlannedJob {
             release
                 .check_successor(&definition.release(&release.params)?)
                 .map_err(TaskError::Reshaped)?;
+            if let Some(recorded) = &self.recorded
+                && recorded.sources != Wiring::new(&definition.build(&release.params)?).sources
+            {
+                let reason =
+                    "its operators are connected in another way; give this code a new version";
+                return Err(TaskError::Reshaped(reason.into()));
+            }
             Binding::of(&self.job, definition)
         };
         self.binding.get_or_init(bind).as_ref().map_err(TaskError::clone)
+    }
+
+    /// Whether a group of shuffles sends all keys of a partition to one task.
+    pub(crate) fn routes_by_partition(&self, graph: &Graph, group: usize) -> bool {
+        match &self.recorded {
+            Some(wiring) => wiring.routed_by_partition.contains(&group),
+            None => graph.needs_whole_partitions(group),
+        }
     }
 
     /// The stages that the job's task with this index runs, and its number within them. That is one

@@ -158,16 +158,7 @@ impl<'a> Planner<'a> {
 
     pub fn check_partitions(&self, partitions: u32) -> Result<(), PlanError> {
         let width = |stream: &str| self.width(stream, partitions);
-        for inlets in &self.graph.aligned {
-            let streams: Vec<_> = inlets.iter().map(|&it| &self.graph.inlets[it].stream).collect();
-            if let Some([a, b]) = streams.array_windows().find(|[a, b]| width(a) != width(b)) {
-                return unfit(format!(
-                    "streams {a} and {b} are joined partition by partition, but have {} and {}",
-                    width(a),
-                    width(b)
-                ));
-            }
-        }
+        self.graph.check_alignment(|stream| Some(width(stream))).or_else(unfit)?;
         let mut fixed = self.streams.iter().filter(|(_, it)| it.access == Access::Write);
         match fixed.find(|(stream, _)| width(stream) != partitions) {
             Some((stream, _)) => unfit(format!(
@@ -213,6 +204,25 @@ impl<'a> Planner<'a> {
     fn settle(&mut self, streams: impl Iterator<Item = &'a str>, homes: &[ShardId]) {
         let placed = || Use { access: Access::Write, homes: Some(homes.to_vec()) };
         self.streams.extend(streams.map(|name| (name, placed())));
+    }
+}
+
+impl Graph {
+    /// Streams that are joined partition by partition must be equally wide, as far as their widths are known.
+    pub(crate) fn check_alignment(
+        &self,
+        width: impl Fn(&str) -> Option<u32>,
+    ) -> Result<(), String> {
+        for inlets in &self.aligned {
+            let streams = inlets.iter().map(|&it| &self.inlets[it].stream);
+            let widths = Vec::from_iter(streams.filter_map(|it| Some((it, width(it)?))));
+            if let Some([(a, one), (b, other)]) = widths.array_windows().find(|[a, b]| a.1 != b.1) {
+                return Err(format!(
+                    "streams {a} and {b} are joined partition by partition, but have {one} and {other}"
+                ));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -190,10 +190,10 @@ impl Rescaler<'_> {
     }
 
     fn needs_whole_partitions(&self, stage: usize) -> bool {
-        self.graph
-            .shuffles
-            .iter()
-            .any(|it| it.to == stage && self.graph.needs_whole_partitions(it.group))
+        self.graph.shuffles.iter().filter(|it| it.to == stage).any(|it| {
+            self.graph.needs_whole_partitions(it.group)
+                || self.old.routes_by_partition(self.graph, it.group)
+        })
     }
 
     fn why_fixed(&self, stage: usize) -> Option<String> {

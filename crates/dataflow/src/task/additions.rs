@@ -2,7 +2,7 @@
 //!
 //! They are read in feeds of their own, and their stores are numbered among those that upgrades have added.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_state::SharedStore;
 
@@ -10,7 +10,9 @@ use super::inputs::{Input, Inputs};
 use super::operator_chain::OperatorChain;
 use super::sorter::Sorter;
 use super::watermarks::WatermarkMerger;
+use crate::graph::shuffle::Shuffle;
 use crate::graph::{Graph, InputGroup};
+use crate::plan::PlannedJob;
 use crate::plan::binding::Binding;
 
 /// Moves what was added to the feeds of its upgrade.
@@ -27,6 +29,25 @@ pub(super) fn separate_feeds(inputs: &mut Inputs, binding: &Binding, graph: &Gra
         let added = |version| InputGroup::Added { version, is_ordered: feed.is_ordered() };
         inputs.add(tag, version.map_or(feed, added), input);
     }
+}
+
+/// The senders of a shuffle that have partitions only of those of its inputs that upgrades have added.
+pub(super) fn revived_senders(
+    planned: &PlannedJob,
+    binding: &Binding,
+    graph: &Graph,
+    shuffle: &Shuffle,
+) -> BTreeSet<u32> {
+    let readers = |is_added: bool| {
+        let inlets = graph.inlets.iter().zip(&graph.source_clocks);
+        let feeding = inlets.filter(|it| shuffle.from == 0 && shuffle.sent.follows(it.1));
+        let streams = feeding
+            .map(|it| &it.0.stream)
+            .filter(|it| binding.input_added_at(it).is_some() == is_added);
+        let widest = streams.map(|it| planned.partitions_of(it)).max().unwrap_or(0);
+        BTreeSet::from_iter(planned.layout.stages[0].owners.iter().copied().take(widest as usize))
+    };
+    &readers(true) - &readers(false)
 }
 
 /// The stores with which a task receives shuffles.

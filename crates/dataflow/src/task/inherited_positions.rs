@@ -4,6 +4,9 @@
 //! all of the feed's tags. Positions that it has inherited in a rescale are not: one parent may have been far
 //! ahead of another. Until the task has passed them all, each partition is read from its own position, and each
 //! other tag from its oldest slice.
+//!
+//! The same goes for a source that asks to read ahead and has to keep the log's order: under an earlier release it
+//! may have had a feed of its own.
 
 use std::collections::BTreeMap;
 
@@ -37,6 +40,16 @@ impl Inputs {
 }
 
 impl Task {
+    /// Takes the positions in its partitions as inherited, if they may have been reached in separate feeds.
+    pub(super) fn inherit_from_merged_feeds(&mut self) {
+        if self.graph().inlets.iter().any(|it| it.feed != it.asked_feed) {
+            let Inputs { reached, inherited, .. } = &mut self.inputs;
+            reached.for_each(|input, position| {
+                inherited.extend((!input.0.is_shared()).then_some((input, position.stamp)));
+            });
+        }
+    }
+
     /// If no [cursor](Task::subscription) will do for a feed: the stamps after which some of its tags go on.
     /// The others are read from their oldest slices. So are its ticks, if they have been trimmed further.
     pub fn separate_starts(&self, feed: InputGroup) -> Option<BTreeMap<Tag, Stamp>> {

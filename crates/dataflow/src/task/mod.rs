@@ -50,7 +50,7 @@ use crate::graph::outbox::Outbox;
 use crate::graph::{InputGroup, NamedStore, OperatorContext, Output, StreamRecord, position_of};
 use crate::plan::PlannedJob;
 use crate::watermark::Watermark;
-use additions::{ShuffleStores, separate_feeds};
+use additions::{ShuffleStores, revived_senders, separate_feeds};
 use aging::Aging;
 use clock_jump::ClockJumpCheck;
 use commit::CommitPolicy;
@@ -142,6 +142,7 @@ impl Task {
         let mut wait = Duration::ZERO;
         for (shuffle, it) in lanes[0].graph.shuffles.iter().enumerate() {
             let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
+            let revived = revived_senders(&wiring, binding, &lanes[0].graph, it);
             if let Some(lane) = lanes.iter().position(|lane| lane.stage == it.to) {
                 let events = wiring.events(shuffle, it.to, number);
                 if lanes[0].graph.carrier(shuffle) == shuffle {
@@ -153,13 +154,22 @@ impl Task {
                     let OperatorChain { graph, sorters, .. } = &lanes[lane];
                     let sorted = sorters.iter().find_map(|it| it.announced(shuffle));
                     let clock = sorted.unwrap_or(&graph.shuffles[shuffle].received);
-                    gatherers.insert(shuffle, WatermarkMerger::new(senders, clock.clone()));
+                    gatherers.insert(
+                        shuffle,
+                        WatermarkMerger::new(senders, revived.clone(), clock.clone()),
+                    );
                 }
             }
             let sending = lanes.iter().filter(|lane| lane.stage == it.from);
             let sent = Vec::from_iter(sending.map(|it| it.graph.shuffles[shuffle].sent.clone()));
             if let (false, Some(grain)) = (sent.is_empty() || it.is_serial, grain) {
-                let announcer = WatermarkSender::new(tag, number, Watermark::least(sent), grain);
+                let announcer = WatermarkSender::new(
+                    tag,
+                    number,
+                    Watermark::least(sent),
+                    grain,
+                    revived.contains(&number),
+                );
                 let [senders, receivers] =
                     [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
                 announcers.push(match it.received.is_awaited() || it.received.wants_order() {
@@ -171,7 +181,7 @@ impl Task {
         }
 
         let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
-        let aging = Aging::new(&wiring, &lanes, number, &mut inputs);
+        let aging = Aging::new(&wiring, binding, &lanes, number, &mut inputs);
 
         separate_feeds(&mut inputs, binding, &lanes[0].graph);
 
@@ -314,6 +324,7 @@ impl Task {
                 inlet.uncapped.raise(reached.uncapped.unwrap_or(watermark));
             }
         });
+        self.inherit_from_merged_feeds();
         self.resume_aging();
         self.resume_idleness();
         self.step.read_to = self.step.read_to.max(position_of(self.last_replayed.stamp));

@@ -79,7 +79,7 @@ impl OperatorChain {
                 sender: is_sorted.then_some(sender),
                 watermarks: clocks.filter(|&(it, _)| is_sent(it)).collect(),
                 stamps: Watermark::least(stamped.map(|it| it.1).collect()),
-                modulus: match graph.needs_whole_partitions(shuffle.group) {
+                modulus: match wiring.routes_by_partition(&graph, shuffle.group) {
                     true => wiring.layout.stages[shuffle.to].partitions(),
                     false => u32::MAX,
                 },

@@ -7,11 +7,14 @@
 //! Each slice reaches every receiver. So if no result waits for a watermark, as with a process that has no
 //! timers, all senders together announce it at a fixed rate, however many tasks the job has.
 //!
+//! A sender without a partition says that its time has ended, and an upgrade may then give it a partition of a new
+//! input. Such a *revived* sender has an earlier end of time, so that receivers can ignore what it said before.
+//!
 //! ```text
 //! slice = sender, watermark
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_log::Tag;
@@ -29,6 +32,8 @@ const MAX_STAGGER: Duration = Duration::from_secs(2);
 const UNAWAITED_PAIR_TIME: Duration = Duration::from_millis(1);
 /// A job with no more pairs than this announces every watermark as often as its commits allow.
 const FEW_PAIRS: u64 = 100;
+/// What a revived sender announces for the end of time.
+const REVIVED_END: Time = Time::MAX / 2;
 
 /// How long a sender waits before it passes on the end of a window. Each has a message for every
 /// receiver then, so in a large job they go one after another. A small job does not wait.
@@ -45,6 +50,8 @@ pub(super) struct WatermarkSender {
     /// The least of its lanes' clocks.
     clock: Watermark,
     grain: Time,
+    /// The most that it announces.
+    end: Time,
     /// What the clock showed after the last turn, rounded down to the grain.
     reached: Time,
     announced: Time,
@@ -56,12 +63,13 @@ pub(super) struct WatermarkSender {
 }
 
 impl WatermarkSender {
-    pub fn new(tag: Tag, sender: u32, clock: Watermark, grain: Time) -> Self {
+    pub fn new(tag: Tag, sender: u32, clock: Watermark, grain: Time, is_revived: bool) -> Self {
         Self {
             tag,
             sender,
             clock,
             grain,
+            end: if is_revived { REVIVED_END } else { Time::MAX },
             reached: Time::MIN,
             announced: Time::MIN,
             period: Duration::ZERO,
@@ -82,7 +90,7 @@ impl WatermarkSender {
     pub fn read_clock(&mut self, now: Duration) {
         if now >= *self.next_reading.get_or_insert(now + self.phase) {
             self.next_reading = Some(now + self.period);
-            self.reached = floor(self.clock.get(), self.grain);
+            self.reached = floor(self.clock.get(), self.grain).min(self.end);
         }
     }
 
@@ -101,6 +109,7 @@ impl WatermarkSender {
 /// The watermarks of all senders of one shuffle, and the clock that shows the least of them.
 pub(super) struct WatermarkMerger {
     senders: u32,
+    revived: BTreeSet<u32>,
     latest: Table<u32, Time>,
     /// How many senders are at each watermark.
     census: BTreeMap<Time, u32>,
@@ -108,24 +117,33 @@ pub(super) struct WatermarkMerger {
 }
 
 impl WatermarkMerger {
-    pub fn new(senders: u32, clock: Watermark) -> Self {
-        Self { senders, latest: Table::new(), census: BTreeMap::new(), clock }
+    pub fn new(senders: u32, revived: BTreeSet<u32>, clock: Watermark) -> Self {
+        Self { senders, revived, latest: Table::new(), census: BTreeMap::new(), clock }
     }
 
     pub fn store(&self) -> SharedStore {
         self.latest.store()
     }
 
+    /// The watermark that a sender's announcement stands for.
+    fn meaning(&self, sender: u32, announced: Time) -> Time {
+        match announced {
+            _ if announced < REVIVED_END || !self.revived.contains(&sender) => announced,
+            REVIVED_END => Time::MAX,
+            _ => Time::MIN,
+        }
+    }
+
     /// The watermark of each sender.
     pub fn by_sender(&self) -> Vec<Time> {
         let mut watermarks = vec![Time::MIN; self.senders as usize];
-        self.latest.for_each(|sender, &watermark| watermarks[sender as usize] = watermark);
+        self.latest.for_each(|sender, &it| watermarks[sender as usize] = self.meaning(sender, it));
         watermarks
     }
 
     pub fn resume(&mut self, step: &mut OperatorContext) {
         let mut known = Vec::new();
-        self.latest.for_each(|_, &watermark| known.push(watermark));
+        self.latest.for_each(|sender, &it| known.push(self.meaning(sender, it)));
         self.census.insert(Time::MIN, self.senders);
         known.into_iter().for_each(|watermark| self.shift(step, Time::MIN, watermark));
     }
@@ -140,10 +158,11 @@ impl WatermarkMerger {
         Ok(())
     }
 
-    pub fn note(&mut self, step: &mut OperatorContext, sender: u32, watermark: Time) {
+    pub fn note(&mut self, step: &mut OperatorContext, sender: u32, announced: Time) {
         let before = self.latest.get(&sender).map_or(Time::MIN, |it| *it);
+        let [before, watermark] = [before, announced].map(|it| self.meaning(sender, it));
         if watermark > before {
-            self.latest.insert(&sender, watermark);
+            self.latest.insert(&sender, announced);
             self.shift(step, before, watermark);
         }
     }

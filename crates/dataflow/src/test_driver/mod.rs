@@ -130,7 +130,8 @@ impl Rehearsal {
         spec: &JobSpec,
     ) -> Result<Self, PlanError> {
         let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
-        let topology = Topology { shards, ..Topology::default() };
+        let topology =
+            Topology { shards, raised_format: tagline_log::format::FORMAT, ..Topology::default() };
         let mut catalog = Catalog::founded("rehearsal", &topology, Settings::default());
         for &(name, partitions) in streams {
             let (name, partitions) = (name.into(), Some(partitions));

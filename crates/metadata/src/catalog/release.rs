@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::FieldSince;
 
 /// A refusal names at most this many differences.
 const MAX_REASONS: usize = 4;
@@ -45,6 +46,10 @@ pub struct Release {
     pub shape: BTreeMap<String, String>,
     /// The streams that it writes before any shuffle. A successor may have more, as for its rejects.
     pub first_outputs: BTreeSet<String>,
+    /// What feeds each of its operators, and how keys are routed. Only the job's program looks into it.
+    /// It is empty if the release was made before format 21.
+    #[serde(with = "FieldSince::<21>")]
+    pub wiring: Vec<u8>,
 }
 
 impl Release {

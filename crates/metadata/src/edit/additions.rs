@@ -114,7 +114,9 @@ impl Catalog {
             let home = self.home(job.changelog(task));
             beside.extend(job.plan.tasks[task as usize].partitions.iter().map(|&it| (it, home)));
         }
-        let most = beside.len();
+        // Tasks may have more lanes, but the form of shuffled events depends on how many of them read anything.
+        let inputs = job.plan.streams.iter().filter(|used| used.access == Access::Read);
+        let most = inputs.map(|used| used.homes.len()).max().unwrap_or(beside.len());
         let partner = partners.iter().find_map(|it| self.stream(it));
         let width = partner.map_or(most, |it| it.homes.len());
         let Some(stream) = self.stream(name) else {

@@ -89,6 +89,20 @@ fn check_structure(old: &Release, graph: &Graph, new: &PlannedJob) -> Result<()>
             "its stage {stage} has several tasks, and this release runs such a stage in one"
         );
     }
+    check_routing(graph, new)
+}
+
+/// The old releases spread a partition's keys over all tasks that share it, and state stays in its task.
+fn check_routing(graph: &Graph, new: &PlannedJob) -> Result<()> {
+    for shuffle in graph.shuffles.iter().filter(|it| graph.needs_whole_partitions(it.group)) {
+        let (number, stage) = (shuffle.to, &new.layout.stages[shuffle.to]);
+        ensure!(
+            stage.tasks <= stage.partitions(),
+            "its stage {number} writes events with and without a key, and has more tasks than partitions, so \
+             this release would send keys to other tasks than have their state. Replace the job under the \
+             old release by one with fewer tasks"
+        );
+    }
     Ok(())
 }
 
@@ -191,4 +205,27 @@ fn copy_state(
     }
     shards.values_mut().for_each(|shard| shard.clear(changelog));
     Ok((old, Cursors::check(cursors, shards)?, new))
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_dataflow::{Params, Rehearsal, Sink, Source};
+
+    use super::*;
+
+    #[test]
+    fn a_job_whose_keys_would_leave_their_state_is_refused() {
+        let definition = Definition::new("mixed", |job| {
+            let (numbers, others) = job.read(Source::<u32>::json("in")).branch(u32::clone);
+            numbers.key_by(u32::clone).deduplicate("seen").merge(others).write(Sink::json("out"));
+        });
+        let check = |tasks| {
+            let spec = JobSpec { partitions: Some(2), tasks: Some(tasks), ..JobSpec::default() };
+            let (job, _) = Rehearsal::with(definition, &spec)?.into_tasks();
+            let planned = PlannedJob::new(job.clone().into())?;
+            check_structure(&job.plan.release, &definition.build(&Params::new())?, &planned)
+        };
+        check(4).unwrap();
+        assert!(check(8).unwrap_err().to_string().contains("more tasks than partitions"));
+    }
 }

@@ -24,6 +24,7 @@ mod planning;
 mod records;
 mod replay;
 mod rescaling;
+mod rewiring;
 mod state;
 mod stored_types;
 mod tables;

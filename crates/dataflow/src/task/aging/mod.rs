@@ -5,6 +5,7 @@
 //!
 //! A tick alone causes no commit: a successor reads it again.
 
+mod first_grace;
 mod senders;
 mod ticks;
 
@@ -21,6 +22,8 @@ use super::operator_chain::{OperatorChain, settle};
 use super::{Part, Task, TaskError};
 use crate::graph::InputGroup;
 use crate::plan::PlannedJob;
+use crate::plan::binding::Binding;
+use first_grace::FirstGrace;
 use senders::{AgeAnnouncer, Senders};
 use ticks::Ticks;
 
@@ -49,11 +52,13 @@ impl Aging {
     /// For the task with this `number` in its stage. Adds the tags of its senders' ages to `inputs`.
     pub fn new(
         wiring: &PlannedJob,
+        binding: &Binding,
         lanes: &[OperatorChain],
         number: u32,
         inputs: &mut Inputs,
     ) -> Self {
-        let (graph, mut senders, mut announcers) = (&lanes[0].graph, Senders::new(), Vec::new());
+        let (graph, mut announcers) = (&lanes[0].graph, Vec::new());
+        let mut senders = Senders::new(FirstGrace::new(wiring.job.ticks(), binding));
         let lane_of = |stage| lanes.iter().position(|lane| lane.stage == stage);
         for (shuffle, it) in graph.shuffles.iter().enumerate() {
             if it.received.grain().is_none() {
@@ -137,6 +142,7 @@ impl Task {
     pub(super) fn inherit_age(&mut self, parents: &[&Task]) {
         let (mut ages, mut all_ticks) = (BTreeMap::<usize, (Time, Time)>::new(), Vec::new());
         for parent in parents {
+            self.aging.senders.inherit(&parent.aging.senders);
             let (mut ticks, mut stages) = Default::default();
             parent
                 .aging

@@ -12,6 +12,7 @@ use tagline_log::{Slice, Tag};
 use tagline_state::encoding::{DecodeError, put, take};
 use tagline_state::{Age, SharedStore, Table, Time};
 
+use super::first_grace::FirstGrace;
 use crate::task::Part;
 use crate::task::operator_chain::OperatorChain;
 use crate::task::sorter::Sorter;
@@ -52,6 +53,7 @@ impl AgeAnnouncer {
 pub(super) struct Senders {
     shuffles: Vec<Shuffle>,
     saved: Table<(Tag, u32), Time>,
+    first_grace: FirstGrace,
     awaited: Vec<Awaited>,
     /// Whether the least of them may be above a lane's.
     has_news: bool,
@@ -72,8 +74,14 @@ struct Awaited {
 }
 
 impl Senders {
-    pub fn new() -> Self {
-        Self { shuffles: Vec::new(), saved: Table::new(), awaited: Vec::new(), has_news: true }
+    pub fn new(first_grace: FirstGrace) -> Self {
+        Self {
+            first_grace,
+            shuffles: Vec::new(),
+            saved: Table::new(),
+            awaited: Vec::new(),
+            has_news: true,
+        }
     }
 
     pub fn add(&mut self, tag: Tag, lane: usize, senders: u32) {
@@ -86,6 +94,10 @@ impl Senders {
 
     pub fn store(&self) -> SharedStore {
         self.saved.store()
+    }
+
+    pub fn inherit(&mut self, parent: &Self) {
+        self.first_grace.inherit(&mut self.saved, &parent.saved);
     }
 
     pub fn resume(&mut self) {
@@ -126,6 +138,7 @@ impl Senders {
                 if let Some(&settled) = shuffles.flat_map(|it| &it.settled).min()
                     && settled > lane.age.settled
                     && self.awaited.iter().all(|it| it.lane != index)
+                    && !self.first_grace.holds_back(&mut self.saved, lane, settled)
                 {
                     lane.sorters.iter_mut().for_each(Sorter::mark_waiting);
                     self.awaited.push(Awaited { lane: index, settled });
