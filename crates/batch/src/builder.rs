@@ -105,8 +105,12 @@ impl BatchBuilder {
     }
 
     /// Whether a record with this timestamp can join it. "None" is no base for the others, nor they for it.
+    /// Nor is a time that is over a century away: Go's clients overflow at a difference of 292 years.
     pub fn suits_timestamp(&self, timestamp_ms: i64) -> bool {
-        self.base_timestamp_ms.min(timestamp_ms) >= 0 || self.base_timestamp_ms == timestamp_ms
+        const CENTURY_MS: u64 = 36_525 * 86_400_000;
+        let base_ms = self.base_timestamp_ms;
+        base_ms == timestamp_ms
+            || base_ms.min(timestamp_ms) >= 0 && base_ms.abs_diff(timestamp_ms) <= CENTURY_MS
     }
 
     /// How many offsets it takes.

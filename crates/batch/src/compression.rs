@@ -192,6 +192,18 @@ impl Decompressor {
     }
 }
 
+/// What the fastest level leaves larger than this is compressed again, with more effort. No producer may
+/// send as much, so its records were packed better, and they must still fit in a record of the log.
+const QUICK_BYTES: usize = 6 << 20;
+
+/// Finds repetitions anywhere in a batch.
+fn thorough_zstd() -> std::io::Result<zstd::bulk::Compressor<'static>> {
+    let mut encoder = zstd::bulk::Compressor::new(9)?;
+    encoder.window_log(MAX_UNPACKED_BYTES.ilog2())?;
+    encoder.long_distance_matching(true)?;
+    Ok(encoder)
+}
+
 /// One codec and whatever it keeps between batches.
 pub(crate) enum Compressor {
     None,
@@ -221,9 +233,15 @@ impl Compressor {
         match self {
             Self::None => out.extend_from_slice(plain),
             Self::Gzip => {
-                let mut encoder = flate2::write::GzEncoder::new(out, flate2::Compression::fast());
-                let written = encoder.write_all(plain).and_then(|()| encoder.try_finish());
-                written.expect("writing to memory cannot fail");
+                for level in [flate2::Compression::fast(), flate2::Compression::best()] {
+                    out.truncate(start);
+                    let mut encoder = flate2::write::GzEncoder::new(&mut *out, level);
+                    let written = encoder.write_all(plain).and_then(|()| encoder.finish());
+                    if written.expect("writing to memory cannot fail").len() - start <= QUICK_BYTES
+                    {
+                        break;
+                    }
+                }
             }
             Self::Snappy(encoder) => {
                 out.resize(start + snap::raw::max_compress_len(plain.len()), 0);
@@ -233,7 +251,11 @@ impl Compressor {
             Self::Lz4(encoder) => encoder.compress(plain, out),
             Self::Zstd(encoder) => {
                 out.resize(start + zstd::zstd_safe::compress_bound(plain.len()), 0);
-                let len = encoder.compress_to_buffer(plain, &mut out[start..]).expect(FITS);
+                let mut len = encoder.compress_to_buffer(plain, &mut out[start..]).expect(FITS);
+                if len > QUICK_BYTES {
+                    let mut encoder = thorough_zstd().expect("there is memory for a zstd context");
+                    len = encoder.compress_to_buffer(plain, &mut out[start..]).expect(FITS);
+                }
                 out.truncate(start + len);
             }
         }

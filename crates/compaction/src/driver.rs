@@ -54,16 +54,15 @@ async fn clean(
     let has_work = |it: &Catalog| it.streams.values().any(|it| it.cleanup.was_ever_compacted);
     let rounds = async {
         loop {
-            let catalog =
-                Some(catalogs.borrow_and_update()).filter(|it| has_work(it)).map(|it| it.clone());
-            let Some(catalog) = catalog else {
+            if !has_work(&catalogs.borrow_and_update()) {
                 // Looking takes a pass over all streams, so it is not done at every change.
                 sleep(ROUND).await;
                 match catalogs.changed().await {
                     Ok(()) => continue,
                     Err(_) => break,
                 }
-            };
+            }
+            let catalog = || catalogs.borrow().clone();
             if let Ok(status) = client.status(node).await
                 && let Some(replica) = status.replicas.iter().find(|it| it.shard == shard)
                 && let Err(error) = cleaner.round(epoch.elapsed(), client, &catalog, replica).await

@@ -43,6 +43,18 @@ pub enum Error {
     /// A chunk or the index is not what the cleaner writes.
     #[error("the survivors of a compacted partition cannot be decoded")]
     Undecodable,
+    /// A pass has removed records that a read had yet to reach, and what is left cannot stand for them.
+    #[error(
+        "compaction has overtaken the read of partition {}, so its result would be incomplete; read \
+         again, or raise the stream's {setting}",
+        tag.index()
+    )]
+    Overtaken {
+        /// The partition.
+        tag: Tag,
+        /// The setting that would have given the reader more time.
+        setting: &'static str,
+    },
     /// An operator has given up the partition's first records.
     #[error("the first records of tag {0} were lost")]
     GivenUp(Tag),

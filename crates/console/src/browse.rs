@@ -103,8 +103,7 @@ async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Pag
     let shard = tag.anchor();
     let info = client.survey(&[tag]).await?.pop().ok_or(Failure::Unknown)?;
     let (oldest, end) = (client.first(&info).await?, info.end_offset());
-    let start = info.live_survivors().map(|it| it.offsets.start).or(oldest.map(|it| it.offset));
-    let start = start.unwrap_or(end).max(info.expired_below);
+    let start = info.start_offset(oldest);
     let page_before =
         |offset| info.gaps.nth(info.gaps.count(0..offset).saturating_sub(PAGE_RECORDS));
     let from = offset.unwrap_or(page_before(end)).max(start);

@@ -514,6 +514,22 @@ impl TagInfo {
         survivors.filter(|it| self.trimmed <= it.through && self.expired_below < it.offsets.end)
     }
 
+    /// See [`Survivors::tombstones_dropped_below`](crate::Survivors::tombstones_dropped_below).
+    pub fn tombstones_dropped_below(&self) -> u64 {
+        self.survivors.as_ref().map_or(0, |it| it.tombstones_dropped_below)
+    }
+
+    /// The first offset that has neither expired nor been skipped, given the state over all homes and the
+    /// oldest retained slice. As in Kafka, compaction does not raise it.
+    pub fn start_offset(&self, first: Option<SliceMeta>) -> u64 {
+        let retained = match self.live_survivors() {
+            Some(copy) => copy.offsets.start,
+            None if self.gone_through() == Stamp::ZERO => 0,
+            None => first.map_or(self.end_offset(), |it| it.offset),
+        };
+        self.gaps.skip(retained.max(self.expired_below))
+    }
+
     /// Slices at or below this stamp have been trimmed or replaced. The trim of those that were
     /// replaced may be waiting for a backup, or for an earlier home.
     pub fn gone_through(&self) -> Stamp {
@@ -522,7 +538,12 @@ impl TagInfo {
 
     /// The offset that the next slice will get.
     pub fn end_offset(&self) -> u64 {
-        self.gaps.skip(self.last.map_or(0, |mark| mark.end_offset()))
+        self.gaps.skip(self.written_end())
+    }
+
+    /// The offset after its last slice. It is below [`Self::end_offset`] if a gap follows that slice.
+    pub fn written_end(&self) -> u64 {
+        self.last.map_or(0, |mark| mark.end_offset())
     }
 
     /// The sum of the counts of all its slices, trimmed ones too.

@@ -38,6 +38,12 @@ impl OffsetGaps {
         self.0.iter().find(|gap| gap.contains(&offset)).map_or(offset, |gap| gap.end)
     }
 
+    /// The lowest offset from which a reader gets the same records as from `offset`.
+    pub fn rewind(&self, offset: u64) -> u64 {
+        let gap = self.0.iter().find(|gap| (gap.start..=gap.end).contains(&offset));
+        gap.map_or(offset, |gap| gap.start)
+    }
+
     /// How many of these offsets were not skipped.
     #[inline]
     pub fn count(&self, Range { start, end }: Range<u64>) -> u64 {
@@ -102,6 +108,7 @@ mod tests {
                 assert_eq!(gaps.count(0..offset), before as u64);
                 assert_eq!(gaps.count(offset..60), (left.len() - before) as u64);
                 assert_eq!([gaps.skip(offset), gaps.nth(before as u64)], [left[before]; 2]);
+                assert_eq!(gaps.rewind(offset), left[..before].last().map_or(0, |it| it + 1));
             }
         }
     }

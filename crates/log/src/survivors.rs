@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HolderId, Stamp, Tag};
+use crate::{FieldSince, HolderId, Stamp, Tag};
 
 /// Where the copy is that stands for a tag's oldest slices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,10 @@ pub struct Survivors {
     pub through: Stamp,
     /// The offsets that it stands for.
     pub offsets: Range<u64>,
+    /// The offset after the last tombstone that was dropped because its time was up, or zero. Whoever had
+    /// read less than this when that happened may have missed a deletion.
+    #[serde(with = "FieldSince::<21>")]
+    pub tombstones_dropped_below: u64,
 }
 
 impl Survivors {

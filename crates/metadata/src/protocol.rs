@@ -235,7 +235,7 @@ pub struct SizeReport {
 }
 
 /// One stream on one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamSize {
     /// The stream's space.
     pub space: u32,
@@ -245,4 +245,8 @@ pub struct StreamSize {
     pub bytes: u64,
     /// In how many partitions.
     pub partitions: u32,
+    /// The same two figures for each group of partitions of about the same size, smallest first. If there
+    /// are none, all partitions count as equal.
+    #[serde(with = "tagline_log::FieldSince::<21>")]
+    pub groups: Vec<(u64, u64)>,
 }

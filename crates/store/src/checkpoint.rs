@@ -209,6 +209,10 @@ impl Store {
             && (!self.maintenance.is_resting || self.cuts.is_save_due)
             && let Some(mut chore) = self.poll_chore()
         {
+            // No time passes here, so a wait for a bad sector would keep the store from ever opening.
+            if let MaintenanceJob::File(table) | MaintenanceJob::Rewrite(table) = &mut chore {
+                table.given_up = None;
+            }
             match chore.run(&self.pages) {
                 Err(IoFailure::Fatal(error)) => return Err(error),
                 result => self.handle_chore(chore, result),
@@ -349,7 +353,7 @@ impl Store {
         };
         self.folder.release(is_needed, &self.config);
         self.folder.extents.retain(|&number, _| is_needed(FileName::Segment(number)));
-        self.maintenance.suspects.retain(|&file| is_needed(file));
+        self.maintenance.suspects.retain(|&file, _| is_needed(file));
         [0, 1].into_iter().for_each(|copy| self.folder.grow(FileName::Manifest(copy), len));
     }
 }

@@ -52,6 +52,8 @@ pub struct StoreConfig {
     pub scrub_bytes_per_second: u64,
     /// The rest between two passes of scrubbing.
     pub scrub_pause: Duration,
+    /// For how long the pages of a file that cannot be read are tried again, before they count as damaged.
+    pub read_retry_time: Duration,
     /// How often free space and trims are looked at, and a full disk is tried again.
     pub round_interval: Duration,
 }
@@ -78,6 +80,7 @@ impl Default for StoreConfig {
             rewrite_bytes_per_second: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,
             scrub_pause: Duration::from_secs(60),
+            read_retry_time: Duration::from_secs(30),
             round_interval: Duration::from_millis(250),
         }
     }
@@ -106,6 +109,7 @@ impl StoreConfig {
             rewrite_bytes_per_second: MIB,
             scrub_bytes_per_second: 128 * KIB,
             scrub_pause: Duration::from_secs(2),
+            read_retry_time: Duration::from_secs(30),
             round_interval: Duration::from_millis(100),
         }
     }

@@ -389,7 +389,7 @@ impl Store {
             Outcome::Written(batch, Err(IoFailure::NoRoom(_))) => {
                 self.logs.holding(batch.segment()).handle_refused(*batch)
             }
-            Outcome::Written(_, Err(IoFailure::Fatal(error))) => self.fail(&error),
+            Outcome::Written(_, Err(failure)) => self.fail(&failure.into_error()),
             Outcome::Queried(query, result) => self.handle_query(*query, result),
             Outcome::Blank(len) => self.folder.handle_blank_made(len),
             Outcome::Chore(chore, result) => self.handle_chore(chore, result),

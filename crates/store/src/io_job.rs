@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustix::io::Errno;
 
 use super::manifest::Manifest;
-use super::page::Pages;
+use super::page::{Pages, Unreadable};
 use super::query::QueryError;
 use super::reads::{Query, Reply};
 use super::scrub::Stretch;
@@ -91,18 +91,26 @@ pub(super) struct SpaceScan {
 pub(super) enum IoFailure {
     /// The disk is full, or the process has too many files open. It is worth trying again.
     NoRoom(io::Error),
+    /// A table cannot be made yet, since it would lack slices that may be intact.
+    Unreadable(Unreadable),
     Fatal(io::Error),
 }
 
 impl IoFailure {
     pub fn into_error(self) -> io::Error {
-        let (Self::NoRoom(error) | Self::Fatal(error)) = self;
-        error
+        match self {
+            Self::NoRoom(error) | Self::Fatal(error) => error,
+            Self::Unreadable(error) => io::Error::other(error),
+        }
     }
 }
 
 impl From<io::Error> for IoFailure {
     fn from(error: io::Error) -> Self {
+        let error = match error.downcast() {
+            Ok(unreadable) => return Self::Unreadable(unreadable),
+            Err(error) => error,
+        };
         let is_full =
             matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let is_crowded = matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE));

@@ -3,11 +3,13 @@
 //! One chore runs at a time, and only chores change the table_set. So when a manifest has been saved,
 //! the tables in it are still exactly those in use.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::io_job::{IoFailure, MaintenanceJob, SpaceScan};
+use super::page::Unreadable;
 use super::scrub::Scrubber;
 use super::shard_meta::{Gap, Shard, Trims};
 use super::table::Table;
@@ -41,8 +43,8 @@ pub(super) struct Maintenance {
     stuck_at: Option<WriteSeq>,
     paused_until: Duration,
     pub rewritten_bytes: u64,
-    /// Files in use in which damage was seen.
-    pub suspects: BTreeSet<FileName>,
+    /// Files in use in which damage was seen or a read failed, each with the time when that began.
+    pub suspects: BTreeMap<FileName, Duration>,
     pub scrubber: Scrubber,
 }
 
@@ -62,7 +64,7 @@ impl Maintenance {
             stuck_at: None,
             paused_until: Duration::ZERO,
             rewritten_bytes: 0,
-            suspects: BTreeSet::new(),
+            suspects: BTreeMap::new(),
             scrubber: Scrubber::default(),
         }
     }
@@ -119,7 +121,8 @@ impl Store {
 
     /// Has everything that is in a damaged file moved out of it, which finds what was lost.
     pub(super) fn suspect(&mut self, file: FileName) {
-        if self.maintenance.suspects.insert(file) {
+        if let Entry::Vacant(entry) = self.maintenance.suspects.entry(file) {
+            entry.insert(self.now);
             tracing::warn!(folder = self.pages.disk.location(), %file, "a file is damaged");
         }
         if let FileName::Segment(segment) = file {
@@ -135,7 +138,12 @@ impl Store {
         if self.maintenance.is_busy {
             return None;
         }
-        let chore = self.next_chore()?;
+        let mut chore = self.next_chore()?;
+        if let MaintenanceJob::File(table) | MaintenanceJob::Rewrite(table) = &mut chore {
+            let suspects = self.maintenance.suspects.iter();
+            let old = suspects.filter(|it| *it.1 + self.config.read_retry_time <= self.now);
+            table.given_up = Some(Arc::new(old.map(|it| *it.0).collect()));
+        }
         self.maintenance.is_busy = true;
         Some(chore)
     }
@@ -232,7 +240,11 @@ impl Store {
         }
         match (chore, result) {
             (_, Err(IoFailure::Fatal(error))) => self.fail(&error),
-            (chore, Err(IoFailure::NoRoom(_))) => self.handle_no_room(chore),
+            (chore, Err(IoFailure::NoRoom(_))) => self.put_off(chore),
+            (chore, Err(IoFailure::Unreadable(Unreadable(file)))) => {
+                self.suspect(file);
+                self.put_off(chore);
+            }
             (MaintenanceJob::File(filing), _) => self.handle_filing(filing),
             (MaintenanceJob::Rewrite(rewrite), _) => self.handle_rewriting(rewrite),
             (MaintenanceJob::Save { manifest, len, .. }, _) => self.handle_saved(&manifest, len),
@@ -243,7 +255,7 @@ impl Store {
         }
     }
 
-    fn handle_no_room(&mut self, chore: MaintenanceJob) {
+    fn put_off(&mut self, chore: MaintenanceJob) {
         self.maintenance.is_resting = true;
         // A rewrite's room is better spent on the cut and the stream.
         let mut abandoned = self.maintenance.rewrite.take();

@@ -12,6 +12,7 @@
 //! them.
 
 use std::array::from_fn;
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -26,6 +27,8 @@ const CHECKSUM_BYTES: usize = 4;
 const TRAILER_BYTES: usize = 8 + 2 * CHECKSUM_BYTES;
 /// Neighbouring places are fetched by one read of up to this many pages.
 const WINDOW_PAGES: u32 = 64;
+/// A device has failed as a whole if so many reads of the manifests fail in a row.
+const PROBES: u32 = 32;
 
 /// Some bytes of a file. The offset counts payload only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +69,15 @@ pub(super) struct Pages {
     pub disk: Arc<dyn Disk>,
     pub page_bytes: u32,
     pub salts: Arc<Salts>,
+    /// If set, a page that cannot be read counts as damaged only in these files. In any other, it fails the
+    /// read with [`Unreadable`].
+    pub given_up: Option<Arc<BTreeSet<FileName>>>,
 }
+
+/// The disk has failed to read a part of this file, which may yet be intact.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("{0} cannot be read")]
+pub(super) struct Unreadable(pub FileName);
 
 /// What a page's two checksums are masked with.
 #[derive(Clone, Copy)]
@@ -191,9 +202,17 @@ impl Pages {
             Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
             Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
                 // A bad sector must not condemn its neighbours.
+                let mut has_failed = false;
                 for (page, bytes) in range.clone().zip(buffer.chunks_mut(page_bytes)) {
-                    let filled = self.disk.read(file, self.start_of(page), bytes).unwrap_or(0);
-                    bytes[filled..].fill(0);
+                    let filled = self.disk.read(file, self.start_of(page), bytes);
+                    has_failed |= filled.is_err();
+                    bytes[filled.unwrap_or(0)..].fill(0);
+                }
+                if has_failed && !self.can_read_anything() {
+                    return Err(error);
+                } else if has_failed && self.given_up.as_ref().is_some_and(|it| !it.contains(&file))
+                {
+                    return Err(io::Error::other(Unreadable(file)));
                 }
                 wanted
             }
@@ -203,6 +222,15 @@ impl Pages {
         let keys = self.keys(file);
         let verify = |page| pages.next().map(|bytes| Content::of(bytes, keys(page)));
         Ok(range.map(verify).map(Option::unwrap_or_default).collect())
+    }
+
+    /// Tells a bad sector from a device that fails every read, which says nothing about what it holds.
+    fn can_read_anything(&self) -> bool {
+        (0..PROBES).any(|probe| {
+            let file = FileName::Manifest(probe % 2);
+            self.disk.drop_cached(file);
+            self.disk.read(file, 0, &mut [0]).is_ok_and(|filled| filled > 0)
+        })
     }
 
     /// The bytes at each place, or `None` where they are damaged. Neighbours share a read.

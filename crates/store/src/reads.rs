@@ -265,7 +265,7 @@ impl Store {
             Err(QueryError::Setback(IoFailure::NoRoom(_))) => {
                 self.reads.waiting.push((WriteSeq::default(), query));
             }
-            Err(QueryError::Setback(IoFailure::Fatal(error))) => self.fail(&error),
+            Err(QueryError::Setback(failure)) => self.fail(&failure.into_error()),
         }
     }
 

@@ -82,7 +82,12 @@ fn recover(
 ) -> Result<Opened, Refusal> {
     let (mut manifest, weaker_copy) = load_or_format(&*disk, identity, config)?;
     let (mut files, free_bytes) = (disk.list()?, disk.free_bytes()?);
-    let mut pages = Pages { disk, page_bytes: manifest.page_bytes, salts: manifest.salts.clone() };
+    let mut pages = Pages {
+        disk,
+        page_bytes: manifest.page_bytes,
+        salts: manifest.salts.clone(),
+        given_up: None,
+    };
     let from = manifest.cut.at;
     let mut replay = Replay {
         shards: manifest.restore(config.block_slices),

@@ -3,6 +3,7 @@
 //! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
 //! slices are left out; damaged ones are left out and reported.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -77,6 +78,8 @@ pub(super) struct TableCompaction {
     pub pages_written: u32,
     /// How many of those pages have been accounted for.
     pub pages_noted: u32,
+    /// See [`Pages::given_up`].
+    pub given_up: Option<Arc<BTreeSet<FileName>>>,
     pub losses: Vec<Loss>,
     pub is_finished: bool,
 }
@@ -103,6 +106,7 @@ impl TableCompaction {
             spare: None,
             pages_written: 0,
             pages_noted: 0,
+            given_up: None,
             losses: Vec::new(),
             is_finished: false,
         }
@@ -119,6 +123,7 @@ impl TableCompaction {
 
     /// Writes and syncs a step's worth, or prepares to. It can be tried again after a setback.
     pub fn step(&mut self, pages: &Pages) -> Result<(), IoFailure> {
+        let pages = &Pages { given_up: self.given_up.clone(), ..pages.clone() };
         if let Some(spare) = self.spare {
             pages.disk.rename(spare, self.file())?;
             self.spare = None;

@@ -1,7 +1,7 @@
 //! The tables in use, how much of each is still live, and which are worth rewriting.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +58,7 @@ pub(super) struct CompactionInputs<'a> {
     /// Even a little is worth freeing, and there is still room to rewrite in.
     pub is_last_chance: bool,
     pub is_short_of_space: bool,
-    pub suspects: &'a BTreeSet<FileName>,
+    pub suspects: &'a BTreeMap<FileName, Duration>,
     /// What a segment costs to keep.
     pub segment_bytes: &'a dyn Fn(u32) -> u64,
 }
@@ -157,7 +157,7 @@ impl TableSet {
         let whole = |it: &LiveTable| Input { table: it.table.clone(), moves_all: true };
         let is_suspect = |it: &&LiveTable| {
             let segments = it.table.segments.keys().map(|&number| FileName::Segment(number));
-            segments.chain([it.table.file()]).any(|file| situation.suspects.contains(&file))
+            segments.chain([it.table.file()]).any(|file| situation.suspects.contains_key(&file))
         };
         if let Some(damaged) = self.shelved.values().find(is_suspect) {
             return vec![whole(damaged)];

@@ -81,6 +81,7 @@ struct Known {
 /// One look at one shard.
 struct Round<'a, L> {
     log: &'a L,
+    /// The catalog as the round began.
     catalog: &'a Catalog,
     shard: ShardId,
     tuning: Tuning,
@@ -104,9 +105,10 @@ impl Cleaner {
         &mut self,
         now: Duration,
         log: &impl Log,
-        catalog: &Catalog,
+        newest_catalog: &impl Fn() -> Catalog,
         replica: &ReplicaStatus,
     ) -> Result<(), Failure> {
+        let catalog = &newest_catalog();
         let (shard, versions) =
             (replica.shard, [catalog.version, replica.term, replica.changed_index]);
         if self.last_round.is_some_and(|(last, until)| last == versions && now < until) {
@@ -136,7 +138,7 @@ impl Cleaner {
                 let known = self.partitions.entry(tag).or_default();
                 if known.rounds_to_skip > 0 {
                     known.rounds_to_skip -= 1;
-                } else if let Err(error) = round.clean(stream, infos, known).await {
+                } else if let Err(error) = round.clean(stream, infos, known, newest_catalog).await {
                     known.rounds_to_skip = (1 << known.failures) - 1;
                     known.failures = MAX_BACKOFF.min(known.failures + 1);
                     let (stream, partition) = (&stream.name, tag.index());
@@ -168,6 +170,7 @@ impl<L: Log> Round<'_, L> {
         stream: &Stream,
         [here, copies @ ..]: &[TagInfo; 3],
         known: &mut Known,
+        newest_catalog: &impl Fn() -> Catalog,
     ) -> Result<(), Error> {
         let has_left = here.moved_to.is_some();
         let copies = copies
@@ -199,8 +202,11 @@ impl<L: Log> Round<'_, L> {
         }
         // This shard may not have been told of changes that were made before the partition came.
         let is_resident = !has_left && self.catalog.home(here.tag) == self.shard;
-        if is_resident && let Some(plan) = self.plan(stream, whole, known).await? {
-            self.pass(stream, whole, plan).await?;
+        if is_resident
+            && let Some(plan) = self.plan(stream, whole, known).await?
+            && let Some(copy) = self.pass(stream, whole, plan).await?
+        {
+            self.switch(&newest_catalog(), stream, whole, copy).await?;
         }
         Ok(())
     }

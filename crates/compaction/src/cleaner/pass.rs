@@ -11,7 +11,7 @@ use tagline_log::{
     Answer, Append, Command, Compact, Failure, Fence, Record, Slice, SliceMeta, Stamp, Survivors,
     Tag, TagInfo, WriterId, format,
 };
-use tagline_metadata::Stream;
+use tagline_metadata::{Catalog, Stream};
 
 use super::Round;
 use super::plan::Plan;
@@ -39,6 +39,9 @@ struct Filter<'a> {
     start: u64,
     /// For each stamp by which tombstones had been seen, the offset after the last of them.
     tombstones: BTreeMap<Stamp, u64>,
+    /// The offset after the last that the copy stands for.
+    end: u64,
+    tombstones_dropped_below: u64,
 }
 
 impl Filter<'_> {
@@ -66,14 +69,19 @@ impl Filter<'_> {
         }
     }
 
+    /// A copy's last record stays even if it is a tombstone whose time is up. Otherwise only a batch without
+    /// records could take a consumer to the partition's end, and several libraries mishandle those.
+    /// It gets no age, so it calls for no further pass, and the next one sees it anew.
     fn keeps_tombstone(&mut self, offset: u64) -> bool {
         let known = self.plan.tombstones;
         let seen = known.get(known.partition_point(|it| it.0 <= offset)).map(|it| it.1);
-        let is_kept = seen.is_none_or(|seen| seen > self.plan.tombstones_due);
-        if is_kept {
+        if seen.is_none_or(|seen| seen > self.plan.tombstones_due) {
             self.tombstones.insert(seen.unwrap_or(self.now), offset + 1);
+        } else if offset + 1 < self.end {
+            self.tombstones_dropped_below = self.tombstones_dropped_below.max(offset + 1);
+            return false;
         }
-        is_kept
+        true
     }
 
     /// If there are too many ages, the closest two count as the younger.
@@ -107,18 +115,19 @@ struct Output {
 }
 
 impl<L: Log> Round<'_, L> {
+    /// Writes a new copy, unless there is nothing to copy.
     pub(super) async fn pass(
         &mut self,
         stream: &Stream,
         info: &TagInfo,
         plan: Plan<'_>,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Survivors>, Error> {
         let (old, mut unpacker) = (info.live_survivors(), Unpacker::new());
         let (last_offsets, dirty) = self.find_last_offsets(info, &plan, &mut unpacker).await?;
         let (through, end) = match (dirty, old) {
             (Some((_, last)), _) => (last.stamp, last.end_offset()),
             (None, Some(old)) => (old.through, old.offsets.end),
-            (None, None) => return Ok(()),
+            (None, None) => return Ok(None),
         };
         // If the first records were given up, the copy stands for their offsets too, so that jobs notice.
         let first =
@@ -137,6 +146,8 @@ impl<L: Log> Round<'_, L> {
             ),
             start: start.unwrap_or(0).max(plan.expired_below).min(end),
             tombstones: BTreeMap::new(),
+            end,
+            tombstones_dropped_below: info.tombstones_dropped_below(),
         };
         if let (Some(old), [first, ..]) = (old, plan.chunks) {
             let mut slices = self.log.read(old.tag, first.stamp.previous(), old.last.previous());
@@ -160,10 +171,31 @@ impl<L: Log> Round<'_, L> {
         let bytes = output.chunks.iter().map(|it| it.bytes).sum::<u64>() + index.len() as u64;
         let last = self.append(&output, index.into()).await?;
         let first = output.chunks.first().map_or(last, |it| it.stamp);
-        let new =
-            Survivors { tag: output.tag, first, last, bytes, through, offsets: filter.start..end };
-        let (version, tag) = (self.catalog.version, info.tag);
-        let switch = Compact { version, tag, old: old.cloned(), new: Some(new) };
+        // This node's catalog may be older than that of the last pass.
+        let tombstones_dropped_below = match self.catalog.format() {
+            21.. => filter.tombstones_dropped_below,
+            _ => info.tombstones_dropped_below(),
+        };
+        let (tag, offsets) = (output.tag, filter.start..end);
+        Ok(Some(Survivors { tag, first, last, bytes, through, offsets, tombstones_dropped_below }))
+    }
+
+    /// Points the partition at its new copy. The shard may have been given a later catalog during the pass,
+    /// for any stream's sake. The copy is still good if that catalog would call for the same.
+    pub(super) async fn switch(
+        &self,
+        newest: &Catalog,
+        stream: &Stream,
+        info: &TagInfo,
+        new: Survivors,
+    ) -> Result<(), Failure> {
+        let (tag, bytes, end) = (info.tag, new.bytes, new.offsets.end);
+        let agrees = newest.stream_in(stream.space).is_some_and(|it| **it == *stream)
+            && newest.home(tag) == self.shard
+            && newest.format() == self.catalog.format()
+            && new.through <= newest.read_by_all(stream, info);
+        let version = if agrees { newest.version } else { self.catalog.version };
+        let switch = Compact { version, tag, old: info.live_survivors().cloned(), new: Some(new) };
         self.call(Command::Compact(switch.into())).await?;
         tracing::debug!(stream = stream.name, partition = tag.index(), bytes, end, "compacted");
         Ok(())

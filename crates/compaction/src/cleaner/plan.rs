@@ -70,7 +70,7 @@ impl<L: Log> Round<'_, L> {
             plan.dirty_through =
                 self.dirty_end(stream.cleanup, info, first, read, size(plan.chunks)).await?;
         }
-        if !plan.tombstones.is_empty() {
+        if stream.cleanup.compacts() && !plan.tombstones.is_empty() {
             let kept_ms = stream.cleanup.tombstone_ms.unwrap_or(Cleanup::DEFAULT_TOMBSTONE_MS);
             plan.tombstones_due = self.older_than(kept_ms).await?;
         }

@@ -8,6 +8,7 @@
 //! the shard refuses it once it has been given a later [`CatalogPolicy`].
 //!
 //! What a tag left behind on an earlier home goes by age, or as soon as a later home has trimmed.
+//! Its present home counts it towards limits on size.
 //!
 //! Each look at a shard is a Raft entry. So one on which nothing has changed is left alone, until
 //! some of its records may have expired, or other shards need its room in a stream.
@@ -26,7 +27,7 @@ use tagline_log::{
 use tagline_metadata::Catalog;
 use tagline_metadata::protocol::{Reply, Request};
 
-use round::{Delays, Floors, Round};
+use round::{Delays, Floors, REMNANT_PAUSE, Round};
 use sizes::Usage;
 
 pub use sizes::Sizes;
@@ -125,6 +126,8 @@ impl Trimmer {
         let expired = try_join_all(BTreeSet::from_iter(limits).into_iter().map(older_than)).await?;
         let round = Round { cluster, catalog, shard, expired: expired.into_iter().collect() };
         round.run(&tags, &mut self.floors, &mut self.usage, &mut self.delays).await?;
-        Ok(tags.iter().filter_map(|info| round.pause(info)).fold(LONGEST_PAUSE, Duration::min))
+        let longest =
+            if self.usage.earlier_firsts.is_empty() { LONGEST_PAUSE } else { REMNANT_PAUSE };
+        Ok(tags.iter().filter_map(|info| round.pause(info)).fold(longest, Duration::min))
     }
 }

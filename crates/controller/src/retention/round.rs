@@ -1,23 +1,27 @@
 //! One look at one shard: what each of its partitions has too much of, by age or by size.
 
+mod arrivals;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tagline_log::{
     Answer, Command, Failure, HolderId, MAX_OPERATION_TAGS, Query, Seek, ShardId, SliceMeta, Stamp,
     Tag, TagInfo,
 };
 use tagline_metadata::{Catalog, JobId, Retention, Stream, StreamSize};
 
-use super::sizes::{Usage, level};
+use self::arrivals::Arrival;
+use super::sizes::{Usage, group, level};
 use super::{Cluster, ROUND};
 
 /// On a shard that does not change, records may outlive their limit by one part in this many. The
 /// log knows their ages no better.
 const AGE_PRECISION: u32 = 32;
-/// How often such a shard is looked at while it has slices of tags that have left.
-const REMNANT_PAUSE: Duration = Duration::from_secs(5);
+/// How often such a shard is looked at while it has slices of tags that have left, or has taken over
+/// partitions whose slices on earlier homes count towards a limit.
+pub(super) const REMNANT_PAUSE: Duration = Duration::from_secs(5);
 /// How many searches one shard is given at once.
 const SEEKS_AT_ONCE: usize = 128;
 /// A partition that is kept for no more than this many rounds is trimmed by its
@@ -43,6 +47,9 @@ pub(super) struct Round<'a, C> {
 
 /// As in [`Command::Expire`]. Its offset is zero until it is known.
 type Trim = (Tag, Stamp, u64);
+
+/// How many bytes each partition that lives on this shard keeps, here and on its earlier homes.
+type Kept = BTreeMap<Tag, u64>;
 
 /// A partition that has slices.
 struct Partition<'a> {
@@ -99,10 +106,23 @@ impl<C: Cluster> Round<'_, C> {
         }
         // Tags are ordered by space first, so this brings each stream's partitions together.
         partitions.sort_by_key(|it| it.info.tag);
+        // Another shard's trouble must not keep this one from trimming the rest.
+        let arrivals = self.arrivals(tags, &mut usage.earlier_firsts).await;
+        let mut arrivals = arrivals.inspect_err(|&it| outcome = Err(it)).unwrap_or_default();
+        let kept = self.kept(&partitions, &arrivals);
         // The budgets are asked for after the listing, so that they are no older than what they cut.
-        usage.report(self.cluster, self.catalog, self.shard, self.sizes(&partitions)).await;
+        usage.report(self.cluster, self.catalog, self.shard, self.sizes(&kept)).await;
+        let caps = self.size_caps(&kept, usage);
+        let cap_of = |tag: Tag| caps.get(&tag.space()).copied().unwrap_or(u64::MAX);
+        for some in arrivals.chunks_mut(SEEKS_AT_ONCE) {
+            let trims = some.iter_mut().map(|it| self.trim_earlier_homes(cap_of(it.whole.tag), it));
+            if let Err(failure) = try_join_all(trims).await {
+                outcome = Err(failure);
+                break;
+            }
+        }
         for stream in partitions.chunk_by_mut(|a, b| a.stream.space == b.stream.space) {
-            let cap = self.size_cap(stream, usage);
+            let cap = cap_of(stream[0].info.tag);
             for some in stream.chunks_mut(SEEKS_AT_ONCE) {
                 let found = join_all(some.iter_mut().map(|it| self.find_trim(it, cap))).await;
                 outcome = outcome.and(self.first_failure(&found).await?);
@@ -111,7 +131,7 @@ impl<C: Cluster> Round<'_, C> {
                 }
             }
         }
-        usage.note_trimmed(self.sizes(&partitions));
+        usage.note_trimmed(self.sizes(&self.kept(&partitions, &arrivals)));
         *floors = partitions
             .into_iter()
             .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
@@ -176,7 +196,11 @@ impl<C: Cluster> Round<'_, C> {
     }
 
     async fn seek(&self, tag: Tag, seek: Seek) -> Result<Option<SliceMeta>, Failure> {
-        match self.cluster.call(self.shard, Query::Seek(tag, seek).into()).await? {
+        self.find(self.shard, Query::Seek(tag, seek)).await
+    }
+
+    async fn find(&self, shard: ShardId, query: Query) -> Result<Option<SliceMeta>, Failure> {
+        match self.cluster.call(shard, query.into()).await? {
             Answer::Found(mark) => Ok(mark),
             _ => Err(Failure::Unknown),
         }
@@ -233,50 +257,73 @@ impl<C: Cluster> Round<'_, C> {
         if self.may_have_survivors(info) {
             return Ok(None);
         }
-        let (floor, ends) = match floors.get(&info.tag) {
-            Some((policy, floor, ends)) if *policy == stream.retention => {
-                (Some(*floor), ends.clone())
-            }
-            _ => {
-                let first = self.seek(info.tag, Seek::Stamp(Stamp::ZERO)).await?;
-                let mut first = first.or(info.first_lost.and(info.last));
-                // Slices before it may have been given up, which is no reason for a trim.
-                if let Some(first) = &mut first {
-                    first.offset = info.arrival_offset;
-                }
-                (first, VecDeque::new())
-            }
+        let known = floors.get(&info.tag).filter(|(policy, ..)| *policy == stream.retention);
+        // Others trim too. Under a limit on the whole stream, a floor that has fallen behind them would
+        // count bytes that are gone against the other partitions.
+        let is_gone =
+            |it: &SliceMeta| it.stamp <= info.trimmed || it.end_offset() <= info.expired_below;
+        let is_stale = |it: &SliceMeta| stream.retention.stream_bytes.is_some() && is_gone(it);
+        let floor = match known.map(|it| it.1).filter(|it| !is_stale(it)) {
+            None => self.first_floor(info).await?,
+            floor => floor,
         };
+        let ends = known.map(|it| it.2.clone()).unwrap_or_default();
         Ok(floor.map(|floor| Partition { stream, info, last, floor, ends }))
     }
 
-    /// The most that any of these partitions, all of one stream, may keep.
-    fn size_cap(&self, partitions: &[Partition], usage: &Usage) -> u64 {
-        let Stream { retention, space, .. } = partitions[0].stream;
-        let share = retention.stream_bytes.map(|limit| {
-            let sizes = self.resident_sizes(partitions).map(|bytes| (bytes, 1));
-            level(sizes.collect(), usage.budget(*space).unwrap_or(limit))
-        });
-        share.into_iter().chain(retention.partition_bytes).min().unwrap_or(u64::MAX)
+    /// The first slice here that has not been deleted.
+    async fn first_floor(&self, info: &TagInfo) -> Result<Option<SliceMeta>, Failure> {
+        let start = Some(info.expired_below).filter(|&it| it > info.arrival_offset);
+        let first =
+            self.seek(info.tag, start.map_or(Seek::Stamp(Stamp::ZERO), Seek::Offset)).await?;
+        Ok(first.or(info.first_lost.and(info.last)).map(|first| {
+            match start.is_some_and(|start| first.offset <= info.gaps.skip(start)) {
+                true => first,
+                // Slices before it may have been given up, which is no reason for a trim.
+                false => SliceMeta { offset: info.arrival_offset, ..first },
+            }
+        }))
+    }
+
+    fn kept(&self, partitions: &[Partition], arrivals: &[Arrival]) -> Kept {
+        let residents = partitions.iter().filter(|it| self.is_resident(it.info));
+        // If another leader has trimmed meanwhile, a floor can lie beyond the listing.
+        let size = |info: &TagInfo, first: SliceMeta| {
+            (info.tag, info.total_bytes.saturating_sub(first.bytes_before))
+        };
+        let here = residents.map(|it| size(it.info, it.floor));
+        here.chain(arrivals.iter().map(|it| size(&it.whole, it.first))).collect()
+    }
+
+    /// Each stream, with the sizes of its partitions.
+    fn by_stream(&self, kept: &Kept) -> impl Iterator<Item = (&Stream, Vec<u64>)> {
+        let mut sizes = BTreeMap::<u32, Vec<u64>>::new();
+        kept.iter().for_each(|(tag, &bytes)| sizes.entry(tag.space()).or_default().push(bytes));
+        sizes.into_iter().filter_map(|(space, it)| Some((&**self.catalog.stream_in(space)?, it)))
+    }
+
+    /// For each stream's space, the most that any of its partitions may keep.
+    fn size_caps(&self, kept: &Kept, usage: &Usage) -> BTreeMap<u32, u64> {
+        let cap = |(&Stream { retention, space, .. }, sizes): (&Stream, Vec<u64>)| {
+            let share = retention.stream_bytes.map(|limit| {
+                let sizes = sizes.into_iter().map(|bytes| (bytes, 1));
+                level(sizes.collect(), usage.budget(space).unwrap_or(limit))
+            });
+            Some((space, share.into_iter().chain(retention.partition_bytes).min()?))
+        };
+        self.by_stream(kept).filter_map(cap).collect()
     }
 
     /// What this shard keeps of each stream whose limit it shares with other shards.
-    fn sizes(&self, partitions: &[Partition]) -> Vec<StreamSize> {
-        let size = |partitions: &[Partition]| {
-            let stream = partitions[0].stream;
+    fn sizes(&self, kept: &Kept) -> Vec<StreamSize> {
+        let size = |(stream, sizes): (&Stream, Vec<u64>)| {
             let (space, limit) = (stream.space, stream.retention.stream_bytes?);
-            let sizes = Vec::from_iter(self.resident_sizes(partitions));
             let (bytes, partitions) = (sizes.iter().sum(), sizes.len() as u32);
+            let groups = if self.catalog.format() >= 21 { group(sizes) } else { Vec::new() };
             let is_shared = stream.tags().any(|tag| self.catalog.home(tag) != self.shard);
-            is_shared.then_some(StreamSize { space, limit, bytes, partitions })
+            is_shared.then_some(StreamSize { space, limit, bytes, partitions, groups })
         };
-        partitions.chunk_by(|a, b| a.stream.space == b.stream.space).filter_map(size).collect()
-    }
-
-    fn resident_sizes(&self, partitions: &[Partition]) -> impl Iterator<Item = u64> {
-        let residents = partitions.iter().filter(|it| self.is_resident(it.info));
-        // If another leader has trimmed meanwhile, a floor can lie beyond the listing.
-        residents.map(|it| it.info.total_bytes.saturating_sub(it.floor.bytes_before))
+        self.by_stream(kept).filter_map(size).collect()
     }
 
     /// Whether the shard and the catalog agree that a partition lives here.
@@ -302,10 +349,8 @@ impl<C: Cluster> Round<'_, C> {
 
     /// Gives a trim the offset after the last slice that it removes. Damage beyond that is no hindrance.
     async fn name_offset(&self, (tag, end, offset): &mut Trim) -> Result<(), Failure> {
-        match self.cluster.call(self.shard, Query::LastThrough(*tag, *end).into()).await? {
-            Answer::Found(last) => *offset = last.map_or(0, |it| it.end_offset()),
-            _ => return Err(Failure::Unknown),
-        }
+        let last = self.find(self.shard, Query::LastThrough(*tag, *end)).await?;
+        *offset = last.map_or(0, |it| it.end_offset());
         Ok(())
     }
 

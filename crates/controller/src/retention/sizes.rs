@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_log::ShardId;
+use tagline_log::{ShardId, SliceMeta, Tag};
 use tagline_metadata::protocol::{Reply, Request};
 use tagline_metadata::{Catalog, SizeReport, StreamSize};
 
@@ -20,6 +20,10 @@ const REPORT_LIFE: Duration = Duration::from_secs(5);
 const MAX_COLLECTORS: usize = 8;
 /// A report must fit in a request. Each shard may keep the whole limit of any further streams.
 const MAX_STREAMS: usize = 30_000;
+/// Likewise, for the [groups](StreamSize::groups) of all its streams.
+const MAX_GROUPS: usize = 20_000;
+/// The partitions of a group differ in size by at most one part in this many.
+const GROUP_PRECISION: u64 = 32;
 
 /// The latest reports that a node has been sent, each with the time at which it came.
 #[derive(Default)]
@@ -34,10 +38,13 @@ impl Sizes {
         let budget = |mine: &StreamSize| {
             let theirs =
                 others.clone().filter_map(|it| Some(&it.streams[find(&it.streams, mine.space)?]));
-            let sizes = theirs.chain([mine]).map(|it| (it.bytes, u64::from(it.partitions)));
-            level(sizes.collect(), mine.limit)
-                .saturating_mul(mine.partitions.into())
-                .min(mine.limit)
+            let level = level(theirs.chain([mine]).flat_map(groups_of).collect(), mine.limit);
+            let groups = groups_of(mine);
+            // Only the largest get more than they keep, so a budget falls as soon as the level does.
+            let shares = groups.iter().rev().enumerate().map(|(rank, &(bytes, partitions))| {
+                level.saturating_mul(partitions).min(if rank == 0 { u64::MAX } else { bytes })
+            });
+            shares.fold(0, u64::saturating_add).min(mine.limit)
         };
         let budgets = report.streams.iter().map(budget).collect();
         if self.0.get(&report.shard).is_none_or(|(_, known)| known.term <= report.term) {
@@ -54,6 +61,8 @@ pub(super) struct Usage {
     streams: Vec<StreamSize>,
     /// The budget that each of those was last trimmed to. Empty if no node answered.
     budgets: Vec<u64>,
+    /// The first slice of each partition that was moved here, while that is on an earlier home.
+    pub earlier_firsts: BTreeMap<Tag, SliceMeta>,
 }
 
 impl Usage {
@@ -79,6 +88,13 @@ impl Usage {
     pub fn note_trimmed(&mut self, streams: Vec<StreamSize>) {
         self.streams = streams;
         self.streams.truncate(MAX_STREAMS);
+        let mut room = MAX_GROUPS;
+        for StreamSize { groups, .. } in &mut self.streams {
+            match room.checked_sub(groups.len()) {
+                Some(left) => room = left,
+                None => groups.clear(),
+            }
+        }
     }
 
     /// Reports the same sizes again, and says whether others have grown so that this shard must trim.
@@ -109,6 +125,25 @@ impl Usage {
             }
         }
         Vec::new()
+    }
+}
+
+/// Makes [groups](StreamSize::groups) of partitions of these sizes.
+pub(super) fn group(mut sizes: Vec<u64>) -> Vec<(u64, u64)> {
+    sizes.sort_unstable();
+    let (mut groups, mut rest) = (Vec::new(), &sizes[..]);
+    while let [least, ..] = *rest {
+        let alike = rest.partition_point(|&it| it - least <= least / GROUP_PRECISION);
+        groups.push((rest[..alike].iter().sum(), alike as u64));
+        rest = &rest[alike..];
+    }
+    groups
+}
+
+fn groups_of(size: &StreamSize) -> Vec<(u64, u64)> {
+    match size.groups.is_empty() {
+        true => vec![(size.bytes, size.partitions.into())],
+        false => size.groups.clone(),
     }
 }
 
@@ -145,7 +180,8 @@ mod tests {
     }
 
     fn budget(sizes: &mut Sizes, seconds: u64, (shard, term): (u16, u64), bytes: u64) -> u64 {
-        let streams = vec![StreamSize { space: 64, limit: 100, bytes, partitions: 2 }];
+        let streams =
+            vec![StreamSize { space: 64, limit: 100, bytes, partitions: 2, groups: Vec::new() }];
         let report = SizeReport { shard: ShardId(shard), term, streams };
         sizes.handle_report(Duration::from_secs(seconds), report)[0]
     }
@@ -157,6 +193,21 @@ mod tests {
         assert_eq!(budget(sizes, 0, (2, 1), 10), 100);
         assert_eq!(budget(sizes, 1, (2, 1), 30), 70);
         assert_eq!(budget(sizes, 1, (1, 1), 90), 70);
+    }
+
+    #[test]
+    fn the_largest_partition_is_cut_first_although_its_shard_has_small_ones_too() {
+        let mut sizes = Sizes::default();
+        let mut budget = |shard, kept: [u64; 4]| {
+            let (bytes, groups) = (kept.iter().sum(), group(kept.into()));
+            let streams = vec![StreamSize { space: 64, limit: 403, bytes, partitions: 4, groups }];
+            sizes.handle_report(
+                Duration::ZERO,
+                SizeReport { shard: ShardId(shard), term: 1, streams },
+            )[0]
+        };
+        budget(1, [80; 4]);
+        assert_eq!([budget(2, [1, 190, 1, 1]), budget(1, [80; 4])], [83, 320]);
     }
 
     #[test]

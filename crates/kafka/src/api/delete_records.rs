@@ -58,7 +58,7 @@ async fn delete(
     let (homes, infos): (Vec<_>, Vec<_>) = trail.into_iter().unzip();
     let info = infos.into_iter().reduce(TagInfo::followed_by).ok_or(NotLeaderOrFollower)?;
     let offset = match offset {
-        END => info.end_offset(),
+        END => info.written_end(),
         _ => u64::try_from(offset)
             .ok()
             .filter(|&it| it <= info.end_offset())
@@ -76,21 +76,27 @@ async fn delete(
     let touched = through.max(info.live_survivors().map_or(Stamp::ZERO, |it| it.through));
     let whole = TagInfo { trimmed: info.gone_through(), ..info };
     let start = log_start(client, &whole).await?;
-    if offset <= start {
-        return Ok(start);
-    } else if homes.last() != Some(&catalog.home(tag)) {
-        return Err(NotLeaderOrFollower);
-    } else if touched > catalog.read_by_all(stream, &whole) {
-        return Err(PolicyViolation);
+    if offset > start {
+        let home = catalog.home(tag);
+        // As in Kafka, only the leader deletes. Its cache of the partition must learn of that.
+        if homes.last() != Some(&home) || !broker.host.leading.borrow().contains_key(&home) {
+            return Err(NotLeaderOrFollower);
+        } else if touched > catalog.read_by_all(stream, &whole) {
+            return Err(PolicyViolation);
+        }
+        for (home, through) in homes.iter().map(|&it| (it, through)).chain([(home, Stamp::ZERO)]) {
+            let expire =
+                Command::Expire { version: catalog.version, trims: vec![(tag, through, offset)] };
+            client.call(home, expire).await.or(Err(NotLeaderOrFollower))?;
+        }
+    } else if offset == 0 || through <= whole.trimmed {
+        return Ok(whole.gaps.rewind(start).max(offset));
     }
-    let steps =
-        homes.into_iter().map(|home| (home, through)).chain([(catalog.home(tag), Stamp::ZERO)]);
-    for (home, through) in steps {
-        let expire =
-            Command::Expire { version: catalog.version, trims: vec![(tag, through, offset)] };
-        client.call(home, expire).await.or(Err(NotLeaderOrFollower))?;
+    // A shard leaves out an expiry of slices that a backup needs, but it puts a trim off until they are copied.
+    for home in homes {
+        client.trim_on(home, &[(tag, through)]).await.or(Err(NotLeaderOrFollower))?;
     }
     // Otherwise fetches would learn of it only seconds later.
     broker.tails.confirm(catalog.home(tag), vec![tag]).await.or(Err(NotLeaderOrFollower))?;
-    Ok(offset)
+    Ok(whole.gaps.rewind(start).max(offset))
 }

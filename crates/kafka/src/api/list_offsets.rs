@@ -1,6 +1,9 @@
 //! ListOffsets: the earliest offset, the latest, the first at a time, or that of the greatest timestamp.
 //!
 //! The shard's leader gives the answer, wherever it is, so any node can be asked.
+//!
+//! Where a gap in the offsets borders on either end of a partition, that end is given as the gap's start.
+//! Clients compare their positions with the ends, and a position only moves by records.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +13,6 @@ use kafka_protocol::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use tagline_batch::Batch;
 use tagline_compaction::Log;
 use tagline_log::{Tag, TagInfo};
 
@@ -79,8 +81,10 @@ async fn find(
 ) -> Result<(i64, i64), ResponseError> {
     let client = &broker.host.client;
     let found = match timestamp {
-        LATEST => Some((info.end_offset(), UNKNOWN)),
-        EARLIEST | EARLIEST_LOCAL => Some((log_start(client, info).await?, UNKNOWN)),
+        LATEST => Some((info.written_end(), UNKNOWN)),
+        EARLIEST | EARLIEST_LOCAL => {
+            Some((info.gaps.rewind(log_start(client, info).await?), UNKNOWN))
+        }
         MAX_TIMESTAMP => newest(broker, info).await?,
         LATEST_TIERED | EARLIEST_PENDING_UPLOAD => None,
         0.. => search(broker, info, timestamp).await?,
@@ -117,7 +121,7 @@ async fn newest(broker: &Broker, info: &TagInfo) -> Result<Option<(u64, i64)>, R
     let mut slices = Log::read(client, info.tag, info.trimmed, info.last.unwrap_or_default().stamp);
     let mut max_ms = compacted.unwrap_or(0);
     while let Some(slice) = slices.try_next().await.or(Err(NotLeaderOrFollower))? {
-        max_ms = max_ms.max(Batch::parse(&slice.data).map_or(0, Batch::max_timestamp_ms));
+        max_ms = max_ms.max(broker.time_search.max_timestamp_ms(slice, info.expired_below).await?);
     }
     search(broker, info, max_ms).await
 }

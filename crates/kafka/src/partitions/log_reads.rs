@@ -15,7 +15,7 @@ pub async fn read_from<'a>(
     (client, cursors): (&Client, &'a Cursors),
     tag: Tag,
     offset: u64,
-    OffsetStatus { end, end_stamp, total_bytes, .. }: OffsetStatus,
+    OffsetStatus { end, end_stamp, total_bytes, arrival, .. }: OffsetStatus,
     max_bytes: usize,
 ) -> Result<History<'a>, ResponseError> {
     if let Some(mut cursor) = cursors.resume((tag, offset)) {
@@ -27,7 +27,8 @@ pub async fn read_from<'a>(
     }
     let first = seek(client, tag, Seek::Offset(offset)).await?;
     // Unless the offset was trimmed or skipped, an operator has given its record up.
-    if first.is_none_or(|mark| mark.offset > offset) {
+    // What earlier homes have deleted, the tail does not know.
+    if first.is_none_or(|mark| mark.offset > offset) || offset < arrival {
         let infos = client.survey(&[tag]).await.map_err(|_| NotLeaderOrFollower)?;
         let oldest = first_offset(client, &infos[0]).await?;
         // A consumer that is out of range may reset to the end, and so skip sound records. Where a
@@ -36,7 +37,9 @@ pub async fn read_from<'a>(
             infos[0].first_lost.is_some_and(|lost| first.is_none_or(|mark| lost < mark.stamp));
         let compacted_below = infos[0].survivors.as_ref().map_or(0, |it| it.offsets.end);
         let gone_below = infos[0].expired_below.max(compacted_below);
-        if infos[0].gaps.skip(offset) < if follows_loss { gone_below } else { oldest } {
+        if infos[0].gaps.skip(offset)
+            < if follows_loss { gone_below } else { oldest.max(gone_below) }
+        {
             return Err(OffsetOutOfRange);
         }
     }
@@ -56,8 +59,8 @@ pub async fn read_from<'a>(
     Ok(History::Log(cursor))
 }
 
-/// What takes a consumer to the end of a partition whose last offsets were given up or skipped.
-pub(super) fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
+/// What takes a consumer to the end of a partition whose last offsets have no record.
+pub fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
     if offset >= end {
         return Vec::new();
     }
@@ -67,12 +70,13 @@ pub(super) fn lost_tail(offset: u64, end: u64) -> Vec<u8> {
     batch
 }
 
-/// The oldest offset that a consumer can ask for.
+/// The partition's [start](TagInfo::start_offset), given its survey.
 pub async fn log_start(client: &Client, info: &TagInfo) -> Result<u64, ResponseError> {
-    match super::survivors::first_survivor_offset(info) {
-        Some(offset) => Ok(offset),
-        None => Ok(first_offset(client, info).await?.max(info.expired_below)),
-    }
+    let first = match info.trimmed > Stamp::ZERO && info.live_survivors().is_none() {
+        true => client.first(info).await.or(Err(NotLeaderOrFollower))?,
+        false => None,
+    };
+    Ok(info.start_offset(first))
 }
 
 /// The oldest offset that the partition's own tag retains, or the end if there is none.

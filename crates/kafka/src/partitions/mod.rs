@@ -17,8 +17,8 @@ use tagline_log::{ShardId, SliceMeta};
 use crate::leader_epoch::batch_epoch;
 
 pub use cursors::{Cursors, History};
-pub use log_reads::{end_of_epoch, log_start, read_from};
-pub use survivors::SurvivorReads;
+pub use log_reads::{end_of_epoch, log_start, lost_tail, read_from};
+pub use survivors::{Compacted, SurvivorReads};
 pub use tail_cache::{OffsetStatus, TailCache};
 pub use time_search::TimeSearch;
 

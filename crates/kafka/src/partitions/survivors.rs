@@ -12,16 +12,17 @@ use tagline_log::{Client, ReadError, Survivors, Tag, TagInfo};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::log_reads::lost_tail;
 use crate::host::PATIENCE;
 use crate::leader_epoch::batch_epoch;
 
 /// How many indexes are kept. Each takes about a ten thousandth of its copy.
 const CACHED_INDEXES: usize = 64;
 
-/// The oldest offset of a partition that has survivors. As in Kafka, compaction does not raise it.
-pub fn first_survivor_offset(info: &TagInfo) -> Option<u64> {
-    info.live_survivors().map(|it| info.gaps.skip(it.offsets.start.max(info.expired_below)))
+/// What a partition's survivors have from some offset on.
+pub enum Compacted {
+    Batches(Vec<u8>),
+    /// No record before this offset.
+    NoneBefore(u64),
 }
 
 /// What a node's reads of survivors share.
@@ -37,23 +38,20 @@ impl SurvivorReads {
         &self,
         client: &Client,
         tag: Tag,
-        offset: u64,
+        mut offset: u64,
         max_bytes: usize,
-    ) -> Result<Vec<u8>, ResponseError> {
+    ) -> Result<Compacted, ResponseError> {
         let attempts = async {
             loop {
                 let info = client.survey(&[tag]).await.or(Err(NotLeaderOrFollower))?.remove(0);
-                let (Some(copy), Some(start)) =
-                    (info.live_survivors(), first_survivor_offset(&info))
-                else {
-                    return Err(OffsetOutOfRange);
-                };
-                if info.gaps.skip(offset) < start {
+                let copy = info.live_survivors().ok_or(OffsetOutOfRange)?;
+                if info.gaps.skip(offset) < info.start_offset(None) {
                     return Err(OffsetOutOfRange);
                 }
                 match self.batches(client, copy, offset, max_bytes).await {
                     // A newer copy has just replaced it.
                     Err(Error::Read(ReadError::Trimmed(_))) => {}
+                    Ok(Compacted::NoneBefore(next)) if next < copy.offsets.end => offset = next,
                     read => return read.or(Err(NotLeaderOrFollower)),
                 }
             }
@@ -67,10 +65,10 @@ impl SurvivorReads {
         copy: &Survivors,
         offset: u64,
         max_bytes: usize,
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<Compacted, Error> {
         let index = self.index(client, copy).await?;
         let Some((first, later)) = index.chunks_from(offset).split_first() else {
-            return Ok(lost_tail(offset, copy.offsets.end));
+            return Ok(Compacted::NoneBefore(copy.offsets.end));
         };
         let (mut last, mut bytes) = (first, first.bytes);
         for next in later {
@@ -91,7 +89,11 @@ impl SurvivorReads {
                 }
             }
         }
-        Ok(if batches.is_empty() { lost_tail(offset, last.end_offset) } else { batches })
+        Ok(if batches.is_empty() {
+            Compacted::NoneBefore(last.end_offset)
+        } else {
+            Compacted::Batches(batches)
+        })
     }
 
     /// The offset and timestamp of the first survivor whose timestamp is at least `time_ms`.
@@ -101,9 +103,8 @@ impl SurvivorReads {
         info: &TagInfo,
         time_ms: i64,
     ) -> Result<Option<(u64, i64)>, Error> {
-        let (Some(copy), Some(start)) = (info.live_survivors(), first_survivor_offset(info)) else {
-            return Ok(None);
-        };
+        let Some(copy) = info.live_survivors() else { return Ok(None) };
+        let start = info.start_offset(None);
         for entry in self.index(client, copy).await?.chunks_from(start) {
             if entry.max_timestamp_ms < time_ms {
                 continue;
@@ -111,15 +112,15 @@ impl SurvivorReads {
             let mut slices = Log::read(client, copy.tag, entry.stamp.previous(), entry.stamp);
             let Some(slice) = slices.try_next().await? else { continue };
             let chunk = Chunk::decode(&slice.data)?;
-            let found = spawn_blocking(move || search(&chunk, start, time_ms));
-            if let Some(found) = found.await.or(Err(Error::Undecodable))?? {
+            let found = spawn_blocking(move || times(&chunk, start, time_ms));
+            if let Some(&found) = found.await.or(Err(Error::Undecodable))??.first() {
                 return Ok(Some(found));
             }
         }
         Ok(None)
     }
 
-    /// The greatest timestamp in the chunks that have not expired.
+    /// The greatest timestamp of the survivors that have not expired.
     pub async fn max_timestamp_ms(
         &self,
         client: &Client,
@@ -127,7 +128,18 @@ impl SurvivorReads {
     ) -> Result<Option<i64>, Error> {
         let Some(copy) = info.live_survivors() else { return Ok(None) };
         let index = self.index(client, copy).await?;
-        Ok(index.chunks_from(info.expired_below).iter().map(|it| it.max_timestamp_ms).max())
+        let start = info.start_offset(None);
+        let Some((first, later)) = index.chunks_from(start).split_first() else { return Ok(None) };
+        let mut max_ms = later.iter().map(|it| it.max_timestamp_ms).max();
+        // The first chunk's entry also covers its records that were deleted.
+        let mut slices = Log::read(client, copy.tag, first.stamp.previous(), first.stamp);
+        if let Some(slice) = slices.try_next().await? {
+            let chunk = Chunk::decode(&slice.data)?;
+            let times = spawn_blocking(move || times(&chunk, start, i64::MIN));
+            let times = times.await.or(Err(Error::Undecodable))??;
+            max_ms = max_ms.max(times.into_iter().map(|(_, ms)| ms).max());
+        }
+        Ok(max_ms)
     }
 
     async fn index(&self, client: &Client, copy: &Survivors) -> Result<Arc<Index>, Error> {
@@ -142,16 +154,17 @@ impl SurvivorReads {
     }
 }
 
-fn search(chunk: &Chunk, start: u64, time_ms: i64) -> Result<Option<(u64, i64)>, Error> {
-    let mut unpacker = Unpacker::new();
+/// The offset and timestamp of each record from `start` on whose timestamp is at least `time_ms`.
+fn times(chunk: &Chunk, start: u64, time_ms: i64) -> Result<Vec<(u64, i64)>, Error> {
+    let (mut unpacker, mut found) = (Unpacker::new(), Vec::new());
     for (batch, _) in chunk.batches().filter(|it| it.0.max_timestamp_ms() >= time_ms) {
         for record in unpacker.records(batch)? {
             let record = record?;
             let offset = batch.base_offset() as u64 + u64::from(record.index);
             if offset >= start && record.timestamp_ms >= time_ms {
-                return Ok(Some((offset, record.timestamp_ms)));
+                found.push((offset, record.timestamp_ms));
             }
         }
     }
-    Ok(None)
+    Ok(found)
 }

@@ -5,6 +5,7 @@
 //! partitions it touches, a waiting fetch costs no message, and further consumers cost the log
 //! nothing.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -35,7 +36,10 @@ const SWEEP: Duration = Duration::from_secs(1);
 /// A tail that nobody has looked at for this many sweeps keeps nothing.
 const IDLE_SWEEPS: u32 = 10;
 /// How often a feed asks where its partitions start. The log does not push that.
-const START_REFRESH: Duration = Duration::from_secs(5);
+const START_REFRESH: Duration = Duration::from_secs(1);
+/// A start that has moved is not told to consumers for this many sweeps. librdkafka seeks to the beginning
+/// by the start that it was last told, and goes to the end if that has expired. Without one, it asks.
+const SETTLING_SWEEPS: u32 = 10;
 
 struct Tail {
     buffer: Buffer,
@@ -47,8 +51,12 @@ struct Tail {
     end_stamp: Stamp,
     /// How many offsets before the confirmed end were skipped.
     skipped: u64,
-    /// See [`OffsetStatus::start`].
-    start: u64,
+    /// See [`OffsetStatus::next`].
+    next: u64,
+    /// See [`OffsetStatus::arrival`].
+    arrival: u64,
+    /// How many more sweeps must pass before the start counts as settled.
+    unsettled_sweeps: u32,
     /// See [`OffsetStatus::expired_end`].
     expired_end: u64,
     /// The end at the last sweep.
@@ -65,12 +73,16 @@ struct Tail {
 /// Where an offset stands in its partition.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OffsetStatus {
-    /// Nothing before this is retained. It may be a few seconds out of date.
-    pub start: u64,
-    /// The offset after the last record before `start`. It is less if offsets were skipped there.
+    /// The start that consumers are told, unless it is on the move or on an earlier home.
+    pub start: Option<u64>,
+    /// The offset after the last record that has expired. It may be a second out of date.
     pub expired_end: u64,
-    /// Everything before this is committed. So may more be, by now.
+    /// The offset at which the partition came to its present home.
+    pub arrival: u64,
+    /// The offset after the last record that is committed. There may be more by now.
     pub end: u64,
+    /// The offset that the next record was to get, when the shard was last asked. A gap puts it beyond `end`.
+    pub next: u64,
     /// That of the last batch before `end`.
     pub end_stamp: Stamp,
     /// The size of all that lies before `end`, trimmed batches too.
@@ -130,7 +142,10 @@ impl View<'_> {
         }
         let buffer = &tail.buffer;
         Some(OffsetStatus {
-            start: tail.start,
+            start: Some(tail.expired_end)
+                .filter(|&it| tail.unsettled_sweeps == 0 && it >= tail.arrival),
+            arrival: tail.arrival,
+            next: tail.next,
             expired_end: tail.expired_end,
             end: tail.confirmed_end.max(buffer.end_offset()),
             end_stamp: tail.end_stamp,
@@ -159,11 +174,12 @@ impl TailCache {
 
     /// Learns from the leader of `shard` where these tags end, and starts the tails that are
     /// missing. Gives the ends, in order, and none for a tag that has moved away or been deleted.
+    /// Each runs from the offset after the last record to that of the next.
     pub async fn confirm(
         &self,
         shard: ShardId,
         tags: Vec<Tag>,
-    ) -> Result<Vec<Option<u64>>, Failure> {
+    ) -> Result<Vec<Option<RangeInclusive<u64>>>, Failure> {
         let described = self.client.describe(shard, tags).await?;
         let is_here = |info: &TagInfo| info.moved_to.is_none() && !info.is_retired();
         // The answer is of one moment, so none of the tags has a slice between its own last one
@@ -171,14 +187,17 @@ impl TailCache {
         let (mut new_tags, mut stamp) = (Vec::new(), Stamp::ZERO);
         let tails = &mut self.state.lock().tails;
         for info in described.iter().filter(|info| is_here(info)) {
-            let end = info.end_offset();
+            let end = info.written_end();
             let tail = tails.entry(info.tag).or_insert_with(|| {
                 new_tags.push(info.tag);
                 stamp = stamp.max(info.trimmed).max(info.last.unwrap_or_default().stamp);
-                Tail::starting_at(end)
+                let (expired_end, arrival) =
+                    (info.gaps.rewind(info.expired_below), info.arrival_offset);
+                Tail { expired_end, arrival, ..Tail::starting_at(end) }
             });
             tail.note_start(info);
-            tail.skipped = tail.skipped.max(end - info.total_count());
+            tail.skipped = tail.skipped.max(end - info.gaps.count(0..end));
+            tail.next = tail.next.max(info.end_offset());
             tail.confirmed_end = tail.confirmed_end.max(end);
             tail.total_bytes = tail.total_bytes.max(info.total_bytes);
             tail.end_stamp = tail.end_stamp.max(info.last.unwrap_or_default().stamp);
@@ -188,7 +207,10 @@ impl TailCache {
             let spec = ReadSpec { from, order: Order::Ahead, ..ReadSpec::new(new_tags.clone()) };
             self.runtime.spawn(self.clone().feed(shard, self.client.reader(spec), new_tags));
         }
-        Ok(described.iter().map(|it| is_here(it).then(|| it.end_offset())).collect())
+        Ok(described
+            .iter()
+            .map(|it| is_here(it).then(|| it.written_end()..=it.end_offset()))
+            .collect())
     }
 
     async fn feed(self, shard: ShardId, mut reader: Reader, tags: Vec<Tag>) {
@@ -273,7 +295,9 @@ impl Tail {
             total_bytes: 0,
             end_stamp: Stamp::ZERO,
             skipped: 0,
-            start: 0,
+            next: end,
+            arrival: 0,
+            unsettled_sweeps: 0,
             expired_end: 0,
             swept_end: end,
             asked: end,
@@ -284,9 +308,10 @@ impl Tail {
     }
 
     fn note_start(&mut self, TagInfo { gaps, expired_below, .. }: &TagInfo) {
-        let last_expired = gaps.count(0..*expired_below).checked_sub(1);
-        self.start = self.start.max(gaps.skip(*expired_below));
-        self.expired_end = self.expired_end.max(last_expired.map_or(0, |it| gaps.nth(it) + 1));
+        let expired_end = gaps.rewind(*expired_below);
+        if expired_end > self.expired_end {
+            (self.expired_end, self.unsettled_sweeps) = (expired_end, SETTLING_SWEEPS);
+        }
     }
 
     fn note_asked(&mut self, offset: u64) {
@@ -301,6 +326,7 @@ impl Tail {
     /// Drops old batches, and says whether it is still wanted.
     fn sweep(&mut self) -> bool {
         self.idle_sweeps = self.idle_sweeps.saturating_add(1);
+        self.unsettled_sweeps = self.unsettled_sweeps.saturating_sub(1);
         let asked = self.buffer.batch_start(self.asked);
         let is_stuck = asked < self.swept_end && asked <= self.buffer.start_offset();
         self.stuck_sweeps = if is_stuck { self.stuck_sweeps.saturating_add(1) } else { 0 };

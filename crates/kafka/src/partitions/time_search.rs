@@ -59,6 +59,22 @@ impl TimeSearch {
         Err(NotLeaderOrFollower)
     }
 
+    /// The greatest timestamp of a slice's records from `start` on, or -1. The header will do, unless it
+    /// covers deleted records or its producer left the field unset.
+    pub async fn max_timestamp_ms(&self, slice: Slice, start: u64) -> Result<i64, ResponseError> {
+        let declared_ms = Batch::parse(&slice.data).map_or(-1, Batch::max_timestamp_ms);
+        if slice.mark.offset >= start && declared_ms >= 0 {
+            return Ok(declared_ms);
+        }
+        let mut unpacker = self.unpacker.clone().lock_owned().await;
+        let scan = move || {
+            let records = unpacker.records(Batch::parse(&slice.data).ok()?).ok()?.flatten();
+            let kept = records.filter(|it| slice.mark.offset + u64::from(it.index) >= start);
+            kept.map(|it| it.timestamp_ms).max()
+        };
+        Ok(spawn_blocking(scan).await.or(Err(NotLeaderOrFollower))?.unwrap_or(-1))
+    }
+
     async fn look_through(
         &self,
         mut slices: VecDeque<Slice>,

@@ -185,6 +185,16 @@ impl Client {
         Ok(candidates.into_iter().max_by_key(Slice::position))
     }
 
+    /// The stamp of the last slice of `tag` on any shard, even if that was trimmed. Zero if it has had none.
+    pub async fn last_stamp(&self, tag: Tag) -> Result<Stamp, Failure> {
+        let mut last = Stamp::ZERO;
+        for answer in self.on_each_shard(tag, Query::Describe(vec![tag]).into()).await? {
+            let Answer::Tags(infos) = answer else { return Err(Failure::Unknown) };
+            last = infos.iter().filter_map(|it| Some(it.last?.stamp)).fold(last, Stamp::max);
+        }
+        Ok(last)
+    }
+
     /// Drops the slices of `tag` at or below `through` on every shard, as far as holds allow.
     pub async fn trim(&self, tag: Tag, through: Stamp) -> Result<(), Failure> {
         self.on_each_shard(tag, Command::Trim(vec![(tag, through)]).into()).await.map(drop)

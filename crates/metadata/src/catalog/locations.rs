@@ -43,6 +43,12 @@ impl Catalog {
         tag.anchor() == shard || self.trail(tag).iter().any(|&(home, _)| home == shard)
     }
 
+    /// The tags that have been moved to `shard` and are still there.
+    pub fn moved_to(&self, shard: ShardId) -> impl Iterator<Item = Tag> {
+        let trails = self.growth.trails.iter();
+        trails.filter(move |it| it.1.last().is_some_and(|it| it.0 == shard)).map(|it| *it.0)
+    }
+
     /// The shards that these tags have been on or are being moved to, with repeats.
     pub(crate) fn shards_of(
         &self,

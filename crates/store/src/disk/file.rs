@@ -196,6 +196,12 @@ impl Disk for FileDisk {
         Ok(files)
     }
 
+    fn drop_cached(&self, name: FileName) {
+        if let Ok(file) = self.file(name, Access::Cached, false) {
+            _ = fadvise(&*file, 0, None, Advice::DontNeed);
+        }
+    }
+
     fn read(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         if is_wal(name) && self.recent_writes.lock().read(name, offset, buffer, Instant::now()) {
             return Ok(buffer.len());

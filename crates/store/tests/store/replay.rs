@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tagline_log::LogEnd;
+use tagline_log::{LogEnd, Slice, Stamp};
 use tagline_store::*;
 
 use crate::harness::{Harness, SHARD, damage, entry, identity, slice, tag};
@@ -115,4 +116,43 @@ fn a_bad_sector_in_one_manifest_is_written_over_and_with_one_in_each_the_opening
     let disk = Arc::new(BadSectors(disk, Vec::from(copies).into()));
     let error = Store::open(disk, &identity(), StoreConfig::tiny()).err();
     assert!(matches!(error, Some(OpenError::Io { .. })), "{error:?}");
+}
+
+/// A store with some slices, in whose files of the chosen kinds reads have just begun to fail.
+fn with_failing_reads(fails: fn(&FileName) -> bool) -> (Arc<BadSectors>, Harness, Vec<Slice>) {
+    let disk = Arc::new(BadSectors(MemoryDisk::new(0), Mutex::default()));
+    let mut rig = Harness::with(disk.clone(), StoreConfig::tiny());
+    let slices = Vec::from_iter((0..20).flat_map(|_| rig.write(&[(tag(0), 30)])));
+    rig.settle();
+    *disk.1.lock() = disk.list().unwrap().into_keys().filter(fails).collect();
+    (disk, rig, slices)
+}
+
+#[test]
+fn reads_that_fail_for_a_while_cost_no_slice() {
+    let (disk, mut rig, slices) = with_failing_reads(|it| !matches!(it, FileName::Manifest(_)));
+    assert_eq!(rig.read(tag(0), 0), Err(ReadFailure::Damaged));
+    rig.wait(Duration::from_secs(20));
+    disk.1.lock().clear();
+    rig.settle();
+    assert_eq!(rig.read(tag(0), 0), Ok(slices));
+    assert_eq!(rig.events, []);
+}
+
+#[test]
+fn a_sector_that_stays_unreadable_is_reported_as_damage() {
+    let (_, mut rig, _) = with_failing_reads(|it| !matches!(it, FileName::Manifest(_)));
+    rig.wait(Duration::from_secs(70));
+    assert!(matches!(rig.events[..], [Event::Damaged { .. }, ..]), "{:?}", rig.events);
+}
+
+#[test]
+fn a_store_that_can_read_nothing_stops_and_loses_nothing() {
+    let (disk, mut rig, slices) = with_failing_reads(|_| true);
+    rig.store.read(SHARD, vec![(tag(0), Stamp::ZERO)], Stamp::MAX, 1000);
+    while let Some(job) = rig.store.poll_job() {
+        rig.store.handle_done(job.run());
+    }
+    assert!(matches!(rig.store.poll_event(), Some(Event::Failed(_))));
+    assert_eq!(Harness::on(&disk.0).read(tag(0), 0), Ok(slices));
 }

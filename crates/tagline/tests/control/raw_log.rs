@@ -35,6 +35,28 @@ fn tags_are_appended_to_read_from_a_position_and_trimmed() {
 }
 
 #[test]
+fn a_read_from_a_trimmed_position_fails_even_if_nothing_is_left() {
+    let cluster = cluster(1, &[]);
+    let cli = cluster.cli();
+    let positions = run(cli, "log append --tag a one two");
+    run(cli, &format!("log trim a --through {}", positions[1]));
+    let error = cli.run(&["log", "read", "--tag", "a", "--from", &positions[1]]).unwrap_err();
+    assert!(error.to_string().contains("trimmed"), "{error}");
+    assert!(slices(cli, "log read --tag a").is_empty());
+}
+
+#[test]
+fn a_windows_line_end_is_no_part_of_a_record() {
+    let cluster = cluster(1, &[]);
+    let mut appender = cluster.cli().command();
+    appender.args(["log", "append", "--tag", "a"]).stdin(Stdio::piped()).stdout(Stdio::null());
+    let mut appender = appender.spawn().unwrap();
+    appender.stdin.take().unwrap().write_all(b"one\r\n").unwrap();
+    assert!(appender.wait().unwrap().success());
+    assert!(cluster.cli().run(&["log", "last", "a"]).unwrap().ends_with("\tone\n"));
+}
+
+#[test]
 fn a_follower_gets_every_line_of_standard_input_in_order() {
     let cluster = cluster(1, &[]);
     let lines: Vec<_> = (0..5000).map(|it| it.to_string()).collect();

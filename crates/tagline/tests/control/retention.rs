@@ -113,3 +113,26 @@ async fn a_jobs_unread_input_and_its_state_are_kept_until_it_is_removed() {
     );
     assert_eq!([refusal(JobId(0)).await, refusal(JobId(job.id.0 + 1)).await], [None; 2]);
 }
+
+#[tokio::test]
+async fn a_limit_on_size_counts_what_a_partition_has_on_its_earlier_home() {
+    let cluster = cluster(1, &[]);
+    let admin = connect(&cluster).await;
+    for (name, limit) in
+        [("wide", Limit::PartitionBytes as fn(_) -> _), ("long", Limit::StreamBytes)]
+    {
+        let tag = filled(&admin, name, FOR_EVER).await;
+        let to = if tag.anchor().0 == 1 { "2" } else { "1" };
+        let what = ["shard", "move", "--stream", name, "--partition", "0", "--to", to];
+        cluster.cli().run(&what).unwrap();
+        admin.edit(Edit::LimitStream(name.into(), vec![limit(Some(500))])).await.unwrap();
+        wait_until_kept(&admin, tag, 5).await;
+        admin
+            .client()
+            .call(tag.anchor(), Command::Publish(vec![hundred_bytes(tag)]))
+            .await
+            .unwrap();
+        wait_until_kept(&admin, tag, 4).await;
+        assert_eq!(admin.client().survey(&[tag]).await.unwrap()[0].expired_below, 6);
+    }
+}

@@ -67,6 +67,17 @@ fn a_byte_order_mark_is_no_part_of_the_first_key() {
 }
 
 #[test]
+fn a_windows_line_end_is_no_part_of_a_value() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    let mut write = cluster.cli().command();
+    write.args(["stream", "write", TOPIC, "-K", ":", "--tombstones"]).stdin(Stdio::piped());
+    let mut write = write.spawn().unwrap();
+    write.stdin.take().unwrap().write_all(b"a:1\r\nb:\r\n").unwrap();
+    assert!(write.wait().unwrap().success());
+    assert_eq!(cluster.with_leader(|it| crate::compaction::consume(it, 0)), ["0:a=1", "1:b"]);
+}
+
+#[test]
 fn neither_many_records_nor_an_endless_line_make_a_batch_too_large() {
     let cluster = Cluster::start(&[]);
     let (key, records) = ("k".repeat(100_000), ["x"; 100]);

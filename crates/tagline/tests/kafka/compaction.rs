@@ -1,18 +1,25 @@
 //! Compacted topics, and other ways in which a topic's records go or are restamped.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
 use kafka_protocol::ResponseError::{InvalidRecord, OffsetOutOfRange, PolicyViolation};
-use tagline_batch::{BatchBuilder, Unpacker, batches};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tagline_batch::{BatchBuilder, Compression, Unpacker, batches};
 
 use crate::configs::set;
 use crate::harness::{Cluster, until};
 use crate::wire::*;
 
 const MAX_TIMESTAMP: i64 = -3;
+/// Long enough for a few rounds of the cleaner.
+const SOME_ROUNDS: Duration = Duration::from_secs(5);
 
 /// Each record is `KEY=VALUE`, or only a key for a tombstone. Its timestamp is ten times its offset.
-fn write(wire: &mut Wire, records: &[&str]) {
+pub fn write(wire: &mut Wire, records: &[&str]) {
     let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
     for (offset, record) in (wire.list_offset(LATEST).unwrap()..).zip(records) {
         let mut parts = record.split('=').map(str::as_bytes);
@@ -23,12 +30,16 @@ fn write(wire: &mut Wire, records: &[&str]) {
 }
 
 /// What a consumer gets from `offset` to the end, as `OFFSET:KEY=VALUE`.
-fn consume(wire: &mut Wire, mut offset: i64) -> Outcome<Vec<String>> {
+pub fn consume(wire: &mut Wire, mut offset: i64) -> Outcome<Vec<String>> {
     let (end, mut rows, mut unpacker) = (wire.list_offset(LATEST)?, Vec::new(), Unpacker::new());
     while offset < end {
         let response = wire.call(&fetch([(0, offset)], Duration::ZERO)).map_err(lost)?;
         let answer = &response.responses[0].partitions[0];
         for batch in batches(outcome(answer.error_code, answer.records.as_deref())?.unwrap()) {
+            assert!(
+                unpacker.records(batch).unwrap().count() > 0,
+                "kafka-go and KafkaJS cannot pass this"
+            );
             for record in unpacker.records(batch).unwrap().map(Result::unwrap) {
                 let at = batch.base_offset() + i64::from(record.index);
                 let parts =
@@ -43,7 +54,7 @@ fn consume(wire: &mut Wire, mut offset: i64) -> Outcome<Vec<String>> {
     Ok(rows)
 }
 
-fn delete(wire: &mut Wire, offset: i64) -> Outcome<i64> {
+pub fn delete(wire: &mut Wire, offset: i64) -> Outcome<i64> {
     let answer = &wire.call(&delete_records(offset)).unwrap().topics[0].partitions[0];
     outcome(answer.error_code, answer.low_watermark)
 }
@@ -72,10 +83,9 @@ fn survivors_keep_their_offsets_and_times_and_tombstones_go_when_theirs_is_up() 
 
     set(&mut wire, "retention.ms", 1);
     set(&mut wire, "delete.retention.ms", 1);
-    until(|| Ok(consume(&mut wire, 0)? == ["1:b=1", "4:a=3"]));
-    assert_eq!(wire.list_offset(MAX_TIMESTAMP), Ok(4));
     write(&mut wire, &["d=1"]);
-    assert_eq!(consume(&mut wire, 0).unwrap(), ["1:b=1", "4:a=3", "6:d=1"]);
+    until(|| Ok(consume(&mut wire, 0)? == ["1:b=1", "4:a=3", "6:d=1"]));
+    assert_eq!([50, MAX_TIMESTAMP].map(|it| wire.list_offset(it)), [Ok(6), Ok(6)]);
     let read = |options: &[&str]| {
         cluster.cli().run(&[&["stream", "read", TOPIC, "-K", ":"], options].concat()).unwrap()
     };
@@ -144,4 +154,120 @@ fn log_append_time_replaces_a_producers_timestamps_and_a_retry_is_still_stored_o
     assert_eq!((wire.produce(sent), wire.list_offset(LATEST)), (Ok(0), Ok(2)));
     assert_eq!([time_ms, time_ms + 1].map(|it| wire.list_offset(it)), [Ok(0), Ok(-1)]);
     assert_eq!(cluster.read_all(), rows(0, &["1", "2"]));
+}
+
+#[test]
+fn tombstones_stay_once_compaction_is_turned_off() {
+    let cluster = Cluster::start(&["--cleanup", "compact"]);
+    let mut wire = cluster.leader();
+    write(&mut wire, &["a=1", "a", "b=1"]);
+    set(&mut wire, "max.compaction.lag.ms", 1);
+    until(|| Ok(consume(&mut wire, 0)? == ["1:a", "2:b=1"]));
+    set(&mut wire, "cleanup.policy", "delete");
+    set(&mut wire, "delete.retention.ms", 1);
+    sleep(SOME_ROUNDS);
+    assert_eq!(cluster.with_leader(|wire| consume(wire, 0)), ["1:a", "2:b=1"]);
+}
+
+#[test]
+fn a_last_tombstone_stays_until_a_record_follows_so_that_no_consumer_needs_an_empty_batch() {
+    let cluster = Cluster::start(&["--cleanup", "compact"]);
+    let mut wire = compacted(&cluster);
+    write(&mut wire, &["b"]);
+    set(&mut wire, "delete.retention.ms", 1);
+    until(|| Ok(consume(&mut wire, 0)? == ["4:a=3", "6:b"]));
+    sleep(SOME_ROUNDS);
+    assert_eq!(cluster.with_leader(|wire| consume(wire, 0)), ["4:a=3", "6:b"]);
+    write(&mut wire, &["d=1"]);
+    until(|| Ok(consume(&mut wire, 0)? == ["4:a=3", "7:d=1"]));
+}
+
+/// One batch, in which each record has its timestamp as its key.
+fn write_at(wire: &mut Wire, times_ms: &[i64]) {
+    let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
+    times_ms.iter().for_each(|&ms| builder.push(ms, Some(ms.to_string().as_bytes()), Some(b"")));
+    builder.finish(None, &mut data);
+    wire.produce(data).unwrap();
+}
+
+/// Returns once all that was written before has been through a pass.
+fn compact(wire: &mut Wire) {
+    let end = wire.list_offset(LATEST).unwrap();
+    write_at(wire, &[0, 0]);
+    set(wire, "max.compaction.lag.ms", 1);
+    until(|| Ok(consume(wire, end)?.len() == 1));
+}
+
+#[test]
+fn the_greatest_timestamp_is_that_of_a_record_which_was_not_deleted() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    let mut wire = cluster.leader();
+    write_at(&mut wire, &[90, 80, 10, 70, 20]);
+    assert_eq!((delete(&mut wire, 1), wire.list_offset(MAX_TIMESTAMP)), (Ok(1), Ok(1)));
+    set(&mut wire, "cleanup.policy", "compact,delete");
+    compact(&mut wire);
+    assert_eq!((delete(&mut wire, 2), wire.list_offset(MAX_TIMESTAMP)), (Ok(2), Ok(3)));
+}
+
+/// Sarama keeps a record's distance from its batch's timestamp in 64 bits of nanoseconds.
+#[test]
+fn survivors_whose_timestamps_are_centuries_apart_share_no_batch() {
+    let cluster = Cluster::start(&["--cleanup", "compact"]);
+    let mut wire = cluster.leader();
+    write_at(&mut wire, &[1_800_000_000_000_000]);
+    write_at(&mut wire, &[1_800_000_000_000]);
+    compact(&mut wire);
+    let response = wire.call(&fetch([(0, 0)], Duration::ZERO)).unwrap();
+    let records = response.responses[0].partitions[0].records.as_deref().unwrap();
+    assert_eq!(Vec::from_iter(batches(records).map(|it| it.base_offset())), [0, 1]);
+}
+
+#[test]
+fn a_large_record_that_its_producer_packed_well_does_not_stop_compaction() {
+    let cluster = Cluster::start(&["--cleanup", "compact"]);
+    let (mut wire, mut rng) = (cluster.leader(), StdRng::seed_from_u64(0));
+    let value = Vec::from_iter((0..700_000).map(|_| rng.random::<u8>())).repeat(14);
+    let (mut builder, mut data) = (BatchBuilder::new(Compression::Zstd), Vec::new());
+    builder.push(0, Some(b"large"), Some(&value));
+    builder.finish(None, &mut data);
+    wire.produce(data).unwrap();
+    compact(&mut wire);
+}
+
+/// What `stream read` says if its output is not taken while `overtake` runs.
+fn error_of_overtaken_read(options: &[&str], overtake: impl FnOnce(&mut Wire)) -> String {
+    let cluster = Cluster::start(&["--cleanup", "compact", "--partitions", "1"]);
+    let (mut wire, value) = (cluster.leader(), "x".repeat(500_000));
+    (0..60).for_each(|key| write(&mut wire, &[&format!("key{key}={value}")]));
+    compact(&mut wire);
+    let mut read = cluster.cli().command();
+    read.args(["stream", "read", TOPIC])
+        .args(options)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
+    let mut read = read.spawn().unwrap();
+    let mut lines = BufReader::new(read.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    overtake(&mut wire);
+    lines.for_each(drop);
+    String::from_utf8(read.wait_with_output().unwrap().stderr).unwrap()
+}
+
+#[test]
+fn a_read_up_to_the_present_fails_if_a_pass_replaces_its_records_by_later_ones() {
+    let error = error_of_overtaken_read(&[], |wire| {
+        write(wire, &["key59=new"]);
+        compact(wire);
+    });
+    assert!(error.contains("min.compaction.lag.ms"), "{error}");
+}
+
+#[test]
+fn a_read_fails_if_the_tombstone_of_a_record_that_it_gave_is_dropped_ahead_of_it() {
+    let error = error_of_overtaken_read(&["--follow", "--limit", "61"], |wire| {
+        write(wire, &["key0", "last=1"]);
+        set(wire, "delete.retention.ms", 1);
+        until(|| Ok(consume(wire, 62)? == ["63:last=1"]));
+    });
+    assert!(error.contains("delete.retention.ms"), "{error}");
 }

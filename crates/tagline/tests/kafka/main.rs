@@ -6,6 +6,7 @@ mod commands;
 mod compaction;
 mod configs;
 mod deletions;
+mod extents;
 mod failover;
 mod fetch;
 mod fuzz;

@@ -297,3 +297,28 @@ fn a_loss_expires_although_it_is_all_that_a_new_leader_finds_of_a_partition() {
     let mut partition = Lossy { floors: Floors::new(), lost: vec![11..=100], ..Lossy::new(None) };
     assert_eq!([10, 100].map(|expired| partition.round(true, expired)), [None, Some(100)]);
 }
+
+/// A backup may keep deleted records from being trimmed.
+#[test]
+fn records_that_were_deleted_on_request_do_not_count_towards_a_streams_limit() {
+    for (deleted, trimmed) in [(1, 1), (40, 40), (40, 0)] {
+        let retention = Retention { ms: None, partition_bytes: None, stream_bytes: Some(100) };
+        let (mut tags, catalog) = orders(retention);
+        let (mut floors, mut usage, mut delays) = Default::default();
+        let mut round = |tags: &[TagInfo]| {
+            let (sound, missing) = (Some(Stamp::MAX), Vec::new());
+            let cluster = DamagedShard { sound, missing, trims: RefCell::default() };
+            let round =
+                Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired: [].into() };
+            round.run(tags, &mut floors, &mut usage, &mut delays).now_or_never().unwrap().unwrap();
+            cluster.trims.take()
+        };
+        let grow =
+            |info: &mut TagInfo, to| (info.last, info.total_bytes) = (Some(mark(Stamp(to))), to);
+        tags.iter_mut().for_each(|info| grow(info, 50));
+        assert_eq!(round(&tags), []);
+        (tags[0].expired_below, tags[0].trimmed) = (deleted, Stamp(trimmed));
+        grow(&mut tags[1], 50 + deleted);
+        assert_eq!(round(&tags).iter().find(|it| it.0 == tags[1].tag || it.2 > deleted), None);
+    }
+}

@@ -5,14 +5,14 @@ use std::future::ready;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use kafka_protocol::ResponseError::{NotLeaderOrFollower, OffsetOutOfRange};
+use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_log::{Seek, ShardId, Tag};
 
 use super::{Session, Want};
 use crate::Broker;
 use crate::api::MAX_BATCH_BYTES;
 use crate::headroom::BACKGROUND_BYTES;
-use crate::partitions::{Allowance, History, OffsetStatus, read_from};
+use crate::partitions::{Allowance, Compacted, History, OffsetStatus, lost_tail, read_from};
 
 /// How many partitions' history one fetch reads at a time.
 const CONCURRENT_READS: usize = 8;
@@ -102,15 +102,7 @@ async fn take_history(broker: &Broker, session: &mut Session, budget: &mut Budge
         *max_bytes = (*max_bytes).min((2 * it.likely_bytes_from(*offset) + SLACK_BYTES) as usize);
     }
     let read = move |(index, tag, offset, standing, max_bytes)| async move {
-        let (client, survivors) = (&broker.host.client, &broker.survivors);
-        let read = async {
-            match read_from((client, &broker.cursors), tag, offset, standing, max_bytes).await {
-                Err(OffsetOutOfRange) => Box::pin(survivors.fetch(client, tag, offset, max_bytes))
-                    .await
-                    .map(History::Batches),
-                read => read,
-            }
-        };
+        let read = read_history(broker, tag, offset, standing, max_bytes);
         // A node that has lost its lead may be cut off, and would wait in vain.
         tokio::select! {
             biased;
@@ -142,6 +134,29 @@ async fn take_history(broker: &Broker, session: &mut Session, budget: &mut Budge
         session.turn = index + usize::from(taken > 0);
         if taken == 0 || budget.bytes == 0 || backlog_bytes == 0 {
             break;
+        }
+    }
+}
+
+/// Reads from the partition's own tag, or else from its survivors. At an offset without a record it gives the
+/// next record, if there is one: several libraries mishandle a batch that has none.
+async fn read_history(
+    broker: &Broker,
+    tag: Tag,
+    mut offset: u64,
+    standing: OffsetStatus,
+    max_bytes: usize,
+) -> Result<History<'_>, ResponseError> {
+    let client = &broker.host.client;
+    loop {
+        match read_from((client, &broker.cursors), tag, offset, standing, max_bytes).await {
+            Err(OffsetOutOfRange) => {}
+            read => return read,
+        }
+        match Box::pin(broker.survivors.fetch(client, tag, offset, max_bytes)).await? {
+            Compacted::Batches(batches) => return Ok(History::Batches(batches)),
+            Compacted::NoneBefore(next) if offset < next && next < standing.end => offset = next,
+            Compacted::NoneBefore(next) => return Ok(History::Batches(lost_tail(offset, next))),
         }
     }
 }

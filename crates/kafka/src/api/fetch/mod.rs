@@ -52,7 +52,7 @@ struct Want {
     confirmed_end: Option<u64>,
     records: Rope,
     /// The start and the end that the session's last answer gave.
-    told: Option<(u64, u64)>,
+    told: Option<(Option<u64>, u64)>,
 }
 
 pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<Rope, CloseReason> {
@@ -118,14 +118,17 @@ impl Topic {
 impl Want {
     /// What the client has not been told yet, if anything, without the records.
     fn take_news(&mut self) -> Option<PartitionData> {
+        // A consumer may be in a gap after the last record. It is then at the end.
         let end = self.standing.map(|standing| standing.end).max(self.confirmed_end.take());
-        let start = self.standing.map_or(0, |standing| standing.start);
+        let end = end.map(|end| end.max(self.offset));
+        let start = self.standing.and_then(|standing| standing.start);
         let bounds = end.filter(|_| self.tag.is_ok()).map(|end| (start, end));
         if bounds.is_some() && bounds == self.told && self.records.is_empty() {
             return None;
         }
         self.told = bounds;
-        let (start, end) = bounds.map_or((-1, -1), |(start, end)| (start as i64, end as i64));
+        let (start, end) =
+            bounds.map_or((-1, -1), |(start, end)| (start.map_or(-1, |it| it as i64), end as i64));
         let news = PartitionData::default()
             .with_partition_index(self.partition)
             .with_error_code(code_of(&self.tag))

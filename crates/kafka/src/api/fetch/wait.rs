@@ -84,10 +84,11 @@ async fn confirm_on(broker: &Broker, shard: ShardId, wants: Vec<(Tag, &mut Want)
     let ends = broker.tails.confirm(shard, wants.iter().map(|(tag, _)| *tag).collect()).await;
     let mut ends = ends.into_iter().flatten();
     for (_, want) in wants {
-        want.confirmed_end = ends.next().flatten();
-        match want.confirmed_end {
+        let end = ends.next().flatten();
+        want.confirmed_end = end.as_ref().map(|it| *it.start());
+        match end {
             None => want.tag = Err(NotLeaderOrFollower),
-            Some(end) if want.offset > end => want.tag = Err(OffsetOutOfRange),
+            Some(end) if want.offset > *end.end() => want.tag = Err(OffsetOutOfRange),
             Some(_) => {}
         }
     }
@@ -95,6 +96,7 @@ async fn confirm_on(broker: &Broker, shard: ShardId, wants: Vec<(Tag, &mut Want)
 
 /// Whether it has no tail yet, or asks for more than the tail knows of.
 fn is_in_doubt(want: &Want) -> bool {
-    let is_known = want.standing.is_some_and(|standing| want.offset <= standing.end);
+    let is_known =
+        want.standing.is_some_and(|standing| want.offset <= standing.end.max(standing.next));
     want.tag.is_ok() && !is_known && want.confirmed_end.is_none()
 }

@@ -184,7 +184,7 @@ fn random_edit(rng: &mut StdRng, shards: &[ShardId]) -> Edit {
 async fn clean(link: Link, seed: u64, view: View) {
     let mut cleaners = BTreeMap::new();
     loop {
-        let (catalog, led) = view.borrow().clone();
+        let (catalog, led) = (|| view.borrow().0.clone(), view.borrow().1.clone());
         for replica in &led {
             let cleaner =
                 cleaners.entry(replica.shard).or_insert_with(|| Cleaner::new(TUNING, seed));

@@ -8,8 +8,7 @@ use std::io::{self, Write};
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use tagline_log::{
-    Cursor, Order, Position, ReadSpec, Record, ShardId, Slice, Stamp, Start, Tag, WriterId,
-    WriterSpec,
+    Cursor, Order, Position, ReadSpec, Record, ShardId, Slice, Start, Tag, WriterId, WriterSpec,
 };
 use tagline_metadata::{Admin, Catalog, Edit};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -128,9 +127,12 @@ async fn append(admin: &Admin, catalog: Catalog, args: Append) -> anyhow::Result
         };
         if args.records.is_empty() {
             let mut lines = BufReader::new(tokio::io::stdin()).split(b'\n');
-            while let Some(data) = lines.next_segment().await?
-                && send(data).await?
-            {}
+            while let Some(mut data) = lines.next_segment().await? {
+                data.pop_if(|last| *last == b'\r');
+                if !send(data).await? {
+                    break;
+                }
+            }
         }
         for record in args.records {
             send(record.into_bytes()).await?;
@@ -168,9 +170,8 @@ async fn read(admin: &Admin, mut catalog: Catalog, args: Read, json: bool) -> an
         spec.from = Start::After(Cursor::after(before));
     }
     if !args.follow {
-        let lasts = try_join_all(names.keys().map(|&tag| admin.client().last(tag))).await?;
-        let end = lasts.into_iter().flatten().map(|slice| slice.mark.stamp).max();
-        spec.through = Some(end.unwrap_or(Stamp::ZERO));
+        let lasts = try_join_all(names.keys().map(|&tag| admin.client().last_stamp(tag))).await?;
+        spec.through = lasts.into_iter().max();
     }
     let mut reader = admin.client().reader(spec);
     let mut left = args.limit.unwrap_or(usize::MAX);

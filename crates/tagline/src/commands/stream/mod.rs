@@ -199,11 +199,10 @@ async fn extent(client: &Client, catalog: &Catalog, info: &TagInfo) -> anyhow::R
     let (shard, end) = (catalog.home(info.tag), info.end_offset());
     let first = client.first(info).await?;
     let survivors = info.live_survivors();
-    let start = survivors.map(|it| it.offsets.start).or(first.map(|mark| mark.offset));
     Ok(Extent {
         partition: info.tag.index(),
         shard,
-        start: start.map_or(end, |start| start.max(info.expired_below).min(end)),
+        start: info.start_offset(first).min(end),
         end,
         bytes: first.map_or(0, |mark| info.total_bytes.saturating_sub(mark.bytes_before))
             + survivors.map_or(0, |it| it.bytes),

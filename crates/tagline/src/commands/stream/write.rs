@@ -60,13 +60,12 @@ pub async fn run(
     if args.records.is_empty() {
         let mut input = BufReader::with_capacity(ROUND_BYTES, tokio::io::stdin());
         let mut line = Vec::new();
-        let limit = (BYTE_ORDER_MARK.len() + MAX_LINE_BYTES + 1) as u64;
+        let limit = (BYTE_ORDER_MARK.len() + MAX_LINE_BYTES + b"\r\n".len()) as u64;
         while (&mut input).take(limit).read_until(b'\n', &mut line).await? > 0 {
             // Files that were joined have a mark at the start of each.
             let text = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line);
-            producer
-                .gather(client, stream, &args, text.strip_suffix(b"\n").unwrap_or(text))
-                .await?;
+            let record = text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text);
+            producer.gather(client, stream, &args, record).await?;
             line.clear();
             if !input.buffer().contains(&b'\n') {
                 producer.send(client).await?;

@@ -1,0 +1,143 @@
+//! Where a partition starts and ends, after deletions, moves, backups and jumps of its offsets.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError::OffsetOutOfRange;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tagline_log::backup::{BackupId, BackupStep};
+use tagline_log::{Answer, Client, Command, ShardId};
+
+use crate::compaction::{consume, delete, write};
+use crate::harness::{Cluster, until};
+use crate::wire::*;
+
+fn call(cluster: &Cluster, shard: u16, command: Command) -> Answer {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let client = Client::connect(cluster.local.address()).await.unwrap();
+        client.call(ShardId(shard), command).await.unwrap()
+    })
+}
+
+/// The start and the end that a fetch at this offset gives, and whether it gives any batch.
+fn fetched_extent(wire: &mut Wire, offset: i64) -> Outcome<(i64, i64, bool)> {
+    let response = wire.call(&fetch([(0, offset)], Duration::ZERO)).map_err(lost)?;
+    let it = &response.responses[0].partitions[0];
+    let has_batches = it.records.as_ref().is_some_and(|records| !records.is_empty());
+    outcome(it.error_code, (it.log_start_offset, it.high_watermark, has_batches))
+}
+
+fn move_to_new_shard(cluster: &Cluster, shard: u16) {
+    cluster.cli().run(&["shard", "add"]).unwrap();
+    let what = ["shard", "move", "--stream", TOPIC, "--partition", "0", "--to", &shard.to_string()];
+    cluster.cli().run(&what).unwrap();
+    cluster.cli().run(&["wait"]).unwrap();
+}
+
+/// A partition as the offsets of all records that it has had, of which the first few are deleted.
+#[derive(Default)]
+struct Model {
+    offsets: Vec<i64>,
+    deleted: usize,
+    next: i64,
+}
+
+impl Model {
+    /// The offset after so many records.
+    fn after(&self, records: usize) -> i64 {
+        self.offsets[..records].last().map_or(0, |it| it + 1)
+    }
+
+    fn check(&self, wire: &mut Wire) -> Outcome<()> {
+        let (start, end) = (self.after(self.deleted), self.after(self.offsets.len()));
+        assert_eq!((wire.list_offset(EARLIEST)?, wire.list_offset(LATEST)?), (start, end));
+        let kept = self.offsets[self.deleted..].iter().map(|it| format!("{it}:k=v"));
+        assert_eq!(consume(wire, start)?, Vec::from_iter(kept));
+        for offset in [end, end.midpoint(self.next), self.next] {
+            let (told_start, told_end, has_batches) = fetched_extent(wire, offset)?;
+            assert!([start, -1].contains(&told_start), "{told_start} is given for {start}");
+            assert_eq!((told_end, has_batches), (offset, false));
+        }
+        for offset in [start - 1, self.next + 1].into_iter().filter(|&it| it >= 0) {
+            match fetched_extent(wire, offset) {
+                Err(OffsetOutOfRange) => {}
+                other => panic!("a fetch at {offset} gave {:?}", other?),
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn offsets_and_fetches_agree_with_a_model_through_deletions_moves_and_jumps() {
+    for seed in 0..2 {
+        let cluster = Cluster::start(&["--partitions", "1"]);
+        let (mut rng, mut model, mut shard) = (StdRng::seed_from_u64(seed), Model::default(), 1);
+        for step in 1..60 {
+            match rng.random_range(0..4) {
+                _ if step % 20 == 0 => {
+                    shard += 1;
+                    move_to_new_shard(&cluster, shard);
+                }
+                0 => {
+                    model.next += 1 << 40;
+                    call(&cluster, shard, Command::SkipOffsets(model.next as u64));
+                }
+                1 => {
+                    model.deleted = rng.random_range(model.deleted..=model.offsets.len());
+                    let start = model.after(model.deleted);
+                    assert_eq!(cluster.with_leader(|wire| delete(wire, start)), start);
+                }
+                _ => {
+                    write(&mut cluster.leader(), &["k=v"; 3]);
+                    model.offsets.extend(model.next..model.next + 3);
+                    model.next += 3;
+                }
+            }
+            cluster.with_leader(|wire| model.check(wire));
+        }
+    }
+}
+
+#[test]
+fn a_moved_partition_serves_no_deleted_record_and_names_no_start_that_is_gone() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    cluster.with_leader(|wire| delete(wire, 2));
+    move_to_new_shard(&cluster, 2);
+    cluster.with_leader(|wire| Model { offsets: vec![0, 1, 2], deleted: 2, next: 3 }.check(wire));
+}
+
+/// librdkafka would seek to it later, find it gone, and go to the end.
+#[test]
+fn fetches_do_not_name_a_start_that_is_on_the_move() {
+    let cluster = Cluster::start(&["--partitions", "1", "--partition-bytes", "1"]);
+    let mut wire = cluster.leader();
+    (0..2).for_each(|_| write(&mut wire, &["k=v"]));
+    until(|| Ok(fetched_extent(&mut wire, 2)?.0 != 0));
+    assert_eq!(fetched_extent(&mut wire, 2), Ok((-1, 2, false)));
+}
+
+#[test]
+fn records_that_are_deleted_during_a_backup_are_freed_when_it_ends() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    let bytes = || {
+        let described = cluster.cli().run(&["stream", "describe", TOPIC, "--json"]).unwrap();
+        serde_json::from_str::<serde_json::Value>(&described).unwrap()["offsets"][0]["bytes"]
+            .as_u64()
+    };
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    let step = |step| call(&cluster, 1, Command::Backup((BackupId(1), step)));
+    let Answer::Reached(prepared) = step(BackupStep::Prepare { timeout_ms: 10_000 }) else {
+        panic!("the shard gave another answer")
+    };
+    let cut = prepared.plus(10_000_000_000);
+    step(BackupStep::SetCut { prepared, cut });
+    call(&cluster, 1, Command::Advance(cut));
+    step(BackupStep::Renew { lease_ms: 600_000, copied: Vec::new() });
+    assert_eq!(cluster.with_leader(|wire| delete(wire, -1)), 3);
+    assert!(bytes() > Some(0), "the backup needs them");
+    step(BackupStep::End);
+    until(|| Ok(bytes() == Some(0)));
+}
