@@ -6,18 +6,20 @@
 mod address;
 mod columns;
 mod progress;
+mod session;
 mod tls;
 mod writer;
 
 use futures::future::join4;
 use tagline_metadata::Job;
+use tokio_postgres::Error;
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::types::{Oid, Type};
-use tokio_postgres::{Client, Error, Statement};
 
 pub use address::Address;
 use columns::{Column, Kind, push_cells};
 use progress::ProgressTable;
+use session::Session;
 use writer::RowWriter;
 
 use crate::plan::SinkLayout;
@@ -55,10 +57,9 @@ struct Target {
 
 /// One connection of one task.
 pub struct PostgresTable {
-    client: Client,
+    session: Session,
     target: Target,
     key: Vec<String>,
-    list_columns: Statement,
     progress: ProgressTable,
     writer: RowWriter,
     /// Whether rows have been written since the transaction's savepoint.
@@ -70,15 +71,14 @@ impl PostgresTable {
     pub async fn open(job: &Job, task: u32, layout: &SinkLayout, fence: u64) -> Result<Self, Stop> {
         let SinkLayout { spec, stream_id } = layout;
         let password = job.plan.connector.as_ref().map(|it| it.password()).unwrap_or_default();
-        let client = spec.postgres.connect(password, &application_name(fence)).await;
-        let client = client.map_err(|error| {
+        let session = spec.postgres.connect(password, &application_name(fence)).await;
+        let session = session.map(|client| Session { client }).map_err(|error| {
             Stop::Failed(format!("cannot connect to {}: {error:#}", spec.postgres))
         })?;
-        let target = Target::find(&client, &spec.table).await?;
-        let list_columns = client.prepare(LIST_COLUMNS).await?;
-        let columns = client.query(&list_columns, &[&target.oid, &target.name]).await?;
+        let target = Target::find(&session, &spec.table).await?;
+        let columns = session.query(LIST_COLUMNS, &[&target.oid, &target.name]).await?;
         let writer = RowWriter::new(target.name.clone(), target.columns(&columns, &spec.key)?);
-        match writer.check(&client).await {
+        match writer.check(&session.client).await {
             // Such an error is about the defaults, which no row need use.
             Err(error) if !error.as_db_error().is_some_and(is_about_row) => {
                 return Err(error.into());
@@ -87,22 +87,14 @@ impl PostgresTable {
         }
         let (partitions, share) =
             (&job.plan.tasks[task as usize].partitions, (task, job.plan.tasks.len()));
-        let progress = ProgressTable::open(&client, &target, stream_id, partitions, share).await?;
-        Ok(Self {
-            client,
-            target,
-            key: spec.key.clone(),
-            list_columns,
-            progress,
-            writer,
-            has_written: false,
-        })
+        let progress = ProgressTable::open(&session, &target, stream_id, partitions, share).await?;
+        Ok(Self { session, target, key: spec.key.clone(), progress, writer, has_written: false })
     }
 }
 
 impl Target {
-    async fn find(client: &Client, name: &str) -> Result<Self, Stop> {
-        let row = client.query_opt(FIND_TABLE, &[&name]).await?.ok_or_else(|| {
+    async fn find(session: &Session, name: &str) -> Result<Self, Stop> {
+        let row = session.query(FIND_TABLE, &[&name]).await?.pop().ok_or_else(|| {
             Stop::Failed(format!(
                 "there is no table {name:?}. Create it first, and give its name in its own case, without quotes"
             ))
@@ -145,11 +137,11 @@ impl Target {
 
 impl Table for PostgresTable {
     async fn load(&mut self) -> Result<Progress, Stop> {
-        Ok(self.progress.load(&self.client).await?)
+        Ok(self.progress.load(&self.session).await?)
     }
 
     async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop> {
-        Ok(self.progress.claim(&self.client, owner, starts).await?)
+        Ok(self.progress.claim(&self.session, owner, starts).await?)
     }
 
     async fn propose(
@@ -157,7 +149,7 @@ impl Table for PostgresTable {
         seen: &Progress,
         offsets: &std::collections::BTreeMap<u32, u64>,
     ) -> Result<(), Stop> {
-        Ok(self.progress.propose(&self.client, seen, offsets).await?)
+        Ok(self.progress.propose(&self.session, seen, offsets).await?)
     }
 
     fn how_to_resume(&self, cluster: &str) -> String {
@@ -170,7 +162,7 @@ impl Table for PostgresTable {
     /// It takes one round trip. The columns are read under the table's lock, so one that is added gets
     /// its values from the very next row.
     async fn begin(&mut self, owner: &Owner, from: &Cursors, to: &Cursors) -> Result<(), Stop> {
-        let Self { client, target, .. } = &*self;
+        let Self { session, target, .. } = &*self;
         let begin = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL IMMEDIATE;
              SET LOCAL idle_in_transaction_session_timeout = '30s';
@@ -179,18 +171,17 @@ impl Table for PostgresTable {
             target.name
         );
         let (begun, columns, is_own, saved) = join4(
-            client.batch_execute(&begin),
-            client.query(&self.list_columns, &[&target.oid, &target.name]),
-            self.progress.advance(client, owner, from, to),
-            client.batch_execute("SAVEPOINT written"),
+            session.batch_execute(&begin),
+            session.query(LIST_COLUMNS, &[&target.oid, &target.name]),
+            self.progress.advance(session, owner, from, to),
+            session.batch_execute("SAVEPOINT written"),
         )
         .await;
         let columns = target.columns(&begun.and(columns)?, &self.key)?;
         if !is_own? {
             return Err(Stop::Replaced { higher_claim: None });
-        } else if columns != self.writer.columns {
-            self.writer = RowWriter::new(target.name.clone(), columns);
         }
+        self.writer = RowWriter::new(target.name.clone(), columns);
         self.has_written = false;
         Ok(saved?)
     }
@@ -204,16 +195,16 @@ impl Table for PostgresTable {
             return Ok(Err(Misfit(shorten(&reason))));
         }
         if std::mem::take(&mut self.has_written) {
-            self.client.batch_execute("RELEASE written; SAVEPOINT written").await?;
+            self.session.batch_execute("RELEASE written; SAVEPOINT written").await?;
         }
-        let Err(error) = self.writer.write(&self.client, rows, &cells).await else {
+        let Err(error) = self.writer.write(&self.session.client, rows, &cells).await else {
             self.has_written = true;
             return Ok(Ok(()));
         };
         let Some(cause) = error.as_db_error().filter(|it| is_about_row(it)) else {
             return Err(error.into());
         };
-        self.client.batch_execute("ROLLBACK TO written").await?;
+        self.session.batch_execute("ROLLBACK TO written").await?;
         let context = cause.where_().and_then(|it| it.split_once(", column ")?.1.split(':').next());
         let column = context.map(|name| format!(", in column {name}")).unwrap_or_default();
         let reason = match is_about_value(cause) {
@@ -224,19 +215,21 @@ impl Table for PostgresTable {
     }
 
     async fn left_out(&mut self, from: &Cursors) -> Result<Rejected, Stop> {
-        Ok(self.progress.left_out(&self.client, from).await?)
+        Ok(self.progress.left_out(&self.session, from).await?)
     }
 
     async fn commit(&mut self, left_out: &Rejected) -> Result<(), Stop> {
         if !left_out.is_empty() {
-            self.progress.leave_out(&self.client, left_out).await?;
+            self.progress.leave_out(&self.session, left_out).await?;
         }
+        self.writer.close_statements();
         // In a transaction that has failed, `COMMIT` alone would roll back and report no error.
-        Ok(self.client.batch_execute("RELEASE written; COMMIT").await?)
+        Ok(self.session.batch_execute("RELEASE written; COMMIT").await?)
     }
 
     async fn roll_back(&mut self) -> Result<(), Stop> {
-        Ok(self.client.batch_execute("ROLLBACK").await?)
+        self.writer.close_statements();
+        Ok(self.session.batch_execute("ROLLBACK").await?)
     }
 }
 

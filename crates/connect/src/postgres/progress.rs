@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 
 use tagline_log::Stamp;
-use tokio_postgres::{Client, Error, Statement};
+use tokio_postgres::Error;
 
+use super::session::Session;
 use super::{Target, application_name, literal, quote};
 use crate::sink::{Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
 
@@ -27,13 +28,12 @@ pub struct ProgressTable {
     partitions: Vec<i32>,
     /// The task's index, and how many there are.
     share: (u32, usize),
-    advance: Statement,
 }
 
 impl ProgressTable {
     /// Creates the table, in the target's schema, unless it is there.
     pub async fn open(
-        client: &Client,
+        session: &Session,
         target: &Target,
         stream: &str,
         partitions: &[u32],
@@ -42,7 +42,7 @@ impl ProgressTable {
         let name = format!("{}.{NAME}", quote(&target.schema));
         let rejected = format!("{}.tagline_sink_rejected", quote(&target.schema));
         // Even `IF NOT EXISTS` takes the right to create, and fails when two tasks come at once.
-        if client.query_one("SELECT to_regclass($1) IS NULL", &[&name]).await?.get(0) {
+        if session.execute("SELECT WHERE to_regclass($1) IS NULL", &[&name]).await? > 0 {
             let create = format!(
                 "SELECT pg_advisory_xact_lock(hashtext('{NAME}'));
                  CREATE TABLE IF NOT EXISTS {name} (
@@ -56,14 +56,8 @@ impl ProgressTable {
                      PRIMARY KEY (target, stream, partition, record_offset, stamp)
                  )"
             );
-            client.batch_execute(&create).await?;
+            session.batch_execute(&create).await?;
         }
-        let advance = format!(
-            "UPDATE {name} p SET next_offset = n.next_offset, stamp = n.stamp, resume_offset = NULL
-             FROM unnest($4::int[], $5::bigint[], $6::bigint[], $7::bigint[]) n(partition, old, next_offset, stamp)
-             WHERE {OWN} AND p.partition = n.partition AND p.fence = $3 AND p.next_offset = n.old"
-        );
-        let advance = client.prepare(&advance).await?;
         let partitions = partitions.iter().map(|&it| it as i32).collect();
         let table = Self {
             name,
@@ -72,19 +66,18 @@ impl ProgressTable {
             stream: stream.into(),
             partitions,
             share,
-            advance,
         };
-        table.check_not_replaced(client).await?;
+        table.check_not_replaced(session).await?;
         Ok(table)
     }
 
     /// A new table under the old name may be empty, or a copy. Only its maker knows which.
-    async fn check_not_replaced(&self, client: &Client) -> Result<(), Stop> {
+    async fn check_not_replaced(&self, session: &Session) -> Result<(), Stop> {
         let Self { name, target, stream, .. } = self;
         let sql = format!(
             "SELECT FROM {name} WHERE target <> $1::oid AND stream = $2 AND target_name = $3"
         );
-        if client.execute(&sql, &[&target.oid, stream, &target.name]).await? == 0 {
+        if session.execute(&sql, &[&target.oid, stream, &target.name]).await? == 0 {
             return Ok(());
         }
         let table = literal(&target.name);
@@ -96,13 +89,13 @@ impl ProgressTable {
         )))
     }
 
-    pub async fn load(&self, client: &Client) -> Result<Progress, Error> {
+    pub async fn load(&self, session: &Session) -> Result<Progress, Error> {
         let sql = format!(
             "SELECT partition, cluster, claim, fence, next_offset, stamp FROM {} p
              WHERE {OWN} AND partition = ANY($3)",
             self.name
         );
-        let rows = client.query(&sql, &[&self.target.oid, &self.stream, &self.partitions]).await?;
+        let rows = session.query(&sql, &[&self.target.oid, &self.stream, &self.partitions]).await?;
         let entry = |row: &tokio_postgres::Row| {
             let [claim, fence, offset, stamp] = [2, 3, 4, 5].map(|at| row.get::<_, i64>(at) as u64);
             let owner = Owner { cluster: row.get(1), claim, fence };
@@ -115,16 +108,16 @@ impl ProgressTable {
     /// holds the locks on these rows, and none of Postgres's timeouts applies to it.
     pub async fn claim(
         &self,
-        client: &Client,
+        session: &Session,
         owner: &Owner,
         starts: &Cursors,
     ) -> Result<(), Error> {
-        let earlier = self.load(client).await?.into_values().map(|(other, _)| other);
+        let earlier = self.load(session).await?.into_values().map(|(other, _)| other);
         let earlier = earlier.filter(|it| it.cluster == owner.cluster && it.claim <= owner.claim);
         let names = Vec::from_iter(earlier.map(|it| application_name(it.fence)));
         let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
                          WHERE application_name = ANY($1) AND usename = current_user";
-        client.execute(terminate, &[&names]).await?;
+        session.execute(terminate, &[&names]).await?;
 
         let sql = format!(
             "INSERT INTO {} AS p (target, stream, partition, target_name, next_offset, stamp, cluster, claim, fence)
@@ -138,7 +131,7 @@ impl ProgressTable {
         let (Target { oid, name, .. }, claim, fence) =
             (&self.target, owner.claim as i64, owner.fence as i64);
         let (partitions, offsets) = (keys(starts), each(starts, |_, it| it.offset));
-        client
+        session
             .execute(
                 &sql,
                 &[oid, &self.stream, name, &owner.cluster, &claim, &fence, &partitions, &offsets],
@@ -149,7 +142,7 @@ impl ProgressTable {
 
     pub async fn propose(
         &self,
-        client: &Client,
+        session: &Session,
         seen: &Progress,
         offsets: &BTreeMap<u32, u64>,
     ) -> Result<(), Error> {
@@ -164,7 +157,7 @@ impl ProgressTable {
         );
         let resume = Vec::from_iter(seen.keys().map(|it| offsets.get(it).map(|&it| it as i64)));
         let (partitions, seen) = (keys(seen), each(seen, |_, it| it.1.offset));
-        client
+        session
             .execute(&sql, &[&self.target.oid, &self.stream, &partitions, &seen, &resume])
             .await
             .map(drop)
@@ -185,7 +178,7 @@ impl ProgressTable {
         )
     }
 
-    pub async fn left_out(&self, client: &Client, from: &Cursors) -> Result<Rejected, Error> {
+    pub async fn left_out(&self, session: &Session, from: &Cursors) -> Result<Rejected, Error> {
         let sql = format!(
             "SELECT partition, record_offset, stamp FROM {} p
              JOIN unnest($3::int[], $4::bigint[]) n(partition, first) USING (partition)
@@ -194,7 +187,7 @@ impl ProgressTable {
         );
         let firsts = each(from, |_, it| it.offset);
         let rows =
-            client.query(&sql, &[&self.target.oid, &self.stream, &keys(from), &firsts]).await?;
+            session.query(&sql, &[&self.target.oid, &self.stream, &keys(from), &firsts]).await?;
         let id = |row: &tokio_postgres::Row| {
             let [offset, stamp] = [1, 2].map(|at| row.get::<_, i64>(at) as u64);
             (row.get::<_, i32>(0) as u32, offset, Stamp(stamp))
@@ -202,7 +195,7 @@ impl ProgressTable {
         Ok(rows.iter().map(id).collect())
     }
 
-    pub async fn leave_out(&self, client: &Client, records: &Rejected) -> Result<(), Error> {
+    pub async fn leave_out(&self, session: &Session, records: &Rejected) -> Result<(), Error> {
         let sql = format!(
             "INSERT INTO {} SELECT $1::oid, $2, * FROM unnest($3::int[], $4::bigint[], $5::bigint[])
              ON CONFLICT DO NOTHING",
@@ -210,7 +203,7 @@ impl ProgressTable {
         );
         let (partitions, offsets, stamps): (Vec<_>, Vec<_>, Vec<_>) =
             records.iter().map(|it| (it.0 as i32, it.1 as i64, it.2.0 as i64)).collect();
-        client
+        session
             .execute(&sql, &[&self.target.oid, &self.stream, &partitions, &offsets, &stamps])
             .await
             .map(drop)
@@ -219,16 +212,22 @@ impl ProgressTable {
     /// Says whether all the cursors were the owner's and at `from`.
     pub async fn advance(
         &self,
-        client: &Client,
+        session: &Session,
         owner: &Owner,
         from: &Cursors,
         to: &Cursors,
     ) -> Result<bool, Error> {
         let (fence, old) = (owner.fence as i64, each(to, |partition, _| from[&partition].offset));
         let (offsets, stamps) = (each(to, |_, it| it.offset), each(to, |_, it| it.stamp.0));
-        let moved = client
+        let sql = format!(
+            "UPDATE {} p SET next_offset = n.next_offset, stamp = n.stamp, resume_offset = NULL
+             FROM unnest($4::int[], $5::bigint[], $6::bigint[], $7::bigint[]) n(partition, old, next_offset, stamp)
+             WHERE {OWN} AND p.partition = n.partition AND p.fence = $3 AND p.next_offset = n.old",
+            self.name
+        );
+        let moved = session
             .execute(
-                &self.advance,
+                &sql,
                 &[&self.target.oid, &self.stream, &fence, &keys(to), &old, &offsets, &stamps],
             )
             .await?;

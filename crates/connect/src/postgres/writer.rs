@@ -20,7 +20,8 @@ const MAX_STATEMENTS: usize = 256;
 /// `COPY` data goes out in pieces of this size, so that Postgres works while the rest is encoded.
 const PIECE_BYTES: usize = 64 << 10;
 
-/// Writes to a table for as long as its columns stay the same.
+/// Writes the rows of one transaction. A prepared statement keeps its parameters' types, so it is right
+/// only while the table is locked.
 pub struct RowWriter {
     /// Quoted, and with its schema.
     table: String,
@@ -31,6 +32,11 @@ pub struct RowWriter {
 impl RowWriter {
     pub fn new(table: String, columns: Vec<Column>) -> Self {
         Self { table, columns, statements: HashMap::new() }
+    }
+
+    /// This must come before the transaction's end, after which a pooler gives the session to others.
+    pub fn close_statements(&mut self) {
+        self.statements.clear();
     }
 
     /// Fails unless the key has a unique index, and the user may write. Only planning finds that out.

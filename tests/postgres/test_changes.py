@@ -1,0 +1,26 @@
+"""A sink goes by the table as it is in each transaction."""
+
+from decimal import Decimal
+
+from fixture import SinkFixture
+
+
+class ChangeTest(SinkFixture):
+    def test_an_upsert_goes_by_a_columns_new_type(self) -> None:
+        self.prepare("widened", "id int PRIMARY KEY, amount real")
+        self.cluster.run(*self.command("--key", "id"))
+        self.send(("1", {"amount": 1}), ("2", None))
+        self.expect([(1, 1)])
+        self.postgres.sql("ALTER TABLE widened ALTER amount TYPE numeric, ALTER id TYPE bigint")
+        self.send(("1", {"amount": 1234561.89}), ("3000000000", None), ("3000000001", {"amount": 2}))
+        self.expect([(1, Decimal("1234561.89")), (3000000001, 2)])
+
+    def test_no_statement_outlives_its_transaction_since_a_pooler_may_change_the_session(self) -> None:
+        self.postgres.sql("""CREATE FUNCTION older() RETURNS bigint LANGUAGE sql
+                             AS 'SELECT count(*) FROM pg_prepared_statements WHERE prepare_time < now()'""")
+        for name, options in (("pooled", []), ("pooled_keyed", ["--key", "n"])):
+            self.prepare(name, "n int PRIMARY KEY, statements bigint DEFAULT older()")
+            self.cluster.run(*self.command(*options))
+            for count in (1, 2):
+                self.send((None, {"n": count}))
+                self.expect([(1, 0), (2, 0)][:count])
