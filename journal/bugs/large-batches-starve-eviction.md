@@ -15,4 +15,5 @@ Side by side, with the default grace and kcat's batches of 10,000 records, the w
 
 **Cost.** Such a turn is longer and its marker larger, by the entries that it evicts. That was not timed.
 
-**What remains.** The sorter, in which events wait for the watermark, evicts from leftover fuel in the same way (`Sorter::tidy`). It was left alone, and no run has tried to starve it.
+**The sorter,** in which events wait for the watermark, evicted from leftover fuel in the same way. It now evicts as many events as a turn has added too (`Sorter::evict_growth`).
+The test is `so_do_those_of_a_backlog_of_large_batches`, in `crates/stream/tests/jobs/hot_keys.rs`.

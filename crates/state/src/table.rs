@@ -36,7 +36,7 @@ const MIN_WARMED_ENTRIES: usize = 512;
 
 /// Where a table had an entry. It spares the search if the entry is still there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Hint(u32);
+pub struct Hint(#[doc(hidden)] pub u32);
 
 impl<K: Data, V: Data> Table<K, V> {
     /// An empty table that keeps all of its entries in memory.
@@ -117,6 +117,17 @@ impl<K: Data, V: Data> Table<K, V> {
     #[doc(hidden)]
     pub fn set_at(&mut self, Hint(slot): Hint, value: V) {
         *self.slots.borrow_mut().value_mut(slot) = value;
+    }
+
+    /// As [`Table::get`].
+    #[doc(hidden)]
+    pub fn read_hinted<R>(&mut self, key: &K, hint: Hint, read: impl FnOnce(&V) -> R) -> Option<R> {
+        self.encode(key);
+        let slots = RefCell::borrow(&self.slots);
+        match slots.has_at(hint.0, &self.key) {
+            true => Some(read(slots.value(hint.0))),
+            false => self.read_overflow().as_ref().map(read),
+        }
     }
 
     /// As [`Table::remove`].

@@ -55,7 +55,9 @@ impl Meter {
 impl Task {
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> u64 {
-        (self.changelog.memory_bytes() + self.lanes.len() * LANE_BYTES) as u64
+        let ranks: usize =
+            self.lanes.iter().flat_map(|it| &it.sorters).map(|it| it.memory_bytes()).sum();
+        (self.changelog.memory_bytes() + ranks + self.lanes.len() * LANE_BYTES) as u64
     }
 
     /// The longest latency of the markers with output that were saved since the last call.

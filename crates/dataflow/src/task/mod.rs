@@ -8,6 +8,7 @@
 mod additions;
 mod aging;
 mod alignment_backlog;
+mod census;
 mod clock_jump;
 mod commit;
 mod delayed_trims;
@@ -29,6 +30,7 @@ mod sorter;
 mod sources;
 mod span;
 mod store_reader;
+mod sweep;
 mod truncation_check;
 mod turn;
 mod urgency;

@@ -220,6 +220,7 @@ impl OperatorChain {
             release(graph, sorter, step)?;
             step.origin = None;
             while sorter.tidy() && step.spend(1) {}
+            sorter.evict_growth();
         }
         Ok(())
     }
@@ -241,7 +242,7 @@ fn release(
         } else if !step.spend(DUE_FUEL) {
             return Ok(false);
         }
-        let (shuffle, event, origin) = sorter.pop(&graph.key_warmer);
+        let (shuffle, event, origin) = sorter.pop();
         step.origin = Some(origin);
         (graph.shuffles[shuffle].receive)(Some(step), &mut &event.0[..])?;
     }

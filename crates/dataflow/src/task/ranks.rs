@@ -2,19 +2,22 @@
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
+use tagline_state::encoding::{put, take};
 use tagline_state::{Hint, Time, prefetch_whole};
+
+use super::sweep::Readiness;
 
 /// A sender's queue keeps room for so many ranks while it is empty.
 const IDLE_QUEUE_RANKS: usize = 16;
 
-/// A [`Census`] moves no more counts than this to make room for one.
-const MAX_MOVED_COUNTS: usize = 64;
+/// While so many ranks are in memory, a further event has only its [place](Places) there, unless it starts a run.
+const MAX_WHOLE_RANKS: usize = 16 << 10;
+const PLACES_CHUNK_BYTES: usize = 4000;
 
 /// A watermark for each of some shuffles. It is stored as a `Vec` is.
 pub(super) type Times = SmallVec<[Time; 2]>;
@@ -39,13 +42,15 @@ impl<'de> Deserialize<'de> for EventBytes {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub is_sorted: bool,
-    /// The least of `watermarks`.
+    /// The least of its watermarks for the members that need order.
     pub least: Time,
-    /// Those of `watermarks` that depend only on the input.
+    /// Those of them that depend only on the input.
     pub exact: Times,
     pub sender: (usize, u32),
     pub arrival: u64,
-    /// Its sender's watermarks for the members that need order.
+    /// Its shuffle's [strand](super::sweep).
+    pub strand: usize,
+    /// Its sender's watermark for each member.
     pub watermarks: Times,
     /// Where the event was put.
     pub hint: Hint,
@@ -53,27 +58,92 @@ pub(super) struct Rank {
     pub key_hash: Option<u64>,
 }
 
-/// Whether events are sorted, and who sent them.
-type Sender = (bool, (usize, u32));
+/// A strand, and who sent its events.
+type Sender = (usize, (usize, u32));
 
-/// A run's number, and the start of its last rank.
-struct OpenRun {
+/// An event's number of arrival, and where it was put. Its rank can be made again from what is stored there.
+pub(super) type Place = (u64, Hint);
+
+/// A queue of places. Each is kept as the step from the one before, which mostly takes two bytes.
+#[derive(Default)]
+struct Places {
+    chunks: VecDeque<Vec<u8>>,
+    /// How much of the first chunk has been taken.
+    taken_bytes: usize,
+    last_added: Place,
+    last_taken: Place,
+}
+
+impl Places {
+    fn push(&mut self, place: Place) {
+        if self.chunks.back().is_none_or(|it| it.len() >= PLACES_CHUNK_BYTES) {
+            self.chunks.push_back(Vec::new());
+        }
+        let (arrival, Hint(slot)) = std::mem::replace(&mut self.last_added, place);
+        let step = (place.0.wrapping_sub(arrival), place.1.0.wrapping_sub(slot).cast_signed());
+        put(self.chunks.back_mut().expect("there is a chunk with room"), &step);
+    }
+
+    fn pop(&mut self) -> Option<Place> {
+        let chunk = self.chunks.front()?;
+        let mut rest = &chunk[self.taken_bytes..];
+        let step: (u64, i32) = take(&mut rest).expect("it was put there");
+        self.taken_bytes = chunk.len() - rest.len();
+        if rest.is_empty() {
+            self.chunks.pop_front();
+            self.taken_bytes = 0;
+        }
+        let (arrival, Hint(slot)) = self.last_taken;
+        self.last_taken = (arrival.wrapping_add(step.0), Hint(slot.wrapping_add_signed(step.1)));
+        Some(self.last_taken)
+    }
+}
+
+/// Events of one sender, none of which has an earlier arrival or a lower watermark than the one before it.
+#[derive(Default)]
+struct Run {
+    /// The ranks behind its head.
+    ranks: VecDeque<Rank>,
+    /// The events behind those.
+    places: Places,
+    last_arrival: u64,
+    last_watermarks: Times,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Head {
+    pub readiness: Readiness,
+    pub rank: Rank,
     run: usize,
-    least: Time,
-    exact: Times,
+}
+
+/// The events that [`Ranks`] stand for.
+pub(super) trait Events {
+    /// Makes an event's rank again.
+    fn rank_at(&mut self, place: Place) -> Rank;
+
+    /// Is told once of each rank, when it is first kept whole. No event has a lower watermark than all of those.
+    fn note_whole(&mut self, rank: &Rank);
+
+    /// Heads leave in this order first, and only then in that of their ranks.
+    fn readiness(&self, rank: &Rank) -> Readiness;
+
+    /// Is shown a rank that is among the next few to leave, and the one behind that.
+    fn warm(&self, _next: &Rank, _later: Option<&Rank>) {}
 }
 
 /// A set of ranks. Those of one sender nearly always come in order, so it is a merge of sorted runs.
 #[derive(Default)]
 pub(super) struct Ranks {
-    /// The first rank of each run that has any, and the run's number.
-    heads: BinaryHeap<Reverse<Box<(Rank, usize)>>>,
-    /// The ranks behind each head.
-    runs: Vec<VecDeque<Rank>>,
+    /// The first rank of each run that has any.
+    heads: BinaryHeap<Reverse<Box<Head>>>,
+    runs: Vec<Run>,
     free_runs: Vec<usize>,
     /// The run that each sender added to last.
-    open: FxHashMap<Sender, OpenRun>,
+    open: FxHashMap<Sender, usize>,
     len: usize,
+    /// How many of those are only places.
+    places: usize,
 }
 
 impl Ranks {
@@ -81,115 +151,81 @@ impl Ranks {
         self.len
     }
 
-    pub fn first(&self) -> Option<&Rank> {
-        self.heads.peek().map(|Reverse(head)| &head.0)
+    pub fn memory_bytes(&self) -> usize {
+        let chunks = self.runs.iter().flat_map(|run| &run.places.chunks);
+        (self.len - self.places) * size_of::<Rank>() + chunks.map(Vec::capacity).sum::<usize>()
     }
 
-    /// Adds a rank. Those that differ only by their arrival must come in that order.
+    pub fn first(&self) -> Option<&Head> {
+        self.heads.peek().map(|Reverse(head)| &**head)
+    }
+
+    /// The greatest watermark that any of a sender's ranks has for this member.
+    pub fn greatest_of(&self, sender: (usize, u32), member: usize) -> Option<Time> {
+        let heads = self.heads.iter().filter(|it| it.0.rank.sender == sender);
+        heads.map(|it| self.runs[it.0.run].last_watermarks[member]).max()
+    }
+
     #[inline]
-    pub fn insert(&mut self, rank: Rank) {
+    pub fn insert(&mut self, rank: Rank, events: &mut impl Events) {
         self.len += 1;
-        let (sender, exact) = ((rank.is_sorted, rank.sender), Times::from_slice(&rank.exact));
-        if let Some(last) = self.open.get_mut(&sender)
-            && (last.least, &last.exact) <= (rank.least, &exact)
+        let sender = (rank.strand, rank.sender);
+        if let Some(run) = self.open.get(&sender).map(|&it| &mut self.runs[it])
+            && run.last_arrival < rank.arrival
+            && run.last_watermarks.iter().zip(&rank.watermarks).all(|(last, own)| last <= own)
         {
-            (last.least, last.exact) = (rank.least, exact);
-            return self.runs[last.run].push_back(rank);
+            run.last_arrival = rank.arrival;
+            run.last_watermarks.copy_from_slice(&rank.watermarks);
+            if self.len - self.places > MAX_WHOLE_RANKS || !run.places.chunks.is_empty() {
+                self.places += 1;
+                return run.places.push((rank.arrival, rank.hint));
+            }
+            events.note_whole(&rank);
+            return run.ranks.push_back(rank);
         }
         let run = self.free_runs.pop().unwrap_or_else(|| {
-            self.runs.push(VecDeque::new());
+            self.runs.push(Run::default());
             self.runs.len() - 1
         });
-        self.open.insert(sender, OpenRun { run, least: rank.least, exact });
-        self.heads.push(Reverse(Box::new((rank, run))));
+        self.runs[run].last_arrival = rank.arrival;
+        self.runs[run].last_watermarks.clone_from(&rank.watermarks);
+        self.open.insert(sender, run);
+        events.note_whole(&rank);
+        self.heads.push(Reverse(Box::new(Head { readiness: events.readiness(&rank), rank, run })));
     }
 
-    /// Takes the first rank, and shows `warm` one that is now among the next few, and the one behind that.
     #[inline]
-    pub fn pop_first(&mut self, warm: impl FnOnce(&Rank, Option<&Rank>)) -> Option<Rank> {
+    pub fn pop_first(&mut self, events: &mut impl Events) -> Option<Rank> {
         let mut head = self.heads.peek_mut()?;
-        let run = head.0.1;
+        let run = &mut self.runs[head.0.run];
         self.len -= 1;
-        if let Some(next) = self.runs[run].pop_front() {
-            warm(&next, self.runs[run].front());
-            self.runs[run].iter().skip(1).take(2).for_each(prefetch_whole);
-            return Some(std::mem::replace(&mut head.0.0, next));
+        let next = run.ranks.pop_front().or_else(|| {
+            let rank = events.rank_at(run.places.pop()?);
+            events.note_whole(&rank);
+            self.places -= 1;
+            Some(rank)
+        });
+        if let Some(next) = next {
+            events.warm(&next, run.ranks.front());
+            run.ranks.iter().skip(1).take(2).for_each(prefetch_whole);
+            head.0.readiness = events.readiness(&next);
+            return Some(std::mem::replace(&mut head.0.rank, next));
         }
-        let (first, _) = *PeekMut::pop(head).0;
-        let sender = (first.is_sorted, first.sender);
-        if self.open.get(&sender).is_some_and(|last| last.run == run) {
+        run.ranks.shrink_to(IDLE_QUEUE_RANKS);
+        let Head { rank: first, run, .. } = *PeekMut::pop(head).0;
+        let sender = (first.strand, first.sender);
+        if self.open.get(&sender) == Some(&run) {
             self.open.remove(&sender);
         }
-        self.runs[run].shrink_to(IDLE_QUEUE_RANKS);
         self.free_runs.push(run);
         Some(first)
     }
-}
 
-/// How many waiting events have each watermark. Nearly all come with one of the latest, and leave with the least.
-#[derive(Default)]
-pub(super) struct Census {
-    /// In order. The counts at both ends are not zero.
-    queue: VecDeque<(Time, usize)>,
-    /// The watermarks that would have had to be inserted far from the end of that.
-    stragglers: BTreeMap<Time, usize>,
-    least: Option<Time>,
-}
-
-impl Census {
-    pub fn least(&self) -> Option<Time> {
-        self.least
-    }
-
-    pub fn greatest(&self) -> Option<Time> {
-        self.stragglers.keys().next_back().copied().max(self.queue.back().map(|it| it.0))
-    }
-
-    /// Where the queue has the watermark, or where it would go.
-    #[inline]
-    fn search(&self, watermark: Time) -> Result<usize, usize> {
-        let Some(&(last, _)) = self.queue.back().filter(|it| it.0 >= watermark) else {
-            return Err(self.queue.len());
-        };
-        // That is the place if no millisecond is left out.
-        let guess = (self.queue.len() - 1).saturating_sub(last.abs_diff(watermark) as usize);
-        match self.queue[guess].0 == watermark {
-            true => Ok(guess),
-            false => self.queue.binary_search_by_key(&watermark, |it| it.0),
-        }
-    }
-
-    #[inline]
-    pub fn add(&mut self, watermark: Time) {
-        match self.search(watermark) {
-            Ok(at) => self.queue[at].1 += 1,
-            Err(at) if self.queue.len() - at <= MAX_MOVED_COUNTS => {
-                self.queue.insert(at, (watermark, 1))
-            }
-            Err(_) => *self.stragglers.entry(watermark).or_default() += 1,
-        }
-        self.least = Some(self.least.map_or(watermark, |least| least.min(watermark)));
-    }
-
-    #[inline]
-    pub fn remove(&mut self, watermark: Time) {
-        let is_first = self.queue.front().is_some_and(|it| it.0 == watermark);
-        let place = if is_first { Some(0) } else { self.search(watermark).ok() };
-        if let Some(count) = place.map(|at| &mut self.queue[at].1).filter(|it| **it > 0) {
-            *count -= 1;
-            if *count > 0 {
-                return;
-            }
-            while self.queue.pop_front_if(|it| it.1 == 0).is_some() {}
-            while self.queue.pop_back_if(|it| it.1 == 0).is_some() {}
-        } else if let Entry::Occupied(mut count) = self.stragglers.entry(watermark) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
-        }
-        let first = self.queue.front().map(|it| it.0);
-        self.least = first.into_iter().chain(self.stragglers.keys().next().copied()).min();
+    /// Asks again how ready each head is.
+    pub fn judge_again(&mut self, events: &impl Events) {
+        let mut heads = std::mem::take(&mut self.heads).into_vec();
+        heads.iter_mut().for_each(|Reverse(head)| head.readiness = events.readiness(&head.rank));
+        self.heads = heads.into();
     }
 }
 
@@ -203,30 +239,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_census_knows_the_least_and_the_greatest_in_whatever_order_watermarks_come_and_go() {
-        let (mut rng, mut census, mut all) =
-            (SmallRng::seed_from_u64(1), Census::default(), Vec::new());
-        for now in 0..20_000 {
-            if all.is_empty() || rng.random_bool(if now % 4_000 < 2_000 { 0.7 } else { 0.3 }) {
-                let most_behind = [3, 1_000][rng.random_range(0..2)];
-                let watermark = now / 2 - rng.random_range(0..most_behind);
-                census.add(watermark);
-                all.insert(all.partition_point(|&it| it < watermark), watermark);
-            } else {
-                census.remove(all.remove(if rng.random() {
-                    0
-                } else {
-                    rng.random_range(0..all.len())
-                }));
-            }
-            assert_eq!(
-                (census.least(), census.greatest()),
-                (all.first().copied(), all.last().copied())
-            );
-        }
-    }
-
-    #[test]
     fn watermarks_and_events_are_stored_as_format_18_has_them() {
         let (times, event) = (vec![-1, Time::MAX, 7], [0x80; 200]);
         let ours = (Times::from_slice(&times), EventBytes(SmallVec::from_slice(&event)));
@@ -234,28 +246,64 @@ mod tests {
         assert_eq!(postcard::to_stdvec(&ours), postcard::to_stdvec(&released));
     }
 
-    #[test]
-    fn ranks_leave_in_order_even_if_a_sender_goes_back() {
+    /// Whether each event is sorted, its sender and its watermarks; and how many ranks were kept whole.
+    #[derive(Default)]
+    struct Drawn(Vec<(bool, u32, [Time; 2])>, usize);
+
+    impl Events for Drawn {
+        fn rank_at(&mut self, (arrival, hint): Place) -> Rank {
+            let (is_sorted, sender, [least, exact]) = self.0[arrival as usize];
+            let (strand, sender) = (usize::from(is_sorted), (0, sender));
+            let (watermarks, exact) = (Times::from([least, exact]), Times::from_slice(&[exact]));
+            Rank {
+                is_sorted,
+                least,
+                exact,
+                sender,
+                arrival,
+                strand,
+                watermarks,
+                hint,
+                key_hash: None,
+            }
+        }
+
+        fn note_whole(&mut self, _: &Rank) {
+            self.1 += 1;
+        }
+
+        fn readiness(&self, _: &Rank) -> Readiness {
+            Readiness::Ahead
+        }
+    }
+
+    /// Adds 50,000 ranks with the watermarks that `draw` gives, and takes some out after each.
+    fn assert_order(pop_chance: f64, draw: fn(&mut SmallRng, Time) -> [Time; 2]) {
         let (mut rng, mut ranks, mut model) =
             (SmallRng::seed_from_u64(1), Ranks::default(), BTreeSet::new());
+        let mut events = Drawn::default();
         for arrival in 0..50_000 {
-            let (is_sorted, sender) = (rng.random_bool(0.9), (0, rng.random_range(0..4)));
-            let (least, exact) =
-                (arrival as Time / 8 - rng.random_range(0..2), rng.random_range(0..2));
-            let rank = || {
-                let (exact, watermarks, hint) =
-                    (Times::from_slice(&[exact]), Times::new(), Hint::default());
-                Rank { is_sorted, least, exact, sender, arrival, watermarks, hint, key_hash: None }
-            };
-            ranks.insert(rank());
-            model.insert(rank());
-            while rng.random_bool(0.51) {
-                assert!(
-                    ranks.first() == model.first()
-                        && ranks.pop_first(|_, _| {}) == model.pop_first()
-                );
+            let (is_sorted, sender) = (rng.random_bool(0.9), rng.random_range(0..4));
+            events.0.push((is_sorted, sender, draw(&mut rng, arrival as Time / 8)));
+            let place = (arrival, Hint((arrival as u32).wrapping_pow(5)));
+            ranks.insert(events.rank_at(place), &mut events);
+            model.insert(events.rank_at(place));
+            while rng.random_bool(pop_chance) || arrival == 49_999 && !model.is_empty() {
+                assert!(ranks.first().map(|it| &it.rank) == model.first());
+                assert!(ranks.pop_first(&mut events) == model.pop_first());
             }
             assert_eq!(ranks.len(), model.len());
         }
+        assert_eq!(events.1, 50_000);
+    }
+
+    #[test]
+    fn ranks_leave_in_order_even_if_a_sender_goes_back() {
+        assert_order(0.51, |rng, now| [now - rng.random_range(0..2), rng.random_range(0..2)]);
+    }
+
+    #[test]
+    fn ranks_leave_in_order_when_too_many_wait_to_be_kept_whole() {
+        assert_order(0.3, |_, now| [now, 0]);
     }
 }

@@ -7,19 +7,25 @@
 //! here, as part of the task's state.
 //!
 //! The events of a shuffle that [needs no place in that order](Graph::bypasses_sorter) are due at once.
+//! Some serial groups have [a rule of their own](super::sweep).
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tagline_state::encoding::DecodeError;
-use tagline_state::{BlockStore, Evict, Evictor, Hint, SharedStore, Table, Time};
+use tagline_state::{BlockStore, Evict, Evictor, Hint, ProgressCounter, SharedStore, Table, Time};
 
 use super::Origin;
-use super::ranks::{Census, EventBytes, Rank, Ranks, Times};
+use super::census::Census;
+use super::ranks::{EventBytes, Events, Head, Place, Rank, Ranks, Times};
+use super::sweep::{Readiness, Sweep};
 use crate::graph::Graph;
 use crate::graph::key_warmer::KeyWarmer;
 use crate::watermark::Watermark;
+
+/// A task that resumes puts so many of the waiting events in their order of arrival at a time.
+const RESUMED_RANKS: usize = 64 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Waiting {
@@ -38,21 +44,65 @@ struct Member {
     shuffle: usize,
     needs_order: bool,
     is_sorted: bool,
+    /// A sender's events keep their order among the members that have the same strand.
+    strand: usize,
     is_followed_alone: bool,
     /// Whether its sender's watermark at each event depends only on the input. After an earlier sorter
     /// that holds only for the least of the members'.
     is_exact: bool,
     /// The least watermark that its senders have announced. No event that is still to come has less.
     announced: Watermark,
-    /// How many waiting events have each watermark.
+    /// The watermarks of the waiting events that hold it back, as far as their ranks are whole.
     census: Census,
 }
 
-/// The waiting events of one group of shuffles.
-pub(super) struct Sorter {
+/// The shuffles of a group, and their waiting events.
+struct Group {
     members: Vec<Member>,
     /// By order of arrival.
     waiting: Table<u64, Waiting>,
+    sweep: Option<Sweep>,
+    warmer: Rc<KeyWarmer>,
+}
+
+impl Group {
+    /// Shows `visit` the census of each member that the event holds back, and its watermark for that.
+    #[inline(always)]
+    fn for_each_held(&mut self, rank: &Rank, visit: impl Fn(&mut Census, Time)) {
+        for (member, &watermark) in self.members.iter_mut().zip(&rank.watermarks) {
+            if member.strand == rank.strand || !rank.is_sorted {
+                visit(&mut member.census, watermark);
+            }
+        }
+    }
+}
+
+impl Events for Group {
+    fn rank_at(&mut self, (arrival, hint): Place) -> Rank {
+        let read = |waiting: &Waiting| Rank { hint, ..rank(&self.members, arrival, waiting) };
+        self.waiting.read_hinted(&arrival, hint, read).expect("only waiting events have places")
+    }
+
+    #[inline(always)]
+    fn note_whole(&mut self, rank: &Rank) {
+        self.for_each_held(rank, Census::add);
+    }
+
+    #[inline]
+    fn readiness(&self, rank: &Rank) -> Readiness {
+        self.sweep.as_ref().map_or(Readiness::Ahead, |it| it.readiness(rank))
+    }
+
+    #[inline]
+    fn warm(&self, next: &Rank, later: Option<&Rank>) {
+        self.waiting.warm(next.hint);
+        self.warmer.warm([next.key_hash, later.and_then(|it| it.key_hash)]);
+    }
+}
+
+/// The waiting events of one group of shuffles, in order.
+pub(super) struct Sorter {
+    group: Group,
     overflow: Rc<RefCell<BlockStore>>,
     evictor: Evictor,
     /// Not logged: it is rebuilt from the events.
@@ -66,10 +116,14 @@ pub(super) struct Sorter {
 
 impl Sorter {
     pub fn new(graph: &Graph, members: Vec<usize>) -> Self {
-        let member = |shuffle: usize| Member {
+        let sweep = Sweep::of(graph, &members);
+        let member = |(at, shuffle): (usize, usize)| Member {
             shuffle,
             needs_order: graph.shuffles[shuffle].received.needs_order(),
             is_sorted: !graph.bypasses_sorter(shuffle),
+            strand: sweep
+                .as_ref()
+                .map_or(graph.bypasses_sorter(shuffle).into(), |it| it.strands[at]),
             is_followed_alone: graph.shuffles[shuffle].received.is_followed_alone(),
             is_exact: graph.shuffles[shuffle].previous.is_none(),
             announced: Watermark::behind(Vec::new()),
@@ -79,10 +133,9 @@ impl Sorter {
             (Table::without_index(), Rc::new(RefCell::new(BlockStore::new())));
         let evictor = waiting.overflow_to(overflow.clone());
         let has_one_carrier = members.iter().all(|&it| graph.carrier(it) == members[0]);
-        let members = members.into_iter().map(member).collect();
+        let members = members.into_iter().enumerate().map(member).collect();
         Self {
-            members,
-            waiting,
+            group: Group { members, waiting, sweep, warmer: graph.key_warmer.clone() },
             overflow,
             evictor,
             ranks: Ranks::default(),
@@ -93,7 +146,7 @@ impl Sorter {
     }
 
     pub fn stores(&self) -> [SharedStore; 2] {
-        [self.waiting.store(), self.overflow.clone()]
+        [self.group.waiting.store(), self.overflow.clone()]
     }
 
     pub fn sorts(&self, shuffle: usize) -> bool {
@@ -102,7 +155,7 @@ impl Sorter {
 
     /// The clock for the watermarks that a shuffle's senders announce, if it is one of the group.
     pub fn announced(&self, shuffle: usize) -> Option<&Watermark> {
-        self.members.iter().find(|it| it.shuffle == shuffle).map(|it| &it.announced)
+        self.group.members.iter().find(|it| it.shuffle == shuffle).map(|it| &it.announced)
     }
 
     /// Before it resumes, takes those of a parent's waiting events that pass a test of their shuffle, their
@@ -113,24 +166,43 @@ impl Sorter {
         mut is_own: impl FnMut(usize, u32, &[u8]) -> Result<bool, DecodeError>,
     ) -> Result<(), DecodeError> {
         let mut events = std::collections::BTreeMap::new();
-        parent.waiting.for_each(|arrival, waiting| events.extend([(arrival, waiting.clone())]));
+        parent
+            .group
+            .waiting
+            .for_each(|arrival, waiting| events.extend([(arrival, waiting.clone())]));
         for waiting in events.into_values() {
             if is_own(waiting.shuffle, waiting.sender.1, &waiting.event.0)? {
-                self.waiting.insert_new(&self.next_arrival, waiting);
+                self.group.waiting.insert_new(&self.next_arrival, waiting);
                 self.next_arrival += 1;
             }
         }
         Ok(())
     }
 
+    /// About how much memory it takes beside its stores.
+    pub fn memory_bytes(&self) -> usize {
+        self.ranks.memory_bytes()
+    }
+
     pub fn resume(&mut self) {
+        // Adding ranks looks no event up, so the group can do without its table meanwhile.
+        let table = std::mem::replace(&mut self.group.waiting, Table::without_index());
         let mut ranks = Vec::new();
-        self.waiting.for_each_hinted(|arrival, waiting, hint| {
-            ranks.push(Rank { hint, ..enlist(&mut self.members, arrival, waiting) });
+        table.for_each_hinted(|arrival, waiting, hint| {
+            ranks.push(Rank { hint, ..rank(&self.group.members, arrival, waiting) });
             self.next_arrival = self.next_arrival.max(arrival + 1);
+            if ranks.len() == RESUMED_RANKS {
+                self.add_resumed(&mut ranks);
+            }
         });
-        ranks.sort_unstable();
-        ranks.into_iter().for_each(|rank| self.ranks.insert(rank));
+        self.add_resumed(&mut ranks);
+        self.group.waiting = table;
+    }
+
+    fn add_resumed(&mut self, ranks: &mut Vec<Rank>) {
+        ProgressCounter::beat();
+        ranks.sort_unstable_by_key(|it| it.arrival);
+        ranks.drain(..).for_each(|rank| self.ranks.insert(rank, &mut self.group));
     }
 
     /// Takes an event, with its sender's watermarks for the shuffles of its carrier.
@@ -142,63 +214,83 @@ impl Sorter {
         origin: Origin,
         key_hash: Option<u64>,
     ) {
-        let watermarks = self.member_watermarks(watermarks);
+        let watermarks = self.member_watermarks(sender, watermarks);
         let event = EventBytes(smallvec::SmallVec::from_slice(event));
         let waiting = Waiting { sender, watermarks, shuffle, event, origin };
-        let rank = enlist(&mut self.members, self.next_arrival, &waiting);
-        let hint = self.waiting.insert_new(&self.next_arrival, waiting);
-        self.ranks.insert(Rank { hint, key_hash, ..rank });
+        let rank = rank(&self.group.members, self.next_arrival, &waiting);
+        let hint = self.group.waiting.insert_new(&self.next_arrival, waiting);
+        self.ranks.insert(Rank { hint, key_hash, ..rank }, &mut self.group);
         self.next_arrival += 1;
     }
 
     /// The watermark for each member of an event that came with these.
     #[inline]
-    fn member_watermarks(&self, watermarks: &[(usize, Time)]) -> Times {
+    fn member_watermarks(&self, sender: (usize, u32), watermarks: &[(usize, Time)]) -> Times {
         let mut own = Times::new();
-        for (member, &(shuffle, watermark)) in self.members.iter().zip(watermarks) {
+        for (member, &(shuffle, watermark)) in self.group.members.iter().zip(watermarks) {
             if member.shuffle == shuffle && watermark < Time::MAX {
                 own.push(watermark);
             }
         }
-        if own.len() == self.members.len() { own } else { self.inferred_watermarks(watermarks) }
+        if own.len() == self.group.members.len() {
+            own
+        } else {
+            self.inferred_watermarks(sender, watermarks)
+        }
     }
 
-    fn inferred_watermarks(&self, watermarks: &[(usize, Time)]) -> Times {
+    fn inferred_watermarks(&self, sender: (usize, u32), watermarks: &[(usize, Time)]) -> Times {
         let orders =
-            |shuffle| self.members.iter().any(|it| it.shuffle == shuffle && it.needs_order);
+            |shuffle| self.group.members.iter().any(|it| it.shuffle == shuffle && it.needs_order);
         // A member that comes from another stage is held to the least that this sender has. If any of those
         // need order, only they count, since no event waits for the others to be announced.
         let has_ordered = watermarks.iter().any(|it| orders(it.0));
         let counted = watermarks.iter().filter(|it| !has_ordered || orders(it.0));
         let least = counted.map(|it| it.1).min().unwrap_or(Time::MIN);
         let has_rank = watermarks.iter().any(|&(shuffle, own)| own < Time::MAX && orders(shuffle));
-        let of = |member: &Member| match watermarks.iter().find(|it| it.0 == member.shuffle) {
+        let of = |(at, member): (usize, &Member)| match watermarks
+            .iter()
+            .find(|it| it.0 == member.shuffle)
+        {
             Some(&(_, own)) if own < Time::MAX => own,
             None if least < Time::MAX => least,
             // The sender has no partition of that stream, so its other streams say where the event belongs.
             Some(_) if has_rank && !member.is_followed_alone => Time::MAX,
             // Nothing says so, and the others' watermarks would never get as far as the sender's.
-            _ => member.census.greatest().unwrap_or(Time::MIN).max(member.announced.get()),
+            _ => {
+                self.ranks.greatest_of(sender, at).unwrap_or(Time::MIN).max(member.announced.get())
+            }
         };
-        self.members.iter().map(of).collect()
+        self.group.members.iter().enumerate().map(of).collect()
     }
 
     /// Each shuffle, and its watermark as of the next event, whether that has come or not.
-    pub fn watermarks(&self) -> impl Iterator<Item = (usize, Time)> {
-        self.members.iter().map(|member| {
+    pub fn watermarks(&mut self) -> impl Iterator<Item = (usize, Time)> {
+        let Group { members, sweep, .. } = &mut self.group;
+        if sweep.as_mut().is_some_and(|it| it.follow(|at| members[at].announced.get())) {
+            self.ranks.judge_again(&self.group);
+        }
+        let passed = match self.ranks.first() {
+            Some(&Head { readiness: Readiness::Passed(time), .. }) => time,
+            _ => Time::MAX,
+        };
+        self.group.members.iter().map(move |member| {
             let waiting = member.census.least().unwrap_or(Time::MAX);
-            (member.shuffle, waiting.min(member.announced.get()))
+            (member.shuffle, waiting.min(passed).min(member.announced.get()))
         })
     }
 
     /// Whether the first event ranks before any that is still to come, and every timer that is to fire
-    /// before it can.
+    /// before it can. Ask for the [watermarks](Sorter::watermarks) first.
     pub fn has_due(&self) -> bool {
-        let Some(first) = self.ranks.first() else { return false };
-        if !first.is_sorted {
+        let Some(Head { rank: first, readiness, .. }) = self.ranks.first() else { return false };
+        if self.group.sweep.is_some() {
+            return *readiness != Readiness::Ahead;
+        } else if !first.is_sorted {
             return true;
         }
-        let members = || self.members.iter().filter(|it| it.needs_order).zip(&first.watermarks);
+        let members =
+            || self.group.members.iter().zip(&first.watermarks).filter(|it| it.0.needs_order);
         let is_reached = |(it, &own): (&Member, &Time)| it.announced.get() >= own;
         let least = members().map(|(it, _)| it.announced.get()).min().unwrap_or(Time::MAX);
         if least > first.least || least == Time::MAX {
@@ -220,22 +312,15 @@ impl Sorter {
     }
 
     /// Takes out the first event, and gives it with its shuffle and its record. There must be one.
-    pub fn pop(&mut self, warmer: &KeyWarmer) -> (usize, EventBytes, Origin) {
-        let warm = |next: &Rank, later: Option<&Rank>| {
-            self.waiting.warm(next.hint);
-            warmer.warm([next.key_hash, later.and_then(|it| it.key_hash)]);
-        };
-        let first = self.ranks.pop_first(warm).expect("an event is due");
+    pub fn pop(&mut self) -> (usize, EventBytes, Origin) {
+        let first = self.ranks.pop_first(&mut self.group).expect("an event is due");
         self.marked.0 -= usize::from(first.arrival < self.marked.1);
         let waiting = self
+            .group
             .waiting
             .remove_hinted(&first.arrival, first.hint)
             .expect("only waiting events have ranks");
-        for (member, &watermark) in self.members.iter_mut().zip(&waiting.watermarks) {
-            if member.is_sorted || !first.is_sorted {
-                member.census.remove(watermark);
-            }
-        }
+        self.group.for_each_held(&first, Census::remove);
         (waiting.shuffle, waiting.event, waiting.origin)
     }
 
@@ -245,32 +330,33 @@ impl Sorter {
         let has_dropped = self.overflow.borrow_mut().drop_expired_block();
         has_dropped || (self.evictor)(Evict::Surplus)
     }
+
+    /// Moves as many events there as have come since the last turn. A turn on a backlog has no fuel left to tidy.
+    pub fn evict_growth(&mut self) {
+        while (self.evictor)(Evict::Growth) {}
+    }
 }
 
-/// Counts an event in each member's census, and gives its rank.
 #[inline(always)]
-fn enlist(members: &mut [Member], arrival: u64, waiting: &Waiting) -> Rank {
-    let (mut watermarks, mut exact) = (Times::new(), Times::new());
-    let is_sorted = members.iter().any(|it| it.shuffle == waiting.shuffle && it.is_sorted);
-    for (member, &watermark) in members.iter_mut().zip(&waiting.watermarks) {
-        if member.is_sorted || !is_sorted {
-            member.census.add(watermark);
-        }
-        if member.needs_order {
-            watermarks.push(watermark);
-        }
-        if member.needs_order && member.is_exact {
+fn rank(members: &[Member], arrival: u64, waiting: &Waiting) -> Rank {
+    let own = members.iter().find(|it| it.shuffle == waiting.shuffle).expect("it is of the group");
+    let (mut least, mut exact) = (Time::MAX, Times::new());
+    for (member, &watermark) in
+        members.iter().zip(&waiting.watermarks).filter(|it| it.0.needs_order)
+    {
+        least = least.min(watermark);
+        if member.is_exact {
             exact.push(watermark);
         }
     }
-    let least = watermarks.iter().copied().min().unwrap_or(Time::MAX);
     Rank {
-        is_sorted,
+        is_sorted: own.is_sorted,
         least,
         exact,
         sender: waiting.sender,
         arrival,
-        watermarks,
+        strand: own.strand,
+        watermarks: Times::from_slice(&waiting.watermarks),
         hint: Hint::default(),
         key_hash: None,
     }

@@ -12,6 +12,7 @@ mod grace;
 mod growing;
 mod hidden_types;
 mod history;
+mod hot_keys;
 mod idleness;
 mod large_commits;
 mod lookups;

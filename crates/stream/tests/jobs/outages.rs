@@ -176,25 +176,11 @@ fn assert_timeless_in(layouts: &[(u32, u32)], disorder_ms: Time, define: fn(&mut
     assert_same_rows(&TIMINGS, layouts, disorder_ms, define);
 }
 
-/// For a job whose timers follow one of two streams that are sorted together. When they fire among the events
-/// depends on which keys share a task, and so does whether a late event finds its timer or session still open.
-/// Without late events, a rescale must still leave each key exactly as many rows.
-fn assert_timeless_for_fixed_tasks(layouts: &[(u32, u32)], define: fn(&mut Job)) {
-    let [fixed @ .., rescaled] = TIMINGS;
-    assert_same_rows(&fixed, layouts, 150, define);
-    for &(partitions, tasks) in layouts {
-        let keys = |disorder_ms| {
-            [Timing::Live, rescaled].map(|timing| {
-                let job = rehearse(define, partitions, tasks).with_memory(no_memory());
-                let rows = play(job, [partitions; 2], disorder_ms, timing);
-                Vec::from_iter(rows.iter().map(|it| serde_json::from_slice::<Event>(it).unwrap().0))
-            })
-        };
-        let [live, rescaled] = keys(LATENESS_MS / 2);
-        assert!(live == rescaled, "{} rows became {}", live.len(), rescaled.len());
-        let [live, rescaled] = keys(150);
-        assert!(rescaled.len().abs_diff(live.len()) < live.len() / 50);
-    }
+/// The same, and the rows must not depend on how many tasks the job starts with either.
+fn assert_timeless_for_any_tasks(layouts: &[(u32, u32)], define: fn(&mut Job)) {
+    assert_timeless_in(layouts, 150, define);
+    let [few, many] = [2, 10].map(|it| play(rehearse(define, 3, it), [3; 2], 150, Timing::Live));
+    assert!(few == many, "the rows depend on the number of tasks");
 }
 
 fn no_memory() -> Memory {
@@ -328,7 +314,7 @@ fn timers_of_both_sides_and_expiry_within_a_partition() {
 
 #[test]
 fn timers_of_one_side_beside_expiry_by_both() {
-    assert_timeless_for_fixed_tasks(&LAYOUTS, |job| {
+    assert_timeless_for_any_tasks(&LAYOUTS, |job| {
         let make = |state: &mut State<u32>| {
             let (recent, timers) =
                 (state.expiring("recent"), state.timers_on("timers", Side::Left));

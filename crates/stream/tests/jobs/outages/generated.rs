@@ -123,3 +123,17 @@ fn generated_jobs() {
     }
     assert!(planned > 15, "only {planned} jobs gave rows");
 }
+
+/// `FIRST_SEED` and `END_SEED` choose other jobs.
+#[test]
+fn generated_jobs_across_crashes_and_rescales() {
+    let env = |name, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
+    for seed in env("FIRST_SEED", 25)..env("END_SEED", 35) {
+        let tree = Tree::draw(&mut SmallRng::seed_from_u64(seed), 3);
+        let live = rows(&tree, (3, 9), 150, Timing::Live);
+        for timing in [Timing::Scheduled, Timing::Rescaled] {
+            let is_same = rows(&tree, (3, 9), 150, timing) == live;
+            assert!(is_same, "the rows differ for seed {seed}: {timing:?}, {tree:?}");
+        }
+    }
+}

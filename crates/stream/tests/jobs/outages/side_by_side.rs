@@ -23,14 +23,14 @@ fn write_digests(events: Stream<Event>) {
 
 #[test]
 fn two_processes_with_timers_that_write_one_stream() {
-    assert_timeless_for_fixed_tasks(&SOME_LAYOUTS, |job| {
+    assert_timeless_for_any_tasks(&SOME_LAYOUTS, |job| {
         STREAMS.into_iter().for_each(|it| timers(job, it).write(Sink::json("out")));
     });
 }
 
 #[test]
 fn the_sessions_of_two_streams_that_are_written_to_one() {
-    assert_timeless_for_fixed_tasks(&SOME_LAYOUTS, |job| {
+    assert_timeless_for_any_tasks(&SOME_LAYOUTS, |job| {
         STREAMS.into_iter().for_each(|it| sessions(job, it).write(Sink::json("out")));
     });
 }
@@ -79,4 +79,27 @@ fn the_timers_of_one_stream_fire_while_the_other_is_quiet() {
     (0..3).for_each(|it| job.send_batch("left", it, [(None, Some(&b"[6,1000]"[..]))]));
     // One row is the event's, and the other is its timer's.
     assert_eq!(job.take::<Event>("out").iter().filter(|it| it.0 == 5).count(), 2);
+}
+
+#[test]
+fn timers_of_one_stream_beside_timers_of_both() {
+    assert_timeless_for_any_tasks(&SOME_LAYOUTS, |job| {
+        let (left, again) = read(job, "left").branch(Event::clone);
+        write_digests(left);
+        write_digests(again.merge(read(job, "right")));
+    });
+}
+
+#[test]
+fn a_streams_sessions_are_the_same_whether_or_not_they_share_their_output() {
+    let rows = |define| play(rehearse(define, 3, 9), [3; 2], 150, Timing::Live);
+    let alone = rows(|job| {
+        sessions(job, "left").write(Sink::json("out"));
+        sessions(job, "right").write(Sink::json("other"));
+    });
+    let shared = rows(|job| {
+        sessions(job, "left").write(Sink::json("out"));
+        sessions(job, "right").filter(|_| false).write(Sink::json("out"));
+    });
+    assert!(alone.len() > 100 && alone == shared, "{} rows became {}", alone.len(), shared.len());
 }

@@ -1,0 +1,24 @@
+# A job's rows depended on its number of tasks
+
+**Found by** the independent test of suspected bugs on 2027-01-08, as `rows-depend-on-the-number-of-tasks`. The guarantees had admitted it, and three tests were excused for it.
+
+**How it showed.** A job wrote the sessions of two streams to one output, and some events were late. Copies with 2 and 10 tasks differed in about 15 of 4,850 rows.
+
+**Cause.** The two shuffles were sorted together, by the lesser of their watermarks. An event that waited for one watermark held the other back, for all keys of its task.
+So whether a key's timer had fired before its late event depended on which other keys shared the task.
+
+**Options.**
+
+| option | verdict |
+| --- | --- |
+| Show only the lesser watermark | The timers of one stream would no longer fire while the other is quiet. |
+| Give such a stage one task | It changes the shape of running jobs. |
+| Release an event once any watermark has passed it | No event holds a watermark back, but the faster stream releases the slower one's events before their own watermark. |
+| **Have each event wait only for its own stream** | Chosen. Shuffles that have an input in common must keep that input's order, so among those the third rule applies. |
+
+**Fix.** `dataflow/src/task/sweep.rs`. Such groups are serial, so every task sees each rise at the same place among the events. An event leaves once its watermark is reached, and need not be passed:
+the log's order breaks ties, and the last events of a quiet stream would otherwise wait for ever. Nothing that is stored changes.
+
+**Tests.** The three excused tests in `stream/tests/jobs/outages` now compare all rows across rescales, and between 2 and 10 tasks. They failed before, as did the last two of `side_by_side.rs`.
+
+**What remains,** by reading. A timer of one side may set a timer of the other for a time that the other's watermark has passed. Another key's event can then change which of two timers fires first.
