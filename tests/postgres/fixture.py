@@ -39,6 +39,12 @@ class SinkFixture(unittest.TestCase):
     def show(self) -> Any:
         return self.cluster.json("sink", "show", self.name)
 
+    def rejects(self) -> list[Any]:
+        return [json.loads(record["value"]) for record in self.cluster.records(f"{self.name}-rejects")]
+
+    def await_error(self, text: str) -> str:
+        return wait_for(f"the error {text!r}", lambda: text in (error := self.show()["tasks"][0]["error"] or "") and error, 30)
+
     def is_empty(self, stream: str) -> bool:
         """A read fails if retention overtakes it."""
         read = self.cluster.attempt("stream", "read", stream)

@@ -3,6 +3,7 @@
 from decimal import Decimal
 
 from fixture import SinkFixture
+from local_cluster import wait_for
 
 
 class ChangeTest(SinkFixture):
@@ -14,6 +15,27 @@ class ChangeTest(SinkFixture):
         self.postgres.sql("ALTER TABLE widened ALTER amount TYPE numeric, ALTER id TYPE bigint")
         self.send(("1", {"amount": 1234561.89}), ("3000000000", None), ("3000000001", {"amount": 2}))
         self.expect([(1, Decimal("1234561.89")), (3000000001, 2)])
+
+    def test_a_record_that_comes_while_its_partition_is_attached_is_not_rejected(self) -> None:
+        self.name = "parted"
+        self.postgres.sql("""CREATE TABLE parted (n int) PARTITION BY LIST (n); CREATE TABLE rest PARTITION OF parted DEFAULT;
+                             CREATE TABLE ones (n int)""")
+        self.cluster.run("stream", "create", "parted")
+        self.cluster.run(*self.command("--rejects", "parted-rejects"))
+        with self.postgres.connect() as other, other.transaction():
+            other.execute("ALTER TABLE parted ATTACH PARTITION ones FOR VALUES IN (1)")
+            self.send((None, {"n": 1}))
+            wait_for("the row to wait", lambda: self.postgres.sql("SELECT 1 FROM pg_locks WHERE NOT granted"))
+        self.expect([(1,)], "ones")
+
+    def test_it_stops_while_its_table_is_unlogged(self) -> None:
+        self.prepare("unlogged_later", "n int")
+        self.cluster.run(*self.command())
+        self.postgres.sql("ALTER TABLE unlogged_later SET UNLOGGED")
+        self.send((None, {"n": 1}))
+        self.await_error("not a logged table")
+        self.postgres.sql("ALTER TABLE unlogged_later SET LOGGED")
+        self.expect([(1,)])
 
     def test_no_statement_outlives_its_transaction_since_a_pooler_may_change_the_session(self) -> None:
         self.postgres.sql("""CREATE FUNCTION older() RETURNS bigint LANGUAGE sql

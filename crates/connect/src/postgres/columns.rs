@@ -25,6 +25,10 @@ pub struct Column {
     pub has_default: bool,
     /// Whether rows are upserted by it.
     pub is_key: bool,
+    /// Whether it is an identity that is `GENERATED ALWAYS`, which no update may set.
+    pub is_fixed: bool,
+    /// Its type in SQL, if that rounds what it is given.
+    pub rounded_to: Option<String>,
 }
 
 /// The types whose text is not simply that of the JSON value.
@@ -272,7 +276,15 @@ mod tests {
     use super::*;
 
     fn column(name: &str, kind: Kind) -> Column {
-        Column { name: name.into(), kind, is_array: false, has_default: false, is_key: false }
+        Column {
+            name: name.into(),
+            kind,
+            is_array: false,
+            has_default: false,
+            is_key: false,
+            is_fixed: false,
+            rounded_to: None,
+        }
     }
 
     fn key(name: &str) -> Column {

@@ -4,56 +4,31 @@
 //! server's own catalog, and are always quoted.
 
 mod address;
+mod blame;
 mod columns;
 mod progress;
 mod session;
+mod target;
 mod tls;
 mod writer;
 
-use futures::future::join4;
+use futures::future::{join, join3};
 use tagline_metadata::Job;
 use tokio_postgres::Error;
-use tokio_postgres::error::{DbError, SqlState};
-use tokio_postgres::types::{Oid, Type};
+use tokio_postgres::error::SqlState;
 
 pub use address::Address;
-use columns::{Column, Kind, push_cells};
+use columns::push_cells;
 use progress::ProgressTable;
 use session::Session;
-use writer::RowWriter;
+use target::{Description, Target};
+use writer::{Method, RowWriter, Written};
 
 use crate::plan::SinkLayout;
 use crate::sink::{Cursors, Misfit, Owner, Progress, Rejected, Row, Stop, Table};
 
 /// An error quotes at most this much from Postgres, whose message may have a whole value in it.
 const MAX_MESSAGE_CHARS: usize = 300;
-
-const FIND_TABLE: &str = "
-    SELECT c.oid, n.nspname::text, c.relname::text, c.relkind IN ('r', 'p') AND NOT EXISTS (
-        SELECT FROM pg_class part WHERE (part.relpersistence <> 'p' OR part.relkind = 'f')
-        AND part.oid IN (SELECT relid FROM pg_partition_tree(c.oid) UNION SELECT c.oid))
-    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-    WHERE c.relname::text = $1 AND pg_table_is_visible(c.oid) OR n.nspname || '.' || c.relname = $1
-    ORDER BY c.relname::text = $1 DESC LIMIT 1";
-
-/// It gives nothing if the name is now another table's. A domain counts as its base type.
-const LIST_COLUMNS: &str = "
-    SELECT a.attname::text, CASE WHEN b.typcategory = 'A' THEN b.typelem ELSE b.oid END,
-        b.typcategory = 'A', a.atthasdef OR a.attidentity <> '' OR t.typdefault IS NOT NULL
-    FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
-    JOIN pg_type b ON b.oid = coalesce(nullif(t.typbasetype, 0), t.oid)
-    WHERE a.attrelid = $1 AND to_regclass($2) = $1
-        AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
-    ORDER BY a.attnum";
-
-/// The table that gets the rows.
-#[derive(Clone)]
-struct Target {
-    oid: Oid,
-    schema: String,
-    /// Quoted, and with its schema.
-    name: String,
-}
 
 /// One connection of one task.
 pub struct PostgresTable {
@@ -76,62 +51,32 @@ impl PostgresTable {
             Stop::Failed(format!("cannot connect to {}: {error:#}", spec.postgres))
         })?;
         let target = Target::find(&session, &spec.table).await?;
-        let columns = session.query(LIST_COLUMNS, &[&target.oid, &target.name]).await?;
-        let writer = RowWriter::new(target.name.clone(), target.columns(&columns, &spec.key)?);
-        match writer.check(&session.client).await {
-            // Such an error is about the defaults, which no row need use.
-            Err(error) if !error.as_db_error().is_some_and(is_about_row) => {
-                return Err(error.into());
-            }
-            _ => {}
-        }
         let (partitions, share) =
             (&job.plan.tasks[task as usize].partitions, (task, job.plan.tasks.len()));
         let progress = ProgressTable::open(&session, &target, stream_id, partitions, share).await?;
-        Ok(Self { session, target, key: spec.key.clone(), progress, writer, has_written: false })
-    }
-}
-
-impl Target {
-    async fn find(session: &Session, name: &str) -> Result<Self, Stop> {
-        let row = session.query(FIND_TABLE, &[&name]).await?.pop().ok_or_else(|| {
-            Stop::Failed(format!(
-                "there is no table {name:?}. Create it first, and give its name in its own case, without quotes"
-            ))
-        })?;
-        if !row.get::<_, bool>(3) {
-            return Err(Stop::Failed(format!(
-                "{name:?} is not a logged table of this database, so its rows could be lost while the offsets are kept"
-            )));
-        }
-        let name = format!("{}.{}", quote(row.get(1)), quote(row.get(2)));
-        Ok(Self { oid: row.get(0), schema: row.get(1), name })
+        let writer = RowWriter::new(target.name.clone(), Description::default());
+        let table =
+            Self { session, target, key: spec.key.clone(), progress, writer, has_written: false };
+        table.lock().await?.check(&table.session).await?;
+        table.session.batch_execute("ROLLBACK").await?;
+        Ok(table)
     }
 
-    fn columns(&self, rows: &[tokio_postgres::Row], key: &[String]) -> Result<Vec<Column>, Stop> {
-        let column = |row: &tokio_postgres::Row| {
-            let kind = match Type::from_oid(row.get(1)) {
-                Some(Type::JSON | Type::JSONB) => Kind::Json,
-                Some(Type::TIMESTAMP | Type::TIMESTAMPTZ) => Kind::Timestamp,
-                Some(Type::BYTEA) => Kind::Bytes,
-                _ => Kind::Other,
-            };
-            let name = row.get(0);
-            Column {
-                is_key: key.contains(&name),
-                name,
-                kind,
-                is_array: row.get(2),
-                has_default: row.get(3),
-            }
-        };
-        let columns = Vec::from_iter(rows.iter().map(column));
-        let problem = match key.iter().find(|&name| !columns.iter().any(|it| it.name == *name)) {
-            _ if columns.is_empty() => "was replaced, or has no column to write".into(),
-            Some(name) => format!("has no column {name:?} for --key"),
-            None => return Ok(columns),
-        };
-        Err(Stop::Failed(format!("table {} {problem}", self.name)))
+    /// Begins a transaction. The columns are read under the table's lock, so one that is added gets its
+    /// values from the very next row.
+    async fn lock(&self) -> Result<RowWriter, Stop> {
+        let Self { session, target, key, .. } = self;
+        let begin = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL IMMEDIATE;
+             SET LOCAL idle_in_transaction_session_timeout = '30s';
+             SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL jit = off;
+             LOCK TABLE ONLY {} IN ROW EXCLUSIVE MODE",
+            target.name
+        );
+        let (begun, description) =
+            join(session.batch_execute(&begin), target.describe(session, key)).await;
+        begun?;
+        Ok(RowWriter::new(target.name.clone(), description?))
     }
 }
 
@@ -159,29 +104,18 @@ impl Table for PostgresTable {
         )
     }
 
-    /// It takes one round trip. The columns are read under the table's lock, so one that is added gets
-    /// its values from the very next row.
+    /// It takes one round trip.
     async fn begin(&mut self, owner: &Owner, from: &Cursors, to: &Cursors) -> Result<(), Stop> {
-        let Self { session, target, .. } = &*self;
-        let begin = format!(
-            "BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL IMMEDIATE;
-             SET LOCAL idle_in_transaction_session_timeout = '30s';
-             SET LOCAL plan_cache_mode = force_generic_plan;
-             LOCK TABLE ONLY {} IN ROW EXCLUSIVE MODE",
-            target.name
-        );
-        let (begun, columns, is_own, saved) = join4(
-            session.batch_execute(&begin),
-            session.query(LIST_COLUMNS, &[&target.oid, &target.name]),
-            self.progress.advance(session, owner, from, to),
-            session.batch_execute("SAVEPOINT written"),
+        let (writer, is_own, saved) = join3(
+            self.lock(),
+            self.progress.advance(&self.session, owner, from, to),
+            self.session.batch_execute("SAVEPOINT written"),
         )
         .await;
-        let columns = target.columns(&begun.and(columns)?, &self.key)?;
+        self.writer = writer?;
         if !is_own? {
             return Err(Stop::Replaced { higher_claim: None });
         }
-        self.writer = RowWriter::new(target.name.clone(), columns);
         self.has_written = false;
         Ok(saved?)
     }
@@ -197,21 +131,44 @@ impl Table for PostgresTable {
         if std::mem::take(&mut self.has_written) {
             self.session.batch_execute("RELEASE written; SAVEPOINT written").await?;
         }
-        let Err(error) = self.writer.write(&self.session.client, rows, &cells).await else {
-            self.has_written = true;
-            return Ok(Ok(()));
+        let (mut method, mut is_last_try) = (Method::Insert, rows.len() > 1);
+        let error = loop {
+            match self.writer.write(&self.session.client, rows, &cells, method).await {
+                Ok(Written::All) => {
+                    self.has_written = true;
+                    return Ok(Ok(()));
+                }
+                Ok(Written::NotIdentity) => {
+                    self.session.batch_execute("ROLLBACK TO written").await?;
+                    return Ok(Err(Misfit(
+                        "it would change a column that is GENERATED ALWAYS".into(),
+                    )));
+                }
+                Ok(Written::NoRow) => method = Method::Insert,
+                Err(error) if is_last_try => break self.survive(error).await?,
+                // A row can fail by a partition that was attached while its statement waited.
+                Err(error) => {
+                    let error = self.survive(error).await?;
+                    is_last_try = true;
+                    // Postgres checks an upsert's defaults even if it then updates a row, and so uses none.
+                    if [SqlState::CHECK_VIOLATION, SqlState::NOT_NULL_VIOLATION]
+                        .contains(error.code())
+                    {
+                        method = Method::Update;
+                    }
+                }
+            }
         };
-        let Some(cause) = error.as_db_error().filter(|it| is_about_row(it)) else {
-            return Err(error.into());
+        let [Row { partition, offset, .. }] = rows else {
+            return Ok(Err(Misfit(blame::reason(&error))));
         };
-        self.session.batch_execute("ROLLBACK TO written").await?;
-        let context = cause.where_().and_then(|it| it.split_once(", column ")?.1.split(':').next());
-        let column = context.map(|name| format!(", in column {name}")).unwrap_or_default();
-        let reason = match is_about_value(cause) {
-            true => without_value(cause.message()),
-            false => cause.message().into(),
-        };
-        Ok(Err(Misfit(shorten(&reason) + &column)))
+        self.blame(&cells, &error).await?.map(Err).ok_or_else(|| {
+            Stop::Failed(format!(
+                "the table has failed at offset {offset} of partition {partition}, and the record is not \
+                 to blame. Postgres says: {}",
+                blame::reason(&error)
+            ))
+        })
     }
 
     async fn left_out(&mut self, from: &Cursors) -> Result<Rejected, Stop> {
@@ -231,34 +188,6 @@ impl Table for PostgresTable {
         self.writer.close_statements();
         Ok(self.session.batch_execute("ROLLBACK").await?)
     }
-}
-
-/// Bad data, a broken constraint, a row too large for an index, or a trigger's own refusal.
-fn is_about_row(error: &DbError) -> bool {
-    is_about_value(error)
-        || error.code().code().starts_with("23")
-        || [SqlState::PROGRAM_LIMIT_EXCEEDED, SqlState::RAISE_EXCEPTION].contains(error.code())
-}
-
-/// Types such as `tsvector`, `ltree` and `hstore` call bad text a syntax error.
-fn is_about_value(error: &DbError) -> bool {
-    let is_input =
-        |place: &str| place.starts_with("COPY ") || place.starts_with("unnamed portal parameter");
-    error.code().code().starts_with("22")
-        || *error.code() == SqlState::SYNTAX_ERROR && error.where_().is_some_and(is_input)
-}
-
-/// A task's error is shown to users who may not read its stream. Postgres puts a value between quotes,
-/// which differ by language, or after a colon.
-fn without_value(message: &str) -> String {
-    const QUOTES: [char; 6] = ['"', '«', '»', '„', '“', '”'];
-    let unquoted = match message.split_once(QUOTES) {
-        Some((before, rest)) => {
-            format!("{before}…{}", rest.rsplit_once(QUOTES).unwrap_or_default().1)
-        }
-        None => message.into(),
-    };
-    unquoted.split(':').next().unwrap_or_default().into()
 }
 
 impl From<Error> for Stop {

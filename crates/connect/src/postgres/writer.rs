@@ -1,4 +1,4 @@
-//! Writing rows. Appended ones go by `COPY`. Upserts and deletions are one prepared statement each,
+//! Writing rows. Appended ones go by `COPY` where they can. Others are one prepared statement each,
 //! sent without waiting, so that they take effect in order and by Postgres's own idea of equal keys.
 
 use std::collections::HashMap;
@@ -12,13 +12,40 @@ use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, Error, Statement};
 
 use super::columns::{Cell, Column, push_line};
-use super::quote;
-use crate::sink::Row;
+use super::session::Session;
+use super::target::Description;
+use super::{blame, quote};
+use crate::sink::{Row, Stop};
 
 /// Records can leave out any set of the columns that have defaults, and each set takes a statement.
 const MAX_STATEMENTS: usize = 256;
 /// `COPY` data goes out in pieces of this size, so that Postgres works while the rest is encoded.
 const PIECE_BYTES: usize = 64 << 10;
+
+/// The unique indexes of just these columns that are checked late. Postgres refuses any upsert then.
+const LIST_DEFERRABLE: &str = "
+    SELECT FROM pg_index, LATERAL (SELECT array_agg(attname::text) AS names FROM pg_attribute
+        WHERE attrelid = indrelid AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])) key
+    WHERE indrelid = $1::regclass AND indisunique AND NOT indimmediate AND names @> $2 AND names <@ $2";
+
+/// How a record with a key and a value is written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Method {
+    /// It is inserted, or else updates its row.
+    Insert,
+    /// It only updates its row.
+    Update,
+}
+
+/// The outcome of statements that Postgres has accepted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Written {
+    All,
+    /// There was no row for [`Method::Update`].
+    NoRow,
+    /// A row has kept an identity other than its record's.
+    NotIdentity,
+}
 
 /// Writes the rows of one transaction. A prepared statement keeps its parameters' types, so it is right
 /// only while the table is locked.
@@ -26,12 +53,15 @@ pub struct RowWriter {
     /// Quoted, and with its schema.
     table: String,
     pub columns: Vec<Column>,
+    /// Postgres refuses `COPY` under row-level security.
+    can_copy: bool,
     statements: HashMap<String, Statement>,
 }
 
 impl RowWriter {
-    pub fn new(table: String, columns: Vec<Column>) -> Self {
-        Self { table, columns, statements: HashMap::new() }
+    pub fn new(table: String, Description { columns, has_row_security }: Description) -> Self {
+        let can_copy = !has_row_security && !columns.iter().any(|it| it.is_key);
+        Self { table, columns, can_copy, statements: HashMap::new() }
     }
 
     /// This must come before the transaction's end, after which a pooler gives the session to others.
@@ -40,7 +70,15 @@ impl RowWriter {
     }
 
     /// Fails unless the key has a unique index, and the user may write. Only planning finds that out.
-    pub async fn check(&self, client: &Client) -> Result<(), Error> {
+    pub async fn check(&self, session: &Session) -> Result<(), Stop> {
+        let key =
+            Vec::from_iter(self.columns.iter().filter(|it| it.is_key).map(|it| it.name.clone()));
+        if session.execute(LIST_DEFERRABLE, &[&self.table, &key]).await? > 0 {
+            return Err(Stop::Failed(
+                "the constraint on --key is DEFERRABLE, and Postgres cannot upsert by such a key"
+                    .into(),
+            ));
+        }
         let key = self.names(|at| self.columns[at].is_key);
         let conflict = match key.first() {
             Some(first) => {
@@ -49,7 +87,23 @@ impl RowWriter {
             None => String::new(),
         };
         let sql = format!("EXPLAIN INSERT INTO {} DEFAULT VALUES {conflict}", self.table);
-        client.batch_execute(&sql).await
+        match session.batch_execute(&sql).await {
+            // Such an error is about the defaults, which no row need use.
+            Err(error) if error.as_db_error().is_some_and(blame::is_about_data) => Ok(()),
+            planned => Ok(planned?),
+        }
+    }
+
+    /// Has Postgres parse a row's values as their columns' types, and do nothing with them.
+    pub async fn parse_values(
+        &self,
+        client: &Client,
+        cells: &[Cell<'_>],
+    ) -> Result<Result<(), Error>, Error> {
+        let statement = client.prepare(&self.insertion(cells)).await?;
+        let values = cells.iter().filter(|it| **it != Cell::Absent).zip(statement.params());
+        let values = Vec::from_iter(values.map(|(it, kind)| (it as _, kind.clone())));
+        Ok(client.execute_typed("SELECT", &values).await.map(drop))
     }
 
     /// `cells` has one for each column of each row.
@@ -58,7 +112,8 @@ impl RowWriter {
         client: &Client,
         rows: &[Row],
         cells: &[Cell<'_>],
-    ) -> Result<(), Error> {
+        method: Method,
+    ) -> Result<Written, Error> {
         let is_tombstone = rows.iter().map(|row| row.value.is_none());
         let rows = Vec::from_iter(cells.chunks(self.columns.len()).zip(is_tombstone));
         let is_absent = |cell: &Cell<'_>| matches!(cell, Cell::Absent);
@@ -66,20 +121,36 @@ impl RowWriter {
             .chunk_by(|a, b| a.1 == b.1 && a.0.iter().map(is_absent).eq(b.0.iter().map(is_absent)));
         let mut changes = FuturesOrdered::new();
         for run in runs {
-            let statement = self.prepare(client, self.sql(run[0].0, run[0].1)).await?;
-            if !self.columns.iter().any(|it| it.is_key) {
+            let (sql, is_checked) = self.sql(run[0].0, run[0].1, method);
+            let statement = self.prepare(client, sql).await?;
+            if self.can_copy {
                 copy(client, &statement, run.iter().map(|it| it.0)).await?;
                 continue;
             }
             for &(cells, _) in run {
                 let statement = statement.clone();
                 let values = Vec::from_iter(cells.iter().filter(|it| !is_absent(it)));
-                changes.push_back(async move { client.execute_raw(&statement, values).await });
+                changes.push_back(async move {
+                    if !is_checked {
+                        return client.execute_raw(&statement, values).await.map(|_| Written::All);
+                    }
+                    let kept: Vec<_> =
+                        client.query_raw(&statement, values).await?.try_collect().await?;
+                    Ok(match kept.first() {
+                        None if method == Method::Update => Written::NoRow,
+                        Some(row) if !row.get::<_, bool>(0) => Written::NotIdentity,
+                        _ => Written::All,
+                    })
+                });
             }
         }
         // Each is sent when it is first polled, and they are first polled in the order of their pushing.
-        while changes.try_next().await?.is_some() {}
-        Ok(())
+        while let Some(written) = changes.try_next().await? {
+            if written != Written::All {
+                return Ok(written);
+            }
+        }
+        Ok(Written::All)
     }
 
     fn names(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<String> {
@@ -87,27 +158,59 @@ impl RowWriter {
         wanted.map(|(_, column)| quote(&column.name)).collect()
     }
 
-    fn sql(&self, cells: &[Cell<'_>], is_tombstone: bool) -> String {
-        let table = &self.table;
-        let key = self.names(|at| self.columns[at].is_key);
+    fn insertion(&self, cells: &[Cell<'_>]) -> String {
         let present = self.names(|at| cells[at] != Cell::Absent);
         let values = Vec::from_iter((1..=present.len()).map(|it| format!("${it}"))).join(", ");
-        let (key, present) = (key.join(", "), present.join(", "));
-        if key.is_empty() {
-            return format!("COPY {table} ({present}) FROM STDIN");
-        } else if is_tombstone {
-            return format!("DELETE FROM {table} WHERE ({key}) = ({values})");
+        let (table, present) = (&self.table, present.join(", "));
+        format!("INSERT INTO {table} AS old ({present}) OVERRIDING SYSTEM VALUE VALUES ({values})")
+    }
+
+    /// The statement for a row, and whether it returns if the row has the record's identities.
+    fn sql(&self, cells: &[Cell<'_>], is_tombstone: bool, method: Method) -> (String, bool) {
+        let table = &self.table;
+        let key = self.names(|at| self.columns[at].is_key).join(", ");
+        if self.can_copy {
+            let present = self.names(|at| cells[at] != Cell::Absent).join(", ");
+            return (format!("COPY {table} ({present}) FROM STDIN"), false);
+        } else if key.is_empty() {
+            return (self.insertion(cells), false);
         }
-        let others = self.names(|at| cells[at] != Cell::Absent && !self.columns[at].is_key);
-        let changes = Vec::from_iter(others.iter().map(|it| format!("{it} = excluded.{it}")));
-        let action = match changes.is_empty() {
-            true => "NOTHING".into(),
-            false => format!("UPDATE SET {}", changes.join(", ")),
-        };
-        format!(
-            "INSERT INTO {table} AS old ({present}) OVERRIDING SYSTEM VALUE VALUES ({values}) \
-             ON CONFLICT ({key}) DO {action}"
-        )
+        let [mut has_key, mut has_identity, mut changes] = [const { Vec::new() }; 3];
+        let present = self.columns.iter().zip(cells).filter(|(_, it)| **it != Cell::Absent);
+        for ((column, _), number) in present.zip(1..) {
+            let name = quote(&column.name);
+            match &column.rounded_to {
+                Some(rounded) if column.is_key => {
+                    has_key.push(format!("{name} = ${number}::{rounded}"))
+                }
+                _ if column.is_key => has_key.push(format!("{name} = ${number}")),
+                _ if column.is_fixed => {
+                    has_identity.push(format!("{name} IS NOT DISTINCT FROM ${number}"))
+                }
+                _ if method == Method::Update => changes.push(format!("{name} = ${number}")),
+                _ => changes.push(format!("{name} = excluded.{name}")),
+            }
+        }
+        let (has_key, changes) = (has_key.join(" AND "), changes.join(", "));
+        let check =
+            if has_identity.is_empty() { "true".into() } else { has_identity.join(" AND ") };
+        let upsert = format!("{} ON CONFLICT ({key}) DO", self.insertion(cells));
+        let look_up = format!("SELECT {check} FROM {table} WHERE {has_key}");
+        match (method, changes.is_empty(), has_identity.is_empty()) {
+            _ if is_tombstone => (format!("DELETE FROM {table} WHERE {has_key}"), false),
+            (Method::Insert, true, true) => (format!("{upsert} NOTHING"), false),
+            (Method::Insert, false, true) => (format!("{upsert} UPDATE SET {changes}"), false),
+            (Method::Insert, true, false) => {
+                (format!("WITH added AS ({upsert} NOTHING) {look_up}"), true)
+            }
+            (Method::Insert, false, false) => {
+                (format!("{upsert} UPDATE SET {changes} RETURNING {check}"), true)
+            }
+            (Method::Update, true, _) => (look_up, true),
+            (Method::Update, false, _) => {
+                (format!("UPDATE {table} SET {changes} WHERE {has_key} RETURNING {check}"), true)
+            }
+        }
     }
 
     async fn prepare(&mut self, client: &Client, sql: String) -> Result<Statement, Error> {

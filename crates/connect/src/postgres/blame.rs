@@ -1,0 +1,137 @@
+//! Whether an error is a row's own fault, which rejects it, or the table's or the server's, which stops
+//! the sink. A code alone does not tell, so the row's values and the table's defaults are tried apart.
+
+use tokio_postgres::Error;
+use tokio_postgres::error::{DbError, SqlState};
+
+use super::columns::Cell;
+use super::{PostgresTable, shorten};
+use crate::sink::{Misfit, Stop};
+
+/// These give the code of a row that is too large, when the server has run out of numbers.
+const EXHAUSTED_ROUTINES: [&str; 4] =
+    ["GetNewTransactionId", "GetNewMultiXactId", "CommandCounterIncrement", "mdextend"];
+
+const LIST_DEFAULTS: &str = "
+    SELECT format('(%s)::%s', pg_get_expr(coalesce(d.adbin, t.typdefaultbin), 0), format_type(a.atttypid, a.atttypmod))
+    FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+    LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
+    WHERE a.attrelid = $1 AND a.attname = ANY($2) AND coalesce(d.adbin, t.typdefaultbin) IS NOT NULL";
+
+/// Those of the named columns that a sequence fills, and that are in the key of an index.
+const LIST_COUNTERS: &str = "
+    SELECT FROM pg_attribute a LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
+    WHERE a.attrelid = $1 AND a.attname = ANY($2)
+        AND (a.attidentity <> '' OR pg_get_expr(d.adbin, 0) LIKE '%nextval(%')
+        AND a.attname IN (
+            SELECT attname FROM pg_index JOIN pg_attribute
+            ON attrelid = indrelid AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])
+            WHERE indexrelid IN (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE nspname = $3 AND relname = $4))";
+
+/// Whether some row could have caused it. If not, the transaction ends at once.
+pub fn may_be_about_row(error: &DbError) -> bool {
+    let code = error.code().code();
+    let is_in = |classes: &[&str]| classes.iter().any(|it| code.starts_with(it));
+    // Even a trigger means by these that the row should be tried again.
+    !is_in(&["08", "40", "53", "55P03", "57"])
+        && (is_refusal(error)
+            || !is_in(&["2200H", "25", "26", "42501", "42P05", "55", "58", "XX001", "XX002"])
+                && !EXHAUSTED_ROUTINES.contains(&error.routine().unwrap_or_default()))
+}
+
+/// A trigger's `RAISE EXCEPTION`, with any code, or a policy of row-level security.
+fn is_refusal(error: &DbError) -> bool {
+    matches!(error.routine(), Some("exec_stmt_raise" | "ExecWithCheckOptions"))
+}
+
+/// Bad data, a broken constraint, a row too large for an index, or a trigger's or a policy's refusal.
+pub fn is_about_data(error: &DbError) -> bool {
+    let classes = ["22", "23", "38", "44", "54000", "P0"];
+    may_be_about_row(error)
+        && (is_refusal(error) || classes.iter().any(|it| error.code().code().starts_with(it)))
+}
+
+impl PostgresTable {
+    /// The reason to reject a row that has failed by itself, if that is its own fault.
+    pub(super) async fn blame(
+        &self,
+        cells: &[Cell<'_>],
+        error: &DbError,
+    ) -> Result<Option<Misfit>, Stop> {
+        let parsed = self.writer.parse_values(&self.session.client, cells).await?;
+        let is_bad_value = self.same_error(parsed, error).await?.is_some_and(|it| {
+            // With more context, the error is in the SQL of a function that a domain's check calls.
+            let is_nested = it.where_().is_some_and(|it| it.contains('\n'));
+            !(it.code().code().starts_with("42") && is_nested)
+        });
+        if !is_bad_value && (!is_about_data(error) || self.is_from_default(cells, error).await?) {
+            return Ok(None);
+        }
+        let context = error.where_().and_then(|it| it.split_once(", column ")?.1.split(':').next());
+        let column = context.map(|name| format!(", in column {name}")).unwrap_or_default();
+        Ok(Some(Misfit(reason(error) + if is_bad_value { &column } else { "" })))
+    }
+
+    /// Whether the defaults that the row needs fail so by themselves, or a sequence has repeated a number.
+    async fn is_from_default(&self, cells: &[Cell<'_>], error: &DbError) -> Result<bool, Stop> {
+        let Self { session, target, writer, .. } = self;
+        let absent = writer.columns.iter().zip(cells).filter(|(_, it)| **it == Cell::Absent);
+        let absent = Vec::from_iter(absent.map(|(column, _)| column.name.clone()));
+        if absent.is_empty() {
+            return Ok(false);
+        } else if *error.code() == SqlState::UNIQUE_VIOLATION {
+            let [schema, index] = [error.schema(), error.constraint()].map(|it| it.unwrap_or(""));
+            let found =
+                session.execute(LIST_COUNTERS, &[&target.oid, &absent, &schema, &index]).await?;
+            return Ok(found > 0);
+        }
+        let defaults = session.query(LIST_DEFAULTS, &[&target.oid, &absent]).await?;
+        let defaults = Vec::from_iter(defaults.iter().map(|it| it.get::<_, &str>(0))).join(", ");
+        let evaluated =
+            session.batch_execute(&format!("SELECT {defaults}; ROLLBACK TO written")).await;
+        // Their text can name a schema that the user has no right to look in, which a stored default need not.
+        if evaluated.as_ref().is_err_and(|it| it.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE))
+        {
+            return Ok(session.batch_execute("ROLLBACK TO written").await.map(|()| false)?);
+        }
+        Ok(self.same_error(evaluated, error).await?.is_some())
+    }
+
+    /// Goes back to the savepoint after an error that a row could have caused, and gives that error.
+    pub(super) async fn survive(&self, error: Error) -> Result<DbError, Stop> {
+        let Some(cause) = error.as_db_error().filter(|it| may_be_about_row(it)) else {
+            return Err(error.into());
+        };
+        self.session.batch_execute("ROLLBACK TO written").await?;
+        Ok(cause.clone())
+    }
+
+    /// The error of a trial, if that has failed as the row did.
+    async fn same_error(
+        &self,
+        trial: Result<(), Error>,
+        error: &DbError,
+    ) -> Result<Option<DbError>, Stop> {
+        let Err(other) = trial else { return Ok(None) };
+        Ok(Some(self.survive(other).await?).filter(|it| it.code() == error.code()))
+    }
+}
+
+/// A task's error is shown to users who may not read its stream. Postgres puts a value between quotes,
+/// which differ by language, or after a colon.
+pub fn reason(error: &DbError) -> String {
+    const QUOTES: [char; 6] = ['"', '«', '»', '„', '“', '”'];
+    let (code, message) = (error.code().code(), error.message());
+    let quotes_only_names = ["23", "42", "54", "P0"].iter().any(|it| code.starts_with(it));
+    if is_refusal(error) || quotes_only_names && *error.code() != SqlState::SYNTAX_ERROR {
+        return shorten(message);
+    }
+    let unquoted = match message.split_once(QUOTES) {
+        Some((before, rest)) => {
+            format!("{before}…{}", rest.rsplit_once(QUOTES).unwrap_or_default().1)
+        }
+        None => message.into(),
+    };
+    shorten(unquoted.split(':').next().unwrap_or_default())
+}

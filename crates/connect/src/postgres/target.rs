@@ -1,0 +1,107 @@
+//! The table that gets the rows, and what Postgres's catalog says about it.
+
+use tokio_postgres::types::{Oid, Type};
+
+use super::columns::{Column, Kind};
+use super::quote;
+use super::session::Session;
+use crate::sink::Stop;
+
+/// It takes no lock, for which a frozen task could make it wait.
+const FIND_TABLE: &str = "
+    SELECT c.oid, n.nspname::text, c.relname::text, c.relkind IN ('r', 'p')
+    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE c.relname::text = $1 AND pg_table_is_visible(c.oid) OR n.nspname || '.' || c.relname = $1
+    ORDER BY c.relname::text = $1 DESC LIMIT 1";
+
+/// It gives nothing if the name is now another table's. A type is followed through all its domains and arrays.
+const DESCRIBE: &str = "
+    WITH RECURSIVE parts(oid) AS (
+        SELECT $1 UNION ALL
+        SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = parts.oid)) FROM parts
+        WHERE (SELECT relkind FROM pg_class WHERE oid = parts.oid) = 'p'
+    ), types(attnum, oid, modifier, is_array, depth) AS (
+        SELECT attnum, atttypid, atttypmod, false, 0 FROM pg_attribute
+        WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' UNION ALL
+        SELECT attnum, coalesce(nullif(t.typbasetype, 0), t.typelem), greatest(modifier, t.typtypmod),
+            is_array OR t.typbasetype = 0, depth + 1
+        FROM types, LATERAL (SELECT * FROM pg_type WHERE oid = types.oid LIMIT 1) t
+        WHERE t.typbasetype <> 0 OR t.typcategory = 'A' AND t.typelem <> 0
+    )
+    SELECT DISTINCT ON (attnum) a.attname::text, b.oid, b.is_array,
+        a.atthasdef OR a.attidentity <> '' OR (SELECT typdefault IS NOT NULL FROM pg_type WHERE oid = a.atttypid),
+        a.attidentity = 'a',
+        (SELECT format_type(CASE WHEN b.is_array THEN typarray ELSE oid END, b.modifier) FROM pg_type
+            WHERE oid = b.oid AND b.modifier >= 0 AND typcategory IN ('N', 'D', 'T')),
+        (SELECT bool_and((SELECT relpersistence = 'p' AND relkind <> 'f' FROM pg_class WHERE oid = parts.oid)) FROM parts),
+        row_security_active($1)
+    FROM pg_attribute a JOIN types b USING (attnum)
+    WHERE a.attrelid = $1 AND to_regclass($2) = $1
+    ORDER BY attnum, depth DESC";
+
+#[derive(Clone)]
+pub struct Target {
+    pub oid: Oid,
+    pub schema: String,
+    /// Quoted, and with its schema.
+    pub name: String,
+}
+
+/// What a table is like while it is locked.
+#[derive(Default)]
+pub struct Description {
+    pub columns: Vec<Column>,
+    /// Whether row-level security applies to the sink's user.
+    pub has_row_security: bool,
+}
+
+impl Target {
+    pub async fn find(session: &Session, name: &str) -> Result<Self, Stop> {
+        let row = session.query(FIND_TABLE, &[&name]).await?.pop().ok_or_else(|| {
+            Stop::Failed(format!(
+                "there is no table {name:?}. Create it first, and give its name in its own case, without quotes"
+            ))
+        })?;
+        let name = format!("{}.{}", quote(row.get(1)), quote(row.get(2)));
+        let target = Self { oid: row.get(0), schema: row.get(1), name };
+        if row.get(3) { Ok(target) } else { Err(target.not_logged()) }
+    }
+
+    fn not_logged(&self) -> Stop {
+        Stop::Failed(format!(
+            "{} is not a logged table of this database, so its rows could be lost while the offsets are kept",
+            self.name
+        ))
+    }
+
+    /// Fails unless the table suits a sink with this key.
+    pub async fn describe(&self, session: &Session, key: &[String]) -> Result<Description, Stop> {
+        let column = |row: &tokio_postgres::Row| {
+            let kind = match Type::from_oid(row.get(1)) {
+                Some(Type::JSON | Type::JSONB) => Kind::Json,
+                Some(Type::TIMESTAMP | Type::TIMESTAMPTZ) => Kind::Timestamp,
+                Some(Type::BYTEA) => Kind::Bytes,
+                _ => Kind::Other,
+            };
+            let name = row.get(0);
+            Column {
+                is_key: key.contains(&name),
+                name,
+                kind,
+                is_array: row.get(2),
+                has_default: row.get(3),
+                is_fixed: row.get(4),
+                rounded_to: row.get(5),
+            }
+        };
+        let rows = session.query(DESCRIBE, &[&self.oid, &self.name]).await?;
+        let columns = Vec::from_iter(rows.iter().map(column));
+        let problem = match key.iter().find(|&name| !columns.iter().any(|it| it.name == *name)) {
+            _ if columns.is_empty() => "was replaced, or has no column to write".into(),
+            _ if !rows[0].get::<_, bool>(6) => return Err(self.not_logged()),
+            Some(name) => format!("has no column {name:?} for --key"),
+            None => return Ok(Description { columns, has_row_security: rows[0].get(7) }),
+        };
+        Err(Stop::Failed(format!("table {} {problem}", self.name)))
+    }
+}
