@@ -27,6 +27,7 @@ mod columns;
 mod compression;
 mod error;
 mod header;
+mod key;
 mod lz4;
 mod record;
 mod unpacker;
@@ -41,5 +42,6 @@ pub use error::BatchError;
 pub use header::{
     Batch, HEADER_BYTES, Producer, batches, set_append_time, set_base_offset, set_leader_epoch,
 };
+pub use key::{KeyError, KeyFormat, KeyValue, RAW_KEY_HEADER, needs_raw_key_header, read_key};
 pub use record::{Header, Headers, Record, Records};
 pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};
