@@ -1,0 +1,13 @@
+# A gap in offsets misled consumers
+
+**Found by** the independent test of Kafka clients on 2027-01-08. Its case is `sarama-skips-new-records-after-a-restore`.
+
+**How it showed.** A Sarama group skipped all 100 records that were written after a restore. In `kafka-go-reads-everything-again-after-a-restore`, a group read 100 records about 4,500 times. In `reader-never-reaches-the-end-after-a-quick-recovery`, a consumer got no EOF in 30 s.
+
+**Cause.** A partition's ends were given on the far side of a gap. Sarama took its committed offset for expired, and only an empty batch could take a consumer to the end.
+
+**Fix.** Both ends are given on the near side, and a fetch inside the last gap waits. No library has to be recognised.
+
+**Test.** `offsets_and_fetches_agree_with_a_model_through_deletions_moves_and_jumps`.
+
+**What remains.** A tail that an operator has given up, or a copy whose last tombstone an earlier release dropped, still gets an empty batch.
