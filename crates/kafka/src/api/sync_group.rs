@@ -1,14 +1,18 @@
 //! SyncGroup: answered once the leader's assignments are saved.
 
 use bytes::Bytes;
-use kafka_protocol::ResponseError;
+use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, RebalanceInProgress};
 use kafka_protocol::messages::{SyncGroupRequest, SyncGroupResponse};
 
 use super::{RequestContext, code_of};
 use crate::groups::Identity;
 
 pub async fn serve(call: &RequestContext<'_>, request: SyncGroupRequest) -> SyncGroupResponse {
-    let assignment = sync(call, &request).await;
+    let assignment = sync(call, &request).await.map_err(|error| match error {
+        // As in Kafka. The Java client takes this error for fatal here.
+        CoordinatorLoadInProgress => RebalanceInProgress,
+        _ => error,
+    });
     SyncGroupResponse::default()
         .with_error_code(code_of(&assignment))
         .with_assignment(assignment.unwrap_or_default())
