@@ -40,6 +40,8 @@ const TIMES_WORSE: u32 = 3;
 /// The same if the median is not below the floor either. When all are bad, each is the worst in turn,
 /// and only one that has all but stopped should give way.
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
+/// The same for a sync that may never end, beside peers whose syncs are slow but do end.
+const TIMES_WORSE_IF_HUNG: u16 = 2;
 const SLOW_SYNC_MS: u16 = 8;
 /// The floor on a machine that is short of CPU while its peers' are not. A sync's time includes the
 /// waits for a core, and on small machines it is the lead that fills them, wherever it goes.
@@ -200,9 +202,13 @@ impl Health {
         };
         let is_busier =
             self.vitals.is_cpu_bound && median(peers, |peer| peer.is_cpu_bound.into()) == 0;
+        let hangs_alone = !is_excused
+            && self.sync_time.is_hung()
+            && self.vitals.sync_ms / TIMES_WORSE_IF_HUNG >= median(peers, |peer| peer.sync_ms);
         let is_slow = sync_ms
             .filter(|&own_ms| !is_busier || own_ms >= CPU_BOUND_SLOW_SYNC_MS)
             .is_some_and(|own_ms| is_worse(own_ms, SLOW_SYNC_MS, |peer| peer.sync_ms))
+            || hangs_alone
             || self.vitals.has_hung_read && median(peers, |peer| peer.has_hung_read.into()) == 0;
         // A few losses may be chance, but they are enough to show that known loss goes on.
         let is_lossy = (loss.is_certain || was_lossy)

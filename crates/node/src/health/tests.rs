@@ -89,6 +89,20 @@ fn a_node_whose_syncs_hang_gives_way_whoever_else_is_sick_but_one_that_is_only_s
 }
 
 #[test]
+fn a_node_whose_syncs_hang_gives_way_beside_a_slow_disk_but_not_beside_one_that_hangs_too() {
+    let symptom = |waited_s, peer_ms| {
+        let slow = HealthReport { sync_ms: peer_ms, ..HealthReport::default() };
+        symptom_after(&[slow, HealthReport::default()], |health| {
+            for now in [0, waited_s].map(Duration::from_secs) {
+                health.sync_time.observe(now, WriteSeq::MAX, WriteSeq::default());
+            }
+        })
+    };
+    assert_eq!([symptom(3, 1000), symptom(11, 5000)], [Some(Symptom::SlowDisk); 2]);
+    assert_eq!([symptom(3, 2900), symptom(100, u16::MAX)], [None; 2]);
+}
+
+#[test]
 fn a_leader_that_fills_its_small_machine_is_sick_only_if_its_syncs_are_very_slow() {
     let symptom = |is_cpu_bound, sync_ms| {
         let mut health = Health::default();

@@ -1,0 +1,11 @@
+# A leader whose syncs hung led on beside a slow disk
+
+**Found by** the independent test of the log on 2027-01-08. Its case is `hung-leader-stays-beside-a-slow-disk`.
+
+**How it showed.** With one follower's syncs at 1 s, nothing was acknowledged for 44 s.
+
+**Cause.** A node had to be 30 times slower than a peer that was slow itself.
+
+**Fix.** A sync that has run for 2 s counts as soon as it has taken twice as long as the peers' do. Disks that hang together stay level, so none of those gives way.
+
+**Test.** `a_node_whose_syncs_hang_gives_way_beside_a_slow_disk_but_not_beside_one_that_hangs_too`.
