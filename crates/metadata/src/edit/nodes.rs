@@ -8,6 +8,11 @@ use tagline_log::NodeId;
 use super::Rejection;
 use crate::{Catalog, Change, Node, WorkerId};
 
+impl Rejection {
+    /// What follows its name in the refusal of a removed node.
+    pub const REMOVED: &str = "has been removed from this cluster";
+}
+
 impl Catalog {
     /// How many replicas a data shard should have. The control shard may have more, while there is room.
     pub fn data_replicas(&self) -> usize {
@@ -59,8 +64,8 @@ impl Catalog {
             format!("a node's id must be between 1 and {}", WorkerId::FIRST.0 - 1)
         } else if self.removed_nodes.contains(&id) {
             format!(
-                "node {id} has been removed from this cluster. To add its machine again, empty its \
-                 folder and give it a new id"
+                "node {id} {}. To add its machine again, empty its folder and give it a new id",
+                Rejection::REMOVED
             )
         } else if let Some((other, it)) = clash {
             format!("node {other} is at {}; a new node needs its own id and address", it.address)

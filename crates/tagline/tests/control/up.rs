@@ -80,6 +80,29 @@ async fn up_resumes_although_both_manifests_of_a_node_are_damaged_and_the_node_h
     assert!(up.1.run(&["log", "last", "notes"]).unwrap().contains("kept"));
 }
 
+#[tokio::test]
+async fn up_resumes_without_a_first_node_that_has_been_removed() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(4).unwrap());
+    let start = || {
+        let mut command = Up::command(dir.path(), port);
+        command.args(["--log-nodes", "4", "--no-restart"]).stdout(Stdio::piped());
+        let cli = Cli::new(TAGLINE, format!("127.0.0.1:{}", port + 1));
+        let mut up = Up(command.spawn().unwrap(), cli);
+        let said = BufReader::new(up.0.stdout.take().unwrap()).lines().next();
+        (up, said.expect("`up` ended before it was ready").unwrap())
+    };
+    let (up, _) = start();
+    up.1.run(&["log", "append", "--tag", "notes", "kept"]).unwrap();
+    up.1.run(&["drain", "1"]).unwrap();
+    up.1.status().unwrap().node(Role::Log, 1).unwrap().process().kill().unwrap();
+    eventually("node 1 is removed", async || up.1.run(&["remove", "1"]).ok()).await;
+    drop(up);
+
+    let (up, said) = start();
+    assert!(said.starts_with(&format!("ready 127.0.0.1:{} (3 log nodes", port + 1)), "{said}");
+    assert!(up.1.run(&["log", "last", "notes"]).unwrap().contains("kept"));
+}
+
 #[test]
 fn a_folder_in_use_or_of_another_shape_is_refused() {
     let (dir, port) = (tempfile::tempdir().unwrap(), free_ports(4).unwrap());

@@ -7,6 +7,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use tagline_metadata::Rejection;
 use tagline_monitor::print_to_stderr;
 use tokio::process::Command;
 
@@ -75,6 +76,12 @@ impl Child {
         bail!("{} could not start ({status}):\n{}", self.name, self.read_log()?.trim_end())
     }
 
+    /// Whether it is a node that has ended because an operator had removed it.
+    pub fn was_removed(&self) -> bool {
+        let refusal = format!("{} {}", self.name.replace('-', " "), Rejection::REMOVED);
+        self.process.is_some() && self.read_log().is_ok_and(|said| said.contains(&refusal))
+    }
+
     /// What the present process has logged.
     fn read_log(&self) -> std::io::Result<String> {
         let (mut log, mut said) = (File::open(&self.log)?, Vec::new());
@@ -88,7 +95,7 @@ impl Child {
         loop {
             let status = self.wait().await?;
             tracing::warn!("{} ended ({status}); its log is {}", self.name, self.log.display());
-            if !restart {
+            if !restart || status.code().is_some() && self.was_removed() {
                 return Ok(());
             }
             tokio::time::sleep(if status.code().is_some() { RETRY } else { RESTART }).await;

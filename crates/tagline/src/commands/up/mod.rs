@@ -66,15 +66,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let in_use = || format!("{} is in use by another `tagline up`", dir.display());
     patiently(|| lock.try_lock()).await.ok().with_context(in_use)?;
 
-    let shape = Shape::load(&dir, &args.shape)?;
+    let mut shape = Shape::load(&dir, &args.shape)?;
     for address in shape.listen_addresses() {
         let taken = || format!("cannot listen on {address}; choose another --port");
         patiently(|| TcpListener::bind(&address)).await.with_context(taken)?;
     }
     shape.save(&dir)?;
     super::restore::finish_pending(&dir, &shape)?;
-    let nodes = shape.node_commands(&dir, args.disk_quota);
-    let workers = shape.worker_commands(&dir, args.worker_threads, args.worker_memory);
     let program = std::env::current_exe()?;
     let tls = shape.certify(&dir)?;
     let child = |(name, mut arguments): CommandLine| {
@@ -82,9 +80,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         arguments.extend(tls.iter().flat_map(|it| ["--tls".into(), it.display().to_string()]));
         Child::new(&program, &dir, (name, arguments))
     };
-    let mut children: Vec<_> = nodes.chain(workers).map(child).collect();
     let membership = tls.as_deref().map(Membership::load).transpose()?;
-    let contact = Contact::of_member(&shape.address(0), membership.as_ref());
     if let Some(tls) = &tls {
         print_to_stderr(format_args!(
             "secured: export TAGLINE_TLS={}, then see `tagline user add`",
@@ -92,13 +88,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ));
     }
 
-    let outcome = tokio::select! {
-        outcome = start_and_tend(&args, &shape, &contact, &mut children) => outcome,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-    };
-    join_all(children.iter_mut().map(Child::kill)).await;
-    outcome
+    // Only the running cluster knows which nodes were removed. It is started again without those.
+    loop {
+        let nodes = shape.node_commands(&dir, args.disk_quota);
+        let workers = shape.worker_commands(&dir, args.worker_threads, args.worker_memory);
+        let mut children: Vec<_> = nodes.chain(workers).map(child).collect();
+        let contact = Contact::of_member(&shape.seeds(), membership.as_ref());
+        let outcome = tokio::select! {
+            outcome = start_and_tend(&args, &shape, &contact, &mut children) => outcome,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        };
+        join_all(children.iter_mut().map(Child::kill)).await;
+        let removed =
+            shape.nodes().zip(&children).find(|(_, it)| outcome.is_err() && it.was_removed());
+        let Some((index, _)) = removed else { return outcome };
+        shape.removed.push(index);
+        shape.save(&dir)?;
+    }
 }
 
 async fn start_and_tend(
@@ -107,8 +114,9 @@ async fn start_and_tend(
     contact: &Contact,
     children: &mut [Child],
 ) -> anyhow::Result<()> {
-    let (nodes, workers) = children.split_at_mut(shape.log_nodes.into());
-    let (founders, joiners) = nodes.split_at_mut(shape.founders.into());
+    let (nodes, workers) = children.split_at_mut(shape.nodes().count());
+    let (founders, joiners) =
+        nodes.split_at_mut(shape.nodes().filter(|&it| it < shape.founders).count());
     let mut pids = founders.iter_mut().map(Child::start).collect::<anyhow::Result<Vec<_>>>()?;
     unless_one_dies(founders, async {
         if shape.needs_init {
@@ -119,7 +127,11 @@ async fn start_and_tend(
             shape.save_as_created(&args.dir)?;
         }
         // A new node gives up if nothing listens at the addresses that it is to join.
-        while !joiners.is_empty() && TcpStream::connect(shape.listen_address(0)).await.is_err() {
+        let first = shape.first_node();
+        while !joiners.is_empty()
+            && first < shape.founders
+            && TcpStream::connect(shape.listen_address(first)).await.is_err()
+        {
             sleep(POLL).await;
         }
         Ok(())
@@ -148,7 +160,8 @@ async fn start_and_tend(
         print_to_stderr(format_args!("warning: {skew}"));
     }
     drop(admin);
-    let (Shape { log_nodes, shards, workers, .. }, address) = (shape, shape.listen_address(0));
+    let (Shape { shards, workers, .. }, log_nodes) = (shape, shape.nodes().count());
+    let address = shape.listen_address(shape.first_node());
     let scheme = if shape.is_secure { "https" } else { "http" };
     let ready = format!(
         "ready {address} ({log_nodes} log nodes, {shards} shards, {workers} workers), \

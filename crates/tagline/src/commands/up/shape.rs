@@ -66,6 +66,9 @@ pub struct Shape {
     /// True only until the cluster has been created. Empty folders after that are lost disks.
     #[serde(default)]
     pub needs_init: bool,
+    /// The log nodes that an operator has removed, counted from zero.
+    #[serde(default)]
+    pub removed: Vec<u16>,
 }
 
 impl Shape {
@@ -136,6 +139,7 @@ impl Shape {
             is_secure: args.secure,
             awaits_ports: false,
             needs_init: true,
+            removed: Vec::new(),
         }
     }
 
@@ -184,12 +188,21 @@ impl Shape {
         self.is_secure.then(issue).transpose()
     }
 
+    /// The log nodes that are still in the cluster, counted from zero.
+    pub fn nodes(&self) -> impl Iterator<Item = u16> {
+        (0..self.log_nodes).filter(|index| !self.removed.contains(index))
+    }
+
+    pub fn first_node(&self) -> u16 {
+        self.nodes().next().unwrap_or(0)
+    }
+
     pub fn listen_address(&self, index: u16) -> String {
         format!("{HOST}:{}", self.port + index)
     }
 
     pub fn listen_addresses(&self) -> impl Iterator<Item = String> {
-        (0..self.log_nodes).map(|index| self.listen_address(index))
+        self.nodes().map(|index| self.listen_address(index))
     }
 
     /// Where others reach a log node.
@@ -213,8 +226,11 @@ impl Shape {
     }
 
     /// Enough addresses that one of them is likely to answer.
-    fn seeds(&self) -> String {
-        Vec::from_iter((0..self.founders.min(5)).map(|index| self.address(index))).join(",")
+    pub fn seeds(&self) -> String {
+        Vec::from_iter(
+            self.nodes().take(self.founders.min(5).into()).map(|index| self.address(index)),
+        )
+        .join(",")
     }
 
     pub fn node_commands(
@@ -222,7 +238,7 @@ impl Shape {
         dir: &Path,
         quota: Option<ByteSize>,
     ) -> impl Iterator<Item = CommandLine> {
-        (0..self.log_nodes).map(move |index| {
+        self.nodes().map(move |index| {
             let name = format!("node-{}", index + 1);
             let mut options = vec![
                 ("--name", self.name.clone()),
