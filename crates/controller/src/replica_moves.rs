@@ -19,6 +19,8 @@ const NOBODY: NodeId = NodeId(0);
 pub(super) struct NodeHealth {
     pub fresh: BTreeSet<NodeId>,
     pub dead: BTreeSet<NodeId>,
+    /// The nodes on which a copy has lately stopped for lack of room.
+    pub full: BTreeSet<NodeId>,
     /// The shards that the fresh nodes lead, each with the number of its voters.
     pub led: BTreeMap<ShardId, usize>,
 }
@@ -28,6 +30,7 @@ pub(super) fn plan(catalog: &Catalog, health: &NodeHealth) -> BTreeMap<ShardId, 
     let mut planner = Planner::new(catalog, health);
     planner.apply(Planner::narrower);
     planner.apply(Planner::replacement);
+    planner.apply(Planner::roomier_newcomer);
     if all_replicas_are_fresh(catalog, health) {
         planner.apply_where_free(Planner::evacuation);
         planner.apply_where_free(Planner::wider);
@@ -44,6 +47,7 @@ pub(super) fn all_replicas_are_fresh(catalog: &Catalog, health: &NodeHealth) -> 
 /// What a node has, with the steps so far. The least is the best to be given a replica.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Load {
+    is_full: bool,
     replicas: usize,
     /// Whether it is a wanted replica of a shard that is moving.
     is_busy: bool,
@@ -53,6 +57,7 @@ struct Planner<'a> {
     catalog: &'a Catalog,
     fresh: &'a BTreeSet<NodeId>,
     dead: &'a BTreeSet<NodeId>,
+    full: &'a BTreeSet<NodeId>,
     led: &'a BTreeMap<ShardId, usize>,
     loads: BTreeMap<NodeId, Load>,
     /// Of how many data shards each node is the preferred leader.
@@ -63,10 +68,12 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, led }: &'a NodeHealth) -> Self {
+    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, full, led }: &'a NodeHealth) -> Self {
         let (loads, leads, spares, steps) = Default::default();
-        let mut planner = Self { catalog, fresh, dead, led, loads, leads, spares, steps };
-        catalog.nodes.keys().for_each(|&node| planner.change_load(node, |_| {}));
+        let mut planner = Self { catalog, fresh, dead, full, led, loads, leads, spares, steps };
+        catalog.nodes.keys().for_each(|&node| {
+            planner.change_load(node, |load| load.is_full = full.contains(&node))
+        });
         for (&shard, place) in &catalog.shards {
             planner.count(shard, place, !place.leaving.is_empty());
         }
@@ -153,6 +160,16 @@ impl<'a> Planner<'a> {
             .then_some(step)
     }
 
+    /// A move whose newcomer has run out of room would never end.
+    fn roomier_newcomer(&self, _: ShardId, place: &Placement) -> Option<Placement> {
+        let old = *place.replicas.last().filter(|id| self.full.contains(id))?;
+        let is_moving =
+            !place.leaving.is_empty() && place.replicas.iter().all(|id| self.fresh.contains(id));
+        let new = self.spare(place, old).filter(|id| is_moving && !self.full.contains(id))?;
+        let is_no_worse = self.rack_mates(place, old, new) <= self.rack_mates(place, old, old);
+        Some(replaced(place, old, new)).filter(|step| is_no_worse || self.is_spread(step))
+    }
+
     fn is_spread(&self, place: &Placement) -> bool {
         let fullest = place.replicas.iter().map(|&id| self.rack_mates(place, NOBODY, id)).max();
         fullest <= Some(1) || fullest <= Some(self.catalog.most_on_one_rack(place.replicas.len()))
@@ -209,7 +226,7 @@ impl<'a> Planner<'a> {
 
     fn better_replica(&self, _: ShardId, place: &Placement) -> Option<Placement> {
         place.replicas.iter().rev().find_map(|&old| {
-            let new = self.spare(place, old)?;
+            let new = self.spare(place, old).filter(|id| !self.full.contains(id))?;
             let cost =
                 |id, more| (self.rack_mates(place, old, id), self.loads[&id].replicas + more);
             (cost(new, 1) < cost(old, 0)).then(|| replaced(place, old, new))

@@ -17,8 +17,13 @@ use super::replica_moves::{self, NodeHealth};
 const FRESH_BEATS: u32 = 4;
 /// How often nodes are looked at. Shards are looked at only if something has changed.
 const ROUND: Duration = Duration::from_millis(500);
+/// For so long after a copy has stalled on a node, it is a last resort. It has room again as soon as
+/// that copy is given up, and would otherwise be tried over and over.
+const FULL_FOR: Duration = Duration::from_secs(3600);
 
 pub(crate) struct ReplicaPlacer {
+    /// The round in which each node last reported a stalled copy.
+    stalled: BTreeMap<NodeId, Duration>,
     /// For how many rounds each node has been silent. Rounds, not time, so that a pause of the
     /// controller counts against nobody.
     silent: BTreeMap<NodeId, u32>,
@@ -38,6 +43,7 @@ impl ReplicaPlacer {
     pub fn new(now: Duration) -> Self {
         let (silent, heard, led, moves) = Default::default();
         Self {
+            stalled: BTreeMap::new(),
             silent,
             heard,
             led,
@@ -69,6 +75,11 @@ impl ReplicaPlacer {
     pub fn handle_beat(&mut self, catalog: &Catalog, beat: &NodeHeartbeat) -> Vec<Change> {
         self.silent.insert(beat.id, 0);
         self.led.insert(beat.id, beat.led.clone());
+        let is_newcomer =
+            |it: &Placement| !it.leaving.is_empty() && it.replicas.last() == Some(&beat.id);
+        if beat.has_stalled_copy && catalog.shards.values().any(is_newcomer) {
+            self.stalled.insert(beat.id, self.next_round);
+        }
         if self.heard.insert(beat.id) {
             self.plan_again();
         }
@@ -96,6 +107,7 @@ impl ReplicaPlacer {
         }
         self.next_round = now + ROUND;
         catalog.nodes.keys().for_each(|&id| *self.silent.entry(id).or_default() += 1);
+        self.stalled.retain(|_, &mut since| now < since + FULL_FOR);
         let inputs = (catalog.version, self.health(catalog));
         if self.planned_for.as_ref() == Some(&inputs) {
             return Vec::new();
@@ -119,11 +131,15 @@ impl ReplicaPlacer {
         let silence = |id: &NodeId| ROUND * self.silent[id];
         let fresh_for = fresh_for(catalog);
         let dead_after = Duration::from_millis(catalog.settings.heal_after_ms).max(fresh_for);
+        // Nobody waits for the return of a node that an operator has drained.
+        let dead_after =
+            |id: &NodeId| if catalog.draining.contains(&id.0) { fresh_for } else { dead_after };
         let is_fresh = |id: &NodeId| self.heard.contains(id) && silence(id) <= fresh_for;
         let nodes = || catalog.nodes.keys().copied();
         NodeHealth {
             fresh: nodes().filter(is_fresh).collect(),
-            dead: nodes().filter(|id| silence(id) > dead_after).collect(),
+            dead: nodes().filter(|id| silence(id) > dead_after(id)).collect(),
+            full: self.stalled.keys().copied().collect(),
             led: nodes().filter(is_fresh).flat_map(|id| self.led[&id].clone()).collect(),
         }
     }

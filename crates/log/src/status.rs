@@ -30,6 +30,9 @@ pub struct NodeStatus {
     pub certificate_expiry_s: Option<u64>,
     /// How often it has heard that another process has run under its id, or that it went back in time.
     pub other_processes: u64,
+    /// Whether one of its replicas has stopped copying its shard for lack of room.
+    #[serde(with = "crate::FieldSince::<21>")]
+    pub has_stalled_copy: bool,
 }
 
 impl NodeStatus {

@@ -173,6 +173,9 @@ pub struct NodeHeartbeat {
     /// Newer [milestones](crate::Catalog::milestones) for shards that it leads, each after the one
     /// that it has checked its log against.
     pub milestones: Vec<(ShardId, Option<CommitPoint>, CommitPoint)>,
+    /// Whether one of its replicas has stopped copying its shard for lack of room.
+    #[serde(with = "tagline_log::FieldSince::<21>")]
+    pub has_stalled_copy: bool,
 }
 
 impl NodeHeartbeat {

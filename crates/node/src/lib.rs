@@ -417,6 +417,8 @@ impl Node {
             symptom: cx.health.symptom,
             certificate_expiry_s: self.certificate_expiry_s,
             other_processes: self.other_processes,
+            has_stalled_copy: cx.topology.format() >= 21
+                && self.replicas.values().any(|replica| replica.is_copy_out_of_room(cx)),
         }
     }
 }

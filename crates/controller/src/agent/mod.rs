@@ -221,8 +221,17 @@ async fn send_beat(
     let led = leads.clone().map(|replica| (replica.shard, replica.voters.len())).collect();
     let settled = leads.filter(|replica| replica.learners.is_empty());
     let voters = settled.map(|replica| (replica.shard, replica.voters.clone())).collect();
-    let (topology_version, symptom) = (status.topology_version, status.symptom);
-    let beat = NodeHeartbeat { id, node, topology_version, voters, symptom, led, milestones };
+    let tagline_log::NodeStatus { topology_version, symptom, has_stalled_copy, .. } = status;
+    let beat = NodeHeartbeat {
+        id,
+        node,
+        topology_version,
+        voters,
+        symptom,
+        led,
+        milestones,
+        has_stalled_copy,
+    };
     if last.as_ref().is_some_and(|(_, last)| *last == beat) {
         return Some(Reply::Noted);
     }

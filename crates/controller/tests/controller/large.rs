@@ -84,6 +84,7 @@ fn a_move_is_not_ended_by_a_leader_that_has_not_heard_of_it() {
     let (id, voters) = (place.replicas[0], vec![(shard, place.replicas)]);
     let beat = NodeHeartbeat {
         milestones: Vec::new(),
+        has_stalled_copy: false,
         id,
         node: world.live_nodes[&id].clone(),
         topology_version: before,

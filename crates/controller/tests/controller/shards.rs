@@ -59,6 +59,31 @@ fn a_node_that_stays_dead_is_replaced_on_its_rack_and_used_again_when_it_returns
     assert!(leads.len() == 6 && leads.values().all(|&count| count <= 2), "{leads:?}");
 }
 
+#[test]
+fn a_drained_node_that_is_down_is_replaced_before_it_counts_as_dead() {
+    let mut world = World::new(0);
+    world.live_nodes.remove(&NodeId(2));
+    world.edit(Edit::Drain(2, true)).unwrap();
+    world.run(millis(15_000));
+    assert_eq!(replicas_per_node(&world.catalog)[1], 0);
+}
+
+#[test]
+fn a_spare_that_runs_out_of_room_gives_way_to_another_and_is_not_tried_again_at_once() {
+    let mut world = World::new(0);
+    let small = world.live_nodes.remove(&NodeId(2)).unwrap();
+    world.run(millis(29_000));
+    world.small_node = Some(NodeId(7));
+    let small = Node { address: "small:9092".into(), ..small };
+    world.edit(Edit::AddNode(NodeId(7), small.clone())).unwrap();
+    world.live_nodes.insert(NodeId(7), small);
+    world.run(millis(30_000));
+    assert_eq!(replicas_per_node(&world.catalog), [7, 0, 6, 6, 12, 7, 0]);
+    let version = world.catalog.topology_version();
+    world.run(millis(60_000));
+    assert_eq!(world.catalog.topology_version(), version);
+}
+
 /// The lost rack may return at any moment. If another dies just then, only that one is down.
 #[test]
 fn healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {

@@ -57,6 +57,8 @@ pub struct World {
     pub is_idle: bool,
     /// Whether replicas are still being copied, so that no move ends.
     pub is_copying: bool,
+    /// A node on which no copy ends, for lack of room.
+    pub small_node: Option<NodeId>,
     pub log: Vec<PendingEntry>,
     /// The policy that each shard has.
     pub policies: BTreeMap<ShardId, CatalogPolicy>,
@@ -131,6 +133,7 @@ impl World {
             log_is_up: true,
             is_idle: false,
             is_copying: false,
+            small_node: None,
             log: Vec::new(),
             policies: BTreeMap::new(),
             dead_shard: None,
@@ -322,7 +325,9 @@ impl World {
             let led = self.catalog.shards.iter().filter(|(_, place)| {
                 place.replicas.iter().find(|it| self.live_nodes.contains_key(it)) == Some(&id)
             });
-            let led = led.filter(|_| !self.is_copying);
+            let led = led.filter(|(_, place)| {
+                !self.is_copying && self.small_node.is_none_or(|id| !place.replicas.contains(&id))
+            });
             let voters = Vec::from_iter(led.map(|(&shard, place)| (shard, place.replicas.clone())));
             let topology_version = self.catalog.topology_version();
             let asker = self.asker();
@@ -343,6 +348,8 @@ impl World {
                 symptom,
                 led,
                 milestones: Vec::new(),
+                has_stalled_copy: self.small_node == Some(id)
+                    && self.catalog.shards.values().any(|it| it.replicas.contains(&id)),
             };
             self.controller.handle_node(self.now, asker, &beat);
         }

@@ -100,6 +100,7 @@ impl Agent {
         let (id, topology_version) = (self.id, self.session.topology().version);
         let beat = NodeHeartbeat {
             milestones: Vec::new(),
+            has_stalled_copy: false,
             id,
             node: self.node.clone(),
             topology_version,
