@@ -37,6 +37,29 @@ class ChangeTest(SinkFixture):
         self.postgres.sql("ALTER TABLE unlogged_later SET LOGGED")
         self.expect([(1,)])
 
+    def test_its_offsets_follow_the_table_to_another_schema(self) -> None:
+        self.prepare("nomad", "n int")
+        self.cluster.run(*self.command())
+        self.postgres.sql("CREATE SCHEMA elsewhere")
+        for count, schema in enumerate(["elsewhere", "public", "elsewhere"], 1):
+            self.send((None, {"n": count}))
+            table = "nomad" if schema == "elsewhere" else "elsewhere.nomad"
+            self.expect([(1,), (2,), (3,)][:count], table)
+            self.cluster.run("sink", "remove", "nomad")
+            self.postgres.sql(f"ALTER TABLE {table} SET SCHEMA {schema}")
+            self.cluster.run(*self.command(table=f"{schema}.nomad"))
+
+    def test_a_copy_that_replaces_the_table_gets_its_list_of_rejects_too(self) -> None:
+        self.prepare("rebuilt", "n int")
+        self.cluster.run(*self.command("--rejects", "rebuilt-rejects"))
+        self.send((None, "bad"), (None, {"n": 1}))
+        self.expect([(1,)])
+        self.postgres.sql("CREATE TABLE twin AS TABLE rebuilt; DROP TABLE rebuilt; ALTER TABLE twin RENAME TO rebuilt")
+        self.send((None, {"n": 2}))
+        self.postgres.sql(self.await_error("old one's rows").rpartition("run: ")[2])
+        self.expect([(1,), (2,)])
+        self.expect([(0,)], "(SELECT record_offset FROM tagline_sink_rejected WHERE target = 'rebuilt'::regclass) t")
+
     def test_no_statement_outlives_its_transaction_since_a_pooler_may_change_the_session(self) -> None:
         self.postgres.sql("""CREATE FUNCTION older() RETURNS bigint LANGUAGE sql
                              AS 'SELECT count(*) FROM pg_prepared_statements WHERE prepare_time < now()'""")

@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 
 use tagline_log::Stamp;
 use tokio_postgres::Error;
+use tokio_postgres::error::SqlState;
 
 use super::session::Session;
 use super::{Target, application_name, literal, quote};
 use crate::sink::{Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
 
 const NAME: &str = "tagline_sink_progress";
+const REJECTED: &str = "tagline_sink_rejected";
 /// Every statement has the table as its first parameter, and the stream as its second.
 const OWN: &str = "p.target = $1::oid AND p.stream = $2";
 
@@ -40,7 +42,7 @@ impl ProgressTable {
         share: (u32, usize),
     ) -> Result<Self, Stop> {
         let name = format!("{}.{NAME}", quote(&target.schema));
-        let rejected = format!("{}.tagline_sink_rejected", quote(&target.schema));
+        let rejected = format!("{}.{REJECTED}", quote(&target.schema));
         // Even `IF NOT EXISTS` takes the right to create, and fails when two tasks come at once.
         if session.execute("SELECT WHERE to_regclass($1) IS NULL", &[&name]).await? > 0 {
             let create = format!(
@@ -67,25 +69,63 @@ impl ProgressTable {
             partitions,
             share,
         };
+        table.follow_target(session).await?;
         table.check_not_replaced(session).await?;
         Ok(table)
     }
 
+    /// Fetches the rows that the target has left behind in any schema that it was moved from.
+    async fn follow_target(&self, session: &Session) -> Result<(), Stop> {
+        let Self { name, rejected, target, stream, .. } = self;
+        let others = "SELECT nspname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                      WHERE relname = $1::name AND relkind = 'r' AND nspname <> $2
+                      AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')";
+        for row in session.query(others, &[&NAME, &target.schema]).await? {
+            let schema = quote(row.get(0));
+            let find = format!("SELECT FROM {schema}.{NAME} p WHERE {OWN}");
+            if session.execute(&find, &[&target.oid, stream]).await? == 0 {
+                continue;
+            }
+            let fetch = |own: &str| {
+                format!(
+                    "WITH cursors AS (DELETE FROM {schema}.{NAME} p WHERE {own} RETURNING *), \
+                     records AS (DELETE FROM {schema}.{REJECTED} p WHERE {own} RETURNING *), \
+                     moved AS (INSERT INTO {rejected} SELECT * FROM records ON CONFLICT DO NOTHING) \
+                     INSERT INTO {name} AS p SELECT * FROM cursors ON CONFLICT (target, stream, partition) \
+                     DO UPDATE SET next_offset = excluded.next_offset, stamp = excluded.stamp \
+                     WHERE p.next_offset < excluded.next_offset"
+                )
+            };
+            match session.execute(&fetch(OWN), &[&target.oid, stream]).await {
+                Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+                    let own = format!("target = {} AND stream = {}", target.oid, literal(stream));
+                    return Err(Stop::Failed(format!(
+                        "the table's offsets are in its earlier schema, and this user may not move them. Run: {};",
+                        fetch(&own)
+                    )));
+                }
+                outcome => outcome?,
+            };
+        }
+        Ok(())
+    }
+
     /// A new table under the old name may be empty, or a copy. Only its maker knows which.
     async fn check_not_replaced(&self, session: &Session) -> Result<(), Stop> {
-        let Self { name, target, stream, .. } = self;
+        let Self { name, rejected, target, stream, .. } = self;
         let sql = format!(
-            "SELECT FROM {name} WHERE target <> $1::oid AND stream = $2 AND target_name = $3"
+            "SELECT target::oid::text FROM {name} WHERE target <> $1::oid AND stream = $2 AND target_name = $3"
         );
-        if session.execute(&sql, &[&target.oid, stream, &target.name]).await? == 0 {
+        let Some(old) = session.query(&sql, &[&target.oid, stream, &target.name]).await?.pop()
+        else {
             return Ok(());
-        }
-        let table = literal(&target.name);
-        let rows = format!("WHERE target_name = {table} AND stream = {}", literal(stream));
+        };
+        let (old, table, stream) = (old.get::<_, &str>(0), literal(&target.name), literal(stream));
+        let rows = format!("WHERE target_name = {table} AND stream = {stream}");
         Err(Stop::Failed(format!(
             "the stream was copied to another table of this name. To fill the new one from the start, run: \
              DELETE FROM {name} {rows}; If it has the old one's rows, run: UPDATE {name} SET target = \
-             {table} {rows};"
+             {table} {rows}; UPDATE {rejected} SET target = {table} WHERE target = {old} AND stream = {stream};"
         )))
     }
 
