@@ -1,9 +1,12 @@
 """A Postgres server of its own, for the sink's tests and its benchmark."""
 
+import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -29,13 +32,16 @@ class Postgres:
             self._run(*certify, "-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem")
         self._run(*certify, "-subj", "/CN=localhost", "-keyout", "data/server.key", "-out", "data/server.crt", "-CA", "ca.pem",
                   "-CAkey", "ca.key", "-addext", "subjectAltName=DNS:localhost", "-addext", "basicConstraints=CA:FALSE")
-        (self.folder / "data/pg_hba.conf").write_text("local all admin trust\nhostssl all sink 127.0.0.1/32 scram-sha-256\n")
+        (self.folder / "data/pg_hba.conf").write_text("local all admin trust\nhostssl all +sink 127.0.0.1/32 scram-sha-256\n")
         with (self.folder / "data/postgresql.conf").open("a") as file:
             file.write(f"port={self.port}\nlisten_addresses='127.0.0.1'\nunix_socket_directories='{self.folder}'\nssl=on\n{settings}\n")
         self.start()
+        self.administer(f"CREATE USER sink PASSWORD '{PASSWORD}'")
+        self.administer("CREATE DATABASE ads OWNER sink")
+
+    def administer(self, statement: str) -> None:
         with psycopg.connect(host=str(self.folder), port=self.port, user="admin", dbname="postgres", autocommit=True) as admin:
-            admin.execute(f"CREATE USER sink PASSWORD '{PASSWORD}'")
-            admin.execute("CREATE DATABASE ads OWNER sink")
+            admin.execute(statement.encode())
 
     def _run(self, *command: str | Path, check: bool = True) -> bool:
         done = subprocess.run(command, cwd=self.folder, user=self.user, capture_output=True, text=True, check=False)
@@ -60,7 +66,21 @@ class Postgres:
         """Ends all its processes at once and without a checkpoint, so that it must recover from its WAL."""
         self._run(self.programs / "pg_ctl", "stop", "-D", "data", "-m", "immediate", check=False)
 
-    def copy_data(self, source: str, target: str) -> None:
+    @contextlib.contextmanager
+    def frozen(self) -> Iterator[None]:
+        """None of its processes runs, but the kernel still accepts connections for it."""
+        first = int((self.folder / "data/postmaster.pid").read_text().split()[0])
+        os.kill(first, signal.SIGSTOP)
+        children = [int(pid) for pid in subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(first)]).split()]
+        try:
+            for pid in children:
+                os.kill(pid, signal.SIGSTOP)
+            yield
+        finally:
+            for pid in [*children, first]:
+                os.kill(pid, signal.SIGCONT)
+
+    def copy_data(self, source: str | Path, target: str) -> None:
         self.crash()
         self._run("rm", "-rf", target)
         self._run("cp", "-a", source, target)

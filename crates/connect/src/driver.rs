@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use tagline_compaction::CompactedReader;
 use tagline_log::{
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::SinkSpec;
 use crate::plan::{SinkLayout, code};
-use crate::postgres::PostgresTable;
+use crate::postgres::{PostgresTable, Session};
 use crate::sink::{Cluster, Extent, Owner, Policy, Stop, attempt};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
@@ -77,9 +77,15 @@ impl Driver {
         let layout = SinkLayout::of(job).ok_or(Stop::Failed("its plan cannot be read".into()))?;
         let cluster = self.client.cluster().id.to_string();
         let owner = Owner { cluster, claim: *claim, fence: rand::random_range(1..1 << 63) };
-        let table = PostgresTable::open(job, id.index, &layout, owner.fence).await?;
-        let SinkSpec { rejects, rewind, .. } = layout.spec;
-        attempt(self, table, &owner, Policy { has_rejects: rejects.is_some(), rewind }).await
+        let SinkSpec { postgres, rejects, rewind, .. } = &layout.spec;
+        let policy = Policy { has_rejects: rejects.is_some(), rewind: *rewind };
+        let password = job.plan.connector.as_ref().map(|it| it.password()).unwrap_or_default();
+        let (session, watch) = Session::connect(postgres, password, owner.fence).await?;
+        let copying = async {
+            let table = PostgresTable::open(session, job, id.index, &layout, &owner).await?;
+            attempt(self, table, &owner, policy).await
+        };
+        try_join(copying, watch).await.map(|(never, _)| never)
     }
 
     fn changelog(&self) -> Tag {

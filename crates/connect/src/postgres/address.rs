@@ -3,17 +3,23 @@
 //! The password is taken out at once, and no error quotes any part of a URL that does not parse.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use tokio_postgres::config::{SslMode, TargetSessionAttrs};
-use tokio_postgres::{Client, Config};
+use tokio::net::lookup_host;
+use tokio::time::timeout;
+use tokio_postgres::Config;
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 
+use super::session::{Connection, Server};
 use super::tls::{self, Check};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const DEFAULT_PORT: u16 = 5432;
+/// A resolver waits five seconds for each name server that is down.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(12);
 /// A connection whose other end does not even acknowledge packets is given up after this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const EXAMPLE: &str = "the URL must look like postgres://USER:PASSWORD@HOST:PORT/DATABASE?sslmode=verify-full, \
@@ -103,26 +109,84 @@ impl Address {
         Ok((config, check))
     }
 
-    /// Connects to the first of its hosts that takes writes. The connection ends with the client.
-    pub(super) async fn connect(&self, password: &[u8], name: &str) -> anyhow::Result<Client> {
-        let (mut config, check) = self.config()?;
-        if !password.is_empty() {
-            config.password(password);
+    /// Connects to the first of its hosts that takes writes. Each address has its own time limit, since a
+    /// frozen server's kernel still accepts connections.
+    pub(super) async fn connect(
+        &self,
+        password: &[u8],
+        name: &str,
+    ) -> anyhow::Result<(Server, Connection)> {
+        let (all, check) = self.config()?;
+        let tls = tls::connector(check, self.roots.as_deref())?;
+        let (hosts, ports, given_ips) = (all.get_hosts(), all.get_ports(), all.get_hostaddrs());
+        ensure!(
+            [0, 1, hosts.len()].contains(&ports.len())
+                && [0, hosts.len()].contains(&given_ips.len()),
+            "the URL's hosts do not match its ports or hostaddr in number"
+        );
+        let mut errors = Vec::new();
+        for (at, host) in hosts.iter().enumerate() {
+            let port = *ports.get(at).or(ports.first()).unwrap_or(&DEFAULT_PORT);
+            let mut config = without_hosts(&all, password);
+            config.port(port);
+            let configs = resolve(config, host, given_ips.get(at)).await.unwrap_or_else(|error| {
+                errors.push(format!("{error:#}"));
+                Vec::new()
+            });
+            for config in configs {
+                let server = Server { config, tls: tls.clone() };
+                match server.connect(name).await {
+                    Ok(connection) => return Ok((server, connection)),
+                    Err(error) => errors.push(format!("{error:#}")),
+                }
+            }
         }
-        config
-            .application_name(name)
-            .target_session_attrs(TargetSessionAttrs::ReadWrite)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .keepalives_idle(SILENCE_TIMEOUT / 2)
-            .keepalives_interval(Duration::from_secs(1))
-            .tcp_user_timeout(SILENCE_TIMEOUT);
-        let limit = CONNECT_TIMEOUT * (config.get_hosts().len() as u32 + 1);
-        let connecting = config.connect(tls::connector(check, self.roots.as_deref())?);
-        let (client, connection) =
-            tokio::time::timeout(limit, connecting).await.context("it does not answer")??;
-        tokio::spawn(connection);
-        Ok(client)
+        errors.dedup();
+        bail!(errors.join("; "))
     }
+}
+
+fn without_hosts(all: &Config, password: &[u8]) -> Config {
+    let mut config = Config::new();
+    if !password.is_empty() {
+        config.password(password);
+    }
+    if let Some(name) = all.get_dbname() {
+        config.dbname(name);
+    }
+    if let Some(options) = all.get_options() {
+        config.options(options);
+    }
+    config
+        .user(all.get_user().unwrap_or_default())
+        .ssl_mode(all.get_ssl_mode())
+        .channel_binding(all.get_channel_binding())
+        .target_session_attrs(TargetSessionAttrs::ReadWrite)
+        .keepalives_idle(SILENCE_TIMEOUT / 2)
+        .keepalives_interval(Duration::from_secs(1))
+        .tcp_user_timeout(SILENCE_TIMEOUT);
+    config
+}
+
+/// A configuration for each of a host's addresses.
+async fn resolve(
+    mut config: Config,
+    host: &Host,
+    given: Option<&IpAddr>,
+) -> anyhow::Result<Vec<Config>> {
+    match host {
+        Host::Tcp(name) => config.host(name),
+        Host::Unix(path) => config.host_path(path),
+    };
+    let ips = match (given, host) {
+        (Some(&ip), _) => vec![ip],
+        (None, Host::Unix(_)) => return Ok(vec![config]),
+        (None, Host::Tcp(name)) => {
+            let found = timeout(LOOKUP_TIMEOUT, lookup_host((name.as_str(), 0))).await;
+            found.context("its name cannot be looked up")??.map(|it| it.ip()).collect()
+        }
+    };
+    Ok(ips.into_iter().map(|ip| config.clone().hostaddr(ip).clone()).collect())
 }
 
 impl fmt::Display for Address {

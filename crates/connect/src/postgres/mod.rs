@@ -20,7 +20,7 @@ use tokio_postgres::error::SqlState;
 pub use address::Address;
 use columns::push_cells;
 use progress::ProgressTable;
-use session::Session;
+pub use session::Session;
 use target::{Description, Target};
 use writer::{Method, RowWriter, Written};
 
@@ -42,18 +42,21 @@ pub struct PostgresTable {
 }
 
 impl PostgresTable {
-    /// Connects, and checks that the table can take the sink's rows.
-    pub async fn open(job: &Job, task: u32, layout: &SinkLayout, fence: u64) -> Result<Self, Stop> {
+    /// Checks that the table can take the sink's rows.
+    pub async fn open(
+        session: Session,
+        job: &Job,
+        task: u32,
+        layout: &SinkLayout,
+        owner: &Owner,
+    ) -> Result<Self, Stop> {
         let SinkLayout { spec, stream_id } = layout;
-        let password = job.plan.connector.as_ref().map(|it| it.password()).unwrap_or_default();
-        let session = spec.postgres.connect(password, &application_name(fence)).await;
-        let session = session.map(|client| Session { client }).map_err(|error| {
-            Stop::Failed(format!("cannot connect to {}: {error:#}", spec.postgres))
-        })?;
         let target = Target::find(&session, &spec.table).await?;
         let (partitions, share) =
             (&job.plan.tasks[task as usize].partitions, (task, job.plan.tasks.len()));
         let progress = ProgressTable::open(&session, &target, stream_id, partitions, share).await?;
+        // The check takes a lock, and would queue behind an `ALTER TABLE` that waits for a frozen task.
+        progress.end_predecessors(&session, owner).await?;
         let writer = RowWriter::new(target.name.clone(), Description::default());
         let table =
             Self { session, target, key: spec.key.clone(), progress, writer, has_written: false };
@@ -86,7 +89,7 @@ impl Table for PostgresTable {
     }
 
     async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop> {
-        Ok(self.progress.claim(&self.session, owner, starts).await?)
+        self.progress.claim(&self.session, owner, starts).await
     }
 
     async fn propose(
@@ -133,7 +136,11 @@ impl Table for PostgresTable {
         }
         let (mut method, mut is_last_try) = (Method::Insert, rows.len() > 1);
         let error = loop {
-            match self.writer.write(&self.session.client, rows, &cells, method).await {
+            match self
+                .session
+                .call(async |it| self.writer.write(it, rows, &cells, method).await)
+                .await
+            {
                 Ok(Written::All) => {
                     self.has_written = true;
                     return Ok(Ok(()));

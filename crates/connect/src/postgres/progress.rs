@@ -19,6 +19,14 @@ const REJECTED: &str = "tagline_sink_rejected";
 /// Every statement has the table as its first parameter, and the stream as its second.
 const OWN: &str = "p.target = $1::oid AND p.stream = $2";
 
+/// Ends those sessions of these names that the user may, and gives the others that are writing.
+const END_SESSIONS: &str = "
+    WITH named AS MATERIALIZED (SELECT * FROM pg_stat_activity WHERE application_name = ANY($1))
+    SELECT pid FROM named WHERE CASE
+        WHEN (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
+            AND (current_setting('is_superuser')::bool OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
+        THEN pg_terminate_backend(pid) IS NULL ELSE backend_xid IS NOT NULL END";
+
 /// The rows of one task.
 pub struct ProgressTable {
     /// Quoted, and with its schema.
@@ -144,21 +152,35 @@ impl ProgressTable {
         Ok(rows.iter().map(entry).collect())
     }
 
-    /// First it ends the earlier owners' connections. One that is frozen in the middle of a `COPY`
-    /// holds the locks on these rows, and none of Postgres's timeouts applies to it.
+    /// Ends the earlier owners' connections. One that is frozen in the middle of a `COPY` holds locks, and
+    /// none of Postgres's timeouts applies to it. Gives the process of one that writes and may not be ended.
+    pub async fn end_predecessors(
+        &self,
+        session: &Session,
+        owner: &Owner,
+    ) -> Result<Option<i32>, Error> {
+        let earlier = self.load(session).await?.into_values().map(|(other, _)| other);
+        let earlier = earlier.filter(|it| it.cluster == owner.cluster && it.claim <= owner.claim);
+        let names = Vec::from_iter(earlier.map(|it| application_name(it.fence)));
+        let mut left = session.query_as_login(END_SESSIONS, &[&names]).await?;
+        if !left.is_empty() {
+            left = session.query(END_SESSIONS, &[&names]).await?;
+        }
+        Ok(left.first().map(|it| it.get(0)))
+    }
+
     pub async fn claim(
         &self,
         session: &Session,
         owner: &Owner,
         starts: &Cursors,
-    ) -> Result<(), Error> {
-        let earlier = self.load(session).await?.into_values().map(|(other, _)| other);
-        let earlier = earlier.filter(|it| it.cluster == owner.cluster && it.claim <= owner.claim);
-        let names = Vec::from_iter(earlier.map(|it| application_name(it.fence)));
-        let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-                         WHERE application_name = ANY($1) AND usename = current_user";
-        session.execute(terminate, &[&names]).await?;
-
+    ) -> Result<(), Stop> {
+        if let Some(process) = self.end_predecessors(session, owner).await? {
+            return Err(Stop::Failed(format!(
+                "an earlier task has a transaction open, as a user whose sessions this one may not end. If that \
+                 lasts, run: SELECT pg_terminate_backend({process});"
+            )));
+        }
         let sql = format!(
             "INSERT INTO {} AS p (target, stream, partition, target_name, next_offset, stamp, cluster, claim, fence)
              SELECT $1::oid, $2, n.partition, $3, n.next_offset, 0, $4, $5, $6
@@ -176,8 +198,8 @@ impl ProgressTable {
                 &sql,
                 &[oid, &self.stream, name, &owner.cluster, &claim, &fence, &partitions, &offsets],
             )
-            .await
-            .map(drop)
+            .await?;
+        Ok(())
     }
 
     pub async fn propose(
