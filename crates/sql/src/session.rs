@@ -36,12 +36,20 @@ pub struct Insert {
     pub is_upsert: bool,
     /// What its author should be told.
     pub warnings: Vec<String>,
+    /// The plan that releases before format 21 made of the same query.
+    former_plan: String,
 }
 
 impl Insert {
     /// Whether a job with these parameters runs the same query.
     pub fn has_plan_of(&self, params: &tagline_stream::Params) -> bool {
-        self.spec.params.get(PLAN_PARAM) == params.get(PLAN_PARAM)
+        let plans = [&self.spec.params[PLAN_PARAM], &self.former_plan];
+        params.get(PLAN_PARAM).is_some_and(|it| plans.contains(&it))
+    }
+
+    /// The format that the cluster must have, unless every release can run its plan.
+    pub fn needed_format(&self) -> Option<u32> {
+        (self.spec.params[PLAN_PARAM] != self.former_plan).then_some(21)
     }
 }
 
@@ -201,8 +209,9 @@ impl Session {
         let (stream, is_upsert, warnings) =
             (plan.sink.stream.clone(), !plan.sink.primary_key.is_empty(), plan.unbounded_state());
         let mut spec = JobSpec { name: Some(job), ..self.spec.clone() };
+        let former_plan = plan.in_first_version();
         spec.params.insert(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string());
-        Ok(Action::Insert(Insert { spec, stream, is_upsert, warnings }))
+        Ok(Action::Insert(Insert { spec, stream, is_upsert, warnings, former_plan }))
     }
 }
 

@@ -86,7 +86,7 @@ impl Function {
         }
     }
 
-    fn apply(&self, values: &[&Value]) -> Result<Value, Fault> {
+    pub(super) fn apply(&self, values: &[&Value]) -> Result<Value, Fault> {
         if values.iter().any(|it| it.is_null()) {
             return Ok(Value::Null);
         }
@@ -107,6 +107,7 @@ impl Function {
                 Value::Text(time::format(*ms, pattern)?)
             }
             (Self::Text(function), _) => function.apply(values)?,
+            (Self::Former(function), _) => function.apply_as_formerly(values)?,
             _ => unreachable!("the planner has checked the arguments of {self:?}"),
         })
     }

@@ -3,6 +3,7 @@
 //! Each depends on its row alone, so a row that is retracted gives what it gave when it was added.
 
 mod eval;
+mod former;
 mod numbers;
 mod text;
 
@@ -49,6 +50,8 @@ pub(crate) enum Function {
     /// With a pattern for `strftime`.
     FormatTime(String),
     Text(TextFunction),
+    /// A function as the first version of plans computed it.
+    Former(Box<Function>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

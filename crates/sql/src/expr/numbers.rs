@@ -32,7 +32,7 @@ impl Arithmetic {
             (&Value::Decimal(left), &Value::Decimal(right)) => decimal(match self {
                 Self::Add => left.checked_add(right),
                 Self::Subtract => left.checked_sub(right),
-                Self::Multiply => left.checked_mul(right).and_then(|it| decimal::shift(it, places)),
+                Self::Multiply => decimal::multiply(left, right, places.unsigned_abs()),
                 Self::Divide => decimal::divide(left, right, places),
                 Self::Remainder => left.checked_rem(right),
             }),

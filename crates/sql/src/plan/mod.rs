@@ -1,26 +1,21 @@
 //! A query's plan. A job keeps it as a parameter, so no later release plans a running job again.
 //!
 //! Everything in a plan is therefore a stored format: variants may be added at the end of an enum, and
-//! any other change needs a new [`VERSION`] beside this one.
+//! any other change needs a new version of [`StoredPlan`].
 
 mod explain;
 mod prune;
+mod stored;
 mod table;
 mod upsert;
 
-use std::fmt;
-use std::str::FromStr;
-
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use stored::StoredPlan;
 pub(crate) use table::{Origin, Table};
 pub(crate) use upsert::UpsertKey;
 
 use crate::expr::{Expr, Function};
-
-const VERSION: &str = "1.";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Plan {
@@ -173,6 +168,12 @@ impl Node {
         self.inputs.iter().flat_map(Self::all).chain([self]).collect()
     }
 
+    /// Visits the same nodes in the same order.
+    fn visit_mut(&mut self, visit: &mut impl FnMut(&mut Self)) {
+        self.inputs.iter_mut().for_each(|it| it.visit_mut(visit));
+        visit(self);
+    }
+
     /// The table of each of its lookups.
     pub fn versioned_tables(&self) -> impl Iterator<Item = &Table> {
         self.all().into_iter().filter_map(|node| match &node.operator {
@@ -187,26 +188,5 @@ impl Node {
             Operator::Scan(table) => Some(table),
             _ => None,
         })
-    }
-}
-
-/// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
-pub(crate) struct StoredPlan(pub Option<Plan>);
-
-impl fmt::Display for StoredPlan {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(plan) = &self.0 else { return Ok(()) };
-        let bytes = postcard::to_stdvec(plan).map_err(|_| fmt::Error)?;
-        write!(f, "{VERSION}{}", URL_SAFE_NO_PAD.encode(bytes))
-    }
-}
-
-impl FromStr for StoredPlan {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let bytes = text.strip_prefix(VERSION).and_then(|it| URL_SAFE_NO_PAD.decode(it).ok());
-        let plan = bytes.and_then(|it| postcard::from_bytes(&it).ok());
-        plan.map(|it| Self(Some(it))).ok_or("it is not a plan; start such a job with `tagline sql`")
     }
 }

@@ -20,6 +20,35 @@ pub(crate) fn shift(digits: i128, places: i32) -> Option<i128> {
     }
 }
 
+/// The product without its last so many digits, unless that overflows.
+pub(crate) fn multiply(left: i128, right: i128, dropped: u32) -> Option<i128> {
+    if let Some(product) = left.checked_mul(right) {
+        return shift(product, -(dropped as i32));
+    }
+    // This is long multiplication, with the least significant 64 bits first.
+    let halves = |it: i128| [it.unsigned_abs() as u64, (it.unsigned_abs() >> 64) as u64];
+    let mut limbs = [0_u64; 4];
+    for (at, one) in halves(left).into_iter().enumerate() {
+        let mut carry = 0;
+        for (limb, other) in limbs[at..].iter_mut().zip(halves(right)) {
+            let sum = u128::from(one) * u128::from(other) + u128::from(*limb) + carry;
+            (*limb, carry) = (sum as u64, sum >> 64);
+        }
+        limbs[at + 2] = carry as u64;
+    }
+    let mut last_digit = 0;
+    for _ in 0..dropped {
+        last_digit = limbs.iter_mut().rev().fold(0, |rest, limb| {
+            let both = rest << 64 | u128::from(*limb);
+            *limb = (both / 10) as u64;
+            both % 10
+        });
+    }
+    let [low, high, 0, 0] = limbs else { return None };
+    let kept = i128::try_from(u128::from(high) << 64 | u128::from(low)).ok()?;
+    Some(kept.checked_add((last_digit >= 5).into())? * left.signum() * right.signum())
+}
+
 /// The quotient with so many further `places`, unless that overflows.
 pub(crate) fn divide(dividend: i128, divisor: i128, places: i32) -> Option<i128> {
     let sign = dividend.signum() * divisor.signum();
@@ -102,6 +131,26 @@ mod tests {
         }
         for text in ["", ".", "-", "1e", "1..2", "--1", "1,5", "0x10", "1e99999"] {
             assert_eq!(parse(text, 2), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_product_is_what_multiplying_digit_by_digit_gives() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let [left, right] = [(); 2].map(|()| rng.random::<i128>() >> rng.random_range(1..127));
+            let digits = |it: i128| it.unsigned_abs().to_string().into_bytes().into_iter().rev();
+            let (mut sums, dropped) = ([0_u32; 80], rng.random_range(0..=70));
+            for (at, one) in digits(left).enumerate() {
+                for (sum, other) in sums[at..].iter_mut().zip(digits(right)) {
+                    *sum += u32::from((one - b'0') * (other - b'0'));
+                }
+            }
+            (1..sums.len()).for_each(|at| sums[at] += sums[at - 1] / 10);
+            let text = String::from_iter(sums.iter().rev().map(|it| (it % 10).to_string()));
+            let expected = parse(&format!("{text}e-{dropped}"), 0);
+            let expected = expected.map(|it| it.0 * left.signum() * right.signum());
+            assert_eq!(multiply(left, right, dropped), expected, "{left} {right} {dropped}");
         }
     }
 

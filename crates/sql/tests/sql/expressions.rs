@@ -115,3 +115,11 @@ fn a_row_whose_value_cannot_be_computed_is_rejected() {
         );
     }
 }
+
+#[test]
+fn a_product_is_rounded_to_its_type_before_it_must_fit() {
+    assert_values(&[
+        ("CAST(d AS DECIMAL(38, 18)) * CAST(i * 3 AS DECIMAL(38, 18))", "-259.350000"),
+        ("(1.0 * (i * 1000) / (i - 4)) * (1.0 * (i * 1000) / (i - 4))", "5444444.444444"),
+    ]);
+}

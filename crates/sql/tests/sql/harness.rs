@@ -35,7 +35,7 @@ pub fn select(sql: &str, records: &[(&str, u32, impl AsRef<str>)]) -> Vec<String
     rows
 }
 
-fn spec(sql: &str) -> JobSpec {
+pub fn spec(sql: &str) -> JobSpec {
     let mut actions = Session::default().prepare(sql).unwrap_or_else(|error| panic!("{error}"));
     let Some(Action::Insert(insert)) = actions.pop() else { panic!("it must end in an INSERT") };
     JobSpec { partitions: insert.spec.partitions.or(Some(1)), ..insert.spec }

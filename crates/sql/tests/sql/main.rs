@@ -5,5 +5,6 @@ mod expressions;
 mod harness;
 mod lookups;
 mod refusals;
+mod stored_plans;
 mod tables;
 mod windows;

@@ -7,10 +7,10 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit};
+use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit, Rejection};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
-use tagline_sql::{Action, Insert, QUERY_PARAM, SQL, Session};
+use tagline_sql::{Action, Insert, PLAN_PARAM, QUERY_PARAM, SQL, Session};
 use tagline_stream::cli::StartArgs;
 use tokio::sync::OnceCell;
 
@@ -99,8 +99,11 @@ fn start_args(insert: &Insert, catalog: &Catalog) -> anyhow::Result<StartArgs> {
          To start this query beside it, insert into another table, or SET 'pipeline.name'"
     );
     // The same query resumes its job however it is written now.
-    if catalog.job(name).is_some() {
+    if let Some(job) = catalog.job(name) {
         spec.params.remove(QUERY_PARAM);
+        spec.params.insert(PLAN_PARAM.into(), job.plan.release.params[PLAN_PARAM].clone());
+    } else if let Some(format) = insert.needed_format() {
+        ensure!(catalog.format() >= format, Rejection::NeedsFormat(format));
     }
     Ok(StartArgs::of(SQL, spec))
 }

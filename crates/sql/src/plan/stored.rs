@@ -1,0 +1,71 @@
+//! A plan as text. Its version says how it is laid out, and also how it runs.
+//!
+//! A plan is written in the first version if that means the same. Only clusters of format 21 can run the second.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::Serialize;
+
+use super::{Join, Node, Operator, Plan};
+use crate::expr::Expr;
+
+/// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
+pub(crate) struct StoredPlan(pub Option<Plan>);
+
+impl Plan {
+    /// What a release that had only the first version stored for the same query.
+    pub fn in_first_version(&self) -> String {
+        encode(1, self)
+    }
+}
+
+fn encode(version: u8, parts: &impl Serialize) -> String {
+    let bytes = postcard::to_stdvec(parts).expect("a plan can be encoded");
+    format!("{version}.{}", URL_SAFE_NO_PAD.encode(bytes))
+}
+
+fn decode(text: &str) -> Option<Plan> {
+    let (version, text) = text.split_once('.')?;
+    let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+    let mut plan = postcard::from_bytes::<Plan>(&bytes).ok()?;
+    match version {
+        "1" => plan.root.visit_mut(&mut keep_former_results),
+        "2" => {}
+        _ => return None,
+    }
+    Some(plan)
+}
+
+/// Rows that are never retracted get the corrected results in any version.
+fn keep_former_results(node: &mut Node) {
+    match (node.is_updating(), &mut node.operator) {
+        (true, Operator::Filter(condition) | Operator::Join(Join { condition, .. })) => {
+            condition.keep_former_results();
+        }
+        (true, Operator::Project(exprs)) => exprs.iter_mut().for_each(Expr::keep_former_results),
+        _ => {}
+    }
+}
+
+impl fmt::Display for StoredPlan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(plan) = &self.0 else { return Ok(()) };
+        let first = plan.in_first_version();
+        match decode(&first).as_ref() == Some(plan) {
+            true => f.write_str(&first),
+            false => f.write_str(&encode(2, plan)),
+        }
+    }
+}
+
+impl FromStr for StoredPlan {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let plan = decode(text).ok_or("it is not a plan; start such a job with `tagline sql`")?;
+        Ok(Self(Some(plan)))
+    }
+}
