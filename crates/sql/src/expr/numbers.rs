@@ -90,22 +90,23 @@ impl Rounding {
             }
             (&Value::Decimal(digits), &Value::Decimal(unit)) => decimal(exactly(digits, unit)),
             (&Value::Double(Double(value)), &Value::Double(Double(unit))) => {
-                let round = match self {
-                    Self::Down => f64::floor,
-                    Self::Up => f64::ceil,
-                    Self::Nearest => f64::round,
-                };
-                // A hundred is exact, and a hundredth is not.
-                let parts = unit.recip().round();
-                Value::double(if unit < 1.0 {
-                    round(value * parts) / parts
-                } else {
-                    round(value / unit) * unit
+                Value::double(match self {
+                    Self::Down => (value / unit).floor() * unit,
+                    Self::Up => (value / unit).ceil() * unit,
+                    Self::Nearest => round_as_text(value, -unit.log10().round() as i32),
                 })
             }
             _ => unreachable!("the planner has given the unit the value's type"),
         }
     }
+}
+
+/// Rounds the shortest decimal that stands for `value`. The double itself may be just below a half, as 0.285 is.
+fn round_as_text(value: f64, places: i32) -> f64 {
+    // With over 38 digits before that place, a double has none after it.
+    decimal::parse(&format!("{value}e{places}"), 0).map_or(value, |(digits, _)| {
+        format!("{digits}e{}", -places).parse().expect("it is a number")
+    })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -123,3 +123,12 @@ fn a_product_is_rounded_to_its_type_before_it_must_fit() {
         ("(1.0 * (i * 1000) / (i - 4)) * (1.0 * (i * 1000) / (i - 4))", "5444444.444444"),
     ]);
 }
+
+#[test]
+fn a_double_is_rounded_as_its_decimal_text_is() {
+    let amounts = (-2000..2000).map(|it| format!("{}e-3", it * 10 + 5)).chain(["1e-300".into()]);
+    let records = Vec::from_iter(amounts.map(|it| ("t", 0, format!(r#"{{"f":{it}}}"#))));
+    let query = "SELECT f FROM t WHERE ROUND(f, 2) <> CAST(CAST(f AS DECIMAL(9, 2)) AS DOUBLE)";
+    assert_eq!(select_with_rejects(&format!("{TABLE} {query}"), &records), (vec![], vec![]));
+    assert_values(&[("ROUND(f * 1e307, 2) = f * 1e307, ROUND(f * 100, -2)", "TRUE|300.0")]);
+}
