@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tagline_batch::{KeyFormat, RAW_KEY_HEADER, Record};
 use tagline_stream::{JobSpec, PlanError, Rehearsal, Time};
 
 use crate::bind::Column;
@@ -147,6 +148,21 @@ impl LocalRun<'_> {
     ) {
         self.pass_time(logged);
         self.job.send_batch(stream, partition, records);
+    }
+
+    /// The same for records as the log has them, with any header that names the format of a deletion's key.
+    pub fn feed_records(&mut self, place: (&str, u32), logged: Time, records: &[Record<'_>]) {
+        let is_marked =
+            |it: &Record<'_>| it.value.is_none() && KeyFormat::in_headers(it.headers()).is_some();
+        self.pass_time(logged);
+        for run in records.chunk_by(|one, next| !is_marked(one) && !is_marked(next)) {
+            if is_marked(&run[0]) {
+                let headers = [(RAW_KEY_HEADER.0, Some(RAW_KEY_HEADER.1))];
+                self.job.send_with_headers(place.0, place.1, (run[0].key, None), &headers);
+            } else {
+                self.feed(place, logged, run.iter().map(|it| (it.key, it.value)));
+            }
+        }
     }
 
     /// Says that it has been fed all that was logged before it started, so that idle timeouts now count.

@@ -1,6 +1,7 @@
 //! `CREATE TABLE`, and fitting a result to the table that it is inserted into.
 
 use sqlparser::ast::{self, Ident, Spanned};
+use tagline_batch::KeyFormat;
 use tagline_stream::millis;
 
 use super::expr::Binder;
@@ -12,12 +13,12 @@ use crate::plan::{Node, Operator, Origin, Table};
 use crate::value::Type;
 use crate::value::json::Field;
 
+const KEY_FORMAT: &str = "key.format";
 const IDLE_TIMEOUT: &str = "scan.watermark.idle-timeout";
 /// Flink's options that say what is so anyway, each with the values that do.
-const IMPLIED_OPTIONS: [(&str, &[&str]); 5] = [
+const IMPLIED_OPTIONS: [(&str, &[&str]); 4] = [
     ("connector", &["kafka", "upsert-kafka"]),
     ("format", &["json"]),
-    ("key.format", &["json", "raw"]),
     ("value.format", &["json"]),
     ("scan.startup.mode", &["earliest-offset"]),
 ];
@@ -27,7 +28,7 @@ pub(crate) fn table(
     elements: &[Element],
     options: &[Setting],
 ) -> Result<(Relation, Table)> {
-    let mut table = with_options(name, options)?;
+    let mut table = Table { stream: name.value.clone(), ..Table::default() };
     let (mut columns, mut keys, mut watermarks) = (Vec::<Column>::new(), Vec::new(), Vec::new());
     for element in elements {
         let (name, ty, is_required, origin) = match element {
@@ -76,6 +77,7 @@ pub(crate) fn table(
         Some((name, expr)) => table.watermark = Some(watermark(&mut columns, name, expr)?),
         None => columns.iter_mut().filter(|it| it.is_arrival).for_each(|it| it.time = Some((0, 0))),
     }
+    set_options(&mut table, options)?;
     let node = Node {
         operator: Operator::Scan(table.clone()),
         inputs: Vec::new(),
@@ -85,8 +87,7 @@ pub(crate) fn table(
     Ok((Relation { node, columns }, table))
 }
 
-fn with_options(name: &Ident, options: &[Setting]) -> Result<Table> {
-    let mut table = Table { stream: name.value.clone(), ..Table::default() };
+fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
     for Setting { name, value, span } in options {
         match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
             Some((_, values)) if values.contains(&value.as_str()) => {}
@@ -94,6 +95,10 @@ fn with_options(name: &Ident, options: &[Setting]) -> Result<Table> {
                 return refuse(*span, format!("'{name}' can only be '{}'", values.join("' or '")));
             }
             None if name == "topic" => table.stream.clone_from(value),
+            None if name == KEY_FORMAT => {
+                table.key_format = key_format(table, value)
+                    .or_else(|why| refuse(*span, format!("'{name}' {why}")))?;
+            }
             None if name == IDLE_TIMEOUT => match humantime::parse_duration(value) {
                 // As in Flink, zero turns it off.
                 Ok(timeout) => {
@@ -106,13 +111,26 @@ fn with_options(name: &Ident, options: &[Setting]) -> Result<Table> {
                 return refuse(
                     *span,
                     format!(
-                        "'{name}' is not supported. A table needs no options, and can have 'topic' and '{IDLE_TIMEOUT}'"
+                        "'{name}' is not supported. A table needs no options, and can have 'topic', '{KEY_FORMAT}' and '{IDLE_TIMEOUT}'"
                     ),
                 );
             }
         }
     }
-    Ok(table)
+    Ok(())
+}
+
+/// A key of several columns is always a JSON object, and so needs no format.
+fn key_format(table: &Table, name: &str) -> std::result::Result<Option<KeyFormat>, &'static str> {
+    match (name, &table.primary_key[..]) {
+        (_, []) => Err("is only for a table with a PRIMARY KEY"),
+        ("json", key) => Ok((key.len() == 1).then_some(KeyFormat::Json)),
+        ("raw", &[at]) if table.columns[at].0.ty == Type::Text => Ok(Some(KeyFormat::Raw)),
+        ("raw", _) => Err(
+            "can be 'raw' only for a key of one STRING, since keys are never binary. Leave it out for keys that are text",
+        ),
+        _ => Err("can only be 'json' or 'raw'"),
+    }
 }
 
 fn watermark(columns: &mut [Column], name: &Ident, expr: &ast::Expr) -> Result<(usize, i64)> {

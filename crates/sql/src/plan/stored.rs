@@ -2,18 +2,45 @@
 //!
 //! A plan is written in the first version if that means the same. Only clusters of format 21 can run the second.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use tagline_batch::KeyFormat;
 
 use super::{Join, Node, Operator, Plan};
 use crate::expr::Expr;
 
 /// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
 pub(crate) struct StoredPlan(pub Option<Plan>);
+
+/// What follows the plan in the second version.
+#[derive(Serialize, Deserialize)]
+struct Additions {
+    /// By the names of streams.
+    key_formats: BTreeMap<String, KeyFormat>,
+}
+
+impl Additions {
+    fn of(plan: &Plan) -> Self {
+        let tables = plan.root.tables().chain(plan.root.versioned_tables()).chain([&plan.sink]);
+        let key_formats =
+            tables.filter_map(|it| Some((it.stream.clone(), it.key_format?))).collect();
+        Self { key_formats }
+    }
+
+    fn add_to(self, plan: &mut Plan) {
+        plan.sink.key_format = self.key_formats.get(&plan.sink.stream).copied();
+        plan.root.visit_mut(&mut |node| {
+            if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {
+                table.key_format = self.key_formats.get(&table.stream).copied();
+            }
+        });
+    }
+}
 
 impl Plan {
     /// What a release that had only the first version stored for the same query.
@@ -30,10 +57,10 @@ fn encode(version: u8, parts: &impl Serialize) -> String {
 fn decode(text: &str) -> Option<Plan> {
     let (version, text) = text.split_once('.')?;
     let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
-    let mut plan = postcard::from_bytes::<Plan>(&bytes).ok()?;
+    let (mut plan, rest) = postcard::take_from_bytes::<Plan>(&bytes).ok()?;
     match version {
         "1" => plan.root.visit_mut(&mut keep_former_results),
-        "2" => {}
+        "2" => postcard::from_bytes::<Additions>(rest).ok()?.add_to(&mut plan),
         _ => return None,
     }
     Some(plan)
@@ -56,7 +83,7 @@ impl fmt::Display for StoredPlan {
         let first = plan.in_first_version();
         match decode(&first).as_ref() == Some(plan) {
             true => f.write_str(&first),
-            false => f.write_str(&encode(2, plan)),
+            false => f.write_str(&encode(2, &(plan, Additions::of(plan)))),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What `CREATE TABLE` says of a stream.
 
 use serde::{Deserialize, Serialize};
+use tagline_batch::KeyFormat;
 
 use crate::expr::Expr;
 use crate::value::json::Field;
@@ -14,6 +15,16 @@ pub(crate) struct Table {
     pub watermark: Option<(usize, i64)>,
     /// With one, a record replaces the row of its key, and a null value deletes that.
     pub primary_key: Vec<usize>,
+    /// What is declared for a key of one column. Only the second version of plans stores it.
+    #[serde(skip)]
+    pub key_format: Option<KeyFormat>,
+}
+
+impl Table {
+    /// Whether the keys that are written to it are bare values, and not JSON objects.
+    pub fn has_raw_keys(&self) -> bool {
+        self.primary_key.len() == 1 && self.key_format != Some(KeyFormat::Json)
+    }
 }
 
 /// Where a column's values come from.

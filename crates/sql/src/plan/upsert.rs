@@ -3,6 +3,8 @@
 //! It then needs no retraction before a row's replacement, and often no shuffle of its own. The answer decides a
 //! job's stages, so for a stored plan it must never change.
 
+use tagline_batch::KeyFormat;
+
 use super::{Node, Operator, Origin, Plan};
 use crate::expr::Expr;
 use crate::value::Type;
@@ -45,7 +47,8 @@ impl Plan {
         (count > 0 && parts.len() == count && (0..count).all(|it| parts.contains(&it))).then(|| {
             UpsertKey {
                 columns: columns.into_iter().zip(fields()).collect(),
-                parts: (count == node.keys).then(|| parts.into_iter().zip(fields()).collect()),
+                parts: (count == node.keys && self.sink.key_format != Some(KeyFormat::Json))
+                    .then(|| parts.into_iter().zip(fields()).collect()),
             }
         })
     }

@@ -3,11 +3,12 @@
 //! The usual record is read in one quick pass, or from the columns in which the log has stored it. At anything
 //! unusual those give up, and the full parser decides.
 
+use tagline_batch::{KeyFormat, KeyValue, read_key};
 use tagline_stream::{FlatObject, JsonField, Message, Time};
 
 use crate::plan::{Origin, Table};
 use crate::value::json;
-use crate::value::{Fault, GroupKey, Row, Value, cast};
+use crate::value::{Fault, GroupKey, Row, Type, Value, cast};
 
 /// Stands for a field that has a column's name in another case.
 const OTHER_CASE: usize = usize::MAX;
@@ -135,19 +136,27 @@ impl RowReader {
         key
     }
 
-    /// The primary key that a deletion names: a JSON object, or the bare value of a key of one column.
+    /// The primary key that a deletion names.
     pub fn read_key(&self, message: &Message<'_>) -> Result<GroupKey, Fault> {
-        let Table { columns, primary_key, .. } = &self.table;
-        let text = Message { value: message.key, ..*message }.json_text();
-        let text = text.ok_or("a deletion needs a key that is text")?;
-        let object = self.read_fully(text).and_then(|row| {
-            primary_key.iter().try_for_each(|&at| columns[at].0.check(&row[at]))?;
-            Ok(self.key_of(&row))
-        });
-        match (object, &primary_key[..]) {
-            (Err(_), &[at]) => Ok(GroupKey::new(&[cast::parse(text, columns[at].0.ty)?])),
-            (object, _) => object,
+        let Table { columns, primary_key, key_format, .. } = &self.table;
+        let key = message.key.ok_or("a deletion needs a key")?;
+        let json = Message { value: message.key, ..*message }.json().unwrap_or(key);
+        let mut row = self.empty_row();
+        if let &[at] = &primary_key[..] {
+            let format = KeyFormat::in_headers(message.headers).or(*key_format);
+            let field = &columns[at].0;
+            row[at] = match read_key(key, json, format, &field.name).map_err(|it| it.to_string())? {
+                KeyValue::Text(text) => cast::parse(text, field.ty)?,
+                KeyValue::TextOrJson(_) if field.ty == Type::Text => {
+                    return Err("its key may be JSON or plain text; the table's 'key.format' must say which".into());
+                }
+                KeyValue::Json(json) | KeyValue::TextOrJson(json) => field.read(json)?,
+            };
+        } else {
+            row = self.read_fully(str::from_utf8(json).map_err(|error| error.to_string())?)?;
         }
+        primary_key.iter().try_for_each(|&at| columns[at].0.check(&row[at]))?;
+        Ok(self.key_of(&row))
     }
 }
 
@@ -158,7 +167,6 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::value::Type;
     use crate::value::json::Field;
 
     #[test]

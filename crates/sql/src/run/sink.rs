@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use smol_str::SmolStr;
+use tagline_batch::{RAW_KEY_HEADER, needs_raw_key_header};
 use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
 
 use super::arrival::Arrival;
@@ -25,7 +26,8 @@ pub(super) fn write(result: Input, plan: &Plan) {
     let (table, stream) = (&plan.sink, &plan.sink.stream);
     let field = |at: usize| (at, table.columns[at].0.clone());
     let mut encoder = Encoder {
-        keys: RowWriter::new(table.primary_key.iter().copied().map(field)),
+        keys: RowWriter::new(table.primary_key.iter().copied().map(field))
+            .with_key_format(table.key_format),
         values: RowWriter::new((0..table.columns.len()).map(field)),
         text: String::new(),
     };
@@ -35,7 +37,8 @@ pub(super) fn write(result: Input, plan: &Plan) {
     }
     let upserts = match plan.upsert_key() {
         Some(key) => {
-            let encoder = Encoder { keys: RowWriter::new(key.columns), ..encoder };
+            let keys = RowWriter::new(key.columns).with_key_format(table.key_format);
+            let encoder = Encoder { keys, ..encoder };
             let Input { flow, calculation, rejects } = result;
             let (changes, upserter) =
                 (flow.into_changes().flat_map(|all| all), Upserter { calculation, encoder });
@@ -70,6 +73,11 @@ pub(super) fn write(result: Input, plan: &Plan) {
         out.extend(json.as_deref().unwrap_or_default().as_bytes())
     });
     let sink = sink.keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()));
+    let (is_raw, (name, value)) = (table.has_raw_keys(), RAW_KEY_HEADER);
+    let sink = sink.with_headers(move |(key, _)| {
+        let is_needed = is_raw && needs_raw_key_header(key);
+        Vec::from_iter(is_needed.then(|| (name.into(), Some(value.into()))))
+    });
     upserts.write(sink.deleting_if(|(_, json)| json.is_none()));
 }
 

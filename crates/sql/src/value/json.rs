@@ -6,6 +6,7 @@ use std::fmt;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
+use tagline_batch::KeyFormat;
 use tagline_stream::JsonField;
 
 use super::{Fault, Type, Value, cast, decimal, time};
@@ -129,6 +130,7 @@ pub(crate) fn scalar_at(json: &str, path: &[String]) -> Option<Value> {
 pub(crate) struct RowWriter {
     /// Each column's place in a row, its field, and the text before its value.
     columns: Vec<(usize, Field, String)>,
+    key_format: Option<KeyFormat>,
 }
 
 impl RowWriter {
@@ -138,7 +140,11 @@ impl RowWriter {
             write_string(&field.name, &mut before);
             (at, field, before + ":")
         });
-        Self { columns: columns.collect() }
+        Self { columns: columns.collect(), key_format: None }
+    }
+
+    pub fn with_key_format(self, key_format: Option<KeyFormat>) -> Self {
+        Self { key_format, ..self }
     }
 
     /// Replaces `out` with the row's object.
@@ -167,10 +173,12 @@ impl RowWriter {
         Ok(())
     }
 
-    /// The same for a record's key, which is the bare value if it has one column.
+    /// The same for a record's key, which by default is the bare value if it has one column.
     pub fn write_key(&self, row: &[Value], out: &mut String) -> Result<(), Fault> {
         match &self.columns[..] {
-            [(at, field, _)] => write_bare(&row[*at], field, out)?,
+            [(at, field, _)] if self.key_format != Some(KeyFormat::Json) => {
+                write_bare(&row[*at], field, out)?
+            }
             _ => self.write(row, out)?,
         }
         if out.len() <= MAX_KEY_BYTES { Ok(()) } else { Err("the key has over 1 MiB".into()) }

@@ -3,6 +3,7 @@
 mod changes;
 mod expressions;
 mod harness;
+mod keys;
 mod lookups;
 mod refusals;
 mod stored_plans;

@@ -82,11 +82,7 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
                 unpacker.records(Batch::parse(&slice.data)?)?.collect::<Result<Vec<_>, _>>()?;
             records.retain(|it| slice.mark.offset + u64::from(it.index) >= starts[&slice.tag]);
             let place = (stream.name.as_str(), slice.tag.index());
-            run.feed(
-                place,
-                slice.mark.logged_ms as i64,
-                records.iter().map(|it| (it.key, it.value)),
-            );
+            run.feed_records(place, slice.mark.logged_ms as i64, &records);
             if Some(slice.mark.stamp) >= start {
                 run.catch_up();
             }
