@@ -23,6 +23,9 @@ pub(crate) struct Plan {
     pub sink: Table,
     /// The stream that gets the rows which cannot be read, computed or written.
     pub rejects: String,
+    /// Whether it [rekeys a table](Self::rekeys_table) in the order of the log. Plans of the first version do not.
+    #[serde(skip)]
+    pub rekeys_in_order: bool,
 }
 
 /// An operator with all that feeds it.

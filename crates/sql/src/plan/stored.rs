@@ -22,6 +22,7 @@ pub(crate) struct StoredPlan(pub Option<Plan>);
 struct Additions {
     /// By the names of streams.
     key_formats: BTreeMap<String, KeyFormat>,
+    rekeys_in_order: bool,
 }
 
 impl Additions {
@@ -29,10 +30,11 @@ impl Additions {
         let tables = plan.root.tables().chain(plan.root.versioned_tables()).chain([&plan.sink]);
         let key_formats =
             tables.filter_map(|it| Some((it.stream.clone(), it.key_format?))).collect();
-        Self { key_formats }
+        Self { key_formats, rekeys_in_order: plan.rekeys_in_order }
     }
 
     fn add_to(self, plan: &mut Plan) {
+        plan.rekeys_in_order = self.rekeys_in_order;
         plan.sink.key_format = self.key_formats.get(&plan.sink.stream).copied();
         plan.root.visit_mut(&mut |node| {
             if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {

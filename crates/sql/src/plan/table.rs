@@ -42,4 +42,6 @@ pub(crate) enum Origin {
         /// It is added, to tell the partitions of different scans apart.
         base: i64,
     },
+    /// The record's offset.
+    Offset,
 }

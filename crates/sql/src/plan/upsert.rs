@@ -20,15 +20,23 @@ pub(crate) struct UpsertKey {
 impl Plan {
     /// Whether it upserts rows that are each made of one record. Of a key's rows, the last in the log then counts.
     pub fn upserts_records(&self) -> bool {
+        self.upserts_plain_rows() && !self.root.is_updating()
+    }
+
+    /// The same for rows that can be retracted, if several of them may have one key.
+    pub fn rekeys_table(&self) -> bool {
+        let is_copy = self.root.is_unique_by(&self.sink.primary_key);
+        self.upserts_plain_rows() && self.root.is_updating() && !is_copy
+    }
+
+    fn upserts_plain_rows(&self) -> bool {
         let is_plain = |node: &&Node| {
             matches!(
                 node.operator,
                 Operator::Scan(_) | Operator::Filter(_) | Operator::Project(_) | Operator::Union
             )
         };
-        !self.sink.primary_key.is_empty()
-            && !self.root.is_updating()
-            && self.root.all().iter().all(is_plain)
+        !self.sink.primary_key.is_empty() && self.root.all().iter().all(is_plain)
     }
 
     pub fn upsert_key(&self) -> Option<UpsertKey> {
@@ -55,23 +63,38 @@ impl Plan {
 }
 
 impl Node {
-    /// Gives each row of a plan that [upserts records](Plan::upserts_records) two last columns: its record's
-    /// partition, and the time at which that was logged. `scans` counts the scans so far.
+    /// Gives each row of a plan that [upserts records](Plan::upserts_records) three last columns: its record's
+    /// offset, its partition, and the time at which it was logged. `scans` counts the scans so far.
     pub fn append_arrival(&mut self, scans: &mut i64) {
         match &mut self.operator {
             Operator::Scan(table) => {
                 let field = Field { name: String::new(), ty: Type::BIGINT, is_required: false };
                 *scans += 1;
                 let partition = Origin::Partition { base: *scans << 32 };
-                table.columns.extend([(field.clone(), partition), (field, Origin::Logged)]);
+                let origins = [Origin::Offset, partition, Origin::Logged];
+                table.columns.extend(origins.map(|it| (field.clone(), it)));
             }
             Operator::Project(exprs) => {
-                exprs.extend([0, 1].map(|it| Expr::Column(self.inputs[0].width + it)))
+                exprs.extend([0, 1, 2].map(|it| Expr::Column(self.inputs[0].width + it)))
             }
             _ => {}
         }
-        self.width += 2;
+        self.width += 3;
         self.inputs.iter_mut().for_each(|it| it.append_arrival(scans));
+    }
+
+    /// Whether its rows are those of one table, and these columns have all of that table's primary key.
+    fn is_unique_by(&self, columns: &[usize]) -> bool {
+        match &self.operator {
+            Operator::Scan(table) => table.primary_key.iter().all(|it| columns.contains(it)),
+            Operator::Filter(_) => self.inputs[0].is_unique_by(columns),
+            Operator::Project(exprs) => {
+                let copied =
+                    columns.iter().map(|&at| &exprs[at]).filter(|it| matches!(it, Expr::Column(_)));
+                self.inputs[0].is_unique_by(&Vec::from_iter(copied.flat_map(Expr::columns)))
+            }
+            _ => false,
+        }
     }
 
     /// Which part each of these columns is of the key that no two of its rows share, and how many parts that has.

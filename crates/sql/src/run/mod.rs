@@ -13,6 +13,7 @@ mod join;
 mod pending;
 mod reader;
 mod rejects;
+mod rekey;
 mod scan;
 mod sink;
 mod top_n;
@@ -60,7 +61,7 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
 
 fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     let mut plan = job.param(PLAN_PARAM, StoredPlan(None)).0?;
-    if plan.upserts_records() {
+    if plan.upserts_records() || plan.rekeys_in_order {
         plan.root.append_arrival(&mut 0);
     }
     let grace = job.duration("grace", DEFAULT_GRACE);

@@ -12,6 +12,7 @@ use super::flow::{Change, Changes, Flow};
 use super::input::{Input, by_key};
 use super::pending::Pending;
 use super::rejects::Rejected;
+use super::rekey;
 use crate::plan::Plan;
 use crate::value::json::RowWriter;
 use crate::value::{Fault, Row, Value, text_bytes};
@@ -20,7 +21,7 @@ use crate::value::{Fault, Row, Value, text_bytes};
 const MAX_JSON_BYTES: usize = 2_000_000;
 
 /// A key, and its JSON unless it is deleted.
-type Upsert = (SmolStr, Option<String>);
+pub(super) type Upsert = (SmolStr, Option<String>);
 
 pub(super) fn write(result: Input, plan: &Plan) {
     let (table, stream) = (&plan.sink, &plan.sink.stream);
@@ -57,6 +58,7 @@ pub(super) fn write(result: Input, plan: &Plan) {
             }
         }
         None if plan.upserts_records() => show_last_logged(result, encoder, stream),
+        None if plan.rekeys_in_order => rekey::show(result, encoder, stream),
         None => match result.convert(move |row| Ok((encoder.key(row)?, encoder.value(row)?))) {
             Flow::Rows(records) => show(records.map(|(key, json)| (key, Some(json))), stream),
             Flow::Changes(changes) => by_key(changes, String::len)
@@ -82,19 +84,19 @@ pub(super) fn write(result: Input, plan: &Plan) {
 }
 
 #[derive(Clone)]
-struct Encoder {
+pub(super) struct Encoder {
     keys: RowWriter,
     values: RowWriter,
     text: String,
 }
 
 impl Encoder {
-    fn key(&mut self, row: &[Value]) -> Result<SmolStr, Fault> {
+    pub(super) fn key(&mut self, row: &[Value]) -> Result<SmolStr, Fault> {
         self.keys.write_key(row, &mut self.text).map(|()| SmolStr::new(&self.text))
     }
 
     #[inline]
-    fn value(&mut self, row: &[Value]) -> Result<String, Fault> {
+    pub(super) fn value(&mut self, row: &[Value]) -> Result<String, Fault> {
         self.values.write(row, &mut self.text)?;
         match self.text.len() <= MAX_JSON_BYTES {
             true => Ok(self.text.clone()),
@@ -204,7 +206,7 @@ fn show(upserts: Stream<Upsert>, stream: &str) -> Stream<Upsert> {
 }
 
 /// The row that was written last for each key, which is also what a lookup gives.
-struct Shown(Table<SmolStr, String>);
+pub(super) struct Shown(pub Table<SmolStr, String>);
 
 impl Process for Shown {
     type Key = SmolStr;

@@ -321,3 +321,36 @@ fn the_last_logged_row_of_an_upserted_union_counts_whichever_stream_is_read_firs
         assert_eq!(contents(scheduler.drained().take_records("o")), [r#"{"k":1,"v":2}"#]);
     }
 }
+
+#[test]
+fn a_keyed_table_that_gets_another_key_settles_on_the_rows_that_were_logged_last() {
+    for seed in 0..10 {
+        let job = job("CREATE TABLE a (id INT PRIMARY KEY, k INT); CREATE TABLE b (id INT PRIMARY KEY, k INT);
+            CREATE TABLE o (k INT PRIMARY KEY, id INT); SET 'tasks' = '9';
+            INSERT INTO o SELECT k, id FROM a UNION ALL SELECT k, id FROM b");
+        let (mut rng, mut rows) = (SmallRng::seed_from_u64(seed), Vec::new());
+        let mut scheduler = Scheduler::new(job, seed, 20);
+        for number in 0..200 {
+            // Ten records of one stream share each millisecond.
+            let stream = ["a", "b"][number / 10 % 2];
+            let (id, k) = (rng.random_range(0..30), rng.random_range(0..8));
+            let value = (k > 0).then(|| format!(r#"{{"k":{k},"id":{id}}}"#));
+            scheduler.job().set_log_time(number as i64 / 10);
+            let key = id.to_string();
+            scheduler.job().send_batch(
+                stream,
+                0,
+                [(Some(key.as_bytes()), value.as_deref().map(str::as_bytes))],
+            );
+            scheduler.run(rng.random_range(0..3));
+            rows.retain(|(it, _)| *it != (stream, id));
+            rows.extend(value.map(|it| ((stream, id), (k, it))));
+        }
+        let last = BTreeMap::from_iter(rows.into_iter().map(|it| it.1)).into_values();
+        assert_eq!(
+            contents(scheduler.drained().take_records("o")),
+            Vec::from_iter(last),
+            "seed {seed}"
+        );
+    }
+}
