@@ -7,6 +7,7 @@ mod bind;
 mod error;
 mod expr;
 mod local;
+mod names;
 mod parse;
 mod plan;
 mod run;

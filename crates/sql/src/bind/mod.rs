@@ -23,6 +23,7 @@ pub(crate) use table::{fit, table};
 
 use crate::error::{Result, refuse};
 use crate::expr::{Arithmetic, Expr, Function};
+use crate::names::is_same_name;
 use crate::plan::{Node, Table};
 use crate::value::{Type, Value};
 
@@ -115,11 +116,11 @@ fn time_of(expr: &Expr, columns: &[Column]) -> Option<(usize, i64, i64)> {
 
 /// The column that a name means. Its case matters only if several columns differ in nothing else.
 fn resolve(columns: &[Column], table: Option<&Ident>, name: &Ident) -> Result<usize> {
-    let is_in_table =
-        |it: &Column| table.is_none_or(|table| it.table.eq_ignore_ascii_case(&table.value));
-    let mut found = Vec::from_iter((0..columns.len()).filter(|&at| {
-        is_in_table(&columns[at]) && columns[at].name.eq_ignore_ascii_case(&name.value)
-    }));
+    let is_in_table = |it: &Column| table.is_none_or(|table| is_same_name(&it.table, &table.value));
+    let mut found =
+        Vec::from_iter((0..columns.len()).filter(|&at| {
+            is_in_table(&columns[at]) && is_same_name(&columns[at].name, &name.value)
+        }));
     if found.iter().any(|&at| columns[at].name == name.value) {
         found.retain(|&at| columns[at].name == name.value);
     }

@@ -6,6 +6,7 @@
 use tagline_batch::{KeyFormat, KeyValue, read_key};
 use tagline_stream::{FlatObject, JsonField, Message, Time};
 
+use crate::names::is_same_name;
 use crate::plan::{Origin, Table};
 use crate::value::json;
 use crate::value::{Fault, GroupKey, Row, Type, Value, cast};
@@ -20,6 +21,8 @@ pub(super) struct RowReader {
     plain_names: Vec<String>,
     /// The columns that are checked or computed once the fields have been read.
     completed: Vec<usize>,
+    /// How many of the two fields of Connect's envelope are columns.
+    envelope_columns: usize,
 }
 
 impl RowReader {
@@ -29,15 +32,22 @@ impl RowReader {
             (field, Origin::Field) => field.is_required,
             (_, origin) => *origin != Origin::Unused,
         });
+        let is_column = |name: &&str| table.columns.iter().any(|it| is_same_name(&it.0.name, name));
         Self {
             table: table.clone(),
             plain_names: names.take_while(|it| !json::needs_escapes(it)).collect(),
             completed: completed.collect(),
+            envelope_columns: ["schema", "payload"].into_iter().filter(is_column).count(),
         }
     }
 
     /// A record's row, and its time.
     pub fn read(&self, message: &Message<'_>) -> Result<(Row, Time), Fault> {
+        if self.envelope_columns > 0
+            && let Some(json) = self.described_envelope(message)
+        {
+            return self.complete(self.read_fully(json)?, message);
+        }
         let row = match message.json_text().and_then(|json| self.read_quickly(json)) {
             Some(row) => row,
             None => {
@@ -64,7 +74,7 @@ impl RowReader {
     pub fn column_of(&self, name: &str) -> Option<usize> {
         let names = || self.table.columns.iter().map(|(field, _)| &field.name);
         (names().position(|it| it == name))
-            .or_else(|| names().any(|it| it.eq_ignore_ascii_case(name)).then_some(OTHER_CASE))
+            .or_else(|| names().any(|it| is_same_name(it, name)).then_some(OTHER_CASE))
     }
 
     fn empty_row(&self) -> Row {
@@ -90,22 +100,36 @@ impl RowReader {
 
     /// A name in another case fills a column only if no field has that column's very name.
     fn read_fully(&self, json: &str) -> Result<Row, Fault> {
-        let (mut row, columns, mut fault) = (self.empty_row(), &self.table.columns, None);
+        let columns = &self.table.columns;
+        // For each column, a field's value and whether that field has its very name.
+        let mut chosen = vec![(None, false); columns.len()];
         json::for_each_field(json, |name, value| {
             let names = || columns.iter().map(|(field, _)| &field.name);
-            let at = names().position(|it| it == name).or_else(|| {
-                names().position(|it| it.eq_ignore_ascii_case(name)).filter(|&at| row[at].is_null())
-            });
-            if let Some(at) = at
-                && let (field, Origin::Field) = &columns[at]
+            if let Some(at) = names().position(|it| it == name) {
+                chosen[at] = (Some(value), true);
+            } else if let Some(at) = names().position(|it| is_same_name(it, name))
+                && let (None | Some("null"), false) = chosen[at]
             {
-                match field.read(value) {
-                    Ok(value) => row[at] = value,
-                    Err(error) => fault = Some(error),
-                }
+                chosen[at].0 = Some(value);
             }
         })?;
-        fault.map_or(Ok(row), Err)
+        let values = columns.iter().zip(chosen).map(|it| match it {
+            ((field, Origin::Field), (Some(value), _)) => field.read(value),
+            _ => Ok(Value::Null),
+        });
+        values.collect()
+    }
+
+    /// The record's JSON with what looks like Connect's envelope, if that is what the table describes.
+    #[cold]
+    fn described_envelope<'a>(&self, message: &Message<'a>) -> Option<&'a str> {
+        let mut payload_has_column = false;
+        _ = json::for_each_field(message.json_text()?, |name, _| {
+            payload_has_column |= self.column_of(name).is_some();
+        });
+        let ([0, _, _, _, _, whole @ ..] | whole) = message.value?;
+        let whole = str::from_utf8(whole).ok()?.trim_start_matches('\u{feff}');
+        (self.envelope_columns == 2 || !payload_has_column).then_some(whole)
     }
 
     #[inline]

@@ -217,3 +217,32 @@ fn of_a_keys_records_in_several_partitions_the_last_in_the_log_counts() {
         assert_eq!(contents(job.take_records("totals")), [r#"{"shop":"a","cents":4}"#]);
     }
 }
+
+#[test]
+fn a_field_in_another_case_counts_only_if_the_columns_own_is_missing() {
+    let sql = "CREATE TABLE t (E BIGINT, N STRING, Größe INT); SELECT E, N, GRÖßE FROM t";
+    for record in [
+        r#"{"e":"report","E":1,"N":null,"n":"0","Größe":2}"#,
+        r#"{"n":"0","N":null,"E":1,"e":"report","Größe":2}"#,
+        r#"{"E":1,"GRÖßE":2}"#,
+    ] {
+        assert_eq!(select(sql, &[("t", 0, record)]), ["1|NULL|2"], "{record}");
+    }
+}
+
+#[test]
+fn a_record_is_no_envelope_if_the_table_describes_its_fields() {
+    for (columns, record, row) in [
+        (
+            "`schema` STRING, payload STRING",
+            r#"{"schema":"v1","payload":{"schema":2}}"#,
+            r#"v1|{"schema":2}"#,
+        ),
+        ("payload STRING", r#"{"schema":"v1","payload":{"a":2}}"#, r#"{"a":2}"#),
+        ("payload STRING", "\0\0\0\0{{\"schema\":1,\"payload\":\"x\"}", "x"),
+        ("id INT, payload STRING", r#"{"schema":null,"payload":{"id":1,"payload":"x"}}"#, "1|x"),
+    ] {
+        let sql = format!("CREATE TABLE t ({columns}); SELECT * FROM t");
+        assert_eq!(select(&sql, &[("t", 0, record)]), [row]);
+    }
+}
