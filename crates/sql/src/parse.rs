@@ -5,7 +5,7 @@ use sqlparser::ast::{self, DataType, Ident, Query};
 use sqlparser::dialect::Dialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use crate::error::{Result, SqlError, refuse};
 
@@ -84,12 +84,16 @@ pub(crate) fn with_line_feeds(text: &str) -> String {
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
-    match Tokenizer::new(&Flink, text).tokenize_with_location() {
-        Ok(tokens) => {
-            Ok(tokens.into_iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).collect())
+    let mut tokens = (Tokenizer::new(&Flink, text).tokenize_with_location())
+        .or_else(|error| refuse(Span::new(error.location, error.location), error.message))?;
+    for TokenWithSpan { token, span } in &tokens {
+        if matches!(token, Token::Whitespace(Whitespace::MultiLineComment(it)) if it.starts_with('+'))
+        {
+            return refuse(*span, "a hint is not supported; a table's options go in its WITH");
         }
-        Err(error) => refuse(Span::new(error.location, error.location), error.message),
     }
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    Ok(tokens)
 }
 
 /// Whether a shell has read whole statements, and need not ask for another line.

@@ -140,3 +140,18 @@ fn a_damaged_query_is_refused_or_runs_and_never_panics() {
     }
     assert!((100..1000).contains(&taken), "{taken}");
 }
+
+#[test]
+fn a_hint_is_refused_wherever_it_stands() {
+    let prepare = |query| {
+        tagline_sql::Session::default().prepare(&format!("CREATE TABLE t (k STRING); {query}"))
+    };
+    for query in [
+        "SELECT k FROM t /*+ OPTIONS('topic' = 'u') */;",
+        "SELECT /*+STATE_TTL('t' = '1d')*/ k FROM t;",
+    ] {
+        assert!(prepare(query).is_err_and(|it| it.to_string().contains("hint")), "{query}");
+        assert!(tagline_sql::is_complete(query));
+    }
+    assert!(prepare("SELECT '/*+ a */' /* + b */ FROM t --+ c").is_ok());
+}
