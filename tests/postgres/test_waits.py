@@ -49,6 +49,12 @@ class WaitTest(SinkFixture):
         with self.postgres.frozen():
             wait_for("the row", lambda: second.sql("TABLE left_behind"))
 
+    def test_a_batch_that_outlasts_the_statement_timeout_is_written_in_parts(self) -> None:
+        self.prepare("slow", "n int, pause text DEFAULT pg_sleep(0.02)")
+        self.send(*[(None, {"n": n}) for n in range(100)])
+        self.cluster.run(*self.command(url=self.postgres.url("?options=-c%20statement_timeout%3D1s")))
+        self.expect([(n, "") for n in range(100)])
+
     def test_it_waits_for_a_lock_however_long_that_takes(self) -> None:
         self.prepare("locked", "n int")
         self.cluster.run(*self.command())

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::SinkSpec;
 use crate::plan::{SinkLayout, code};
 use crate::postgres::{PostgresTable, Session};
-use crate::sink::{Cluster, Extent, Owner, Policy, Stop, attempt};
+use crate::sink::{Cluster, Extent, Owner, Policy, RowLimit, Stop, attempt};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -40,7 +40,7 @@ async fn run(task: ConnectorTask) -> Infallible {
         }
     };
     let tags = task.job.partitions(task.id, Access::Read).map(|tag| (tag.index(), tag)).collect();
-    let driver = Driver { client, tags, task };
+    let driver = Driver { client, tags, task, limit: RowLimit::default() };
     let mut backoff = FIRST_BACKOFF;
     loop {
         let began = Instant::now();
@@ -69,6 +69,7 @@ struct Driver {
     /// The tag of each of the task's partitions.
     tags: BTreeMap<u32, Tag>,
     task: ConnectorTask,
+    limit: RowLimit,
 }
 
 impl Driver {
@@ -83,7 +84,7 @@ impl Driver {
         let (session, watch) = Session::connect(postgres, password, owner.fence).await?;
         let copying = async {
             let table = PostgresTable::open(session, job, id.index, &layout, &owner).await?;
-            attempt(self, table, &owner, policy).await
+            attempt(self, table, &owner, policy, &self.limit).await
         };
         try_join(copying, watch).await.map(|(never, _)| never)
     }

@@ -1,5 +1,6 @@
 //! Reading a task's partitions into rows, and checking that no offset is skipped or comes twice.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use bytes::BytesMut;
@@ -22,6 +23,38 @@ pub struct Rows {
     pub ends: Cursors,
     /// When the oldest was logged.
     pub oldest_ms: u64,
+}
+
+/// The most rows in a transaction. It outlives an attempt, since an error may come of a transaction's
+/// size, as a timeout does.
+pub struct RowLimit(Cell<usize>);
+
+impl Default for RowLimit {
+    fn default() -> Self {
+        Self(Cell::new(usize::MAX))
+    }
+}
+
+impl RowLimit {
+    /// Takes the first rows off a batch that has too many.
+    pub fn split(&self, batch: &mut Rows) -> Option<Rows> {
+        let limit = Some(self.0.get()).filter(|&it| it < batch.rows.len())?;
+        let rows = Vec::from_iter(batch.rows.drain(..limit));
+        Some(Rows { ends: cursors_after(&rows), rows, oldest_ms: batch.oldest_ms })
+    }
+
+    /// It halves with each failure, and grows by an eighth with each commit that it has limited.
+    pub fn learn(&self, rows: usize, has_committed: bool) {
+        self.0.update(|limit| match has_committed {
+            false => (rows / 2).max(1),
+            true => limit.max(rows + rows / 8 + 1),
+        });
+    }
+}
+
+pub fn cursors_after(rows: &[Row]) -> Cursors {
+    let after = |row: &Row| SinkCursor { offset: row.offset + 1, stamp: row.stamp };
+    rows.iter().map(|row| (row.partition, after(row))).collect()
 }
 
 pub struct Input<'a> {

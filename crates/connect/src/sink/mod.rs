@@ -23,6 +23,7 @@ use futures::lock::Mutex;
 use tagline_metadata::{Phase, TaskReport};
 
 use changelog::Changelog;
+pub use input::RowLimit;
 use input::{Input, Rows};
 pub use interface::*;
 
@@ -49,6 +50,7 @@ pub async fn attempt(
     mut table: impl Table,
     owner: &Owner,
     policy: Policy,
+    limit: &RowLimit,
 ) -> Result<Infallible, Stop> {
     takeover::check_owners(cluster, &mut table, owner).await?;
     let (mut changelog, mut rejected) = Changelog::open(cluster, owner.claim).await?;
@@ -60,8 +62,15 @@ pub async fn attempt(
             .await?;
     }
     let committed = RefCell::new(committed);
-    let task =
-        Task { cluster, owner, policy, committed, confirmed_ms, changelog: Mutex::new(changelog) };
+    let task = Task {
+        cluster,
+        owner,
+        policy,
+        limit,
+        committed,
+        confirmed_ms,
+        changelog: Mutex::new(changelog),
+    };
     task.upkeep().await?;
     // One that keeps failing shows as failed, until it has committed or has nothing to do.
     cluster.report(|it| it.phase = if it.error.is_none() { Phase::Running } else { it.phase });
@@ -73,6 +82,7 @@ struct Task<'a, C: Cluster> {
     cluster: &'a C,
     owner: &'a Owner,
     policy: Policy,
+    limit: &'a RowLimit,
     committed: RefCell<Cursors>,
     /// When the database last showed that it has all that was committed. Holds go by this time, and
     /// not by the present, since it may have lost commits meanwhile.
@@ -103,16 +113,30 @@ impl<C: Cluster> Task<'_, C> {
                 }
             };
             let began_ms = self.cluster.now_ms();
-            let left_out = batch.rows.extract_if(.., |row| rejected.contains(&row.id()));
-            let left_out = left_out.map(|row| row.id()).collect();
-            self.deliver(&mut table, batch, left_out).await?;
-            self.confirmed_ms.set(began_ms);
+            while let Some(part) = self.limit.split(&mut batch) {
+                self.copy_rows(&mut table, part, &rejected).await?;
+            }
+            self.copy_rows(&mut table, batch, &rejected).await?;
             let left_ms =
                 COMMIT_INTERVAL_MS.saturating_sub(self.cluster.now_ms().saturating_sub(began_ms));
             if left_ms > 0 {
                 self.cluster.sleep(Duration::from_millis(left_ms)).await;
             }
         }
+    }
+
+    async fn copy_rows(
+        &self,
+        table: &mut impl Table,
+        mut batch: Rows,
+        rejected: &Rejected,
+    ) -> Result<(), Stop> {
+        let (began_ms, count) = (self.cluster.now_ms(), batch.rows.len());
+        let left_out = batch.rows.extract_if(.., |row| rejected.contains(&row.id()));
+        let left_out = left_out.map(|row| row.id()).collect();
+        let outcome = self.deliver(table, batch, left_out).await;
+        self.limit.learn(count, outcome.is_ok());
+        outcome.map(|()| self.confirmed_ms.set(began_ms))
     }
 
     fn check_unchanged(&self, progress: &Progress) -> Result<(), Stop> {
@@ -149,8 +173,7 @@ impl<C: Cluster> Task<'_, C> {
             )));
             table.roll_back().await?;
             rows.truncate(first);
-            let after = |row: &Row| SinkCursor { offset: row.offset + 1, stamp: row.stamp };
-            ends = rows.iter().map(|row| (row.partition, after(row))).collect();
+            ends = input::cursors_after(&rows);
         }
         table.commit(&left_out).await?;
         self.committed.borrow_mut().extend(ends);

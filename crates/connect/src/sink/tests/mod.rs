@@ -33,12 +33,13 @@ async fn run_task(
     has_rejects: bool,
     errors: &RefCell<Vec<String>>,
 ) {
+    let limit = RowLimit::default();
     loop {
         let fence = member.world.borrow_mut().rng.random();
         let owner = Owner { cluster: member.cluster.to_string(), claim, fence };
         let policy = Policy { has_rejects, rewind: Duration::from_millis(REWIND_MS) };
         let Err(stop) =
-            attempt(&member, Connection::open(member.world, fence), &owner, policy).await;
+            attempt(&member, Connection::open(member.world, fence), &owner, policy, &limit).await;
         errors.borrow_mut().push(stop.to_string());
         member.sleep(Duration::from_millis(20)).await;
     }
