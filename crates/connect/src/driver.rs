@@ -7,13 +7,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tagline_compaction::CompactedReader;
 use tagline_log::{
-    Batch, Client, Command, Cursor, Failure, Order, Position, ReadSpec, Record, Refusal, Seek,
-    ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
+    Batch, Client, Command, Cursor, Failure, HolderId, Order, Position, ReadSpec, Record, Refusal,
+    Seek, ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
 };
-use tagline_metadata::{Access, Phase, TaskReport};
+use tagline_metadata::{Access, Phase, TaskId, TaskReport};
 use tagline_worker::{Connector, ConnectorTask};
 use tokio::time::{Instant, sleep};
 
@@ -78,8 +78,9 @@ impl Driver {
         let layout = SinkLayout::of(job).ok_or(Stop::Failed("its plan cannot be read".into()))?;
         let cluster = self.client.cluster().id.to_string();
         let owner = Owner { cluster, claim: *claim, fence: rand::random_range(1..1 << 63) };
-        let SinkSpec { postgres, rejects, rewind, .. } = &layout.spec;
-        let policy = Policy { has_rejects: rejects.is_some(), rewind: *rewind };
+        let SinkSpec { postgres, key, rejects, rewind, .. } = &layout.spec;
+        let policy =
+            Policy { has_key: !key.is_empty(), has_rejects: rejects.is_some(), rewind: *rewind };
         let password = job.plan.connector.as_ref().map(|it| it.password()).unwrap_or_default();
         let (session, watch) = Session::connect(postgres, password, owner.fence).await?;
         let copying = async {
@@ -91,6 +92,10 @@ impl Driver {
 
     fn changelog(&self) -> Tag {
         self.task.job.changelog(self.task.id.index)
+    }
+
+    fn rejects(&self) -> Tag {
+        self.task.job.partitions(self.task.id, Access::Write).next().expect("it has such a stream")
     }
 
     fn survivors(
@@ -106,8 +111,8 @@ impl Driver {
             }
             let slices = reader.next().await.map_err(|error| Stop::Failed(error.to_string()))?;
             let mut slices = slices.expect("the read has no end");
-            slices.retain(|it| it.mark.offset < left.end);
             left.start = slices.last().map_or(left.start, |it| it.mark.end_offset());
+            slices.retain(|it| it.mark.offset < left.end);
             Ok(Some((Batch { slices, ..Batch::default() }, (reader, left))))
         })
     }
@@ -122,6 +127,10 @@ impl Driver {
             Ok(batch.map(|batch| (batch, reader)))
         })
     }
+}
+
+fn held_by(holder: HolderId, info: &TagInfo) -> Option<Stamp> {
+    info.holds.iter().find(|it| it.0 == holder).map(|it| it.1)
 }
 
 impl From<Failure> for Stop {
@@ -144,6 +153,8 @@ impl Cluster for Driver {
             trimmed: info.gone_through(),
             compacted: info.live_survivors().map_or(0..0, |it| it.offsets.clone()),
             expired_below: info.expired_below,
+            tombstones_dropped_below: info.tombstones_dropped_below(),
+            held: held_by(self.task.id.holder(), &info),
             gaps: info.gaps,
         };
         Ok(self.tags.keys().copied().zip(infos.into_iter().map(extent)).collect())
@@ -167,6 +178,62 @@ impl Cluster for Driver {
             ..ReadSpec::new([self.tags[&partition]])
         });
         self.survivors(self.tags[&partition], compacted).chain(rest)
+    }
+
+    async fn first_survivor(
+        &self,
+        partition: u32,
+        compacted: Range<u64>,
+    ) -> Result<Option<u64>, Stop> {
+        let tag = self.tags[&partition];
+        let through = self.client.survey(&[tag]).await?[0].live_survivors().map(|it| it.through);
+        let spec = ReadSpec {
+            window_bytes: self.window_bytes(),
+            through: through.or(Some(Stamp::ZERO)),
+            ..ReadSpec::new([tag])
+        };
+        let mut reader = CompactedReader::new(&self.client, spec, Some(compacted.start));
+        while let Some(slices) = reader.next().await.map_err(|it| Stop::Failed(it.to_string()))? {
+            if let Some(first) = slices.first() {
+                return Ok(Some(first.mark.offset.max(compacted.start)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_rejects(&self) -> impl Stream<Item = Result<Batch, Stop>> {
+        let read = async {
+            let tag = self.rejects();
+            let last = self.client.survey(&[tag]).await?[0].last.unwrap_or_default();
+            Ok(self.batches(ReadSpec { through: Some(last.stamp), ..ReadSpec::new([tag]) }))
+        };
+        read.try_flatten_stream()
+    }
+
+    /// A hold never falls, so it is released and set anew. Meanwhile a spare one stands in for it, which
+    /// belongs to the same job, and so goes with that. Each step is safe wherever an earlier try has ended.
+    async fn hold_back(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop> {
+        let id = self.task.id;
+        let (own, spare) = (id.holder(), TaskId { index: !id.index, ..id }.holder());
+        let trails = self.client.trace(&Vec::from_iter(self.tags.values().copied())).await?;
+        let mut too_high = BTreeMap::<ShardId, Vec<_>>::new();
+        for (shard, info) in trails.into_iter().flatten() {
+            if held_by(own, &info) > Some(stamps[&info.tag.index()])
+                || held_by(spare, &info).is_some()
+            {
+                too_high.entry(shard).or_default().push(info.tag);
+            }
+        }
+        for (shard, tags) in too_high {
+            let hold = |holder| {
+                Command::Hold(tags.iter().map(|&it| (holder, it, stamps[&it.index()])).collect())
+            };
+            let release = |holder| Command::Release(tags.iter().map(|&it| (holder, it)).collect());
+            for command in [hold(spare), release(own), hold(own), release(spare)] {
+                self.client.call(shard, command).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Each home that a partition has had is trimmed by itself, and so needs its own hold.
@@ -202,9 +269,8 @@ impl Cluster for Driver {
         let mut record = Record::new().with(self.changelog(), marker);
         if let Some(bytes) = rejects {
             let batch = tagline_batch::Batch::parse(&bytes).expect("the task has built it");
-            let tag = self.task.job.partitions(self.task.id, Access::Write).next();
             let (count, time_ms) = (batch.count(), batch.max_timestamp_ms().max(0) as u64);
-            record.push_timed(tag.expect("it has such a stream"), count, Some(time_ms), bytes);
+            record.push_timed(self.rejects(), count, Some(time_ms), bytes);
         }
         let pending = writer.append(record).await.map_err(|it| Stop::Failed(it.to_string()))?;
         Ok(pending.await?.stamp)

@@ -32,6 +32,11 @@ impl OffsetGaps {
         self.0.is_empty()
     }
 
+    /// The gaps, in ascending order.
+    pub fn ranges(&self) -> &[Range<u64>] {
+        &self.0
+    }
+
     /// The first offset from `offset` on that was not skipped.
     #[inline]
     pub fn skip(&self, offset: u64) -> u64 {

@@ -6,6 +6,7 @@
 mod address;
 mod blame;
 mod columns;
+mod history;
 mod progress;
 mod session;
 mod target;
@@ -25,7 +26,7 @@ use target::{Description, Target};
 use writer::{Method, RowWriter, Written};
 
 use crate::plan::SinkLayout;
-use crate::sink::{Cursors, Misfit, Owner, Progress, Rejected, Row, Stop, Table};
+use crate::sink::{Cursors, Histories, Misfit, Owner, Progress, Rejected, Row, Stop, Table};
 
 /// An error quotes at most this much from Postgres, whose message may have a whole value in it.
 const MAX_MESSAGE_CHARS: usize = 300;
@@ -90,6 +91,14 @@ impl Table for PostgresTable {
 
     async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop> {
         self.progress.claim(&self.session, owner, starts).await
+    }
+
+    async fn histories(&mut self) -> Result<Histories, Stop> {
+        Ok(self.progress.histories(&self.session).await?)
+    }
+
+    async fn save_histories(&mut self, owner: &Owner, histories: &Histories) -> Result<(), Stop> {
+        Ok(self.progress.save_histories(&self.session, owner, histories).await?)
     }
 
     async fn propose(

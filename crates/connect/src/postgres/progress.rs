@@ -17,7 +17,7 @@ use crate::sink::{Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
 const NAME: &str = "tagline_sink_progress";
 const REJECTED: &str = "tagline_sink_rejected";
 /// Every statement has the table as its first parameter, and the stream as its second.
-const OWN: &str = "p.target = $1::oid AND p.stream = $2";
+pub const OWN: &str = "p.target = $1::oid AND p.stream = $2";
 
 /// Ends those sessions of these names that the user may, and gives the others that are writing.
 const END_SESSIONS: &str = "
@@ -30,12 +30,12 @@ const END_SESSIONS: &str = "
 /// The rows of one task.
 pub struct ProgressTable {
     /// Quoted, and with its schema.
-    name: String,
+    pub name: String,
     /// The same for the list of records that were left out.
-    rejected: String,
-    target: Target,
-    stream: String,
-    partitions: Vec<i32>,
+    pub rejected: String,
+    pub target: Target,
+    pub stream: String,
+    pub partitions: Vec<i32>,
     /// The task's index, and how many there are.
     share: (u32, usize),
 }

@@ -13,7 +13,7 @@ use tagline_batch::BatchBuilder;
 use tagline_log::{Stamp, format};
 use tagline_metadata::lag::Progress;
 
-use super::{Cluster, Cursors, Misfit, Rejected, Row, Stop};
+use super::{Cluster, Cursors, Extent, Misfit, Rejected, Row, Stop};
 
 /// A batch of rejects is closed at this size, so that any Kafka consumer can fetch it.
 const REJECTS_BYTES: usize = 256 << 10;
@@ -38,6 +38,12 @@ pub struct Changelog<'a, C: Cluster> {
     held: BTreeMap<u32, Stamp>,
 }
 
+/// A key or a value, as a reject has it.
+pub fn quote(field: &Option<Bytes>) -> Option<String> {
+    let field = field.as_ref()?;
+    Some(String::from_utf8_lossy(&field[..field.len().min(QUOTED_BYTES)]).into_owned())
+}
+
 impl<'a, C: Cluster> Changelog<'a, C> {
     /// Fences the task's earlier instances, and gives the records that they have rejected.
     pub async fn open(cluster: &'a C, claim: u64) -> Result<(Self, Rejected), Stop> {
@@ -59,16 +65,31 @@ impl<'a, C: Cluster> Changelog<'a, C> {
         self.markers.back().map(|(_, marker)| marker.cursors.clone()).unwrap_or_default()
     }
 
+    pub fn last_stamp(&self) -> Stamp {
+        self.markers.back().map_or(Stamp::ZERO, |&(stamp, _)| stamp)
+    }
+
+    /// The furthest that any retained marker has each partition.
+    pub fn highest_offsets(&self) -> BTreeMap<u32, u64> {
+        let mut highest = BTreeMap::<u32, u64>::new();
+        for (&partition, cursor) in self.markers.iter().flat_map(|(_, it)| &it.cursors) {
+            let offset = highest.entry(partition).or_default();
+            *offset = cursor.offset.max(*offset);
+        }
+        highest
+    }
+
+    /// Has the holds set again if one is lower than it was left. A replaced task can have lowered it.
+    pub fn check_holds(&mut self, survey: &BTreeMap<u32, Extent>) {
+        self.held.retain(|partition, stamp| survey[partition].held >= Some(*stamp));
+    }
+
     /// Saves these rows in the stream of rejects.
     pub async fn reject(
         &mut self,
         committed: &Cursors,
         misfits: impl Iterator<Item = (&Row, Misfit)>,
     ) -> Result<(), Stop> {
-        let quote = |field: &Option<Bytes>| {
-            let field = field.as_ref()?;
-            Some(String::from_utf8_lossy(&field[..field.len().min(QUOTED_BYTES)]).into_owned())
-        };
         let (mut builder, mut rejected) = (BatchBuilder::default(), Rejected::new());
         let mut misfits = misfits.peekable();
         while let Some((row, Misfit(error))) = misfits.next() {
@@ -125,7 +146,7 @@ impl<'a, C: Cluster> Changelog<'a, C> {
         Ok(())
     }
 
-    async fn append(
+    pub async fn append(
         &mut self,
         committed: &Cursors,
         rejected: Rejected,

@@ -71,6 +71,18 @@ pub fn changed(partition: u32) -> Stop {
     Stop::Failed(format!("partition {partition} has lost records; comparing it with the table"))
 }
 
+impl Start {
+    fn is_followed_by(&self, Slice { mark, .. }: &Slice) -> bool {
+        let Self { cursor, gaps, .. } = self;
+        (mark.offset..mark.end_offset()).contains(&gaps.skip(cursor.offset))
+            && before_gap(gaps, cursor.offset) == cursor.offset
+            && (mark.offset >= cursor.offset
+                || [mark.stamp, Default::default()].contains(&cursor.stamp)
+                // Compaction joins slices, which then have one stamp.
+                || cursor.offset < self.compacted.end)
+    }
+}
+
 impl<'a> Input<'a> {
     pub fn open(cluster: &'a impl Cluster, partitions: BTreeMap<u32, Start>) -> Self {
         let read = |(&partition, start): (&u32, &Start)| {
@@ -88,7 +100,16 @@ impl<'a> Input<'a> {
         let mut batch = Rows { rows: Vec::new(), ends: Cursors::new(), oldest_ms: u64::MAX };
         let mut bytes = 0;
         while bytes < TRANSACTION_BYTES {
-            if let Some(slice) = self.waiting.1.next() {
+            if let Some(next) = self.waiting.1.as_slice().first()
+                && !self.partitions[&self.waiting.0].is_followed_by(next)
+            {
+                // The rows before it are committed first, so that the next attempt finds the cursor there.
+                return if batch.ends.is_empty() {
+                    Err(changed(self.waiting.0))
+                } else {
+                    Ok(batch)
+                };
+            } else if let Some(slice) = self.waiting.1.next() {
                 bytes += self.unpack(self.waiting.0, &slice, &mut batch)?;
                 continue;
             }
@@ -98,8 +119,13 @@ impl<'a> Input<'a> {
             };
             let Some((partition, read)) = read else { break };
             let Batch { slices, gaps, .. } = read?;
-            let known = &mut self.partitions.get_mut(&partition).expect("it is read").gaps;
-            gaps.iter().for_each(|(_, gaps)| known.merge(gaps));
+            let known = &self.partitions[&partition].gaps;
+            let mut all = known.clone();
+            gaps.iter().for_each(|(_, gaps)| all.merge(gaps));
+            // The table's history must have a gap before its cursor crosses that.
+            if all != *known {
+                return Err(changed(partition));
+            }
             self.waiting = (partition, slices.into_iter());
         }
         Ok(batch)
@@ -107,15 +133,8 @@ impl<'a> Input<'a> {
 
     /// Gives the memory that the rows take. A compacted slice has fewer records than offsets.
     fn unpack(&mut self, partition: u32, slice: &Slice, batch: &mut Rows) -> Result<usize, Stop> {
-        let Start { cursor, gaps, .. } = self.partitions.get_mut(&partition).expect("it is read");
+        let Start { cursor, .. } = self.partitions.get_mut(&partition).expect("it is read");
         let mark = slice.mark;
-        if !(mark.offset..mark.end_offset()).contains(&gaps.skip(cursor.offset))
-            || before_gap(gaps, cursor.offset) != cursor.offset
-            || mark.offset < cursor.offset
-                && ![mark.stamp, Default::default()].contains(&cursor.stamp)
-        {
-            return Err(changed(partition));
-        }
         let unreadable = |error: BatchError| {
             let offset = mark.offset;
             Stop::Failed(format!("cannot read offset {offset} of partition {partition}: {error}"))

@@ -35,8 +35,27 @@ pub struct Extent {
     pub compacted: Range<u64>,
     /// The records below this offset are deleted, even if their slice is not.
     pub expired_below: u64,
+    /// Compaction has removed no tombstone from this offset on.
+    pub tombstones_dropped_below: u64,
     pub gaps: OffsetGaps,
+    /// The task's hold.
+    pub held: Option<Stamp>,
 }
+
+/// What a partition was like when it last agreed with the table. The database keeps this, since a cursor
+/// alone does not tell by which way it has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct History {
+    /// The stamp of the task's last marker from before the table had the partition.
+    pub began: Stamp,
+    pub tombstones_dropped_below: u64,
+    pub compacted_below: u64,
+    /// Each restore or recovery leaves one that no other has.
+    pub gaps: Vec<Range<u64>>,
+}
+
+/// A history for each partition. One that is missing is the default.
+pub type Histories = BTreeMap<u32, History>;
 
 /// Who may copy a partition into a table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,6 +114,11 @@ pub trait Table {
     /// of `starts` that are new. From then on, no earlier owner of those can commit.
     async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop>;
 
+    async fn histories(&mut self) -> Result<Histories, Stop>;
+
+    /// Replaces the histories of those of these partitions that are still the owner's.
+    async fn save_histories(&mut self, owner: &Owner, histories: &Histories) -> Result<(), Stop>;
+
     /// Notes where each partition would go on, if an operator agreed. It withdraws earlier notes.
     async fn propose(&mut self, seen: &Progress, offsets: &BTreeMap<u32, u64>) -> Result<(), Stop>;
 
@@ -135,7 +159,20 @@ pub trait Cluster {
         after: Stamp,
     ) -> impl Stream<Item = Result<Batch, Stop>>;
 
-    /// Keeps each partition's slices above a stamp from being trimmed.
+    /// The first of these compacted offsets that has not been given up.
+    async fn first_survivor(
+        &self,
+        partition: u32,
+        compacted: Range<u64>,
+    ) -> Result<Option<u64>, Stop>;
+
+    /// What the task's partition of the stream of rejects has now.
+    fn read_rejects(&self) -> impl Stream<Item = Result<Batch, Stop>>;
+
+    /// Lowers the holds that are above these stamps.
+    async fn hold_back(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop>;
+
+    /// Keeps each partition's slices above a stamp from being trimmed. It lowers no hold.
     async fn hold(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop>;
 
     /// Ends the earlier instances of the task's writer, and gives all their retained markers.

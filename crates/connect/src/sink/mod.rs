@@ -9,6 +9,7 @@ mod changelog;
 mod input;
 mod interface;
 mod lost_rejects;
+mod old_rejects;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use changelog::Changelog;
 pub use input::RowLimit;
 use input::{Input, Rows};
 pub use interface::*;
+use old_rejects::{OldRejects, RejectedBy};
 
 /// The least time from one transaction to the next. Each rewrites a row for every partition that it
 /// has records of, so more would cost the database much and gain a few milliseconds.
@@ -38,6 +40,8 @@ const UPKEEP_PERIOD: Duration = Duration::from_millis(500);
 /// What a sink's user has chosen.
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
+    /// Whether rows are upserted, so that the table needs only each key's last record.
+    pub has_key: bool,
     /// Whether a row that does not fit goes to a stream. Otherwise it stops the task.
     pub has_rejects: bool,
     /// For how long records are held once they are in the table, in case the database loses commits.
@@ -55,11 +59,15 @@ pub async fn attempt(
     takeover::check_owners(cluster, &mut table, owner).await?;
     let (mut changelog, mut rejected) = Changelog::open(cluster, owner.claim).await?;
     let confirmed_ms = Cell::new(cluster.now_ms());
-    let starts = takeover::claim(cluster, &mut table, owner).await?;
+    let starts =
+        takeover::claim(cluster, &mut table, owner, policy, changelog.last_stamp()).await?;
     let committed = starts.iter().map(|(&at, start)| (at, start.cursor)).collect();
+    let mut old_rejects = OldRejects::default();
     if policy.has_rejects {
         lost_rejects::replace(cluster, &mut table, &mut changelog, &committed, &mut rejected)
             .await?;
+        old_rejects =
+            OldRejects::read(cluster, &mut table, &mut changelog, &committed, &rejected).await?;
     }
     let committed = RefCell::new(committed);
     let task = Task {
@@ -69,6 +77,7 @@ pub async fn attempt(
         limit,
         committed,
         confirmed_ms,
+        old_rejects,
         changelog: Mutex::new(changelog),
     };
     task.upkeep().await?;
@@ -87,6 +96,7 @@ struct Task<'a, C: Cluster> {
     /// When the database last showed that it has all that was committed. Holds go by this time, and
     /// not by the present, since it may have lost commits meanwhile.
     confirmed_ms: Cell<u64>,
+    old_rejects: OldRejects,
     changelog: Mutex<Changelog<'a, C>>,
 }
 
@@ -132,7 +142,10 @@ impl<C: Cluster> Task<'_, C> {
         rejected: &Rejected,
     ) -> Result<(), Stop> {
         let (began_ms, count) = (self.cluster.now_ms(), batch.rows.len());
-        let left_out = batch.rows.extract_if(.., |row| rejected.contains(&row.id()));
+        let left_out = batch.rows.extract_if(.., |row| {
+            rejected.contains(&row.id())
+                || self.old_rejects.find(row) == Some(RejectedBy::ThisFilling)
+        });
         let left_out = left_out.map(|row| row.id()).collect();
         let outcome = self.deliver(table, batch, left_out).await;
         self.limit.learn(count, outcome.is_ok());
@@ -163,6 +176,7 @@ impl<C: Cluster> Task<'_, C> {
             if self.policy.has_rejects {
                 left_out.extend(misfits.iter().map(|&(at, _)| rows[at].id()));
                 let misfits = misfits.into_iter().map(|(at, misfit)| (&rows[at], misfit));
+                let misfits = misfits.filter(|(row, _)| self.old_rejects.find(row).is_none());
                 self.changelog.lock().await.reject(&self.committed(), misfits).await?;
                 break;
             }
@@ -233,7 +247,9 @@ impl<C: Cluster> Task<'_, C> {
         }
         let rewind_ms = self.policy.rewind.as_millis().try_into().unwrap_or(u64::MAX);
         let settled_ms = self.confirmed_ms.get().saturating_sub(rewind_ms);
-        self.changelog.lock().await.note(&committed, consumed, settled_ms).await?;
+        let mut changelog = self.changelog.lock().await;
+        changelog.check_holds(&survey);
+        changelog.note(&committed, consumed, settled_ms).await?;
         self.cluster.report(|report| {
             report.lag = lag;
             if lag == 0 {

@@ -9,12 +9,16 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use tagline_log::{OffsetGaps, Seek, Stamp};
 
-use super::{Cluster, Extent, Owner, Progress, SinkCursor, Stop, Table};
+use super::input::Input;
+use super::{
+    Cluster, Extent, Histories, History, Owner, Policy, Progress, SinkCursor, Stop, Table,
+};
 
 /// An error names at most this many partitions.
 const MAX_NAMED: usize = 16;
 
 /// Where a partition is read from.
+#[derive(Clone)]
 pub struct Start {
     pub cursor: SinkCursor,
     /// The read begins with what is left of these offsets.
@@ -25,6 +29,7 @@ pub struct Start {
     /// The cursor's offset if the log goes on from there. It is lower if the log has lost records that
     /// the table has, and higher if it has lost records that the table needs.
     pub resume_offset: u64,
+    tombstones_dropped_below: u64,
 }
 
 /// Fails if the partitions belong to another cluster or to a later task. It fences nobody, so a backup
@@ -36,7 +41,8 @@ pub async fn check_owners(
 ) -> Result<(), Stop> {
     let progress = table.load().await?;
     if progress.values().any(|(other, _)| other.cluster != owner.cluster) {
-        compare(cluster, table, owner, &progress).await?;
+        let starts = compare(cluster, &progress, &table.histories().await?).await?;
+        conclude(table, owner, &progress, &starts, None).await?;
     }
     match progress.values().map(|(other, _)| other.claim).max().filter(|&it| it > owner.claim) {
         None => Ok(()),
@@ -49,15 +55,90 @@ pub async fn claim(
     cluster: &impl Cluster,
     table: &mut impl Table,
     owner: &Owner,
+    policy: Policy,
+    last_marker: Stamp,
 ) -> Result<BTreeMap<u32, Start>, Stop> {
-    let oldest = locate_all(cluster, |_| Some(SinkCursor::default())).await?;
+    let known = table.load().await?;
+    let oldest =
+        locate_all(cluster, |at| (!known.contains_key(&at)).then(SinkCursor::default)).await?;
     let cursor = |it: &Start| SinkCursor { offset: it.resume_offset, stamp: Stamp::ZERO };
-    table.claim(owner, &oldest.iter().map(|(&at, start)| (at, cursor(start))).collect()).await?;
+    let mut firsts = BTreeMap::from_iter(oldest.iter().map(|(&at, start)| (at, cursor(start))));
+    firsts.extend(known.keys().map(|&at| (at, SinkCursor::default())));
+    table.claim(owner, &firsts).await?;
     let progress = table.load().await?;
-    if progress.values().filter(|(other, _)| other == owner).count() != oldest.len() {
+    if progress.values().filter(|(other, _)| other == owner).count() != firsts.len() {
         return Err(Stop::Replaced { higher_claim: None });
     }
-    compare(cluster, table, owner, &progress).await
+    // A database that has gone back needs records again that the task had let go.
+    cluster
+        .hold_back(progress.iter().map(|(&at, it)| (at, it.1.stamp.previous())).collect())
+        .await?;
+
+    let saved = table.histories().await?;
+    let history_of = |at| match known.contains_key(at) {
+        true => saved.get(at).cloned().unwrap_or_default(),
+        false => History { began: last_marker, ..History::default() },
+    };
+    let histories = progress.keys().map(|at| (*at, history_of(at))).collect();
+    let starts = compare(cluster, &progress, &histories).await?;
+    let (mut agreed, mut missed) = (Histories::new(), BTreeMap::new());
+    for (&at, start) in starts.iter().filter(|(_, it)| it.resume_offset >= it.cursor.offset) {
+        if let Some(offsets) = compacted_away(cluster, at, start, &histories[&at], policy).await? {
+            missed.insert(at, offsets);
+            continue;
+        }
+        let history = History {
+            began: histories[&at].began,
+            tombstones_dropped_below: start.tombstones_dropped_below,
+            compacted_below: start.compacted.end,
+            gaps: start.gaps.ranges().to_vec(),
+        };
+        if history != saved.get(&at).cloned().unwrap_or_default() {
+            agreed.insert(at, history);
+        }
+    }
+    if !agreed.is_empty() {
+        table.save_histories(owner, &agreed).await?;
+    }
+    let missed = list(missed.into_iter()).map(|records| match policy.has_key {
+        true => format!("the table lacks deletions that compaction has removed, so it may have rows too many: some of {records}"),
+        false => format!("the table lacks records that compaction has removed: some of {records}"),
+    });
+    conclude(table, owner, &progress, &starts, missed).await.map(|()| starts)
+}
+
+/// The offsets among which compaction has removed something that the table needs. What was gone when
+/// the two last agreed does not count, and neither does anything that an operator has just accepted.
+async fn compacted_away(
+    cluster: &impl Cluster,
+    partition: u32,
+    start: &Start,
+    history: &History,
+    policy: Policy,
+) -> Result<Option<Range<u64>>, Stop> {
+    let mut next = start.cursor.offset;
+    if start.cursor.stamp == Stamp::ZERO {
+        return Ok(None);
+    } else if policy.has_key {
+        let end = start.tombstones_dropped_below;
+        return Ok((end > next.max(history.tombstones_dropped_below)).then_some(next..end));
+    }
+    let end = start.compacted.end;
+    if end <= next.max(history.compacted_below) {
+        return Ok(None);
+    } else if start.resume_offset > next {
+        return Ok(Some(next..end));
+    }
+    let mut input = Input::open(cluster, [(partition, start.clone())].into());
+    while next < end {
+        let batch = input.next().await?;
+        let reached = batch.ends[&partition].offset;
+        if (batch.rows.len() as u64) < start.gaps.count(next..reached) {
+            return Ok(Some(next..end));
+        }
+        next = reached;
+    }
+    Ok(None)
 }
 
 /// Whether the partition evidently lacks a record that the cursor has passed.
@@ -70,27 +151,48 @@ pub fn before_gap(gaps: &OffsetGaps, offset: u64) -> u64 {
     gaps.count(0..offset).checked_sub(1).map_or(0, |last| gaps.nth(last) + 1)
 }
 
+/// Finds the cursors in the log. If one has crossed a gap that the log lacks, it comes from another
+/// restore, and the two have nothing in common from there on.
 async fn compare(
     cluster: &impl Cluster,
+    progress: &Progress,
+    histories: &Histories,
+) -> Result<BTreeMap<u32, Start>, Stop> {
+    let mut starts = locate_all(cluster, |partition| Some(progress.get(&partition)?.1)).await?;
+    for (partition, start) in &mut starts {
+        let gaps = histories.get(partition).into_iter().flat_map(|it| &it.gaps);
+        let mut crossed = gaps.filter(|gap| gap.end < start.cursor.offset);
+        if let Some(foreign) = crossed.find(|gap| !start.gaps.ranges().contains(gap)) {
+            start.resume_offset = start.resume_offset.min(before_gap(&start.gaps, foreign.start));
+        }
+    }
+    Ok(starts)
+}
+
+/// Fails, with a proposal, if the table and the log differ.
+async fn conclude(
     table: &mut impl Table,
     owner: &Owner,
     progress: &Progress,
-) -> Result<BTreeMap<u32, Start>, Stop> {
-    let starts = locate_all(cluster, |partition| Some(progress.get(&partition)?.1)).await?;
+    starts: &BTreeMap<u32, Start>,
+    compacted_away: Option<String>,
+) -> Result<(), Stop> {
+    let list =
+        |range: fn(&Start) -> Range<u64>| list(starts.iter().map(|(&at, it)| (at, range(it))));
     let mut findings = Vec::new();
     if let Some((other, _)) = progress.values().find(|(other, _)| other.cluster != owner.cluster) {
         let other = &other.cluster;
         findings.push(format!("there was a restore, and the table belongs to cluster {other}"));
     }
-    findings.extend(list(&starts, |it| it.resume_offset..it.cursor.offset).map(|records| {
+    findings.extend(list(|it| it.resume_offset..it.cursor.offset).map(|records| {
         format!("the table has rows from past the cut, which the stream no longer has: {records}")
     }));
-    findings.extend(list(&starts, |it| it.cursor.offset..it.resume_offset).map(|records| {
+    findings.extend(list(|it| it.cursor.offset..it.resume_offset).map(|records| {
         format!("the table lacks records that the stream no longer has: {records}")
     }));
+    findings.extend(compacted_away);
     if findings.is_empty() {
-        table.propose(progress, &BTreeMap::new()).await?;
-        return Ok(starts);
+        return table.propose(progress, &BTreeMap::new()).await;
     }
     let offsets = starts.iter().map(|(&partition, start)| (partition, start.resume_offset));
     table.propose(progress, &offsets.collect()).await?;
@@ -98,8 +200,8 @@ async fn compare(
 }
 
 /// Names the partitions whose range is not empty, if there are any.
-fn list(starts: &BTreeMap<u32, Start>, range: impl Fn(&Start) -> Range<u64>) -> Option<String> {
-    let ranges = starts.iter().map(|(at, start)| (at, range(start))).filter(|it| !it.1.is_empty());
+fn list(ranges: impl Iterator<Item = (u32, Range<u64>)>) -> Option<String> {
+    let ranges = ranges.filter(|it| !it.1.is_empty());
     let mut names = Vec::from_iter(
         ranges.map(|(at, it)| format!("offsets {} to {} of partition {at}", it.start, it.end - 1)),
     );
@@ -143,15 +245,19 @@ async fn locate(
         }
     }
     let next = seek(Seek::Offset(cursor.offset)).await?;
-    let retained = match cursor.offset < info.compacted.end {
-        true => info.compacted.start,
-        false => next.map_or(info.end, |it| it.offset),
+    let compacted = cursor.offset..info.compacted.end;
+    let unexpired =
+        compacted.start.max(info.compacted.start).max(info.expired_below)..compacted.end;
+    let survivor = match unexpired.is_empty() {
+        true => None,
+        false => cluster.first_survivor(partition, unexpired).await?,
     };
+    let retained = survivor.or(next.map(|it| it.offset)).unwrap_or(info.end);
     let resume_offset = match before_gap(&info.gaps, shared) {
         cut if cut < cursor.offset => cut,
         _ => before_gap(&info.gaps, retained.max(info.expired_below).max(cursor.offset)),
     };
     let after = next.map_or(info.last, |it| it.stamp.previous());
-    let compacted = cursor.offset..info.compacted.end;
-    Ok(Start { cursor, compacted, after, gaps: info.gaps, resume_offset })
+    let Extent { gaps, tombstones_dropped_below, .. } = info;
+    Ok(Start { cursor, compacted, after, gaps, resume_offset, tombstones_dropped_below })
 }

@@ -37,7 +37,8 @@ async fn run_task(
     loop {
         let fence = member.world.borrow_mut().rng.random();
         let owner = Owner { cluster: member.cluster.to_string(), claim, fence };
-        let policy = Policy { has_rejects, rewind: Duration::from_millis(REWIND_MS) };
+        let policy =
+            Policy { has_key: false, has_rejects, rewind: Duration::from_millis(REWIND_MS) };
         let Err(stop) =
             attempt(&member, Connection::open(member.world, fence), &owner, policy, &limit).await;
         errors.borrow_mut().push(stop.to_string());
@@ -94,7 +95,9 @@ fn play(seed: u64, bad_share: f64, has_rejects: bool, has_restore: bool) -> (Wor
             _ if step == FAULTY_STEPS + 1_000 && has_restore => agree(&mut it),
             _ if step > FAULTY_STEPS => {}
             0..30 => it.produce(bad_share),
-            30..40 => it.log().partitions.iter_mut().for_each(|it| it.trimmed = it.held),
+            30..40 => {
+                it.log().partitions.iter_mut().for_each(|it| it.trimmed = it.held.max(it.trimmed))
+            }
             40..43 => {
                 if let Some((_, paused_until, _)) = tasks.last_mut() {
                     *paused_until = step + rng.random_range(0..600);

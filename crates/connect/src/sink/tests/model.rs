@@ -38,6 +38,7 @@ pub struct Log {
     pub records: Vec<Entry>,
     pub rejects: Vec<Entry>,
     pub changelog: Vec<Slice>,
+    reject_slices: Vec<Slice>,
     /// The claim and the instance of the last fence.
     writer: (u64, u64),
 }
@@ -47,6 +48,7 @@ pub struct Database {
     pub rows: Vec<Entry>,
     pub progress: Progress,
     pub left_out: Rejected,
+    histories: Histories,
     pub proposed: BTreeMap<u32, u64>,
 }
 
@@ -146,6 +148,7 @@ impl Cluster for Member<'_> {
             last: it.slices.last().map_or(Stamp::ZERO, |it| it.mark.stamp).max(it.trimmed),
             trimmed: it.trimmed,
             gaps: it.gaps.clone(),
+            held: Some(it.held),
             ..Extent::default()
         };
         self.on_log(|log| (0..).zip(log.partitions.iter().map(extent)).collect()).await
@@ -184,6 +187,26 @@ impl Cluster for Member<'_> {
         })
     }
 
+    async fn first_survivor(
+        &self,
+        partition: u32,
+        compacted: Range<u64>,
+    ) -> Result<Option<u64>, Stop> {
+        let first = self.seek(partition, Seek::Offset(compacted.start)).await?;
+        Ok(first.map(|it| it.offset.max(compacted.start)).filter(|it| compacted.contains(it)))
+    }
+
+    fn read_rejects(&self) -> impl Stream<Item = Result<Batch, Stop>> {
+        futures::stream::once(
+            self.on_log(|log| Batch { slices: log.reject_slices.clone(), ..Batch::default() }),
+        )
+    }
+
+    async fn hold_back(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop> {
+        let lower = |(it, stamp): (&mut Partition, Stamp)| it.held = it.held.min(stamp);
+        self.on_log(|log| log.partitions.iter_mut().zip(stamps.into_values()).for_each(lower)).await
+    }
+
     async fn hold(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop> {
         let raise = |(it, stamp): (&mut Partition, Stamp)| it.held = it.held.max(stamp);
         self.on_log(|log| log.partitions.iter_mut().zip(stamps.into_values()).for_each(raise)).await
@@ -209,6 +232,7 @@ impl Cluster for Member<'_> {
             if log.writer.1 != writer {
                 return Err(Stop::Replaced { higher_claim: None });
             }
+            log.reject_slices.extend(rejects.clone().map(|data| Slice { data, ..slice.clone() }));
             log.changelog.push(slice);
             for batch in tagline_batch::batches(&rejects.unwrap_or_default()) {
                 for record in Unpacker::new().records(batch).unwrap() {
@@ -287,6 +311,20 @@ impl Table for Connection<'_> {
                     *other = owner.clone();
                 }
             }
+            Some(())
+        })
+        .await
+    }
+
+    async fn histories(&mut self) -> Result<Histories, Stop> {
+        self.run(|world| Some(world.database.histories.clone())).await
+    }
+
+    async fn save_histories(&mut self, owner: &Owner, histories: &Histories) -> Result<(), Stop> {
+        self.run(|World { database, .. }| {
+            let own =
+                histories.clone().into_iter().filter(|(at, _)| database.progress[at].0 == *owner);
+            database.histories.extend(own);
             Some(())
         })
         .await

@@ -1,0 +1,73 @@
+//! Keeping each partition's [`History`], as a list of numbers.
+//!
+//! They are the stamps at the offsets -1, -2 and so on of `tagline_sink_rejected`, since a sink's user may
+//! have no right to add a table or a column, or to delete a row. A number that is missing is zero.
+
+use std::collections::BTreeMap;
+
+use tagline_log::Stamp;
+use tokio_postgres::Error;
+
+use super::progress::{OWN, ProgressTable};
+use super::session::Session;
+use crate::sink::{Histories, History, Owner};
+
+impl ProgressTable {
+    pub async fn histories(&self, session: &Session) -> Result<Histories, Error> {
+        let sql = format!(
+            "SELECT partition, stamp FROM {} p WHERE {OWN} AND partition = ANY($3) AND record_offset < 0
+             ORDER BY record_offset DESC",
+            self.rejected
+        );
+        let mut lists = BTreeMap::<u32, Vec<u64>>::new();
+        for row in session.query(&sql, &[&self.target.oid, &self.stream, &self.partitions]).await? {
+            lists.entry(row.get::<_, i32>(0) as u32).or_default().push(row.get::<_, i64>(1) as u64);
+        }
+        let history = |(partition, numbers): (u32, Vec<u64>)| {
+            let (&[began, tombstones_dropped_below, compacted_below], bounds) =
+                numbers.split_first_chunk()?;
+            let gaps =
+                bounds.chunks_exact(2).map(|it| it[0]..it[1]).filter(|it| !it.is_empty()).collect();
+            Some((
+                partition,
+                History { began: Stamp(began), tombstones_dropped_below, compacted_below, gaps },
+            ))
+        };
+        Ok(lists.into_iter().filter_map(history).collect())
+    }
+
+    pub async fn save_histories(
+        &self,
+        session: &Session,
+        owner: &Owner,
+        histories: &Histories,
+    ) -> Result<(), Error> {
+        let Self { name, rejected, target, stream, .. } = self;
+        let sql = format!(
+            "WITH owned AS (SELECT partition FROM {name} p WHERE {OWN} AND fence = $3 AND partition = ANY($4) FOR UPDATE),
+             saved AS (SELECT partition, record_offset, stamp FROM {rejected} p WHERE {OWN} AND partition = ANY($4) AND record_offset < 0),
+             numbers AS (
+                 SELECT * FROM unnest($4, $5, $6) n(partition, record_offset, number)
+                 FULL JOIN saved USING (partition, record_offset) JOIN owned USING (partition)),
+             changed AS (
+                 UPDATE {rejected} p SET stamp = coalesce(number, 0) FROM numbers n
+                 WHERE {OWN} AND p.partition = n.partition AND p.record_offset = n.record_offset)
+             INSERT INTO {rejected} SELECT $1::oid, $2, partition, record_offset, number FROM numbers WHERE stamp IS NULL"
+        );
+        let rows = histories.iter().flat_map(|(&partition, it)| {
+            let bounds = it.gaps.iter().flat_map(|gap| [gap.start, gap.end]);
+            let numbers = [it.began.0, it.tombstones_dropped_below, it.compacted_below]
+                .into_iter()
+                .chain(bounds);
+            numbers
+                .zip(1i64..)
+                .map(move |(number, place)| (partition as i32, -place, number as i64))
+        });
+        let (partitions, offsets, numbers): (Vec<_>, Vec<_>, Vec<_>) = rows.collect();
+        let fence = owner.fence as i64;
+        session
+            .execute(&sql, &[&target.oid, stream, &fence, &partitions, &offsets, &numbers])
+            .await
+            .map(drop)
+    }
+}

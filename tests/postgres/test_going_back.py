@@ -1,0 +1,115 @@
+"""A table that goes back further than `--rewind`, or a stream that does, hides no difference between the two."""
+
+import time
+from functools import partial
+
+from confluent_kafka.admin import AdminClient
+from confluent_kafka.cimpl import NewTopic, TopicPartition
+from fixture import SinkFixture
+from local_cluster import Cluster, wait_for
+
+
+class GoingBackTest(SinkFixture):
+    def prepare_compacted(self, name: str, columns: str) -> None:
+        self.name = name
+        self.postgres.sql(f"CREATE TABLE {name} ({columns})")
+        settings = {"cleanup.policy": "compact", "max.compaction.lag.ms": "1000", "delete.retention.ms": "1"}
+        admin = AdminClient({"bootstrap.servers": self.cluster.address})
+        admin.create_topics([NewTopic(name, 1, config=settings)])[name].result(30)
+
+    def await_removal(self, key: str) -> None:
+        def is_gone() -> bool:
+            self.send(("9", {"n": 9}))
+            return key not in [it["key"] for it in self.cluster.records(self.name)]
+
+        wait_for("compaction", is_gone)
+
+    def test_it_stops_if_tombstones_are_gone_that_the_table_needs(self) -> None:
+        self.prepare_compacted("users", "n int PRIMARY KEY")
+        self.cluster.run(*self.command("--key", "n", "--rewind", "0s"))
+        self.send(("1", {"n": 1}), ("2", {"n": 2}), ("3", {"n": 3}))
+        self.expect([(1,), (2,), (3,)])
+        self.postgres.copy_data("data", "older")
+        self.send(("1", None))
+        self.await_removal("1")
+        self.postgres.copy_data("older", "data")
+        statement = self.await_error("lacks deletions").partition("run: ")[2]
+        self.postgres.sql(f"DELETE FROM users WHERE n = 1; {statement}")
+        self.expect([(2,), (3,), (9,)])
+        # A table that began later needs none of them, even if its sink stops short of their offsets.
+        self.postgres.sql("TRUNCATE users; ALTER TABLE users ADD CONSTRAINT small CHECK (n < 3); DELETE FROM tagline_sink_progress WHERE target = 'users'::regclass")
+        self.await_error("does not fit")
+        self.postgres.sql("ALTER TABLE users DROP CONSTRAINT small")
+        self.expect([(2,), (3,), (9,)])
+
+    def test_one_that_appends_stops_if_compaction_has_removed_records_that_the_table_needs(self) -> None:
+        self.prepare_compacted("versions", "n int")
+        self.cluster.run(*self.command())
+        self.send(("1", {"n": 1}))
+        self.expect([(1,)])
+        self.cluster.run("sink", "remove", "versions")
+        own = "SELECT 1 FROM pg_stat_activity, tagline_sink_progress WHERE target = 'versions'::regclass AND application_name = 'tagline sink ' || fence"
+        wait_for("its connection to end", lambda: not self.postgres.sql(own))
+        self.send(("1", {"n": 2}), ("1", {"n": 3}))
+        wait_for("compaction", lambda: len(self.cluster.records("versions")) == 1)
+        self.cluster.run(*self.command())
+        self.postgres.sql(self.await_error("compaction has removed").partition("run: ")[2])
+        self.expect([(1,), (3,)])
+
+    def test_it_holds_the_records_that_are_left_while_it_waits(self) -> None:
+        self.prepare("expiring", "n int")
+        self.cluster.run(*self.command("--rewind", "0s"))
+        self.postgres.copy_data("data", "older")
+        for n in (1, 2, 3):
+            self.send((None, {"n": n}))
+        self.expect([(1,), (2,), (3,)])
+        admin = AdminClient({"bootstrap.servers": self.cluster.address})
+        time.sleep(5)
+        wait_for("the first record to go", lambda: not any(it.exception(30) for it in admin.delete_records([TopicPartition("expiring", 0, 1)]).values()))
+        self.postgres.copy_data("older", "data")
+        statement = self.await_error("offsets 0 to 0").partition("run: ")[2]
+        self.cluster.run("stream", "alter", "expiring", "--retention", "1s")
+        # By the time that a later record has expired elsewhere, these would have too.
+        self.cluster.run("stream", "create", "unread", "--retention", "3s")
+        self.cluster.run("stream", "write", "unread", "record")
+        wait_for("expiry", lambda: self.is_empty("unread"))
+        self.postgres.sql(statement)
+        self.expect([(2,), (3,)])
+
+    def test_a_reject_is_written_once_and_stays_out_unless_the_table_is_filled_anew(self) -> None:
+        self.prepare("strict", "n int")
+        self.cluster.run(*self.command("--rejects", "strict-rejects", "--rewind", "0s"))
+        self.postgres.copy_data("data", "older")
+        self.postgres.sql("ALTER TABLE strict ADD CHECK (n > 1)")
+        self.send((None, {"n": "bad"}), (None, {"n": 1}), (None, {"n": 2}))
+        self.expect([(2,)])
+        # The changelog lets go of the rejects after the next check that the database still has its commits.
+        time.sleep(5)
+        self.postgres.copy_data("older", "data")
+        self.expect([(2,)])
+        time.sleep(5)
+        self.postgres.sql("TRUNCATE strict; DELETE FROM tagline_sink_progress WHERE target = 'strict'::regclass")
+        self.expect([(1,), (2,)])
+        self.assertEqual([it["offset"] for it in self.rejects()], [0, 1])
+
+
+class SecondRestoreTest(SinkFixture):
+    def test_the_cut_is_where_the_first_restore_left_the_stream(self) -> None:
+        self.prepare("orders", "n int, _offset bigint")
+        self.cluster.run(*self.command())
+        numbers = "(SELECT n FROM orders) t"
+        for n in (1, 2):
+            self.send((None, {"n": n}))
+            self.cluster.run("backup", "--to", str(self.cluster.folder / f"backup{n}"))
+        self.expect([(1,), (2,)], numbers)
+        for n, rows in ((1, [(1,), (11,)]), (2, [(1,), (2,), (12,)])):
+            restored = Cluster("--workers", "1", "--worker-threads", "1", backup=self.cluster.folder / f"backup{n}")
+            self.addCleanup(restored.close)
+            statement = wait_for("the cut", partial(advice, restored))
+            self.postgres.sql(f"DELETE FROM orders USING tagline_sink_progress WHERE _offset >= resume_offset; {statement}")
+            restored.run("stream", "write", "orders", f'{{"n":{10 + n}}}')
+            self.expect(rows, numbers)
+
+
+def advice(cluster: Cluster) -> str:
+    return cluster.run("sink", "show", "orders").partition("run: ")[2]
