@@ -20,6 +20,7 @@ mod replaced_peers;
 mod restores;
 mod retention;
 mod shards;
+mod sql;
 mod stalls;
 mod stuck_output;
 mod undecodable;

@@ -1,5 +1,6 @@
 //! `tagline sql`: statements from a file, from the command line or in a shell.
 
+mod compaction;
 mod select;
 mod shell;
 
@@ -7,7 +8,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit, Rejection};
+use tagline_metadata::{Admin, Catalog, Rejection};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
 use tagline_sql::{Action, Insert, PLAN_PARAM, QUERY_PARAM, SQL, Session};
@@ -76,7 +77,12 @@ impl Executor {
                         "an earlier INSERT gives the job {name} another plan, so no job was started. \
                          Insert into another table"
                     );
-                    args?.dry_run(admin, &[SQL], &mut copy).await?;
+                    let args = args?;
+                    compaction::check_loses_nothing(insert, admin, &catalog).await?;
+                    if let Some(edit) = compaction::edit_for(insert, &args, admin, &copy).await? {
+                        copy.dry_run(&edit)?;
+                    }
+                    args.dry_run(admin, &[SQL], &mut copy).await?;
                 }
             }
         }
@@ -111,12 +117,13 @@ fn start_args(insert: &Insert, catalog: &Catalog) -> anyhow::Result<StartArgs> {
 async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
     let catalog = admin.catalog().await?;
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
-    let started = start_args(&insert, &catalog)?.start(admin, &[SQL]).await;
-    // The stream may have been made even if the tasks have yet to run.
-    let is_new = catalog.stream(&insert.stream).is_none();
-    if insert.is_upsert && is_new && admin.catalog().await?.stream(&insert.stream).is_some() {
-        let limits = vec![Limit::CleanupPolicy(CleanupPolicy::Compact)];
-        admin.edit(Edit::LimitStream(insert.stream, limits)).await?;
+    let args = start_args(&insert, &catalog)?;
+    if let Some(edit) = compaction::edit_for(&insert, &args, admin, &catalog).await?
+        && let Err(error) = admin.edit(edit).await
+    {
+        // The same statement may be running elsewhere, and have made the stream first.
+        let catalog = admin.catalog().await?;
+        ensure!(catalog.stream(&insert.stream).is_some_and(|it| it.cleanup.compacts()), error);
     }
-    started
+    args.start(admin, &[SQL]).await
 }

@@ -1,0 +1,36 @@
+//! What `tagline sql` does to a cluster.
+
+use tagline_testbed::cluster::{Layout, LocalCluster};
+
+use crate::harness::{TAGLINE, connect};
+
+#[tokio::test]
+async fn an_upserted_stream_is_compacted_whoever_has_made_it() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' '))).unwrap();
+    let copy = |to: &str, from: &str| {
+        let tables =
+            [to, from].map(|it| format!("CREATE TABLE {it} (k INT PRIMARY KEY);")).concat();
+        cluster.cli().run(&[
+            "sql",
+            "-e",
+            &format!("{tables} INSERT INTO {to} SELECT k FROM {from}"),
+        ])
+    };
+    run("stream create empty");
+    for (to, from) in [("c", "b"), ("b", "a"), ("empty", "a")] {
+        copy(to, from).unwrap();
+    }
+    // An interrupted command of an earlier release left a stream in this state.
+    run("stream alter c --cleanup delete");
+    copy("c", "b").unwrap();
+    let catalog = connect(&cluster).await.catalog().await.unwrap();
+    for name in ["b", "c", "empty"] {
+        assert!(catalog.stream(name).unwrap().cleanup.compacts(), "{name}");
+    }
+
+    run("stream create history");
+    run("stream write history {}");
+    assert!(copy("history", "a").unwrap_err().to_string().contains("--cleanup compact"));
+    assert!(!run("job list").contains("history"));
+}
