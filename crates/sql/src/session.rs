@@ -34,6 +34,8 @@ pub struct Insert {
     pub stream: String,
     /// Whether it upserts, so that the stream should be compacted.
     pub is_upsert: bool,
+    /// The standbys that were set. Without that setting, a job that is resumed keeps those that it had.
+    pub standbys: Option<u32>,
     /// What its author should be told.
     pub warnings: Vec<String>,
     /// The plan that releases before format 21 made of the same query.
@@ -58,6 +60,7 @@ impl Insert {
 pub struct Session {
     tables: Tables,
     spec: JobSpec,
+    standbys: Option<u32>,
     is_batch: bool,
 }
 
@@ -149,7 +152,7 @@ impl Session {
             "pipeline.name" => self.spec.name = Some(value),
             "tasks" => self.spec.tasks = Some(count()?),
             "partitions" => self.spec.partitions = Some(count()?),
-            "standbys" => self.spec.standbys = count()?,
+            "standbys" => self.standbys = Some(count()?),
             "grace" | "marker-interval" => match humantime::parse_duration(&value) {
                 Ok(_) => _ = self.spec.params.insert(name, value),
                 Err(_) => return refuse(span, format!("'{name}' takes a time such as '10m'")),
@@ -208,10 +211,12 @@ impl Session {
         self.spec.name = None;
         let (stream, is_upsert, warnings) =
             (plan.sink.stream.clone(), !plan.sink.primary_key.is_empty(), plan.unbounded_state());
-        let mut spec = JobSpec { name: Some(job), ..self.spec.clone() };
+        let standbys = self.standbys;
+        let mut spec =
+            JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
         let former_plan = plan.in_first_version();
         spec.params.insert(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string());
-        Ok(Action::Insert(Insert { spec, stream, is_upsert, warnings, former_plan }))
+        Ok(Action::Insert(Insert { spec, stream, is_upsert, standbys, warnings, former_plan }))
     }
 }
 

@@ -69,6 +69,11 @@ impl StartArgs {
         Self { name, partitions, tasks, standbys, params: Vec::from_iter(params), ..defaults }
     }
 
+    /// The same with this value for `--standbys`. Unlike a [`JobSpec`], it can ask for none.
+    pub fn with_standbys(self, standbys: Option<u32>) -> Self {
+        Self { standbys, ..self }
+    }
+
     /// Starts the job, which must be one of `definitions`, and gives a line that says so.
     pub async fn start(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
         let name = self.name.as_ref().unwrap_or(&self.kind);

@@ -34,3 +34,16 @@ async fn an_upserted_stream_is_compacted_whoever_has_made_it() {
     assert!(copy("history", "a").unwrap_err().to_string().contains("--cleanup compact"));
     assert!(!run("job list").contains("history"));
 }
+
+#[tokio::test]
+async fn a_resumed_job_keeps_its_standbys_unless_they_are_set() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let admin = connect(&cluster).await;
+    for (setting, standbys) in [("SET 'standbys' = '1'", 1), ("", 1), ("SET 'standbys' = '0'", 0)] {
+        let sql = format!(
+            "CREATE TABLE a (k INT); CREATE TABLE b (k INT); {setting}; INSERT INTO b SELECT k FROM a"
+        );
+        cluster.cli().run(&["sql", "-e", &sql]).unwrap();
+        assert_eq!(admin.catalog().await.unwrap().job("b").unwrap().plan.standbys, standbys);
+    }
+}

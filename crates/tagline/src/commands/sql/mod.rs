@@ -111,7 +111,7 @@ fn start_args(insert: &Insert, catalog: &Catalog) -> anyhow::Result<StartArgs> {
     } else if let Some(format) = insert.needed_format() {
         ensure!(catalog.format() >= format, Rejection::NeedsFormat(format));
     }
-    Ok(StartArgs::of(SQL, spec))
+    Ok(StartArgs::of(SQL, spec).with_standbys(insert.standbys))
 }
 
 async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
