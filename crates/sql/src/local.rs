@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_batch::{KeyFormat, RAW_KEY_HEADER, Record};
-use tagline_stream::{JobSpec, PlanError, Rehearsal, Time};
+use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time};
 
 use crate::bind::Column;
 use crate::expr::Expr;
@@ -17,6 +17,8 @@ use crate::value::{Row, cast};
 const AGE_STEP_MS: Time = 100;
 /// Ticks are so far behind the log's time, since the next record may be from a shard whose clock is slower.
 const CLOCK_TOLERANCE_MS: Time = 1_000;
+/// Nothing expires in a batch, which cannot tell whether a pause among its records was an outage.
+const ENDLESS_GRACE: &str = "1000years";
 /// A stream that exists only in the client, and has one row without columns.
 const EMPTY_ROW: &str = "select.empty-row";
 
@@ -25,6 +27,7 @@ pub struct Select {
     plan: Plan,
     fields: Vec<Field>,
     limit: Option<usize>,
+    grace: Option<String>,
     /// Whether it reads only what its streams have now, and gives only its final rows.
     pub is_batch: bool,
 }
@@ -34,6 +37,7 @@ impl Select {
         plan: Plan,
         columns: &[Column],
         limit: Option<usize>,
+        grace: Option<String>,
         is_batch: bool,
     ) -> Self {
         let mut fields = Vec::<Field>::new();
@@ -47,7 +51,8 @@ impl Select {
                 is_required: false,
             });
         }
-        Self { plan, fields, limit, is_batch }
+        let grace = if is_batch { Some(ENDLESS_GRACE.into()) } else { grace };
+        Self { plan, fields, limit, grace, is_batch }
     }
 
     /// The streams that it reads.
@@ -74,7 +79,8 @@ impl Select {
     pub fn start(&self, partitions: &[(&str, u32)]) -> Result<LocalRun<'_>, PlanError> {
         let mut plan = self.plan.clone();
         let has_totals = self.is_batch && start_totals(&mut plan.root);
-        let params = [(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string())].into();
+        let mut params = Params::from([(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string())]);
+        params.extend(self.grace.clone().map(|it| ("grace".into(), it)));
         let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };
         let streams = partitions.iter().copied().chain(has_totals.then_some((EMPTY_ROW, 1)));
         let mut job = Rehearsal::over(&Vec::from_iter(streams), LOCAL, &spec)?;

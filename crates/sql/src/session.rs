@@ -194,7 +194,9 @@ impl Session {
             return Ok(if is_explained {
                 explained(&plan)
             } else {
-                Action::Select(Box::new(Select::new(plan, &result.columns, limit, self.is_batch)))
+                let grace = self.spec.params.get("grace").cloned();
+                let select = Select::new(plan, &result.columns, limit, grace, self.is_batch);
+                Action::Select(Box::new(select))
             });
         };
         let Some(table) = self.tables.get(&name)?.1.clone() else {

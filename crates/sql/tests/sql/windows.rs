@@ -142,3 +142,34 @@ fn known_issue_the_first_row_by_proctime_is_from_whichever_partition_is_read_fir
     let kept = Vec::from_iter(kept_from_backlog("arrival"));
     assert_eq!(kept, [r#"{"n":1,"v":0}"#], "a later row came first");
 }
+
+#[test]
+fn a_bare_select_keeps_rows_for_the_grace_that_is_set_and_in_a_batch_for_ever() {
+    for (setting, pairs) in
+        [("'grace' = '1h'", 0), ("'grace' = '24h'", 1), ("'execution.runtime-mode' = 'batch'", 1)]
+    {
+        let tables = ["a", "b"].map(|it| {
+            format!("CREATE TABLE {it} (k INT, s INT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts);")
+        });
+        let sql = format!(
+            "{} SET {setting}; SELECT a.k FROM a JOIN b ON a.k = b.k AND a.ts = b.ts",
+            tables.concat()
+        );
+        let mut actions = tagline_sql::Session::default().prepare(&sql).unwrap();
+        let Some(tagline_sql::Action::Select(select)) = actions.pop() else {
+            panic!("it is a SELECT")
+        };
+        let (mut run, mut found) = (select.start(&[("a", 1), ("b", 1)]).unwrap(), 0);
+        for minute in 0..=181 {
+            let row = if minute % 181 == 0 {
+                json!({"k": 1, "s": 0})
+            } else {
+                json!({"k": -minute, "s": minute * 60})
+            };
+            let stream = ["a", "b"][minute as usize % 2];
+            run.feed((stream, 0), minute * 60_000, [(None, Some(row.to_string().as_bytes()))]);
+            found += run.take_rows().len();
+        }
+        assert_eq!(found, pairs, "{setting}");
+    }
+}
