@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_batch::{KeyFormat, RAW_KEY_HEADER, Record};
-use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time};
+use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time, millis};
 
 use crate::bind::Column;
 use crate::expr::Expr;
@@ -97,6 +97,8 @@ impl Select {
             rows_left: self.limit.unwrap_or(usize::MAX),
             aged_to: None,
             holds_timeouts: self.plan.root.tables().any(|it| it.idle_timeout_ms.is_some()),
+            is_caught_up: false,
+            uptime_left_ms: None,
             has_ended: false,
             faults: Vec::new(),
         })
@@ -140,6 +142,9 @@ pub struct LocalRun<'a> {
     aged_to: Option<Time>,
     /// As in a job, no partition is idle among the records from before the start.
     holds_timeouts: bool,
+    is_caught_up: bool,
+    /// For how long the log has been seen to be up, less the age that has passed since it caught up.
+    uptime_left_ms: Option<Time>,
     has_ended: bool,
     faults: Vec<String>,
 }
@@ -173,13 +178,23 @@ impl LocalRun<'_> {
 
     /// Says that it has been fed all that was logged before it started, so that idle timeouts now count.
     pub fn catch_up(&mut self) {
-        self.holds_timeouts = false;
+        (self.holds_timeouts, self.is_caught_up) = (false, true);
+    }
+
+    /// Says that the log has been up for this much longer. From the first call on, records that are logged after the
+    /// start age only by such time, so an outage is no idleness and uses up no grace.
+    pub fn note_uptime(&mut self, time: Duration) {
+        *self.uptime_left_ms.get_or_insert(0) += self.aged_to.map_or(0, |_| millis(time));
     }
 
     /// Says that it has been fed all that was logged before this time.
     pub fn pass_time(&mut self, logged: Time) {
-        let passed_ms = logged - *self.aged_to.get_or_insert(logged);
+        let mut passed_ms = logged - *self.aged_to.get_or_insert(logged);
         if passed_ms >= AGE_STEP_MS {
+            if let Some(left_ms) = self.uptime_left_ms.as_mut().filter(|_| self.is_caught_up) {
+                passed_ms = passed_ms.min(*left_ms);
+                *left_ms -= passed_ms;
+            }
             // An idle partition follows the times of ticks. Waits and the grace need only their ages.
             let tick_time = if self.holds_timeouts { 0 } else { logged - CLOCK_TOLERANCE_MS };
             self.job.set_log_time(tick_time);
@@ -274,6 +289,31 @@ mod tests {
         run.catch_up();
         (10..=12).for_each(|minute| run.pass_time(minute * 60_000));
         assert_eq!(Vec::from_iter(run.take_rows().into_iter().map(|it| it.values)), [["9"]]);
+    }
+
+    #[test]
+    fn an_outage_is_not_idleness() {
+        let sql = "CREATE TABLE t (s INT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts) WITH ('scan.watermark.idle-timeout' = '5s');
+            SELECT COUNT(*) FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE) GROUP BY window_start, window_end";
+        let mut actions = Session::default().prepare(sql).unwrap_or_else(|it| panic!("{it}"));
+        let Some(Action::Select(select)) = actions.pop() else { panic!("it is a SELECT") };
+        let (mut run, mut rows) = (select.start(&[("t", 1)]).unwrap(), Vec::new());
+        run.catch_up();
+        for second in 0..80 {
+            let is_down = (10..25).contains(&second);
+            run.note_uptime(std::time::Duration::from_secs((!is_down).into()));
+            let logged = if is_down { 25_000 } else { second * 1000 };
+            match second < 30 {
+                true => run.feed(
+                    ("t", 0),
+                    logged,
+                    [(None, Some(format!(r#"{{"s":{second}}}"#).as_bytes()))],
+                ),
+                false => run.pass_time(logged),
+            }
+            rows.extend(run.take_rows().into_iter().map(|it| it.values));
+        }
+        assert_eq!(rows, [["30"]]);
     }
 
     #[test]

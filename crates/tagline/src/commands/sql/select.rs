@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tagline_batch::{Batch, Unpacker};
-use tagline_log::{ReadSpec, SliceMeta};
+use tagline_log::{Client, ReadSpec, SliceMeta, Tag, TagInfo};
 use tagline_metadata::{Admin, Stream};
 use tagline_monitor::print_to_stderr;
 use tagline_sql::{LocalRun, Select};
@@ -18,6 +18,8 @@ use crate::output::line;
 
 /// How often time passes for a query whose streams get no records.
 const QUIET_PERIOD: Duration = Duration::from_secs(1);
+/// A survey that takes longer may have waited for the end of an outage.
+const SLOWEST_SURVEY: Duration = Duration::from_millis(900);
 
 pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::Result<()> {
     let (client, catalog) = (admin.client(), admin.catalog().await?);
@@ -45,22 +47,24 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
         streams.iter().map(|it| next_addition(admin, (catalog.version, Stream::clone(it)))),
     );
     let (tags, mut last) = (Vec::from_iter(starts.keys().copied()), None::<(SliceMeta, Instant)>);
+    let mut surveys = pin!(surveys(client, &tags));
+    run.note_uptime(Duration::ZERO);
     while !run.is_at_limit() {
         let mut next = pin!(reader.next());
         let slices = loop {
-            tokio::select! {
+            let (uptime, ends) = tokio::select! {
                 slices = &mut next => break slices.transpose()?,
                 Some(added) = additions.next() => {
                     added?;
                     bail!("a stream has gained partitions; run the query again");
                 }
-                () = tokio::time::sleep(QUIET_PERIOD) => {}
-            }
-            let Some((mark, read_at)) = last.filter(|_| !select.is_batch) else { continue };
-            // The log's clock has come at least this far, whatever the time of day is here.
+                Some(survey) = surveys.next(), if !select.is_batch => survey,
+            };
+            run.note_uptime(uptime);
+            let Some((mark, read_at)) = last else { continue };
+            // The log's clock has come about this far, whatever the time of day is here.
             let now = mark.logged_ms as i64 + read_at.elapsed().as_millis() as i64;
-            let ends = client.survey(&tags).await;
-            if ends.is_ok_and(|ends| ends.iter().all(|it| last_stamp(it) <= mark.stamp)) {
+            if ends.is_some_and(|ends| ends.iter().all(|it| last_stamp(it) <= mark.stamp)) {
                 run.pass_time(now);
                 print(&mut run, select, json)?;
             }
@@ -90,6 +94,21 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
         print(&mut run, select, json)?;
     }
     Ok(())
+}
+
+/// Surveys the tags again and again. Each item has the time for which the log has been up since the last, and the tags' ends.
+/// A survey that fails or is slow shows neither.
+fn surveys(
+    client: &Client,
+    tags: &[Tag],
+) -> impl futures::Stream<Item = (Duration, Option<Vec<TagInfo>>)> {
+    futures::stream::repeat(()).then(move |()| async move {
+        let started = Instant::now();
+        tokio::time::sleep(QUIET_PERIOD).await;
+        let (ends, elapsed) = (client.survey(tags).await.ok(), started.elapsed());
+        let ends = ends.filter(|_| elapsed < QUIET_PERIOD + SLOWEST_SURVEY);
+        (if ends.is_some() { elapsed } else { Duration::ZERO }, ends)
+    })
 }
 
 fn print(run: &mut LocalRun<'_>, select: &Select, json: bool) -> anyhow::Result<()> {
