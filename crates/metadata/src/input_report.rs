@@ -14,7 +14,8 @@ pub struct InputReport {
     pub events: u64,
     /// The least event time among those.
     pub earliest_event_ms: Option<i64>,
-    /// The records that could not be decoded.
+    /// The records that could not be decoded, and the events that the job rejected later. After a shuffle,
+    /// those count for the job's first input.
     pub rejects: Incidents,
     /// The events that were logged over the job's grace after they happened.
     pub late_events: Incidents,
@@ -48,6 +49,11 @@ pub struct Incident {
     pub offset: u64,
     /// What was wrong with it. A worker sends this only for its last incident of each kind.
     pub detail: String,
+}
+
+impl Incident {
+    /// Stands for the partition of an event that was rejected after it had been decoded. It may come of several records.
+    pub const NO_PARTITION: u32 = u32::MAX;
 }
 
 /// A partition's watermark. One that has none yet is ordered before all others.

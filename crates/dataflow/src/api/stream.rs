@@ -116,6 +116,16 @@ impl<T: 'static> Stream<T> {
         })
     }
 
+    /// The same events, each counted among the job's rejects in `status` and the metrics. The warning ends in `advice`.
+    pub fn counted_as_rejects(self, advice: &str) -> Self {
+        let (advice, is_first_stage) = (Rc::<str>::from(advice), self.stage == 0);
+        self.then(move |step, event, next| {
+            let record = step.origin.and_then(|it| it.record).filter(|_| is_first_stage);
+            step.rejected.note(step.now, record.map_or(0, |it| it.inlet as usize), advice.clone());
+            next.push(step, event);
+        })
+    }
+
     /// Pairs each event with its event time.
     pub fn timed(self) -> Stream<(Time, T)> {
         self.convert(|time, event| Some((time, event)))

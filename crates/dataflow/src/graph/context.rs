@@ -10,6 +10,7 @@ use tagline_state::{Age, Time};
 use super::blocked_events::BlockedEvent;
 use super::inline_watermarks::InlineWatermarkSender;
 use super::outbox::Outbox;
+use crate::graph::input_meter::RejectedEvents;
 use crate::watermark::Watermark;
 
 /// One input of the task: a record, or a shuffled event.
@@ -90,6 +91,8 @@ pub struct OperatorContext {
     pub stage_lanes: usize,
     /// One for each carrier of shuffles whose watermarks travel among their events.
     pub serial_announcers: Vec<InlineWatermarkSender>,
+    /// What its operators have rejected, for `status` and the metrics.
+    pub rejected: RejectedEvents,
     /// What the next marker will carry.
     pub outbox: Outbox,
 }

@@ -1,6 +1,8 @@
 //! What a source counts in one partition, for `status` and the metrics. No result depends on it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_metadata::{Incident, Incidents, InputReport, KeyPlacement, PartitionWatermark};
@@ -101,6 +103,28 @@ impl SourceNode {
             slowest: own,
             fastest: own,
         }
+    }
+}
+
+/// The events that a task has [rejected](crate::Stream::counted_as_rejects) after decoding, by the number of their source.
+#[derive(Default)]
+pub struct RejectedEvents(BTreeMap<usize, Counter<Rc<str>>>);
+
+impl RejectedEvents {
+    pub fn note(&mut self, now: Duration, source: usize, detail: Rc<str>) {
+        self.0.entry(source).or_default().note(now, 0, detail);
+    }
+
+    pub fn reports(
+        &self,
+        now: Duration,
+        sources: &[SourceNode],
+    ) -> impl Iterator<Item = InputReport> {
+        self.0.iter().map(move |(&source, counter)| InputReport {
+            stream: sources[source].stream.clone(),
+            rejects: counter.report(now, Incident::NO_PARTITION, Rc::to_string),
+            ..InputReport::default()
+        })
     }
 }
 

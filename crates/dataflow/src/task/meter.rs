@@ -73,11 +73,13 @@ impl Task {
         report.state_bytes = self.changelog.live_bytes();
         report.memory_bytes = self.memory_bytes();
         let readers = self.lanes.iter().filter(|lane| lane.stage == 0);
-        report.inputs = InputReport::sum(readers.flat_map(|lane| {
+        let read = readers.flat_map(|lane| {
             lane.graph.inlets.iter().enumerate().map(|(number, inlet)| {
                 inlet.report(now, lane.writable[0], lane.graph.key_placement(number, now))
             })
-        }));
+        });
+        let rejected = self.step.rejected.reports(now, &self.lanes[0].graph.inlets);
+        report.inputs = InputReport::sum(read.chain(rejected));
         report.counted_at_ms = now.as_millis() as u64;
     }
 }

@@ -228,6 +228,7 @@ impl Task {
                 stagger: wait,
                 stage_lanes: if serial_announcers.is_empty() { stage_lanes } else { 1 },
                 serial_announcers,
+                rejected: Default::default(),
                 outbox,
             },
             markers: Markers::sharing_shard(wiring.changelog(index), neighbours),

@@ -71,6 +71,9 @@ impl TaskStatus {
 fn rejects(input: &InputReport) -> Option<String> {
     let InputReport { stream, events, rejects, .. } = input;
     let (last, all) = (recent(rejects)?, events.saturating_add(rejects.count));
+    if rejects.last.as_ref()?.partition == Incident::NO_PARTITION {
+        return Some(format!("has rejected {} of its rows. {last}", rejects.count));
+    }
     Some(format!("has rejected {} of {all} records of {stream}. {last}", rejects.count))
 }
 
@@ -88,7 +91,12 @@ fn recent(incidents: &Incidents) -> Option<String> {
     let Incident { ago_ms, partition, offset, detail } = incidents.last.as_ref()?;
     (*ago_ms < RECENT_MS).then(|| {
         let ago = span(*ago_ms as i64);
-        format!("The last was {ago} ago, at partition {partition} offset {offset}: {detail}")
+        match *partition {
+            Incident::NO_PARTITION => format!("The last was {ago} ago: {detail}"),
+            _ => format!(
+                "The last was {ago} ago, at partition {partition} offset {offset}: {detail}"
+            ),
+        }
     })
 }
 

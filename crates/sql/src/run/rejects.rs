@@ -33,7 +33,8 @@ impl Rejected {
 
 impl Rejects {
     pub fn write(&self, rejected: Stream<Rejected>) {
-        rejected.write_aside(Sink::json(&self.0));
+        let advice = format!("the stream {} has the reason", self.0);
+        rejected.counted_as_rejects(&advice).write_aside(Sink::json(&self.0));
     }
 
     /// Writes the rejected rows, and gives the rest.

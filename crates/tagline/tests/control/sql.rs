@@ -47,3 +47,18 @@ async fn a_resumed_job_keeps_its_standbys_unless_they_are_set() {
         assert_eq!(admin.catalog().await.unwrap().job("b").unwrap().plan.standbys, standbys);
     }
 }
+
+#[tokio::test]
+async fn rejected_rows_are_warned_of_in_whichever_stage_they_fail() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let sql = "CREATE TABLE t (n INT); CREATE TABLE a (n INT); CREATE TABLE b (n INT);
+        INSERT INTO a SELECT 1 / n FROM t; INSERT INTO b SELECT 1 / n FROM (SELECT DISTINCT n FROM t)";
+    cluster.cli().run(&["sql", "-e", sql]).unwrap();
+    cluster.cli().run(&["stream", "write", "t", r#"{"n":0}"#]).unwrap();
+    crate::harness::status_when(&connect(&cluster).await, "both jobs have a warning", |status| {
+        ["a", "b"].iter().all(|job| {
+            status.warnings.iter().any(|it| it.starts_with(&format!("job {job} has rejected 1 ")))
+        })
+    })
+    .await;
+}
