@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::BytesMut;
 use futures::stream::{LocalBoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
-use tagline_batch::{BatchError, Unpacker};
+use tagline_batch::{BatchError, KeyFormat, Unpacker};
 use tagline_log::{Batch, Slice};
 
 use super::takeover::{Start, before_gap};
@@ -154,7 +154,16 @@ impl<'a> Input<'a> {
             if offset >= cursor.offset {
                 let (key, value) = (record.key.map(&mut keep), record.value.map(&mut keep));
                 let (stamp, timestamp_ms) = (mark.stamp, record.timestamp_ms);
-                batch.rows.push(Row { partition, offset, stamp, timestamp_ms, key, value });
+                let key_format = KeyFormat::in_headers(record.headers());
+                batch.rows.push(Row {
+                    partition,
+                    offset,
+                    stamp,
+                    timestamp_ms,
+                    key,
+                    key_format,
+                    value,
+                });
                 bytes += size_of::<Row>();
             }
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::Stream;
 use serde::{Deserialize, Serialize};
+use tagline_batch::KeyFormat;
 use tagline_log::{Batch, OffsetGaps, Seek, Slice, SliceMeta, Stamp};
 use tagline_metadata::TaskReport;
 
@@ -79,6 +80,8 @@ pub struct Row {
     pub stamp: Stamp,
     pub timestamp_ms: i64,
     pub key: Option<Bytes>,
+    /// What the record's headers say of its key.
+    pub key_format: Option<KeyFormat>,
     pub value: Option<Bytes>,
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
+use tagline_batch::{KeyError, KeyValue, read_key};
 
 use crate::sink::{Misfit, Row};
 
@@ -29,6 +30,16 @@ pub struct Column {
     pub is_fixed: bool,
     /// Its type in SQL, if that rounds what it is given.
     pub rounded_to: Option<String>,
+}
+
+impl Column {
+    fn dimensions(&self) -> u32 {
+        match (self.is_array, self.kind) {
+            (false, _) => 0,
+            (true, Kind::Json) => 1,
+            (true, _) => MAX_DIMENSIONS,
+        }
+    }
 }
 
 /// The types whose text is not simply that of the JSON value.
@@ -80,12 +91,11 @@ pub fn push_cells<'a>(
         if column.is_key && cells[at] == Cell::Absent {
             let key_columns = columns.iter().filter(|it| it.is_key);
             let key = row.key.as_deref().map(|key| without_envelope(key_columns, key));
-            let is_object =
-                read_object(columns, key.unwrap_or_default(), cells, |other| other == at).is_ok();
-            // The text of an object would name no row, and its tombstone would do nothing.
-            let can_be_whole = is_only_key && (!is_object || column.kind == Kind::Json);
-            if cells[at] == Cell::Absent && can_be_whole {
-                cells[at] = whole_key_cell(column, key)?;
+            match key {
+                Some(key) if is_only_key => cells[at] = only_key_cell(column, row, key)?,
+                _ => {
+                    drop(read_object(columns, key.unwrap_or_default(), cells, |other| other == at))
+                }
             }
         }
         match cells[at] {
@@ -137,17 +147,41 @@ fn coordinate<'a>(column: &Column, row: &'a Row) -> Result<Option<Cell<'a>>, Mis
     Ok(Some(Cell::Text(text.into())))
 }
 
-/// A key that is a JSON string or number gives the same cell as such a field does, so that a tombstone
-/// finds the row which a value has made.
-fn whole_key_cell<'a>(column: &Column, key: Option<&'a [u8]>) -> Result<Cell<'a>, Misfit> {
-    let json = serde_json::from_slice::<&RawValue>(key.unwrap_or_default());
-    match (json, column.kind) {
-        (Ok(json), Kind::Timestamp) => cell(column.kind, 0, json).map_err(Misfit),
-        (Ok(json), Kind::Other) if json.get().starts_with('"') => {
-            cell(column.kind, 0, json).map_err(Misfit)
+/// A key gives the same cell as a field with its value does, so that a tombstone finds the row which
+/// that field has made.
+fn only_key_cell<'a>(
+    column: &Column,
+    row: &'a Row,
+    unwrapped: &'a [u8],
+) -> Result<Cell<'a>, Misfit> {
+    let as_field = |json| match serde_json::from_str(json) {
+        Ok(value) => cell(column.kind, column.dimensions(), value).map_err(Misfit),
+        Err(_) => key_cell(column, Some(json.as_bytes())),
+    };
+    match read_key(row.key.as_deref().unwrap_or_default(), unwrapped, row.key_format, &column.name)
+    {
+        Ok(KeyValue::Json(json)) => as_field(json),
+        Ok(KeyValue::TextOrJson(json)) if json.trim_ascii_start().starts_with('"') => {
+            as_field(json)
         }
-        _ => key_cell(column, key),
+        // The text of an object would name no row, and its tombstone would do nothing.
+        Ok(KeyValue::TextOrJson(_)) | Err(KeyError::NoField) if column.kind != Kind::Json => {
+            Ok(Cell::Absent)
+        }
+        Ok(KeyValue::Text(text)) if column.kind == Kind::Timestamp || column.is_array => {
+            as_field(text)
+        }
+        Ok(KeyValue::Text(text)) if is_hex(text) => Ok(Cell::Text(text.into())),
+        Ok(KeyValue::Text(text)) => key_cell(column, Some(text.as_bytes())),
+        Ok(KeyValue::TextOrJson(_)) | Err(_) => key_cell(column, Some(unwrapped)),
     }
+}
+
+/// Whether it is Postgres's usual way to write bytes.
+fn is_hex(text: &str) -> bool {
+    text.strip_prefix("\\x").is_some_and(|it| {
+        !it.is_empty() && it.len() % 2 == 0 && it.bytes().all(|it| it.is_ascii_hexdigit())
+    })
 }
 
 fn key_cell<'a>(column: &Column, key: Option<&'a [u8]>) -> Result<Cell<'a>, Misfit> {
@@ -201,13 +235,8 @@ impl<'a, F: Fn(usize) -> bool> Visitor<'a> for Fields<'_, 'a, F> {
                 fields.next_value::<IgnoredAny>()?;
                 continue;
             };
-            let Column { kind, is_array, .. } = self.columns[at];
-            let dimensions = match (is_array, kind) {
-                (false, _) => 0,
-                (true, Kind::Json) => 1,
-                (true, _) => MAX_DIMENSIONS,
-            };
-            self.cells[at] = cell(kind, dimensions, fields.next_value()?)
+            let column = &self.columns[at];
+            self.cells[at] = cell(column.kind, column.dimensions(), fields.next_value()?)
                 .map_err(|error| serde::de::Error::custom(format_args!("in {name}, {error}")))?;
         }
         Ok(())
@@ -268,127 +297,4 @@ pub fn push_line(cells: &[Cell<'_>], line: &mut Vec<u8>) {
 }
 
 #[cfg(test)]
-mod tests {
-    use rand::rngs::SmallRng;
-    use rand::seq::IndexedRandom;
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    fn column(name: &str, kind: Kind) -> Column {
-        Column {
-            name: name.into(),
-            kind,
-            is_array: false,
-            has_default: false,
-            is_key: false,
-            is_fixed: false,
-            rounded_to: None,
-        }
-    }
-
-    fn key(name: &str) -> Column {
-        Column { is_key: true, ..column(name, Kind::Other) }
-    }
-
-    fn line(columns: &[Column], key: &str, value: Option<&str>) -> Result<String, Misfit> {
-        let (key, value) = (Some(key.to_owned().into()), value.map(|it| it.to_owned().into()));
-        let row = Row { offset: 7, key, value, ..Row::default() };
-        let (mut cells, mut line) = (Vec::new(), Vec::new());
-        push_cells(columns, &row, &mut cells)?;
-        push_line(&cells, &mut line);
-        Ok(String::from_utf8(line).unwrap())
-    }
-
-    #[test]
-    fn fields_go_to_the_columns_of_their_names() {
-        let columns = [
-            column("big", Kind::Other),
-            column("doc", Kind::Json),
-            column("at", Kind::Timestamp),
-            column("missing", Kind::Other),
-            Column { has_default: true, ..column("serial", Kind::Other) },
-            Column { is_array: true, ..column("grid", Kind::Other) },
-            column("_offset", Kind::Other),
-        ];
-        let value = r#"{"at":1500,"x":[{}],"grid":[[1,null],["a",2]],"doc":"a","big":18446744073709551617,"_offset":1}"#;
-        assert_eq!(
-            line(&columns, "", Some(value)).unwrap(),
-            "18446744073709551617\t\"a\"\t1970-01-01T00:00:01.500Z\t\\N\t{{\"1\",NULL},{\"a\",\"2\"}}\t7\n"
-        );
-    }
-
-    #[test]
-    fn a_key_column_comes_from_the_value_or_else_from_the_key() {
-        let (one, two) = ([key("a"), column("n", Kind::Other)], [key("a"), key("b")]);
-        assert_eq!(line(&one, "k", Some(r#"{"a":"v","n":1}"#)).unwrap(), "v\t1\n");
-        assert_eq!(line(&one, "k", Some(r#"{"n":1}"#)).unwrap(), "k\t1\n");
-        assert_eq!(line(&one, "k", None).unwrap(), "k\n");
-        assert_eq!(line(&one, r#"{"a":5,"n":9}"#, None).unwrap(), "5\n");
-        assert_eq!(line(&two, r#"{"b":2,"a":1}"#, None).unwrap(), "1\t2\n");
-        assert!(line(&two, "k", None).is_err());
-        assert_eq!(line(&one, r#""k\u00e9""#, None).unwrap(), "ké\n");
-        let time = [Column { kind: Kind::Timestamp, ..key("at") }];
-        assert_eq!(line(&time, "1500", None).unwrap(), "1970-01-01T00:00:01.500Z\n");
-    }
-
-    #[test]
-    fn a_field_fills_a_column_of_another_case_unless_one_has_its_exact_name() {
-        let columns = [column("userid", Kind::Other)];
-        for value in [r#"{"userId":1}"#, r#"{"userId":2,"userid":1}"#, r#"{"userid":1,"userId":2}"#]
-        {
-            assert_eq!(line(&columns, "", Some(value)).unwrap(), "1\n");
-        }
-        let both = [column("userid", Kind::Other), column("userId", Kind::Other)];
-        assert_eq!(line(&both, "", Some(r#"{"userId":1}"#)).unwrap(), "\\N\t1\n");
-        assert_eq!(line(&[key("userid")], r#"{"userId":1}"#, None).unwrap(), "1\n");
-    }
-
-    #[test]
-    fn connects_envelope_is_taken_off_keys_and_values() {
-        let columns = [key("a"), column("n", Kind::Other)];
-        let wrap = |payload| format!(r#"{{"schema":{{"type":"struct"}},"payload":{payload}}}"#);
-        for key in ["5", r#""5""#, r#"{"a":5}"#] {
-            assert_eq!(line(&columns, &wrap(key), None).unwrap(), "5\n");
-            assert_eq!(line(&columns, &wrap(key), Some(&wrap(r#"{"n":1}"#))).unwrap(), "5\t1\n");
-        }
-        let kept = [column("payload", Kind::Json), column("n", Kind::Other)];
-        assert_eq!(line(&kept, "", Some(&wrap(r#"{"n":1}"#))).unwrap(), "{\"n\":1}\t\\N\n");
-    }
-
-    #[test]
-    fn a_tombstone_whose_key_is_an_object_of_other_fields_does_not_fit() {
-        assert!(line(&[key("a")], r#"{"id":5}"#, None).is_err());
-        let json = [Column { kind: Kind::Json, ..key("a") }];
-        assert_eq!(line(&json, r#"{"id":5}"#, None).unwrap(), "{\"id\":5}\n");
-    }
-
-    #[test]
-    fn any_value_gives_one_whole_line_or_does_not_fit() {
-        let columns = [
-            column("a", Kind::Other),
-            column("b", Kind::Json),
-            Column { is_array: true, ..column("c", Kind::Timestamp) },
-        ];
-        let parts = [
-            "[", "]", ",", "1", "-", "\"", "\\t", "\\\\", "\\.", "\\ud800", "\n", "\t", "null",
-            "{}",
-        ];
-        let (mut rng, mut fitted) = (SmallRng::seed_from_u64(1), 0);
-        for _ in 0..50_000 {
-            let field = String::from_iter(
-                (0..rng.random_range(1..6)).map(|_| *parts.choose(&mut rng).unwrap()),
-            );
-            let value = format!("{{\"{}\":{field}}}", columns.choose(&mut rng).unwrap().name);
-            if let Ok(line) = line(&columns, "", Some(&value)) {
-                assert_eq!(
-                    line.matches(['\t', '\n', '\r']).collect::<String>(),
-                    "\t\t\n",
-                    "{value}"
-                );
-                fitted += 1;
-            }
-        }
-        assert!(fitted > 1_000);
-    }
-}
+mod tests;
