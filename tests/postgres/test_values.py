@@ -39,3 +39,24 @@ class ValueTest(SinkFixture):
         for sent, left in ((phrases, phrases), ([it for it in phrases if it != "x"], ["x"])):
             self.cluster.run("stream", "write", "searches", *(json.dumps({"phrase": it}) for it in sent))
             self.expect([(it,) for it in left])
+
+    def test_a_time_without_an_offset_is_in_utc_whatever_the_sessions_zone(self) -> None:
+        self.prepare("zoned", "at timestamptz PRIMARY KEY, zone text DEFAULT current_setting('TimeZone')")
+        self.cluster.run(*self.command("--key", "at", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo")))
+        times = ["1970-01-01", "1970-01-01 00:00:01.000", "1970-01-01T00:01", "1970-01-01 00:00-01", "1970-01-01 02:00"]
+        self.send(*[(None, {"at": at}) for at in times], (times[-1], None))
+        self.expect([(seconds, "Asia/Tokyo") for seconds in (0, 1, 60, 3600)], "(SELECT extract(epoch FROM at), zone FROM zoned) t")
+
+    def test_a_time_may_be_any_whole_number_and_a_name_of_any_case(self) -> None:
+        self.prepare("spelled", '"été" timestamptz, _timestamp timestamptz')
+        self.cluster.run(*self.command())
+        self.send(*[(None, f'{{"ÉTÉ":{ms},"_timestamp":0.5}}') for ms in ("-1000", "2000.0", "1.7E12")])
+        self.expect([(-1,), (2,), (1_700_000_000,)], '(SELECT extract(epoch FROM "été") FROM spelled) t')
+
+    def test_text_with_a_zero_byte_fits_once_its_column_is_of_bytes(self) -> None:
+        self.prepare("zeroed", "id text")
+        self.cluster.run(*self.command())
+        self.send((None, {"id": "a\0"}), (None, {"id": r"b\c"}), (None, {"id": r"c\001"}))
+        self.await_error("bytea")
+        self.postgres.sql("ALTER TABLE zeroed ALTER id TYPE bytea USING convert_to(id, 'UTF8')")
+        self.expect([(b"a\0",), (rb"b\c",), (b"c\1",)])

@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 use std::fmt::{self, Write};
-use std::time::{Duration, UNIX_EPOCH};
 
+use jiff::SignedDuration;
+use jiff::civil::date;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
@@ -11,8 +12,6 @@ use tagline_batch::{KeyError, KeyValue, read_key};
 
 use crate::sink::{Misfit, Row};
 
-/// The start of the year 10000.
-const END_OF_TIME_MS: u64 = 253_402_300_800_000;
 /// Postgres has no arrays of more dimensions.
 const MAX_DIMENSIONS: u32 = 6;
 
@@ -33,6 +32,17 @@ pub struct Column {
 }
 
 impl Column {
+    /// Whether it has this name, in any case.
+    fn is_called(&self, name: &str) -> bool {
+        self.name.eq_ignore_ascii_case(name)
+            || !name.is_ascii() && self.name.to_lowercase() == name.to_lowercase()
+    }
+
+    /// Whether it is about the record, and not one of its fields.
+    fn is_coordinate(&self) -> bool {
+        matches!(self.name.as_str(), "_key" | "_partition" | "_offset" | "_timestamp")
+    }
+
     fn dimensions(&self) -> u32 {
         match (self.is_array, self.kind) {
             (false, _) => 0,
@@ -125,7 +135,7 @@ fn without_envelope<'a, 'c>(
     }
     // A struct could also be read from an array.
     if !json.trim_ascii_start().starts_with(b"{")
-        || columns.any(|it| ["schema", "payload"].contains(&it.name.as_str()))
+        || columns.any(|it| it.is_called("schema") || it.is_called("payload"))
     {
         return json;
     }
@@ -138,6 +148,9 @@ fn coordinate<'a>(column: &Column, row: &'a Row) -> Result<Option<Cell<'a>>, Mis
         "_key" => return key_cell(column, row.key.as_deref()).map(Some),
         "_partition" => row.partition.to_string(),
         "_offset" => row.offset.to_string(),
+        "_timestamp" if column.kind == Kind::Timestamp && row.timestamp_ms == -1 => {
+            return Err(Misfit("it has no timestamp".into()));
+        }
         "_timestamp" if column.kind == Kind::Timestamp => {
             timestamp(&row.timestamp_ms.to_string()).map_err(Misfit)?
         }
@@ -156,7 +169,7 @@ fn only_key_cell<'a>(
 ) -> Result<Cell<'a>, Misfit> {
     let as_field = |json| match serde_json::from_str(json) {
         Ok(value) => cell(column.kind, column.dimensions(), value).map_err(Misfit),
-        Err(_) => key_cell(column, Some(json.as_bytes())),
+        Err(_) => text(column.kind, json.into()).map(Cell::Text).map_err(Misfit),
     };
     match read_key(row.key.as_deref().unwrap_or_default(), unwrapped, row.key_format, &column.name)
     {
@@ -187,9 +200,7 @@ fn is_hex(text: &str) -> bool {
 fn key_cell<'a>(column: &Column, key: Option<&'a [u8]>) -> Result<Cell<'a>, Misfit> {
     let Some(key) = key else { return Ok(Cell::Null) };
     if column.kind == Kind::Bytes {
-        let mut text = String::from("\\x");
-        key.iter().for_each(|byte| write!(text, "{byte:02x}").expect("a string takes it"));
-        return Ok(Cell::Text(text.into()));
+        return Ok(Cell::Text(hex(key).into()));
     }
     let text = str::from_utf8(key).map_err(|_| Misfit("its key is not UTF-8".into()))?;
     Ok(Cell::Text(text.into()))
@@ -228,7 +239,7 @@ impl<'a, F: Fn(usize) -> bool> Visitor<'a> for Fields<'_, 'a, F> {
         while let Some(Unescaped(name)) = fields.next_key()? {
             // Postgres folds unquoted names, so `userId` was created as `userid`. An exact name wins.
             let found = self.columns.iter().position(|it| it.name == name).or_else(|| {
-                let folded = self.columns.iter().position(|it| it.name.eq_ignore_ascii_case(&name));
+                let folded = self.columns.iter().position(|it| it.is_called(&name));
                 folded.filter(|&at| self.cells[at] == Cell::Absent)
             });
             let Some(at) = found.filter(|&at| (self.is_wanted)(at)) else {
@@ -236,7 +247,12 @@ impl<'a, F: Fn(usize) -> bool> Visitor<'a> for Fields<'_, 'a, F> {
                 continue;
             };
             let column = &self.columns[at];
-            self.cells[at] = cell(column.kind, column.dimensions(), fields.next_value()?)
+            let (kind, dimensions) = if column.is_coordinate() {
+                (Kind::Json, 0)
+            } else {
+                (column.kind, column.dimensions())
+            };
+            self.cells[at] = cell(kind, dimensions, fields.next_value()?)
                 .map_err(|error| serde::de::Error::custom(format_args!("in {name}, {error}")))?;
         }
         Ok(())
@@ -249,7 +265,9 @@ fn cell(kind: Kind, dimensions: u32, value: &RawValue) -> Result<Cell<'_>, Strin
         (b'n', _) => return Ok(Cell::Null),
         (b'[', _) if dimensions > 0 => array(kind, dimensions, json)?.into(),
         (_, Kind::Json) => json.into(),
-        (b'"', _) => serde_json::from_str::<Unescaped>(json).map_err(|it| it.to_string())?.0,
+        (b'"', _) => {
+            text(kind, serde_json::from_str::<Unescaped>(json).map_err(|it| it.to_string())?.0)?
+        }
         (b'-' | b'0'..=b'9', Kind::Timestamp) => timestamp(json)?.into(),
         _ => json.into(),
     };
@@ -269,11 +287,50 @@ fn array(kind: Kind, dimensions: u32, json: &str) -> Result<String, String> {
     Ok(format!("{{{}}}", items?.join(",")))
 }
 
+/// What Postgres is given for a string.
+fn text(kind: Kind, text: Cow<'_, str>) -> Result<Cow<'_, str>, String> {
+    match kind {
+        Kind::Bytes if !is_bytea_syntax(&text) => Ok(hex(text.as_bytes()).into()),
+        _ if text.contains('\0') => {
+            Err("the text has U+0000, which only a bytea or json column can hold".into())
+        }
+        Kind::Timestamp if lacks_offset(&text) => Ok(format!("{text} UTC").into()),
+        _ => Ok(text),
+    }
+}
+
+fn is_bytea_syntax(text: &str) -> bool {
+    let is_octal = |it: &str| matches!(it.as_bytes(), [b'0'..=b'3', b'0'..=b'7', b'0'..=b'7', ..]);
+    !text.contains('\0')
+        && (text.starts_with("\\x")
+            || text.split("\\\\").all(|it| it.split('\\').skip(1).all(is_octal)))
+}
+
+fn hex(bytes: &[u8]) -> String {
+    let mut text = String::from("\\x");
+    bytes.iter().for_each(|byte| write!(text, "{byte:02x}").expect("a string takes it"));
+    text
+}
+
+/// Whether it is a date of ISO 8601, perhaps with a time, that Postgres would read in its session's zone.
+fn lacks_offset(text: &str) -> bool {
+    let text = text.trim_ascii();
+    let (date, time) = text.split_once([' ', 'T', 't']).unwrap_or((text, ""));
+    let is_made_of = |part: &str, marks: &[u8]| {
+        part.bytes().all(|it| it.is_ascii_digit() || marks.contains(&it))
+    };
+    date.matches('-').count() == 2 && is_made_of(date, b"-") && is_made_of(time, b":.")
+}
+
 fn timestamp(number: &str) -> Result<String, String> {
-    let ms = number.parse().ok().filter(|&ms| ms < END_OF_TIME_MS);
-    let ms =
-        ms.ok_or("a time must be in whole milliseconds since 1970, and before the year 10000")?;
-    Ok(humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(ms)).to_string())
+    let whole = number.parse::<f64>().ok().filter(|ms| ms.fract() == 0.0);
+    let time = whole.and_then(|ms| {
+        date(1970, 1, 1).at(0, 0, 0, 0).checked_add(SignedDuration::from_millis(ms as i64)).ok()
+    });
+    let time = time.filter(|it| it.year() > 0).map(|it| format!("{it:.3}Z"));
+    time.ok_or_else(|| {
+        "a time must be in whole milliseconds since 1970, and in the years 1 to 9999".into()
+    })
 }
 
 /// Adds one line of `COPY`'s text format.
