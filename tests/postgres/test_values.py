@@ -60,3 +60,19 @@ class ValueTest(SinkFixture):
         self.await_error("bytea")
         self.postgres.sql("ALTER TABLE zeroed ALTER id TYPE bytea USING convert_to(id, 'UTF8')")
         self.expect([(b"a\0",), (rb"b\c",), (b"c\1",)])
+
+    def test_connects_values_are_read_by_their_schema_here_and_in_sql(self) -> None:
+        def wrapped(**payload: object) -> str:
+            return json.dumps({"schema": {"type": "struct", "fields": fields}, "payload": payload})
+
+        day, time = ({"type": "int32", "name": f"org.apache.kafka.connect.data.{name}"} for name in ("Date", "Time"))
+        cents = {"type": "bytes", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}}
+        fields = [cents | {"field": "amount"}, {"type": "bytes", "field": "token"}, time | {"field": "opens"}, day | {"field": "days"},
+                  {"type": "array", "items": day, "field": "due"}]
+        self.prepare("items", "amount numeric PRIMARY KEY, token bytea, opens time, days int, due date[]")
+        self.cluster.run(*self.command("--key", "amount"))
+        self.send((None, wrapped(amount="BOI=")), (json.dumps({"schema": cents, "payload": "BOI="}), None),
+                  (None, wrapped(amount="1234", token="AQID", opens=120_000, days=20822, due=[20822])))
+        self.expect([(r'(-26588.24,"\\x010203",00:02:00,20822,{2027-01-04})',)], "(SELECT items::text FROM items) t")
+        query = "SET 'execution.runtime-mode' = 'batch'; CREATE TABLE items (amount DECIMAL(12, 2) PRIMARY KEY); SELECT amount FROM items"
+        self.assertEqual(json.loads(self.cluster.run("sql", "--json", "-e", query)), {"amount": -26588.24})

@@ -28,6 +28,7 @@ mod compression;
 mod error;
 mod header;
 mod key;
+mod logical_types;
 mod lz4;
 mod record;
 mod unpacker;
@@ -43,5 +44,6 @@ pub use header::{
     Batch, HEADER_BYTES, Producer, batches, set_append_time, set_base_offset, set_leader_epoch,
 };
 pub use key::{KeyError, KeyFormat, KeyValue, RAW_KEY_HEADER, needs_raw_key_header, read_key};
+pub use logical_types::{Destination, LogicalTypeError, decode_logical_types};
 pub use record::{Header, Headers, Record, Records};
 pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};

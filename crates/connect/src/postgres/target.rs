@@ -81,6 +81,14 @@ impl Target {
                 Some(Type::JSON | Type::JSONB) => Kind::Json,
                 Some(Type::TIMESTAMP | Type::TIMESTAMPTZ) => Kind::Timestamp,
                 Some(Type::BYTEA) => Kind::Bytes,
+                Some(
+                    Type::INT2
+                    | Type::INT4
+                    | Type::INT8
+                    | Type::NUMERIC
+                    | Type::FLOAT4
+                    | Type::FLOAT8,
+                ) => Kind::Number,
                 _ => Kind::Other,
             };
             let name = row.get(0);

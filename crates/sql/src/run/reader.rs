@@ -3,7 +3,7 @@
 //! The usual record is read in one quick pass, or from the columns in which the log has stored it. At anything
 //! unusual those give up, and the full parser decides.
 
-use tagline_batch::{KeyFormat, KeyValue, read_key};
+use tagline_batch::{Destination, KeyFormat, KeyValue, decode_logical_types, read_key};
 use tagline_stream::{FlatObject, JsonField, Message, Time};
 
 use crate::names::is_same_name;
@@ -48,7 +48,14 @@ impl RowReader {
         {
             return self.complete(self.read_fully(json)?, message);
         }
-        let row = match message.json_text().and_then(|json| self.read_quickly(json)) {
+        let text = message.json_text();
+        if text.map(str::len) != message.value.map(<[u8]>::len)
+            && let Some(plain) = self.decode_envelope(message)?
+        {
+            let plain = Message { value: Some(plain.as_bytes()), ..*message };
+            return self.complete(self.read_fully(plain.json_text().unwrap_or_default())?, message);
+        }
+        let row = match text.and_then(|json| self.read_quickly(json)) {
             Some(row) => row,
             None => {
                 let json = message.json().ok_or(
@@ -120,6 +127,32 @@ impl RowReader {
         values.collect()
     }
 
+    /// Connect's envelope with its values written plainly, if it has any that only its schema explains.
+    #[cold]
+    fn decode_envelope(&self, message: &Message<'_>) -> Result<Option<String>, Fault> {
+        let ([0, _, _, _, _, whole @ ..] | whole) = message.value.unwrap_or_default();
+        let whole = whole.strip_prefix("\u{feff}".as_bytes()).unwrap_or(whole);
+        if message.json().is_none_or(|it| it.len() == whole.len()) {
+            return Ok(None);
+        }
+        let Table { columns, primary_key, .. } = &self.table;
+        let destination = |name: Option<&str>| {
+            let column = match name {
+                Some(name) => columns
+                    .iter()
+                    .filter(|it| is_same_name(&it.0.name, name))
+                    .min_by_key(|it| it.0.name != name),
+                None => primary_key.first().map(|&at| &columns[at]),
+            };
+            match column {
+                Some((field, Origin::Field)) if field.ty.is_number() => Destination::Number,
+                Some((_, Origin::Field)) => Destination::Other,
+                _ => Destination::Verbatim,
+            }
+        };
+        decode_logical_types(whole, destination).map_err(|it| it.to_string())
+    }
+
     /// The record's JSON with what looks like Connect's envelope, if that is what the table describes.
     #[cold]
     fn described_envelope<'a>(&self, message: &Message<'a>) -> Option<&'a str> {
@@ -165,7 +198,14 @@ impl RowReader {
     pub fn read_key(&self, message: &Message<'_>) -> Result<GroupKey, Fault> {
         let Table { columns, primary_key, key_format, .. } = &self.table;
         let key = message.key.ok_or("a deletion needs a key")?;
-        let json = Message { value: message.key, ..*message }.json().unwrap_or(key);
+        let is_raw = KeyFormat::in_headers(message.headers).or(*key_format) == Some(KeyFormat::Raw);
+        let plain = if is_raw {
+            None
+        } else {
+            self.decode_envelope(&Message { value: message.key, ..*message })?
+        };
+        let key = plain.as_ref().map_or(key, |it| it.as_bytes());
+        let json = Message { value: Some(key), ..*message }.json().unwrap_or(key);
         let mut row = self.empty_row();
         if let &[at] = &primary_key[..] {
             let format = KeyFormat::in_headers(message.headers).or(*key_format);

@@ -8,7 +8,7 @@ use jiff::civil::date;
 use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use tagline_batch::{KeyError, KeyValue, read_key};
+use tagline_batch::{Destination, KeyError, KeyFormat, KeyValue, decode_logical_types, read_key};
 
 use crate::sink::{Misfit, Row};
 
@@ -52,12 +52,13 @@ impl Column {
     }
 }
 
-/// The types whose text is not simply that of the JSON value.
+/// The types whose text is not always that of the JSON value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Json,
     Timestamp,
     Bytes,
+    Number,
     Other,
 }
 
@@ -79,7 +80,45 @@ pub fn push_cells<'a>(
     let start = cells.len();
     cells.resize(start + columns.len(), Cell::Absent);
     let cells = &mut cells[start..];
-    match row.value.as_deref().map(|value| without_envelope(columns.iter(), value)) {
+    let key_columns = columns.iter().filter(|it| it.is_key);
+    let key = match row.key.as_deref() {
+        Some(key)
+            if row.key_format != Some(KeyFormat::Raw) && key_columns.clone().next().is_some() =>
+        {
+            Some(payload(key_columns, key)?)
+        }
+        key => key.map(Cow::Borrowed),
+    };
+    let value = row.value.as_deref().map(|value| payload(columns.iter(), value)).transpose()?;
+    let borrowed = |part: &Option<Cow<'a, [u8]>>| match *part {
+        Some(Cow::Owned(_)) => None,
+        Some(Cow::Borrowed(bytes)) => Some(Some(bytes)),
+        None => Some(None),
+    };
+    if let (Some(key), Some(value)) = (borrowed(&key), borrowed(&value)) {
+        return fill(columns, row, key, value, cells);
+    }
+    let mut decoded = cells.to_vec();
+    fill(columns, row, key.as_deref(), value.as_deref(), &mut decoded)?;
+    for (cell, decoded) in cells.iter_mut().zip(decoded) {
+        *cell = match decoded {
+            Cell::Absent => Cell::Absent,
+            Cell::Null => Cell::Null,
+            Cell::Text(text) => Cell::Text(text.into_owned().into()),
+        };
+    }
+    Ok(())
+}
+
+/// `key` and `value` are the row's, without any envelope.
+fn fill<'a>(
+    columns: &[Column],
+    row: &'a Row,
+    key: Option<&'a [u8]>,
+    value: Option<&'a [u8]>,
+    cells: &mut [Cell<'a>],
+) -> Result<(), Misfit> {
+    match value {
         // The parser's error would quote it.
         Some(value) if !value.trim_ascii_start().starts_with(b"{") => {
             return Err(Misfit("its value is not a JSON object".into()));
@@ -99,8 +138,6 @@ pub fn push_cells<'a>(
             cells[at] = cell;
         }
         if column.is_key && cells[at] == Cell::Absent {
-            let key_columns = columns.iter().filter(|it| it.is_key);
-            let key = row.key.as_deref().map(|key| without_envelope(key_columns, key));
             match key {
                 Some(key) if is_only_key => cells[at] = only_key_cell(column, row, key)?,
                 _ => {
@@ -118,6 +155,29 @@ pub fn push_cells<'a>(
         }
     }
     Ok(())
+}
+
+/// The same as [`without_envelope`], but with the values that the schema explains written plainly.
+fn payload<'a, 'c>(
+    columns: impl Iterator<Item = &'c Column> + Clone,
+    json: &'a [u8],
+) -> Result<Cow<'a, [u8]>, Misfit> {
+    let payload = without_envelope(columns.clone(), json);
+    if payload.len() == json.len() {
+        return Ok(json.into());
+    }
+    let destination = |name: Option<&str>| {
+        let named = columns.clone().filter(|it| name.is_none_or(|name| it.is_called(name)));
+        let column = named.min_by_key(|it| Some(it.name.as_str()) != name);
+        match column.filter(|it| !it.is_coordinate()).map(|it| it.kind) {
+            None | Some(Kind::Json) => Destination::Verbatim,
+            Some(Kind::Number) => Destination::Number,
+            Some(Kind::Bytes) => Destination::Bytes,
+            Some(Kind::Timestamp | Kind::Other) => Destination::Other,
+        }
+    };
+    let plain = decode_logical_types(json, destination).map_err(|it| Misfit(it.to_string()))?;
+    Ok(plain.map_or(payload.into(), |it| without_envelope(columns, it.as_bytes()).to_vec().into()))
 }
 
 /// The payload, if this is Kafka Connect's envelope and no column asks for either of its fields.

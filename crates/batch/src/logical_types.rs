@@ -1,0 +1,232 @@
+//! The values in Kafka Connect's envelope that only its schema explains.
+//!
+//! Connect writes bytes and decimals in base64, a date as a number of days, and a time of day as one of
+//! milliseconds. Read as they stand, many of those are valid values too, but other ones.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use jiff::SignedDuration;
+use jiff::civil::date;
+use serde::Deserialize;
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+
+/// Converting a decimal takes time by the square of its length.
+const MAX_DECIMAL_BYTES: usize = 512;
+const DAY_NS: i64 = 86_400_000_000_000;
+
+/// What a field is read into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Destination {
+    /// Nothing, or a column that keeps the JSON as it is.
+    Verbatim,
+    /// A column of numbers, which gets a date or a time as the number that stands for it.
+    Number,
+    /// A column of bytes, which gets them as `\x` and hexadecimal digits.
+    Bytes,
+    /// Any other column.
+    Other,
+}
+
+/// A field is not what its schema says, or is out of range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a value is not of the type that its Kafka Connect schema names, or is out of range")]
+pub struct LogicalTypeError;
+
+/// The envelope with such values written plainly, if it is an envelope and has any. `destination` is given
+/// the name of each field, or none for a payload that is no struct.
+pub fn decode_logical_types(
+    envelope: &[u8],
+    destination: impl Fn(Option<&str>) -> Destination,
+) -> Result<Option<String>, LogicalTypeError> {
+    #[derive(Deserialize)]
+    struct Envelope<'a> {
+        schema: Value,
+        #[serde(borrow)]
+        payload: &'a RawValue,
+    }
+    let Ok(Envelope { schema, payload }) = serde_json::from_slice(envelope) else {
+        return Ok(None);
+    };
+    let plain = match schema["fields"].as_array() {
+        Some(fields) => decode_struct(fields, payload.get(), |name| destination(Some(name)))?,
+        None => decode(&schema, payload.get(), destination(None))?,
+    };
+    Ok(plain.map(|it| format!(r#"{{"schema":null,"payload":{it}}}"#)))
+}
+
+/// The new JSON, unless it stays as it is.
+type Decoded = Result<Option<Box<RawValue>>, LogicalTypeError>;
+
+fn decode_struct(
+    schemas: &[Value],
+    json: &str,
+    destination: impl Fn(&str) -> Destination,
+) -> Decoded {
+    let Ok(mut fields) = serde_json::from_str::<BTreeMap<String, Box<RawValue>>>(json) else {
+        return Ok(None);
+    };
+    let mut has_changed = false;
+    let schemas = schemas.iter().filter_map(|it| Some((it["field"].as_str()?, it)));
+    for (name, schema) in BTreeMap::from_iter(schemas) {
+        if let Some(value) = fields.get_mut(name)
+            && let Some(plain) = decode(schema, value.get(), destination(name))?
+        {
+            (*value, has_changed) = (plain, true);
+        }
+    }
+    Ok(has_changed.then(|| to_raw_value(&fields).expect("its keys are strings")))
+}
+
+fn decode(schema: &Value, json: &str, destination: Destination) -> Decoded {
+    let name = schema["name"].as_str().unwrap_or_default();
+    let name = name
+        .strip_prefix("org.apache.kafka.connect.data.")
+        .or(name.strip_prefix("io.debezium.time."));
+    let text = match (schema["type"].as_str().unwrap_or_default(), name.unwrap_or_default()) {
+        _ if destination == Destination::Verbatim || json == "null" => return Ok(None),
+        ("array", _) => {
+            let items: Vec<Box<RawValue>> = serde_json::from_str(json).or(Err(LogicalTypeError))?;
+            let plain = |it: Box<RawValue>| {
+                Ok(decode(&schema["items"], it.get(), destination)?.unwrap_or(it))
+            };
+            let items: Result<Vec<_>, _> = items.into_iter().map(plain).collect();
+            return Ok(to_raw_value(&items?).ok());
+        }
+        // With `decimal.format=NUMERIC` it is a number already.
+        (_, "Decimal") if !json.starts_with('"') => return Ok(None),
+        (_, "Decimal") => return decimal(schema, json).map(Some).ok_or(LogicalTypeError),
+        ("bytes", _) if destination == Destination::Bytes => bytes(json).map(|bytes| {
+            format!("\\x{}", String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))))
+        }),
+        _ if destination == Destination::Number || json.starts_with('"') => return Ok(None),
+        (_, "Date") => after_1970(json, DAY_NS).map(|it| it.date().to_string()),
+        (_, name) => {
+            let (name, unit_ns) = match (name.strip_prefix("Micro"), name.strip_prefix("Nano")) {
+                (Some(name), _) => (name, 1_000),
+                (_, Some(name)) => (name, 1),
+                _ => (name, 1_000_000),
+            };
+            let time = after_1970(json, unit_ns);
+            match name {
+                "Time" if json.parse() == Ok(DAY_NS / unit_ns) => Some("24:00:00".into()),
+                "Time" => {
+                    time.filter(|it| it.date() == date(1970, 1, 1)).map(|it| it.time().to_string())
+                }
+                "Timestamp" => time.map(|it| format!("{it}Z")),
+                _ => return Ok(None),
+            }
+        }
+    };
+    Ok(to_raw_value(&text.ok_or(LogicalTypeError)?).ok())
+}
+
+fn bytes(json: &str) -> Option<Vec<u8>> {
+    STANDARD.decode(serde_json::from_str::<String>(json).ok()?).ok()
+}
+
+fn after_1970(count: &str, unit_ns: i64) -> Option<jiff::civil::DateTime> {
+    let ns = i128::from(count.parse::<i64>().ok()?) * i128::from(unit_ns);
+    let time =
+        date(1970, 1, 1).at(0, 0, 0, 0).checked_add(SignedDuration::try_from_nanos_i128(ns)?);
+    time.ok().filter(|it| it.year() > 0)
+}
+
+/// The bytes are the unscaled number, in two's complement and with the highest first.
+fn decimal(schema: &Value, json: &str) -> Option<Box<RawValue>> {
+    let scale: i16 = schema["parameters"]["scale"].to_string().trim_matches('"').parse().ok()?;
+    let mut bytes = bytes(json).filter(|it| it.len() <= MAX_DECIMAL_BYTES)?;
+    let is_negative = *bytes.first()? >= 0x80;
+    if is_negative {
+        let mut carry = true;
+        bytes.iter_mut().rev().for_each(|it| (*it, carry) = (!*it).overflowing_add(carry.into()));
+    }
+    let (mut digits, point) = (Vec::new(), scale.clamp(0, 3 * MAX_DECIMAL_BYTES as i16));
+    while digits.len() <= point as usize || bytes.iter().any(|&it| it != 0) {
+        let digit = bytes.iter_mut().fold(0, |rest, byte| {
+            let number = rest << 8 | u32::from(*byte);
+            *byte = (number / 10) as u8;
+            number % 10
+        });
+        digits.push(char::from_digit(digit, 10)?);
+    }
+    if point > 0 {
+        digits.insert(point as usize, '.');
+    }
+    digits.extend(is_negative.then_some('-'));
+    let number = String::from_iter(digits.iter().rev());
+    let exponent = i32::from(point) - i32::from(scale);
+    RawValue::from_string(if exponent == 0 { number } else { format!("{number}E{exponent}") }).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn plain(
+        name: &str,
+        scale: i32,
+        json: &str,
+        to: Destination,
+    ) -> Result<String, LogicalTypeError> {
+        let kind = if ["", "Decimal"].contains(&name) { "bytes" } else { "int64" };
+        let name = format!("org.apache.kafka.connect.data.{name}");
+        let schema = serde_json::json!({"type": kind, "name": name, "parameters": {"scale": scale.to_string()}});
+        Ok(decode(&schema, json, to)?.map_or(json.into(), |it| it.get().into()))
+    }
+
+    #[test]
+    fn a_decimal_has_the_digits_of_its_unscaled_number() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..5_000 {
+            let (number, scale) =
+                (rng.random::<i128>() >> rng.random_range(0..128), rng.random_range(0..45));
+            let json = format!("\"{}\"", STANDARD.encode(number.to_be_bytes()));
+            let text = plain("Decimal", scale, &json, Destination::Number).unwrap();
+            assert_eq!(text.replace('.', "").parse(), Ok(number));
+            assert_eq!(text.split_once('.').unwrap_or_default().1.len(), scale as usize);
+        }
+    }
+
+    #[test]
+    fn a_value_is_decoded_only_for_a_column_that_would_misread_it() {
+        for (name, json, to, expected) in [
+            ("Date", "2932896", Destination::Other, r#""9999-12-31""#),
+            ("Date", "-1", Destination::Other, r#""1969-12-31""#),
+            ("Date", "20822", Destination::Number, "20822"),
+            ("Time", "120000", Destination::Other, r#""00:02:00""#),
+            ("MicroTimestamp", "1500001", Destination::Other, r#""1970-01-01T00:00:01.500001Z""#),
+            ("", r#""AQID""#, Destination::Bytes, r#""\\x010203""#),
+            ("", r#""AQID""#, Destination::Other, r#""AQID""#),
+            ("Decimal", "12.5", Destination::Number, "12.5"),
+            ("Decimal", r#""BOI=""#, Destination::Verbatim, r#""BOI=""#),
+        ] {
+            assert_eq!(plain(name, 2, json, to).unwrap(), expected);
+        }
+        assert_eq!(plain("Decimal", -2, r#""BOI=""#, Destination::Number).unwrap(), "1250E2");
+    }
+
+    #[test]
+    fn any_value_under_any_schema_gives_json_or_an_error() {
+        let names = ["", "Decimal", "Date", "Time", "NanoTime", "Timestamp"];
+        let (mut rng, mut errors) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..5_000 {
+            let number = (rng.random::<i64>() >> rng.random_range(0..64)).to_string();
+            let json = *[&number, &number, r#""""#, r#""gA==""#, r#""?""#, "[]", "1.5"]
+                .choose(&mut rng)
+                .unwrap();
+            let scale = rng.random::<i32>() >> rng.random_range(14..32);
+            match plain(names.choose(&mut rng).unwrap(), scale, json, Destination::Bytes) {
+                Ok(text) => assert!(serde_json::from_str::<&RawValue>(&text).is_ok(), "{text}"),
+                Err(LogicalTypeError) => errors += 1,
+            }
+        }
+        assert!((1_000..4_000).contains(&errors), "{errors}");
+    }
+}
