@@ -135,6 +135,11 @@ impl Draft {
         self.shards.remove(&shard);
     }
 
+    /// Drops all that it has of every shard.
+    pub fn forget_all(&mut self) {
+        self.shards.clear();
+    }
+
     pub fn open_file(&mut self) -> Result<OpenFile, BackupError> {
         self.files_made += 1;
         let name = format!("{:06}-{:06}.slices", self.number, self.files_made);

@@ -123,6 +123,8 @@ pub struct BackupRun {
     /// How many attempts have failed since a cut was last made.
     failures: u32,
     last_setback: Option<String>,
+    /// Whether some shard's slices have failed to go on from those in the files.
+    has_met_mismatch: bool,
     /// The calls that have the shards forget the last cut.
     endings: BTreeSet<CallId>,
     next_topology_at: Duration,
@@ -156,6 +158,7 @@ impl BackupRun {
             cuts_made: 0,
             failures: 0,
             last_setback: None,
+            has_met_mismatch: false,
             endings: BTreeSet::new(),
             next_topology_at: TOPOLOGY_INTERVAL,
             rng: SmallRng::seed_from_u64(seed),
@@ -181,7 +184,11 @@ impl BackupRun {
             Err(Setback::Mismatch(shard, tag)) => {
                 let why = format!("shard {shard} has other slices of tag {tag} than were copied");
                 let retried = self.retry(why, session, now);
-                self.output.draft.forget(shard);
+                // A recovery or a rollback seldom takes only one shard back, and each would cost a cut.
+                match std::mem::replace(&mut self.has_met_mismatch, true) {
+                    true => self.output.draft.forget_all(),
+                    false => self.output.draft.forget(shard),
+                }
                 Err(retried.err()?)
             }
         };

@@ -224,6 +224,32 @@ fn records_that_a_rollback_of_all_folders_has_undone_are_not_carried_into_the_ne
 }
 
 #[test]
+fn a_backup_succeeds_however_many_shards_have_left_the_history_of_the_last_one() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 12, replicas: 3 }, None);
+    let tags = Vec::from_iter((0..12).map(|shard| Tag::local(ShardId(shard), 100, 0)));
+    let save = |stage: &mut Stage, count| {
+        for &tag in &tags {
+            let writer = stage.writer(tag.anchor());
+            stage.save_many(writer, tag, count);
+            stage.kill(writer.user);
+        }
+    };
+    let files = MemoryFiles::new(1);
+    let disks = Vec::from_iter(stage.nodes().map(|node| (node, stage.disk(node).snapshot())));
+    save(&mut stage, 2);
+    stage.back_up(&files).unwrap();
+    stage.nodes().for_each(|node| stage.stop(node, Stop::Kill));
+    for (node, disk) in disks {
+        stage.disk(node).restore(&disk);
+        stage.start(node).unwrap();
+    }
+    save(&mut stage, 5);
+    let (backup, _) = stage.back_up(&files).unwrap();
+    backup.verify(&|_| {}).unwrap();
+    assert!(tags.iter().all(|&tag| backup.end_offset(tag) == 5));
+}
+
+#[test]
 fn a_power_cut_at_any_step_of_a_backup_leaves_the_last_one_whole_and_the_next_one_possible() {
     let ((mut stage, writer, _), earlier) = (Stage::with_orders(80), MemoryFiles::new(1));
     stage.back_up(&earlier).unwrap();
