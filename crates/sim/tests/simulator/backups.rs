@@ -176,6 +176,15 @@ fn a_backup_gives_way_when_the_trims_that_it_holds_back_are_needed_to_free_a_dis
 }
 
 #[test]
+fn a_backup_gives_way_even_if_only_one_follower_is_short_of_room() {
+    let ((mut stage, _, _), files) = (Stage::with_orders(200), MemoryFiles::new(1));
+    let client = stage.begin_slow_backup(&files);
+    stage.order(Command::Trim(vec![(ORDERS, Stamp::MAX)]));
+    stage.disk(NODES[2]).set_capacity(stage.disk(NODES[2]).used_bytes() + (60 << 10));
+    assert!(matches!(stage.await_backup(client), Err(BackupError::DiskFull(HOME))));
+}
+
+#[test]
 fn a_deletion_in_the_middle_leads_to_a_new_cut_which_goes_on_from_what_was_copied() {
     let ((mut stage, writer, orders), files) = (Stage::with_orders(100), MemoryFiles::new(1));
     stage.save_many(writer, NOTES, 300);

@@ -160,6 +160,13 @@ impl Replica {
         self.counted_on(cx).into_iter().map(|node| cx.space_of(node)).fold(own, DiskSpace::max)
     }
 
+    /// Whether this replica or one that it hears from is short of room, even if no commit needs that one.
+    pub(crate) fn is_any_replica_short(&self, cx: &Context) -> bool {
+        let is_short =
+            |node| cx.space_of(node) >= DiskSpace::Low && cx.silence_ticks(node) <= ABSENCE_TICKS;
+        self.group_space(cx) >= DiskSpace::Low || self.peers(cx).into_iter().any(is_short)
+    }
+
     /// Cuts an append short at the first entry for which its receiver has no room. What is left still
     /// finds out how far the receiver's log goes.
     pub(crate) fn fit_append(&mut self, append: &mut eraftpb::Message, cx: &Context) {

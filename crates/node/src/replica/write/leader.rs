@@ -63,9 +63,12 @@ impl Replica {
         let leader = self.leader().filter(|&leader| leader != cx.me);
         let (lacks_commit_point, space) = (self.lacks_commit_point(), self.group_space(cx));
         let is_unproven = self.is_unproven_loss(&operation, cx);
+        let keeps_disk_full =
+            self.state.backups.prolongs_deferral(&operation) && self.is_any_replica_short(cx);
         let queued = match self.leadership.as_mut().filter(|_| !lacks_commit_point) {
             None => Err(Refusal::NotLeader(leader)),
             Some(_) if is_unproven => Err(Refusal::Busy),
+            Some(_) if keeps_disk_full => Err(Refusal::DiskFull),
             Some(it) => it.proposer.enqueue(asker, (operation, run_bytes), &self.state, space, cx),
         };
         if let Err(refusal) = queued {

@@ -148,9 +148,7 @@ impl Proposer {
         space: DiskSpace,
         cx: &Context,
     ) -> Result<(), Refusal> {
-        if space >= DiskSpace::Low && state.backups.prolongs_deferral(&operation) {
-            return Err(Refusal::DiskFull);
-        } else if self.queued_bytes > cx.tuning.backlog_bytes || is_premature(&operation, state) {
+        if self.queued_bytes > cx.tuning.backlog_bytes || is_premature(&operation, state) {
             return Err(Refusal::Busy);
         }
         let left_out = self.admit(&mut operation, state, space, cx).ok_or(Refusal::DiskFull)?;
