@@ -59,7 +59,8 @@ pub(crate) enum ReadPurpose {
     Page(ClientRequest),
     Seek(ClientRequest, Tag),
     Last(ClientRequest),
-    Copy(NodeId, u64),
+    /// For a peer's request with this id. The read begins at these trim points, later than was asked.
+    Copy(NodeId, u64, Vec<(Tag, tagline_log::Stamp)>),
     Backup(ClientRequest),
     /// A search for what is intact within a damaged range.
     Salvage(SliceRange),

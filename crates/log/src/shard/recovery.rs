@@ -43,8 +43,8 @@ impl ShardState {
         for (tag, trimmed, newest) in stored {
             self.last_stamp = self.last_stamp.max(trimmed).max(newest);
             self.tags.trim_despite_holds(tag, trimmed);
-            let after = self.tags.last_stamp(tag);
-            unlogged.extend((newest > after).then_some(SliceRange { tag, after, through: newest }));
+            let (after, through) = (self.tags.last_stamp(tag), newest.max(trimmed));
+            unlogged.extend((through > after).then_some(SliceRange { tag, after, through }));
         }
         let stamp = self.next_stamp();
         self.tags.retire(retired, stamp).expect("the shard had room to retire them before");

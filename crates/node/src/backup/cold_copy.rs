@@ -64,7 +64,9 @@ impl CopiedDirectory {
 
     /// A tag's next slices above `after`. None if this copy lacks them, or they are damaged.
     pub fn read(&mut self, shard: ShardId, tag: Tag, after: Stamp) -> Option<Page> {
-        let last = self.replicas.get(&shard)?.snapshot.0.tags.last_stamp(tag);
+        let state = &self.replicas.get(&shard)?.snapshot.0;
+        let last = state.tags.last_stamp(tag);
+        let after = Some(state.losses.skip(tag, after)).filter(|&it| it < last).unwrap_or(after);
         let ticket =
             (after < last).then(|| self.store.read(shard, vec![(tag, after)], last, PAGE_BYTES))?;
         while let Some(job) = self.store.poll_read_job() {

@@ -235,6 +235,9 @@ pub(crate) struct CopiedPage {
     pub shard_bytes: u64,
     /// Whether the sender's commits are slower than usual.
     pub is_strained: bool,
+    /// The trim point of each tag of which the sender has left slices out.
+    #[serde(with = "tagline_log::FieldSince::<21>")]
+    pub trims: Vec<(Tag, Stamp)>,
 }
 
 /// The parts of the `raft` crate's message that we use, in our own encoding.

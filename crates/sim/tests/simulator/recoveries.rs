@@ -4,7 +4,7 @@ mod interruptions;
 mod living_lost;
 mod warnings;
 
-use tagline_log::{NodeId, Position, ReadSpec, Role};
+use tagline_log::{Command, NodeId, Position, ReadSpec, Role};
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::full_disks::{bulk, pour};
@@ -163,6 +163,37 @@ fn a_source_that_was_in_the_middle_of_a_copy_serves_only_what_its_log_accounts_f
     NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
     assert!(stage.recover().may_lose_records());
     assert_eq!(orders(&mut stage), [kept]);
+}
+
+/// Its peers leave out what they trim during the copy, and it never gets the entry with that trim.
+#[test]
+fn a_source_that_has_copied_across_a_trim_has_no_hole() {
+    let mut stage = Stage::group(3);
+    let (survivor, writer, user) = (NODES[2], stage.writer(HOME), stage.user());
+    stage.stop(survivor, Stop::PowerCut);
+    let saved = stage.save_many(writer, ORDERS, 600);
+    stage.kill(writer.user);
+    NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(100)));
+    stage.start(survivor).unwrap();
+    stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 0);
+    stage.run_for(ms(150));
+    stage.client(user).call(HOME, Command::Trim(vec![(ORDERS, saved[549].stamp)]));
+    stage.step_until(|it| it.replica(survivor, HOME).is_some_and(|it| it.applied >= 600));
+    stage.isolate(survivor);
+    NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    stage.kill(user);
+    stage.recover();
+    stage.heal();
+    assert_eq!(orders(&mut stage), saved[550..]);
+}
+
+#[test]
+fn the_seeds_that_recovered_from_a_half_copied_replica_pass() {
+    use tagline_sim::{SeededRun, Subject};
+    for seed in [67328319422576, 224946139562105] {
+        let outcome = SeededRun { subject: Subject::Recovery, ..SeededRun::new(seed) }.run();
+        assert!(outcome.breaches.is_empty(), "{:?}", outcome.breaches);
+    }
 }
 
 #[test]

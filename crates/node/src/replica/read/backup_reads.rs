@@ -27,7 +27,9 @@ pub(super) fn serve(
     let can_serve = cx.backup_reads() < MAX_READS
         && cx.replay_allowance_bytes > 0
         && !cx.is_congested(asker.connection);
-    let Some(backup) = state.and_then(|it| it.backups.get(id)).filter(|_| can_serve) else {
+    let Some((state, backup)) =
+        state.and_then(|it| Some((it, it.backups.get(id)?))).filter(|_| can_serve)
+    else {
         return reply(asker, BackupPart::Unavailable, cx);
     };
     let part = match (read, &backup.snapshot) {
@@ -42,6 +44,8 @@ pub(super) fn serve(
                 && tags.is_sorted_by(|first, second| first.0 < second.0)
                 && tags.iter().all(|&(tag, after)| backup.pins(tag, after)) =>
         {
+            let tags =
+                tags.into_iter().map(|(tag, after)| (tag, state.losses.skip(tag, after))).collect();
             let ticket = cx.store.read(shard, tags, backup.cut, cx.tuning.page_bytes);
             return cx.await_store(ticket, shard, ReadPurpose::Backup(asker));
         }

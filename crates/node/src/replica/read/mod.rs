@@ -105,12 +105,16 @@ impl Replica {
         if !has_all || !is_named || cx.replay_allowance_bytes <= 0 {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
-        tags.iter_mut()
-            .for_each(|(tag, after)| *after = cx.store.trimmed(self.shard, *tag).max(*after));
+        let (mut trims, tells_of_trims) = (Vec::new(), cx.topology.format() >= 21);
+        for (tag, after) in &mut tags {
+            let trimmed = cx.store.trimmed(self.shard, *tag).min(through);
+            trims.extend((tells_of_trims && trimmed > *after).then_some((*tag, trimmed)));
+            *after = trimmed.max(*after);
+        }
         tags.retain(|&(_, after)| after < through);
         let page_bytes = cx.tuning.page_bytes << doublings.min(max_doublings(&cx.tuning));
         let ticket = cx.store.read(self.shard, tags, through, page_bytes);
-        cx.await_store(ticket, self.shard, ReadPurpose::Copy(peer, id));
+        cx.await_store(ticket, self.shard, ReadPurpose::Copy(peer, id, trims));
     }
 
     /// The last defence against a store that has lost slices without knowing: a tag's offsets are
@@ -148,7 +152,7 @@ impl Replica {
                 let result = result.and_then(|page| self.refuse_holes(page, cx));
                 self.subscriptions.handle_page(asker, ticket, result, cx);
             }
-            (ReadPurpose::Copy(peer, id), Event::Read { result, .. }) => {
+            (ReadPurpose::Copy(peer, id, trims), Event::Read { result, .. }) => {
                 let page = result.and_then(|page| self.refuse_holes(page, cx)).ok().map(|page| {
                     let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
                     cx.replay_allowance_bytes -= bytes as i64;
@@ -161,6 +165,7 @@ impl Replica {
                         applied,
                         shard_bytes,
                         is_strained,
+                        trims,
                     }
                 });
                 self.send(peer, Message::Copied { id, page }, cx);

@@ -354,7 +354,8 @@ impl Subscriber {
     fn unread(&self, state: &ShardState) -> impl Iterator<Item = (Tag, Stamp)> {
         let cursors = self.tags.iter().map(|&(tag, after)| {
             let passed_over = if tag.is_ticks() { state.tags.trimmed(tag) } else { Stamp::ZERO };
-            (tag, after.max(self.cursor).max(passed_over))
+            // The store may count what was given up as trimmed.
+            (tag, state.losses.skip(tag, after.max(self.cursor).max(passed_over)))
         });
         cursors.filter(|&(tag, after)| after < state.tags.last_stamp(tag).min(self.through))
     }

@@ -286,6 +286,8 @@ impl Replica {
         self.remember_applied(cx);
         offered.into_iter().for_each(|entry| self.remember(entry, cx));
         self.expect_entry(page.applied, cx);
+        // If that entry never comes, only these trims show a recovery what was left out.
+        page.trims.into_iter().for_each(|(tag, through)| cx.store.trim(self.shard, tag, through));
         let copier = &mut self.copier;
         match is_repair {
             true => cx.store.import_lacking(self.shard, page.slices),
