@@ -11,6 +11,7 @@
 //!
 //! `journal/recovery.md` has the argument for why this is safe.
 
+mod guests;
 mod known;
 mod moves;
 mod plan;

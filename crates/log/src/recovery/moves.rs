@@ -11,7 +11,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Survey;
-use crate::{Move, ShardId, Stamp, Tag, WriterId};
+use crate::{FieldSince, Move, ShardId, Stamp, Tag, WriterId};
 
 /// One of the things that a [`Move`] takes to another shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,13 +46,16 @@ impl Hop {
     }
 }
 
-/// What a shard that is being recovered is told of moves.
+/// What a shard that is being recovered is told of moves, and of writers on other shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostMoves {
     pub(crate) departures: Vec<Departure>,
     /// The shards that may lose entries in the same recovery. It stops expecting anything from those,
     /// since a mover may still be offering it what a lost seal returned.
     pub(crate) lossy_shards: Vec<ShardId>,
+    /// Its shared tags, each with a shard that has joined it for a writer that lives there.
+    #[serde(with = "FieldSince::<21>")]
+    pub(crate) guests: Vec<(Tag, ShardId)>,
 }
 
 /// An item that has left a shard.

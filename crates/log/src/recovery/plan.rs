@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
+use super::guests::KnownGuests;
 use super::{
     KnownMoves, LogSurvey, LostMoves, Order, PlanId, Recovery, Survey, Survivor, is_stopped,
 };
@@ -32,6 +33,8 @@ pub struct Plan {
     /// The moves that the replicas know of. The caller adds those of the catalog.
     #[serde(skip)]
     pub moves: KnownMoves,
+    #[serde(skip)]
+    guests: KnownGuests,
     /// What most of the nodes' clocks have reached.
     #[serde(skip)]
     wall_ms: u64,
@@ -112,7 +115,8 @@ impl Plan {
             }
         }
 
-        let mut plan = Self { moves: KnownMoves::of(surveys), ..Self::default() };
+        let (moves, guests) = (KnownMoves::of(surveys), KnownGuests::of(surveys));
+        let mut plan = Self { moves, guests, ..Self::default() };
         let mut stopped = Vec::new();
         for (&shard, placement) in &topology.shards {
             let mut answers = by_shard.remove(&shard).unwrap_or_default();
@@ -212,6 +216,7 @@ impl Plan {
             let moves = LostMoves {
                 departures: self.moves.departures(shard.shard),
                 lossy_shards: lossy.map(|it| it.shard).collect(),
+                guests: self.guests.at(shard.shard),
             };
             (shard.source.node, Order::Rewrite(recovery.into(), moves))
         })

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Hop, Recovery, Survivor};
 use crate::position::LogEnd;
 use crate::shard::Disks;
-use crate::{NodeId, NodeStatus, ReplicaStatus, Role, ShardId, Stamp, Tag, Topology};
+use crate::{FieldSince, NodeId, NodeStatus, ReplicaStatus, Role, ShardId, Stamp, Tag, Topology};
 
 /// What one node says when it is surveyed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,9 @@ pub struct LogSurvey {
     pub hops: Vec<Hop>,
     /// The tags that came from other shards and that it has compacted since, each with the stamp through which.
     pub compacted_arrivals: Vec<(Tag, Stamp)>,
+    /// The shared tags of other shards that its state or its log shows it to have joined.
+    #[serde(with = "FieldSince::<21>")]
+    pub joined: Vec<Tag>,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

@@ -229,7 +229,13 @@ impl ShardState {
         own.map(|(tag, copy)| (tag, copy.through)).collect()
     }
 
-    pub(super) fn make_up_for(&mut self, LostMoves { departures, lossy_shards }: LostMoves) {
+    pub(super) fn make_up_for(&mut self, lost: LostMoves) {
+        let LostMoves { departures, lossy_shards, guests } = lost;
+        for (tag, guest) in guests {
+            if tag.is_shared() && tag.anchor() == self.shard && !self.tags.retired().has(tag) {
+                self.tags.admit(tag, guest);
+            }
+        }
         departures.into_iter().for_each(|it| self.note_departure(it));
         let is_doubtful = |it: &MoveRecord| {
             it.is_awaited && it.from.is_some_and(|from| lossy_shards.contains(&from))

@@ -211,6 +211,11 @@ impl Tags {
         self.states.get(&tag).map_or(&[], |state| &state.guests)
     }
 
+    /// The shared tags of other shards that this one may write.
+    pub fn joined(&self) -> Vec<Tag> {
+        self.states.iter().filter(|(_, state)| state.joined).map(|(&tag, _)| tag).collect()
+    }
+
     pub fn holds(&self, tag: Tag) -> &[(HolderId, Stamp)] {
         self.states.get(&tag).map_or(&[], |state| &state.holds)
     }

@@ -2,6 +2,7 @@
 
 mod interruptions;
 mod living_lost;
+mod lost_admissions;
 mod warnings;
 
 use tagline_log::{Command, NodeId, Position, ReadSpec, Role};

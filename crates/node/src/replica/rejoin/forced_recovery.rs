@@ -64,7 +64,7 @@ impl Replica {
         let (mut groups, mut undecodable) = (members.groups().to_vec(), Vec::new());
         let mut is_usable =
             self.halted.as_ref().is_none_or(|it| !it.has_imported) && !self.has_diverged();
-        let mut hops = self.state.hops();
+        let (mut hops, mut joined) = (self.state.hops(), self.state.tags.joined());
         for entry in self.unapplied() {
             match entry::decode(entry) {
                 None => undecodable.push(entry.index),
@@ -81,13 +81,18 @@ impl Replica {
                 )) => {
                     last_stamp = last_stamp.max(it.floor);
                     for command in it.commands {
-                        if let Command::Adopt(sealed) = command {
-                            hops.extend(sealed.hops(self.shard));
+                        match command {
+                            Command::Adopt(sealed) => hops.extend(sealed.hops(self.shard)),
+                            Command::Join { tags, .. } => joined.extend(tags),
+                            _ => {}
                         }
                     }
                 }
                 Some(Decoded::Payload(_)) => {}
             }
+        }
+        if cx.topology.format() < 21 || self.has_diverged() {
+            joined.clear();
         }
         let commit_point = self.commit_point();
         let known = [self.ballot.0.committed, commit_point].into_iter().flatten().map(|it| it.end);
@@ -105,6 +110,7 @@ impl Replica {
             logged_ms: self.logged_ms(),
             hops: if self.has_diverged() { Vec::new() } else { hops },
             compacted_arrivals: self.state.compacted_arrivals(),
+            joined,
         }
     }
 
