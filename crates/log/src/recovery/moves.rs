@@ -68,24 +68,42 @@ pub(crate) struct Departure {
     pub(crate) stamp: Stamp,
     /// The offsets that it got on this shard, as far as they are known.
     pub(crate) offsets: Range<u64>,
+    /// Survivors on a later home stand for the offsets below this, so those are not lost.
+    #[serde(with = "FieldSince::<21>")]
+    pub(crate) compacted_below: u64,
 }
 
 /// Every move that any source knows of, by item and old home. No item is on a shard twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct KnownMoves(BTreeMap<MovedItem, BTreeMap<ShardId, Hop>>);
+pub struct KnownMoves {
+    hops: BTreeMap<MovedItem, BTreeMap<ShardId, Hop>>,
+    /// The offset below which each home has compacted each tag that it was given.
+    compacted_below: BTreeMap<(MovedItem, ShardId), u64>,
+}
 
 impl KnownMoves {
     /// Those that the surveyed replicas know of.
     pub fn of(surveys: &[Survey]) -> Self {
         let mut moves = Self::default();
-        moves.extend(surveys.iter().flat_map(|it| &it.logs).flat_map(|it| &it.hops).copied());
+        for log in surveys.iter().flat_map(|it| &it.logs) {
+            moves.extend(log.hops.iter().copied());
+            log.compacted_below
+                .iter()
+                .for_each(|&(tag, end)| moves.note_compacted(tag, log.shard, end));
+        }
         moves
+    }
+
+    /// Notes that survivors on `home` stand for a tag's offsets below `end`.
+    pub(crate) fn note_compacted(&mut self, tag: Tag, home: ShardId, end: u64) {
+        let known = self.compacted_below.entry((MovedItem::Tag(tag), home)).or_default();
+        *known = end.max(*known);
     }
 
     /// Adds what another source knows.
     pub fn extend(&mut self, hops: impl IntoIterator<Item = Hop>) {
         for hop in hops {
-            let known = self.0.entry(hop.item).or_default().entry(hop.from).or_insert(hop);
+            let known = self.hops.entry(hop.item).or_default().entry(hop.from).or_insert(hop);
             if known.to == hop.to {
                 known.stamp = known.stamp.max(hop.stamp);
                 known.offset = known.offset.max(hop.offset);
@@ -96,7 +114,7 @@ impl KnownMoves {
 
     /// Each item's moves, in the order in which they were made.
     pub fn trails(&self) -> impl Iterator<Item = Vec<Hop>> {
-        self.0.iter().map(|(&item, hops)| trail(item, hops.clone()))
+        self.hops.iter().map(|(&item, hops)| trail(item, hops.clone()))
     }
 
     /// All that has left `shard`.
@@ -105,7 +123,11 @@ impl KnownMoves {
             let nth = trail.iter().position(|hop| hop.from == shard)?;
             let (Hop { item, to, stamp, offset, .. }, arrival) = (trail[nth], trail[..nth].last());
             let offsets = arrival.map_or(0, |it| it.offset)..offset;
-            Some(Departure { item, came_from: arrival.map(|it| it.from), to, stamp, offsets })
+            let copies =
+                trail[nth..].iter().filter_map(|it| self.compacted_below.get(&(item, it.to)));
+            let (came_from, compacted_below) =
+                (arrival.map(|it| it.from), *copies.max().unwrap_or(&0));
+            Some(Departure { item, came_from, to, stamp, offsets, compacted_below })
         };
         self.trails().filter_map(departure).collect()
     }

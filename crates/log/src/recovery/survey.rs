@@ -54,6 +54,9 @@ pub struct LogSurvey {
     /// The shared tags of other shards that its state or its log shows it to have joined.
     #[serde(with = "FieldSince::<21>")]
     pub joined: Vec<Tag>,
+    /// For the compacted arrivals, the offset after the last one that their survivors stand for.
+    #[serde(with = "FieldSince::<21>")]
+    pub compacted_below: Vec<(Tag, u64)>,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

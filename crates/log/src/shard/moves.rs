@@ -221,12 +221,11 @@ impl ShardState {
         hops
     }
 
-    /// The tags that were moved here and have their survivors here, each with the last stamp that those stand for.
-    pub fn compacted_arrivals(&self) -> Vec<(Tag, Stamp)> {
+    /// The tags that were moved here and have their survivors here, with those.
+    pub fn compacted_arrivals(&self) -> impl Iterator<Item = (Tag, &crate::Survivors)> {
         let arrivals = self.tags.stays.0.iter().filter(|(_, it)| it.from.is_some());
         let copies = arrivals.filter_map(|(&tag, _)| Some((tag, self.tags.survivors(tag)?)));
-        let own = copies.filter(|(_, copy)| copy.tag.anchor() == self.shard);
-        own.map(|(tag, copy)| (tag, copy.through)).collect()
+        copies.filter(|(_, copy)| copy.tag.anchor() == self.shard)
     }
 
     pub(super) fn make_up_for(&mut self, lost: LostMoves) {
@@ -255,7 +254,7 @@ impl ShardState {
             MovedItem::Tag(tag) if !self.tags.retired().has(tag) => {
                 stamp = stamp.max(self.tags.last_stamp(tag).plus(1));
                 if self.tags.stays.restore_departure(tag, &departure, stamp) {
-                    self.tags.skip_lost(tag, departure.offsets);
+                    self.tags.skip_lost(tag, departure.offsets, departure.compacted_below);
                 }
             }
             MovedItem::Writer(_) | MovedItem::Tag(_) => {}

@@ -176,10 +176,11 @@ impl Tags {
     }
 
     /// Makes a gap of those of the tag's `offsets` on this shard whose slices a recovery has lost.
-    pub(super) fn skip_lost(&mut self, tag: Tag, offsets: std::ops::Range<u64>) {
+    /// A later home has survivors for those below `kept_below`.
+    pub(super) fn skip_lost(&mut self, tag: Tag, offsets: std::ops::Range<u64>, kept_below: u64) {
         let state = self.states.entry(tag).or_default();
         state.arrival.1 = state.arrival.1.max(offsets.start);
-        let start = state.last.end_offset().max(offsets.start);
+        let start = state.last.end_offset().max(offsets.start).max(kept_below);
         state.gaps.add(start..offsets.end.min(crate::MAX_OFFSET_FLOOR));
     }
 

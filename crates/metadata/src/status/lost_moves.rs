@@ -25,9 +25,12 @@ pub(super) async fn warnings(client: &Client, catalog: &Catalog) -> Vec<String> 
 /// Whether the shards lead a reader to `home`, each going on at the offset where the last one ended.
 fn leads_to(trail: &[(ShardId, TagInfo)], home: ShardId) -> bool {
     let Some(moves) = trail.iter().position(|&(shard, _)| shard == home) else { return false };
+    let compacted_below = trail[moves].1.survivors.as_ref().map_or(0, |it| it.offsets.end);
+    // Survivors, or their expiry, account for offsets whose slices a recovered home has lost.
+    let accounted_below = compacted_below.max(trail[moves].1.expired_below);
     trail.windows(2).take(moves).all(|homes| {
         let [(_, old), (_, new)] = [&homes[0], &homes[1]];
         let end = old.last.map_or(0, |last| last.end_offset()).max(old.arrival_offset);
-        (end..=old.gaps.skip(end)).contains(&new.arrival_offset)
+        (end..=old.gaps.skip(end.max(accounted_below))).contains(&new.arrival_offset)
     })
 }

@@ -63,7 +63,12 @@ impl Cluster {
 
     fn known_moves(&self) -> KnownMoves {
         let mut moves = KnownMoves::default();
-        self.shards.iter().for_each(|shard| moves.extend(shard.state.hops()));
+        for (home, Shard { state, .. }) in SHARDS.into_iter().zip(&self.shards) {
+            moves.extend(state.hops());
+            state
+                .compacted_arrivals()
+                .for_each(|(tag, it)| moves.note_compacted(tag, home, it.offsets.end));
+        }
         moves
     }
 
@@ -127,5 +132,37 @@ fn whatever_each_shard_loses_a_tag_has_one_home_and_readers_are_led_to_all_that_
             assert!(last.stamp < slice.stamp, "{kept:?}");
             slice
         });
+    }
+}
+
+#[test]
+fn offsets_that_a_later_home_has_survivors_for_become_no_gap() {
+    for (compacted_below, lost) in [(3, 9), (9, 3), (12, 0), (18, 0)] {
+        let (mut cluster, home) = (Cluster::after_two_moves(), SHARDS[2]);
+        let tag = Tag::local(home, LOCAL.space(), 1000);
+        cluster.run(home, Command::Publish(vec![PublishItem::new(tag, 1, None, b"x")])).unwrap();
+        let [last, through] = [tag, LOCAL].map(|it| cluster.shards[2].state.tags.last_stamp(it));
+        let (offsets, tombstones_dropped_below) = (0..compacted_below, 0);
+        let new = Some(crate::Survivors {
+            tag,
+            first: last,
+            last,
+            bytes: 1,
+            through,
+            offsets,
+            tombstones_dropped_below,
+        });
+        let compact = crate::Compact { version: 0, tag: LOCAL, old: None, new };
+        cluster.run(home, Command::Compact(compact.into())).unwrap();
+
+        cluster.recover([0, 0, cluster.pasts[2].len() - 1]);
+        let mut gaps = OffsetGaps::default();
+        for (id, shard) in SHARDS.into_iter().zip(&cluster.shards) {
+            gaps.merge(&shard.state.tags.gaps(LOCAL, id));
+        }
+        assert_eq!(
+            (gaps.count(0..compacted_below), gaps.count(0..18)),
+            (compacted_below, 18 - lost)
+        );
     }
 }

@@ -91,8 +91,11 @@ impl Replica {
                 Some(Decoded::Payload(_)) => {}
             }
         }
+        let compacted = || self.state.compacted_arrivals();
+        let mut compacted_below =
+            Vec::from_iter(compacted().map(|(tag, it)| (tag, it.offsets.end)));
         if cx.topology.format() < 21 || self.has_diverged() {
-            joined.clear();
+            (joined, compacted_below) = Default::default();
         }
         let commit_point = self.commit_point();
         let known = [self.ballot.0.committed, commit_point].into_iter().flatten().map(|it| it.end);
@@ -109,8 +112,9 @@ impl Replica {
             end_ms: last_stamp.0 / 1_000_000,
             logged_ms: self.logged_ms(),
             hops: if self.has_diverged() { Vec::new() } else { hops },
-            compacted_arrivals: self.state.compacted_arrivals(),
+            compacted_arrivals: compacted().map(|(tag, it)| (tag, it.through)).collect(),
             joined,
+            compacted_below,
         }
     }
 
