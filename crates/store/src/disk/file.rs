@@ -31,6 +31,7 @@ pub struct FileDisk {
     folder: File,
     open: Mutex<OpenFiles>,
     writes_directly: bool,
+    is_read_only: bool,
     recent_writes: Mutex<RecentWrites>,
     read_ahead: Mutex<ReadAhead>,
 }
@@ -73,6 +74,7 @@ impl FileDisk {
         match folder.try_lock() {
             Ok(()) => Self {
                 writes_directly: direct::is_supported(&folder),
+                is_read_only: false,
                 path,
                 folder,
                 open: Mutex::default(),
@@ -84,6 +86,12 @@ impl FileDisk {
             Err(TryLockError::WouldBlock) => Err(OpenError::InUse { folder: name() }),
             Err(TryLockError::Error(error)) => Err(refused(error)),
         }
+    }
+
+    /// Opens its files only for reading, so that they can be on a read-only mount. Every write then fails.
+    pub fn read_only(mut self) -> Self {
+        self.is_read_only = true;
+        self
     }
 
     /// Keeps up to so much of the last seconds of the write-ahead log in memory, if that bypasses the page cache.
@@ -122,7 +130,8 @@ impl FileDisk {
         if access == Access::Direct {
             options.custom_flags(OFlags::DIRECT.bits() as i32);
         }
-        let file = options.read(true).write(true).create(create).open(self.path_of(name))?;
+        let file =
+            options.read(true).write(!self.is_read_only).create(create).open(self.path_of(name))?;
         if access == Access::Exact {
             _ = fadvise(&file, 0, None, Advice::Random);
         } else if access == Access::Direct {
@@ -316,6 +325,15 @@ impl Disk for FileDisk {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_read_only_disk_opens_no_file_for_writing() {
+        let (folder, name) = (tempfile::tempdir().unwrap(), FileName::LossNote);
+        FileDisk::open(folder.path()).unwrap().write(name, 0, b"kept").unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap().read_only();
+        assert_eq!(disk.read(name, 0, &mut [0; 8]).unwrap(), 4);
+        assert!(disk.write(name, 0, b"lost").is_err());
+    }
 
     #[test]
     fn a_folder_is_free_once_its_disk_is_dropped_even_if_a_child_has_the_descriptor() {

@@ -47,7 +47,7 @@ impl Source {
             is_secured |= Shape::saved(path)?.is_some_and(|shape| shape.is_secure);
             for folder in folders {
                 check_finished(&folder)?;
-                disks.push(Arc::new(FileDisk::open(folder)?));
+                disks.push(Arc::new(FileDisk::open(folder)?.read_only()));
             }
         }
         let location = Vec::from_iter(paths.iter().map(|path| path.to_string_lossy())).join(", ");
