@@ -108,7 +108,7 @@ async fn check_is_not_clients(name: &str, admin: &Admin, catalog: &Catalog) -> a
     let Some(stream) = stream else { return Ok(()) };
     let partitions = admin.client().survey(&Vec::from_iter(stream.tags())).await?;
     ensure!(
-        partitions.iter().all(|it| it.end_offset() == 0),
+        partitions.iter().all(|it| it.last.is_none()),
         "the job cannot start: clients have written to stream {name}, and would be shut out of it; \
          give that output another name"
     );
