@@ -21,7 +21,7 @@ use tagline_log::{
     ShardId, Stamp, Topology, WriterId, format, offset_floor,
 };
 use tagline_metadata::protocol::encode;
-use tagline_metadata::{CATALOG_TAG, Catalog, Entry};
+use tagline_metadata::{CATALOG_TAG, Catalog, Entry, Node};
 use tagline_node::RestoredDirectory;
 use tagline_store::{Disk, StoreConfig};
 
@@ -66,7 +66,7 @@ pub struct Bootstrap {
     /// The offset of every partition's next record.
     pub next_offset: u64,
     old_cluster: ClusterId,
-    /// As the source has it.
+    /// As the source has it, but with the new nodes.
     catalog: Catalog,
     /// The control shard's state, before the new catalog is appended.
     control: Bytes,
@@ -76,7 +76,9 @@ impl<'a> Restore<'a> {
     /// Plans a restore. It writes nothing.
     pub fn new(source: &'a dyn RestoreSource, cluster: NewCluster) -> Result<Self, BackupError> {
         let NewCluster { identity, founders, replicas, time_ms } = cluster;
-        let (catalog, old) = (source.catalog()?, source.snapshots());
+        let (mut catalog, old) = (source.catalog()?, source.snapshots());
+        let describe = |it: &InitialNode| Node { rack: it.rack.clone(), ..Node::at(&it.address) };
+        catalog.nodes = founders.iter().map(|it| (it.id, Arc::new(describe(it)))).collect();
         let first = genesis(&founders, (old.len() as u16).saturating_sub(1).max(1), replicas)?;
         let mut topology = Topology {
             // Above that of the topology that a founder works out from its arguments.

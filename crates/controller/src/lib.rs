@@ -338,7 +338,10 @@ impl Controller {
         let known = self.scribe.ahead().nodes.get(&beat.id);
         let known = known.filter(|known| known.address == beat.node.address);
         if let Some(known) = known.filter(|_| !self.scribe.is_backlogged()) {
-            let node = Node { disk: beat.node.disk.or(known.disk), ..beat.node.clone() };
+            // A node that is started without a rack stays on the one that it was restored to, or last named.
+            let rack =
+                if beat.node.rack.is_empty() { &known.rack } else { &beat.node.rack }.clone();
+            let node = Node { disk: beat.node.disk.or(known.disk), rack, ..beat.node.clone() };
             if **known != node {
                 self.scribe.stage([Change::Node(beat.id, Arc::new(node))]);
             }

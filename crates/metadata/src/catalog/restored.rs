@@ -1,10 +1,12 @@
 //! The first catalog of a cluster that is restored from a backup.
 
+use std::sync::Arc;
+
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tagline_log::{ClusterId, Move, Tag, Topology};
+use tagline_log::{ClusterId, Move, NodeId, Tag, Topology};
 
-use super::{Catalog, Settings};
+use super::{Catalog, Node, Settings};
 
 /// A shard's term is never this far beyond that of its milestone, which each new leader reports at once.
 const UNREPORTED_TERMS: u64 = 128;
@@ -22,6 +24,7 @@ pub(super) struct Origin {
 impl Catalog {
     /// The same streams, jobs, users and shards on other nodes, with no workers yet. Versions go on,
     /// so new claims are higher than all that the shards remember. `old` is the backup's cluster.
+    /// Each node gets the rack that this catalog lists under its id.
     pub fn restored(
         self,
         old: ClusterId,
@@ -32,9 +35,13 @@ impl Catalog {
         let first_cluster = Some(self.first_cluster(old));
         let origin = Origin { first_cluster, epoch_base, epochs_of_moves: OrdMap::new() };
         let new = Self::founded(cluster, topology, Default::default());
+        let with_rack = |(id, node): (&NodeId, &Arc<Node>)| {
+            let rack = self.nodes.get(id).map(|it| it.rack.clone()).unwrap_or_default();
+            (*id, Arc::new(Node { rack, ..Node::clone(node) }))
+        };
         Self {
             cluster: new.cluster,
-            nodes: new.nodes,
+            nodes: new.nodes.iter().map(with_rack).collect(),
             shards: new.shards,
             topology_version: new.topology_version,
             lineage: new.lineage,
