@@ -74,11 +74,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         (Source::open(&args.from, &args.lost)?, &args.machines);
     let (source, name) = (&*contents, name.as_ref().unwrap_or(&contents.cluster().name));
     let shards = (source.snapshots().len() as u16).saturating_sub(1);
-    let shape = Shape::restored(&args.shape, name, shards, is_secured)?;
-    let (founders, replicas) = match create.len() {
-        0 => (shape.checked_founders()?, shape.replicas),
-        nodes => (create.clone(), args.shape.replicas.unwrap_or(if nodes < 3 { 1 } else { 3 })),
-    };
+    let mut shape = Shape::restored(&args.shape, name, shards, is_secured)?;
+    let nodes = if create.is_empty() { shape.founders.into() } else { create.len() };
+    let former = source.catalog()?.data_replicas();
+    let replicas = args.shape.replicas.unwrap_or(default_replicas(former, nodes));
+    shape.replicas = replicas;
+    let founders = if create.is_empty() { shape.checked_founders()? } else { create.clone() };
     let target = Target::new(&args.dir, &founders, *node)?;
     // What can be refused is refused before other machines count on this one.
     target.check_empty()?;
@@ -118,6 +119,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let outcome = format!(
         "restored it as the new cluster {identity}, whose partitions go on at offset {next_offset}"
     );
+    if usize::from(replicas) < former {
+        eprintln!("each shard had {former} replicas, and has {replicas} in the new cluster");
+    }
     report.print(&args.report, format_args!("{outcome}\n{next}"))
 }
 
@@ -131,6 +135,11 @@ impl Args {
         )?;
         Ok(time.duration_since(UNIX_EPOCH)?.as_millis() as u64)
     }
+}
+
+/// As many as the old cluster had and at least three, as far as there are nodes for them.
+fn default_replicas(former: usize, nodes: usize) -> u16 {
+    [5, 3].into_iter().find(|&count| usize::from(count) <= former.max(3).min(nodes)).unwrap_or(1)
 }
 
 /// All that the machines of one restore must agree on.
@@ -148,4 +157,16 @@ fn wait_out_second(time_ms: u64) {
     let next = UNIX_EPOCH + Duration::from_secs(time_ms / 1000 + 1);
     let left = next.duration_since(SystemTime::now()).unwrap_or_default();
     std::thread::sleep(left.min(Duration::from_secs(1)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restored_cluster_has_fewer_replicas_than_the_old_one_only_for_lack_of_nodes() {
+        let on_nodes = |former| [1, 2, 3, 4, 5, 9].map(|nodes| default_replicas(former, nodes));
+        assert_eq!(on_nodes(5), [1, 1, 3, 3, 5, 5]);
+        assert_eq!([on_nodes(1), on_nodes(3)], [[1, 1, 3, 3, 3, 3]; 2]);
+    }
 }
