@@ -8,8 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tagline_dataflow::task::OffsetReader;
 use tagline_log::backup::{RetainedTag, ShardSnapshot};
-use tagline_log::{ClusterIdentity, NodeId, Placement, ShardId, Slice, SliceMeta, Stamp, Tag};
+use tagline_log::{
+    ClusterIdentity, NodeId, Placement, Position, ShardId, Slice, SliceMeta, Stamp, Tag,
+};
 use tagline_node::CopiedDirectory;
 use tagline_store::{Disk, Page};
 
@@ -42,7 +45,8 @@ impl ColdCopy {
         }
         let directories = directories.into_iter().map(Mutex::new).collect();
         let copy = Self { location, cluster, directories, snapshots, holders };
-        copy.check_against_catalog().map(|()| copy)
+        copy.check_against_catalog()?;
+        copy.check_against_tasks().map(|()| copy)
     }
 
     /// The nodes that hold a shard, and whose directories are not among the copies. An old copy of a disk looks
@@ -76,6 +80,47 @@ impl ColdCopy {
             }
         }
         Ok(())
+    }
+
+    /// Notices a shard that ends before a record that a task has read from it. One that has lost such a
+    /// record in a recovery has gone on beyond it since.
+    fn check_against_tasks(&self) -> Result<(), BackupError> {
+        let is_missing = |it: &Position| {
+            self.snapshots.get(&it.shard).is_some_and(|shard| shard.last_stamp() < it.stamp)
+        };
+        for job in self.catalog()?.jobs.values() {
+            for (task, _) in job.tasks() {
+                if let Some(Position { shard, .. }) =
+                    self.last_read(job.changelog(task.index))?.into_iter().find(is_missing)
+                {
+                    return Err(self.refuse(format!(
+                        "shard {shard} is older than the state of job {}, which has read records that it \
+                         lacks. Stop every node before copying any",
+                        job.plan.name
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// How far the task with this changelog has read its inputs, as far as its markers can be decoded.
+    fn last_read(&self, changelog: Tag) -> Result<Vec<Position>, BackupError> {
+        let ends = self.snapshots.iter().map(|(&shard, it)| (it.end_offset(changelog), shard));
+        let mut reader = OffsetReader::new(changelog);
+        for (_, home) in BTreeSet::from_iter(ends.filter(|&(end, _)| end > 0)) {
+            let mut replay = |slices: Vec<Slice>| {
+                for slice in &slices {
+                    // A replay cannot begin inside a commit that has several markers.
+                    if reader.pass(slice).is_err() {
+                        reader = OffsetReader::new(changelog);
+                    }
+                }
+                Ok(())
+            };
+            self.read_tags(home, &|tag| tag == changelog, &|_| {}, &mut replay)?;
+        }
+        Ok(reader.last_read())
     }
 
     /// The page after `last` and above `after`, from the first replica that has it without a hole.

@@ -72,7 +72,7 @@ pub use crate::graph::Origin;
 pub(crate) use crate::graph::outbox::Part;
 pub(crate) use handover::HandoverStore;
 pub use holds::HoldsAndTrims;
-pub(crate) use offset_reader::OffsetReader;
+pub use offset_reader::OffsetReader;
 pub(crate) use store_reader::StoreReader;
 pub use truncation_check::TruncationCheck;
 pub use urgency::Urgency;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tagline_log::{ShardId, Slice, Tag};
+use tagline_log::{Position, ShardId, Slice, Tag};
 use tagline_state::Changelog;
 use tagline_state::encoding::DecodeError;
 
@@ -11,7 +11,8 @@ use super::marker::{Header, Markers};
 
 type Offsets = BTreeMap<(Tag, ShardId), u64>;
 
-pub(crate) struct OffsetReader {
+/// Replays a task's markers, and keeps only how far it has read its inputs.
+pub struct OffsetReader {
     markers: Markers,
     changelog: Changelog,
     inputs: Inputs,
@@ -28,6 +29,7 @@ pub(crate) struct CommitRange {
 }
 
 impl OffsetReader {
+    /// It has yet to be given a marker.
     pub fn new(changelog: Tag) -> Self {
         let (markers, inputs) = (Markers::new(changelog), Inputs::new());
         Self { markers, changelog: Changelog::of_first(inputs.store()), inputs, stride: None }
@@ -42,12 +44,21 @@ impl OffsetReader {
     }
 
     /// Takes the marker in question. Gives its instance, and the commit whose outputs it has.
-    pub fn finish(mut self, slice: &Slice) -> Result<(u64, CommitRange), DecodeError> {
+    pub(crate) fn finish(mut self, slice: &Slice) -> Result<(u64, CommitRange), DecodeError> {
         let header = Header::of(slice)?;
         if !header.is_delivery() {
             self.examine(slice)?;
         }
         Ok((header.instance(), self.stride.ok_or(DecodeError)?))
+    }
+
+    /// Where the last slice lies that the markers so far have read, of each input on each shard.
+    pub fn last_read(&self) -> Vec<Position> {
+        let mut positions = Vec::new();
+        self.inputs
+            .reached
+            .for_each(|(_, shard), it| positions.push(Position { stamp: it.stamp, shard }));
+        positions
     }
 
     fn examine(&mut self, slice: &Slice) -> Result<(), DecodeError> {
