@@ -19,7 +19,7 @@ impl Node {
         let stored = self.replicas.values().flat_map(|replica| replica.saved_recoveries(cx));
         Survey {
             status: self.status(),
-            topology: cx.topology.clone(),
+            topology: self.newest_known_topology().clone(),
             wall_ms: cx.wall_ns() / 1_000_000,
             was_rewound: self.was_rewound,
             logs: self.replicas.values().map(|replica| replica.survey(cx)).collect(),

@@ -13,6 +13,7 @@ mod forced_recovery;
 mod format_switch;
 pub mod health;
 mod interface;
+mod introductions;
 mod link_probes;
 mod peer;
 mod peer_input;
@@ -98,6 +99,8 @@ pub struct Node {
     was_rewound: bool,
     /// Whether a recovery has given up its disk, so that it is about to be stopped.
     is_given_up: bool,
+    /// The newest topology that a node outside its own has sent.
+    unheeded_topology: Option<Topology>,
 }
 
 impl Node {
@@ -172,6 +175,7 @@ impl Node {
             ends_questions: Vec::new(),
             was_rewound: false,
             is_given_up: false,
+            unheeded_topology: None,
         };
         node.follow_topology();
         node.announce_saved_recoveries();

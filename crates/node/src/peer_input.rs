@@ -41,6 +41,7 @@ impl Node {
         }
 
         match envelope.contents {
+            Contents::Topology(topology) if !cx.heeds(from) => self.note_unheeded(topology),
             _ if !cx.heeds(from) => {}
             Contents::Topology(topology) if topology.conflicts_with(&cx.topology) => {}
             Contents::Topology(topology) => self.set_topology(topology),

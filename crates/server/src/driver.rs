@@ -49,6 +49,7 @@ pub(crate) struct Channels {
     pub identity: Identity,
     pub started: Instant,
     pub offers: watch::Receiver<Topology>,
+    pub lacks_controller: watch::Receiver<bool>,
     pub topology: watch::Sender<Topology>,
     pub leading: watch::Sender<BTreeMap<ShardId, u64>>,
     pub foreign: mpsc::Sender<OtherProtocol>,
@@ -286,6 +287,9 @@ impl Driver {
         self.link_monitor.handle_tick(&mut self.node);
         self.load_meter.handle_tick(&self.helpers);
         self.node.handle_tick();
+        if *self.wiring.lacks_controller.borrow() {
+            self.node.introduce_itself();
+        }
         self.peers.handle_tick(self.node.patience_ticks());
     }
 

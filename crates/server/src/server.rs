@@ -45,6 +45,7 @@ pub struct Server {
     shortcut: LocalNode,
     runtime: tokio::runtime::Handle,
     offered: watch::Sender<Topology>,
+    controller_alarm: watch::Sender<bool>,
     topology: watch::Receiver<Topology>,
     leading: watch::Receiver<BTreeMap<ShardId, u64>>,
     failure: watch::Receiver<Option<String>>,
@@ -68,6 +69,7 @@ impl Server {
 
         let (shortcut, local) = LocalNode::listen(identity.node);
         let (offered, offers) = watch::channel(Topology::default());
+        let (controller_alarm, lacks_controller) = watch::channel(false);
         let (topology_in, topology) = watch::channel(node.topology().clone());
         let (leading_in, leading) = watch::channel(BTreeMap::new());
         let (failure_in, failure) = watch::channel(None);
@@ -81,6 +83,7 @@ impl Server {
             identity: identity.clone(),
             started,
             offers,
+            lacks_controller,
             topology: topology_in,
             leading: leading_in,
             foreign: foreign_in,
@@ -118,6 +121,7 @@ ask_for_short_time_slice();
             shortcut,
             runtime: handle,
             offered,
+            controller_alarm,
             topology,
             leading,
             failure,
@@ -163,6 +167,11 @@ ask_for_short_time_slice();
     /// Gives the node a topology to work towards, if it is newer than the one it has.
     pub fn set_topology(&self, topology: Topology) {
         self.offered.send_replace(topology);
+    }
+
+    /// While this is set, the node [introduces itself](tagline_node::Node::introduce_itself) to all the others.
+    pub fn lacks_controller(&self) -> watch::Sender<bool> {
+        self.controller_alarm.clone()
     }
 
     /// The topology that the node works towards, from its disk, its owner or its peers.

@@ -94,6 +94,7 @@ impl Agent {
         let (gap_reporter, gap) = watch::channel(None);
         tasks.spawn(desk.serve(questions, leading.clone(), gap.clone()));
         let (in_touch, is_in_touch) = watch::channel(true);
+        tasks.spawn(redial::stand_in(is_in_touch.clone(), server.lacks_controller()));
         let (reporter, progress) = watch::channel(Default::default());
         tasks.spawn(catalog_follower::follow_log(
             client.clone(),

@@ -9,13 +9,16 @@ use std::time::Duration;
 use tagline_log::{Client, Topology};
 use tagline_metadata::Admin;
 use tagline_metadata::protocol::Request;
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use crate::Controller;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// Silent nodes take turns, so many in each period.
 const NODES_AT_ONCE: usize = 16;
+/// A controller that is out of reach for this long is not merely being replaced.
+const OUTAGE: Duration = Duration::from_secs(1);
 
 pub(super) struct Redial {
     due: Instant,
@@ -49,5 +52,21 @@ impl Redial {
 pub(super) async fn answer(client: Client, topology: Topology) {
     if !topology.conflicts_with(&client.topology().await) {
         client.learn(topology);
+    }
+}
+
+/// Has this node call on the others by itself, for as long as it reaches no controller.
+pub(super) async fn stand_in(
+    mut is_in_touch: watch::Receiver<bool>,
+    lacks_controller: watch::Sender<bool>,
+) {
+    while is_in_touch.wait_for(|is_in_touch| !is_in_touch).await.is_ok() {
+        if timeout(OUTAGE, is_in_touch.wait_for(|&it| it)).await.is_err() {
+            lacks_controller.send_replace(true);
+        }
+        if is_in_touch.wait_for(|&it| it).await.is_err() {
+            return;
+        }
+        lacks_controller.send_replace(false);
     }
 }

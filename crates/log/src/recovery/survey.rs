@@ -12,7 +12,7 @@ use crate::{FieldSince, NodeId, NodeStatus, ReplicaStatus, Role, ShardId, Stamp,
 pub struct Survey {
     /// Its state.
     pub status: NodeStatus,
-    /// Where it takes the shards to be.
+    /// Where the shards are, by the newest word that it has had.
     pub topology: Topology,
     /// Its clock, in Unix time.
     pub wall_ms: u64,

@@ -63,6 +63,18 @@ impl World {
         }
     }
 
+    /// Lets time pass in which no node reaches a controller.
+    pub fn run_without_controller(&mut self, time: std::time::Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.run_for(tagline_log::TICK);
+            for node in self.nodes() {
+                self.process(node).into_iter().for_each(|it| it.node.introduce_itself());
+                self.wake(node.into());
+            }
+        }
+    }
+
     /// Every recovery that a node has been told to store, whether or not it has.
     pub fn recoveries(&self) -> &[Recovery] {
         &self.recoveries

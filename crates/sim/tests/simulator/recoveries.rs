@@ -3,6 +3,7 @@
 mod interruptions;
 mod living_lost;
 mod lost_admissions;
+mod stale_topologies;
 mod warnings;
 
 use tagline_log::{Command, NodeId, Position, ReadSpec, Role};
