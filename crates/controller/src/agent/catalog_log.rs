@@ -16,10 +16,10 @@ use tagline_metadata::{CATALOG_TAG, Catalog, Entry, Settings};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::RETRY_PAUSE;
 use super::mover::Mover;
 use super::redial::Redial;
-use super::rollback_check::{self, RollbackCheck};
+use super::rollback_check::RollbackCheck;
+use super::{RETRY_PAUSE, recovered_catalog};
 use crate::Controller;
 
 /// A catalog that cannot be decoded will hardly be better soon, and each attempt costs a fence.
@@ -57,8 +57,7 @@ impl CatalogLog {
         loop {
             if let Ok(writer) = client.writer(spec).await
                 && let Some((mut catalog, run)) = inherit(&client, &cluster, &writer).await
-                && let Ok(recovery) =
-                    rollback_check::after_recovery(&client, node, &mut catalog).await
+                && let Ok(recovery) = recovered_catalog::adopt(&client, node, &mut catalog).await
             {
                 let ask = |branch| RollbackCheck::ask(&client, &catalog, branch);
                 let mut later_catalogs = first_branch.map(ask).unwrap_or_default();

@@ -9,6 +9,7 @@ mod catalog_log;
 mod commit_points;
 mod mover;
 mod new_shards;
+mod recovered_catalog;
 mod redial;
 mod requests;
 mod retention;

@@ -7,13 +7,12 @@
 //! A restore of all nodes leaves no such catalog, since a node that was added after the backup is
 //! not listed. Nor does a disk of the undone history count later on, since the controller branches.
 //!
-//! After a recovery of the control shard, the controller goes on from such a catalog instead.
+//! After a recovery of the control shard, the controller [goes on](super::recovered_catalog) from such a catalog instead.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tagline_log::protocol::{self, NodeQuery};
-use tagline_log::{Client, Failure, NodeId, ShardId, Topology};
+use tagline_log::{Client, NodeId, Topology};
 use tagline_metadata::protocol::{Reply, Request};
 use tagline_metadata::{Admin, Catalog};
 use tokio::task::JoinSet;
@@ -76,27 +75,7 @@ impl RollbackCheck {
     }
 }
 
-/// If the control shard, which `node` leads, has been recovered since `catalog` was written, replaces that
-/// with the latest catalog that a node remembers. Gives the id of the branch that must then be begun.
-pub(super) async fn after_recovery(
-    client: &Client,
-    node: NodeId,
-    catalog: &mut Catalog,
-) -> Result<Option<u64>, Failure> {
-    let protocol::Reply::Survey(survey) = client.inquire(node, NodeQuery::Survey).await? else {
-        return Err(Failure::Unknown);
-    };
-    let recoveries = survey.recoveries.iter().filter(|it| it.shard == ShardId::CONTROL);
-    let branch = recoveries.map(|it| it.at_ms).max().filter(|&it| !catalog.has_branch(it));
-    if let Some(branch) = branch
-        && let Some(later) = RollbackCheck::ask(client, catalog, branch).first().await
-    {
-        *catalog = later;
-    }
-    Ok(branch)
-}
-
-async fn persist(admin: &Admin, node: NodeId, request: &Request) -> Option<Catalog> {
+pub(super) async fn persist(admin: &Admin, node: NodeId, request: &Request) -> Option<Catalog> {
     loop {
         match admin.ask(node, request).await {
             Some(Reply::Catalog { catalog, .. }) => return Some(*catalog),
@@ -107,7 +86,7 @@ async fn persist(admin: &Admin, node: NodeId, request: &Request) -> Option<Catal
 }
 
 /// Whether `catalog` has grown from the one whose topology is `own`, and not beside it.
-fn follows(catalog: &Catalog, own: &Topology) -> bool {
+pub(super) fn follows(catalog: &Catalog, own: &Topology) -> bool {
     catalog.topology_version() >= own.version && !catalog.topology().conflicts_with(own)
 }
 

@@ -12,6 +12,7 @@ mod lineage;
 mod locations;
 mod member;
 mod policy;
+mod recovered;
 mod release;
 mod restored;
 mod settings;
