@@ -73,6 +73,9 @@ pub enum Change {
     /// Raises [`Catalog::format`].
     #[serde(with = "tagline_log::VariantSince::<19>")]
     Format(u32),
+    /// Passes over so many spaces and job ids, which changes that a recovery has lost may have handed out.
+    #[serde(with = "tagline_log::VariantSince::<21>")]
+    SkipIds(u32),
 }
 
 impl Catalog {
@@ -81,6 +84,12 @@ impl Catalog {
         self.version += 1;
         match change.clone() {
             Change::SkipVersion(version) => self.version = self.version.max(version + 1),
+            Change::SkipIds(count) => {
+                self.use_spaces_below(
+                    self.next_space().saturating_add(count).min(tagline_log::Tag::MAX_SPACE),
+                );
+                self.jobs_used = self.jobs_used.saturating_add(count);
+            }
             Change::Settings(settings) => self.settings = settings,
             Change::Node(id, node) => {
                 let old = self.nodes.insert(id, node.clone());
