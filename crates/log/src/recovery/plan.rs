@@ -120,19 +120,27 @@ impl Plan {
         let mut stopped = Vec::new();
         for (&shard, placement) in &topology.shards {
             let mut answers = by_shard.remove(&shard).unwrap_or_default();
-            answers.sort_by_key(|it| (Reverse(it.rank()), it.log.survivor.node));
+            answers.sort_by_key(|it| {
+                let node = it.log.survivor.node;
+                (Reverse(it.rank()), placement.leaving.contains(&node), node)
+            });
             let silent = Vec::from_iter(placement.holders().filter(|it| !answering.contains(it)));
             let statuses =
                 Vec::from_iter(answers.iter().map(|it| (it.log.survivor.node, it.status)));
-            let obstacle = if !is_stopped(&statuses, |node| answering.contains(&node)) {
-                plan.lost_slices.extend(lost_slices(&answers).map(|lost| (shard, lost)));
-                find_dependence(&answers).filter(|_| !silent.is_empty())
-            } else if let Some(obstacle) = find_obstacle(&answers, placement) {
-                Some(obstacle)
-            } else {
-                stopped.push((shard, answers, silent));
-                continue;
+            // A node that the shard has left answers for it no more.
+            let holds = |node| {
+                placement.holders().any(|it| it == node) || statuses.iter().any(|it| it.0 == node)
             };
+            let obstacle =
+                if !is_stopped(&statuses, |node| answering.contains(&node) && holds(node)) {
+                    plan.lost_slices.extend(lost_slices(&answers).map(|lost| (shard, lost)));
+                    find_dependence(&answers).filter(|_| !silent.is_empty())
+                } else if let Some(obstacle) = find_obstacle(&answers, placement) {
+                    Some(obstacle)
+                } else {
+                    stopped.push((shard, answers, silent));
+                    continue;
+                };
             plan.unplanned.extend(obstacle.map(|obstacle| UnplannedShard {
                 shard,
                 obstacle,

@@ -3,19 +3,27 @@
 
 use super::{Members, ShardState, SliceRange, TermStart};
 use crate::recovery::{LostMoves, Recovery};
-use crate::{Spaces, Stamp, Tag, offset_floor};
+use crate::{NodeId, Spaces, Stamp, Tag, offset_floor};
 
 /// How many recoveries a shard remembers.
 const KEPT_RECOVERIES: usize = 64;
 
 impl ShardState {
     /// Makes the survivors the voters, and records `recovery`. The state is then as of its end.
-    pub fn recover(&mut self, recovery: Recovery, moves: LostMoves) {
+    ///
+    /// A node that is `leaving` the shard does not get back a vote that it has given up. The catalog may have
+    /// ended that move already, and the node deletes its replica as soon as it hears of that.
+    pub fn recover(&mut self, recovery: Recovery, moves: LostMoves, leaving: &[NodeId]) {
         self.begin_term();
         self.make_up_for(moves);
         let (term, index) = (recovery.term, recovery.source.end.index + 1);
         self.lineage.push(TermStart { term, index, id: Some(recovery.source.incarnation as u32) });
-        let voters = Vec::from_iter(recovery.survivors().map(|it| it.node));
+        let mut voters = Vec::from_iter(recovery.survivors().map(|it| it.node));
+        voters.retain(|node| {
+            *node == recovery.source.node
+                || !leaving.contains(node)
+                || self.members.voters.contains(node)
+        });
         self.members = Members {
             changes: self.members.changes + 1,
             generation: self.members.generation + 1,

@@ -93,7 +93,11 @@ impl Cluster {
                 accepts_loss: true,
             };
             let (departures, lossy_shards) = (moves.departures(shard), SHARDS.to_vec());
-            state.recover(recovery, LostMoves { departures, lossy_shards, guests: Vec::new() });
+            state.recover(
+                recovery,
+                LostMoves { departures, lossy_shards, guests: Vec::new() },
+                &[],
+            );
         }
     }
 }

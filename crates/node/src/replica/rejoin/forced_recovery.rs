@@ -158,7 +158,7 @@ impl Replica {
         self.applied = recovery.end();
         self.state.edit(|state| {
             state.give_up_unlogged(cx.store.extents(self.shard), &cx.store.retired(self.shard));
-            state.recover(recovery, moves);
+            state.recover(recovery, moves, &cx.placement(self.shard).leaving);
         });
 
         // This write decides. If a crash loses those after it, the next start makes up for them.

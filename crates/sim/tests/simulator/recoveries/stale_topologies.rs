@@ -31,3 +31,11 @@ fn nodes_that_were_off_lead_a_survey_to_those_that_were_added_meanwhile() {
     stage.run_without_controller(ms(2000));
     assert!(stale.iter().all(|&node| knows(&stage, node)));
 }
+
+/// A move has ended just before the power cut, and no node has heard of that.
+#[test]
+fn a_node_that_has_left_the_group_is_not_made_a_voter_again() {
+    use tagline_sim::{SeededRun, Subject};
+    let outcome = SeededRun { subject: Subject::Recovery, ..SeededRun::new(880103556) }.run();
+    assert!(outcome.breaches.is_empty(), "{:?}", outcome.breaches);
+}
