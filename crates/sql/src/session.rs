@@ -13,6 +13,8 @@ use crate::run::{PLAN_PARAM, QUERY_PARAM};
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
 const STACK_BYTES: usize = 512 << 20;
+/// From this format on, every worker can run plans of the second version.
+const SECOND_VERSION_FORMAT: u32 = 21;
 /// A job keeps so much of its statement's text.
 const MAX_SHOWN_CHARS: usize = 10_000;
 
@@ -40,18 +42,26 @@ pub struct Insert {
     pub warnings: Vec<String>,
     /// The plan that releases before format 21 made of the same query.
     former_plan: String,
+    needs_second_version: bool,
 }
 
 impl Insert {
     /// Whether a job with these parameters runs the same query.
     pub fn has_plan_of(&self, params: &tagline_stream::Params) -> bool {
-        let plans = [&self.spec.params[PLAN_PARAM], &self.former_plan];
-        params.get(PLAN_PARAM).is_some_and(|it| plans.contains(&it))
+        let is_same_text = params.get(QUERY_PARAM) == self.spec.params.get(QUERY_PARAM);
+        params.get(PLAN_PARAM).is_some_and(|it| {
+            [&self.spec.params[PLAN_PARAM], &self.former_plan].contains(&it)
+                || is_same_text && StoredPlan::are_alike_but_for_dates(it, &self.former_plan)
+        })
     }
 
-    /// The format that the cluster must have, unless every release can run its plan.
-    pub fn needed_format(&self) -> Option<u32> {
-        (self.spec.params[PLAN_PARAM] != self.former_plan).then_some(21)
+    /// The plan for a new job in a cluster of this format, or else the format that it needs.
+    pub fn plan_for(&self, format: u32) -> std::result::Result<&String, u32> {
+        match format {
+            SECOND_VERSION_FORMAT.. => Ok(&self.spec.params[PLAN_PARAM]),
+            _ if self.needs_second_version => Err(SECOND_VERSION_FORMAT),
+            _ => Ok(&self.former_plan),
+        }
     }
 }
 
@@ -217,8 +227,17 @@ impl Session {
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
         let former_plan = plan.in_first_version();
+        let needs_second_version = plan.needs_second_version();
         spec.params.insert(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string());
-        Ok(Action::Insert(Insert { spec, stream, is_upsert, standbys, warnings, former_plan }))
+        Ok(Action::Insert(Insert {
+            spec,
+            stream,
+            is_upsert,
+            standbys,
+            warnings,
+            former_plan,
+            needs_second_version,
+        }))
     }
 }
 

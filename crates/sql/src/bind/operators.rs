@@ -2,6 +2,7 @@
 
 use super::Typed;
 use crate::expr::{Arithmetic, Comparison, Expr, Function};
+use crate::value::time::DAY_MS;
 use crate::value::{Type, Value, cast};
 
 /// A result, or why the operands do not fit.
@@ -82,6 +83,9 @@ pub(super) fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Che
         (Add, Type::Interval, Type::Date | Type::Timestamp, _) => {
             return arithmetic(Add, right, left);
         }
+        (Add | Subtract, Type::Date, Type::Interval, _) if is_whole_days(&right.expr) => {
+            call(left, right, 0, Type::Date)
+        }
         (Add | Subtract, Type::Date | Type::Timestamp, Type::Interval, _) => {
             call(left, right, 0, Type::Timestamp)
         }
@@ -128,4 +132,14 @@ pub(super) fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Che
             ));
         }
     })
+}
+
+fn is_whole_days(interval: &Expr) -> bool {
+    match interval {
+        Expr::Literal(Value::Integer(ms)) => ms % DAY_MS == 0,
+        Expr::Call(Function::Arithmetic(Arithmetic::Multiply, _) | Function::Negate, args) => {
+            args.iter().any(is_whole_days)
+        }
+        _ => false,
+    }
 }

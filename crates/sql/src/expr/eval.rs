@@ -107,6 +107,9 @@ impl Function {
                 Value::Text(time::format(*ms, pattern)?)
             }
             (Self::Text(function), _) => function.apply(values)?,
+            (Self::ParseTime, [Value::Text(text)]) => {
+                time::parse(text.trim_ascii()).map_or(Value::Null, Value::Integer)
+            }
             (Self::Former(function), _) => function.apply_as_formerly(values)?,
             _ => unreachable!("the planner has checked the arguments of {self:?}"),
         })

@@ -3,21 +3,71 @@
 //! A retraction must give what its row gave, even if an earlier release computed that row. So a function whose results
 //! are corrected stays here as it was, for the [plans that need it](crate::plan::StoredPlan).
 
-use super::{Arithmetic, Expr, Function, Rounding};
-use crate::value::{Double, Fault, Value};
+use super::{Arithmetic, Expr, Function, Rounding, TextFunction};
+use crate::value::{Double, Fault, Type, Value, cast};
 
 impl Expr {
-    /// Makes it give what it gave in the first version.
-    pub fn keep_former_results(&mut self) {
-        let Self::Call(function, args) = self else { return };
-        args.iter_mut().for_each(Self::keep_former_results);
-        if matches!(
-            (&*function, &args[..]),
-            (Function::Arithmetic(Arithmetic::Multiply, ..0), _)
-                | (Function::Round(Rounding::Nearest), [_, Self::Literal(Value::Double(_))])
-        ) {
-            *function = Function::Former(Box::new(function.clone()));
+    /// Makes it round as it did in the first version.
+    pub fn keep_former_rounding(&mut self) {
+        self.visit_mut(&mut |expr| {
+            if let Self::Call(function, args) = expr
+                && let (Function::Arithmetic(Arithmetic::Multiply, ..0), _)
+                | (Function::Round(Rounding::Nearest), [_, Self::Literal(Value::Double(_))]) =
+                    (&*function, &args[..])
+            {
+                *function = Function::Former(Box::new(function.clone()));
+            }
+        });
+    }
+
+    /// Makes it read, write and match text as it did in the first version.
+    pub fn keep_former_texts(&mut self) {
+        self.visit_mut(&mut |expr| {
+            let Self::Call(function, _) = expr else { return };
+            match function {
+                Function::Cast(from, to) | Function::TryCast(from, to) => {
+                    if let (Type::Text, Type::Boolean | Type::Integer(_))
+                    | (Type::Double, Type::Text) = (from, to)
+                    {
+                        *function = Function::Former(Box::new(function.clone()));
+                    }
+                }
+                Function::Text(
+                    TextFunction::Matches(pattern)
+                    | TextFunction::Extract(pattern, _)
+                    | TextFunction::ReplaceMatches(pattern),
+                ) => pattern.keep_former_results(),
+                _ => {}
+            }
+        });
+    }
+
+    /// Replaces the functions that the first version lacked with what it had in their place.
+    pub fn use_former_functions(&mut self) {
+        self.visit_mut(&mut |expr| {
+            if let Self::Call(function @ Function::ParseTime, _) = expr {
+                *function = Function::Cast(Type::Text, Type::Timestamp);
+            }
+        });
+    }
+
+    /// Drops all that tells a date from a timestamp. The first version took a date plus some days for a timestamp.
+    pub fn treat_dates_as_timestamps(&mut self) {
+        self.visit_mut(&mut |expr| match expr {
+            Self::Call(Function::Cast(Type::Timestamp, Type::Date), args) => *expr = args.remove(0),
+            Self::Call(
+                Function::Cast(from @ Type::Date, _) | Function::TryCast(from @ Type::Date, _),
+                _,
+            ) => *from = Type::Timestamp,
+            _ => {}
+        });
+    }
+
+    fn visit_mut(&mut self, visit: &mut impl FnMut(&mut Self)) {
+        if let Self::Call(_, args) = self {
+            args.iter_mut().for_each(|it| it.visit_mut(visit));
         }
+        visit(self);
     }
 }
 
@@ -36,6 +86,8 @@ impl Function {
                     false => (value / unit).round() * unit,
                 })
             }
+            (&Self::Cast(from, to), [value]) => cast::convert(value, from, to),
+            (&Self::TryCast(from, to), [value]) => Ok(cast::convert(value, from, to).unwrap_or_default()),
             _ => self.apply(values),
         }
     }

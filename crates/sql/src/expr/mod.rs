@@ -52,6 +52,8 @@ pub(crate) enum Function {
     Text(TextFunction),
     /// A function as the first version of plans computed it.
     Former(Box<Function>),
+    /// The timestamp that a text has, or else null.
+    ParseTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

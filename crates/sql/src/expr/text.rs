@@ -82,14 +82,14 @@ impl TextFunction {
                     .filter(|_| !text(1).is_empty() && !first.is_empty());
                 index.and_then(|at| part(first, text(1), at)).map_or(Value::Null, Value::text)
             }
-            Self::Matches(pattern) => Value::Boolean(pattern.0.is_match(first)),
+            Self::Matches(pattern) => Value::Boolean(pattern.regex.is_match(first)),
             Self::Extract(pattern, group) => {
-                let found = pattern.0.captures(first).and_then(|it| it.get(*group));
+                let found = pattern.regex.captures(first).and_then(|it| it.get(*group));
                 found.map_or(Value::Null, |it| Value::text(it.as_str()))
             }
             Self::ReplaceMatches(pattern) => {
-                check_size(pattern.0.find_iter(first).count() * text(1).len())?;
-                Value::text(pattern.0.replace_all(first, NoExpand(text(1))))
+                check_size(pattern.regex.find_iter(first).count() * text(1).len())?;
+                Value::text(pattern.regex.replace_all(first, NoExpand(text(1))))
             }
             Self::JsonValue(path) => json::scalar_at(first, path).unwrap_or_default(),
         })
@@ -109,9 +109,19 @@ fn part<'a>(text: &'a str, separator: &str, index: usize) -> Option<&'a str> {
 /// A regular expression, which is stored as its text.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub(crate) struct Pattern(Regex);
+pub(crate) struct Pattern {
+    text: String,
+    regex: Regex,
+}
 
 impl Pattern {
+    /// Makes its classes go by Unicode, as they did in the first version of plans.
+    pub(super) fn keep_former_results(&mut self) {
+        if let Ok(regex) = Regex::new(&self.text) {
+            self.regex = regex;
+        }
+    }
+
     /// The pattern of `LIKE`.
     pub fn like(like: &str, escape: Option<char>) -> Result<Self, String> {
         let (mut regex, mut chars) = (String::from("(?s)^"), like.chars());
@@ -130,7 +140,7 @@ impl Pattern {
 
     /// How many groups it has, with the whole match.
     pub fn groups(&self) -> usize {
-        self.0.captures_len()
+        self.regex.captures_len()
     }
 }
 
@@ -138,18 +148,32 @@ impl TryFrom<String> for Pattern {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        Regex::new(&text).map(Self).map_err(|error| error.to_string())
+        let (mut rewritten, mut chars) = (String::new(), text.chars());
+        while let Some(next) = chars.next() {
+            // These escapes mean something else in Java, and so in Flink.
+            match (next == '\\').then(|| chars.next()).flatten() {
+                Some('d') => rewritten += "[[:digit:]]",
+                Some('D') => rewritten += "[[:^digit:]]",
+                Some('s') => rewritten += "[[:space:]]",
+                Some('S') => rewritten += "[[:^space:]]",
+                Some('w') => rewritten += "[[:word:]]",
+                Some('W') => rewritten += "[[:^word:]]",
+                Some(plain @ ('<' | '>')) => rewritten.push(plain),
+                escaped => rewritten.extend([next].into_iter().chain(escaped)),
+            }
+        }
+        Ok(Self { regex: Regex::new(&rewritten).map_err(|error| error.to_string())?, text })
     }
 }
 
 impl From<Pattern> for String {
     fn from(pattern: Pattern) -> Self {
-        pattern.0.as_str().into()
+        pattern.text
     }
 }
 
 impl PartialEq for Pattern {
     fn eq(&self, other: &Self) -> bool {
-        self.0.as_str() == other.0.as_str()
+        self.regex.as_str() == other.regex.as_str()
     }
 }

@@ -11,8 +11,9 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use tagline_batch::KeyFormat;
 
-use super::{Join, Node, Operator, Plan};
+use super::{Join, Lookup, Node, Operator, Origin, Plan};
 use crate::expr::Expr;
+use crate::value::Type;
 
 /// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
 pub(crate) struct StoredPlan(pub Option<Plan>);
@@ -47,7 +48,40 @@ impl Additions {
 impl Plan {
     /// What a release that had only the first version stored for the same query.
     pub fn in_first_version(&self) -> String {
-        encode(1, self)
+        let mut former = self.clone();
+        former.root.visit_mut(&mut |node| exprs_of(node).for_each(Expr::use_former_functions));
+        encode(1, &former)
+    }
+
+    /// Whether the first version would ignore an option, or settle on wrong rows or amounts.
+    pub fn needs_second_version(&self) -> bool {
+        let mut root = self.root.clone();
+        root.visit_mut(&mut keep_former_rounding);
+        root != self.root || self.rekeys_in_order || !Additions::of(self).key_formats.is_empty()
+    }
+}
+
+impl StoredPlan {
+    /// Whether two plans differ at most in whether some values are dates or timestamps.
+    pub fn are_alike_but_for_dates(one: &str, other: &str) -> bool {
+        let [one, other] = [one, other].map(|text| {
+            let mut plan = decode(text)?;
+            plan.root.visit_mut(&mut |node| {
+                exprs_of(node).for_each(Expr::treat_dates_as_timestamps);
+                match &mut node.operator {
+                    Operator::Project(exprs) => {
+                        *node = node.inputs.remove(0).project(exprs.clone())
+                    }
+                    Operator::Scan(table) | Operator::Versions(table) => {
+                        let computed = table.columns.iter_mut().filter(|it| it.1 != Origin::Field);
+                        computed.for_each(|(field, _)| field.ty = Type::Null);
+                    }
+                    _ => {}
+                }
+            });
+            Some(plan)
+        });
+        one == other
     }
 }
 
@@ -61,22 +95,40 @@ fn decode(text: &str) -> Option<Plan> {
     let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
     let (mut plan, rest) = postcard::take_from_bytes::<Plan>(&bytes).ok()?;
     match version {
-        "1" => plan.root.visit_mut(&mut keep_former_results),
+        "1" => plan.root.visit_mut(&mut |node| {
+            keep_former_rounding(node);
+            // These may make the keys of state and of records, so they stay even where nothing is retracted.
+            exprs_of(node).for_each(Expr::keep_former_texts);
+        }),
         "2" => postcard::from_bytes::<Additions>(rest).ok()?.add_to(&mut plan),
         _ => return None,
     }
     Some(plan)
 }
 
-/// Rows that are never retracted get the corrected results in any version.
-fn keep_former_results(node: &mut Node) {
-    match (node.is_updating(), &mut node.operator) {
-        (true, Operator::Filter(condition) | Operator::Join(Join { condition, .. })) => {
-            condition.keep_former_results();
-        }
-        (true, Operator::Project(exprs)) => exprs.iter_mut().for_each(Expr::keep_former_results),
-        _ => {}
+/// Rows that are never retracted are rounded correctly in any version.
+fn keep_former_rounding(node: &mut Node) {
+    // A scan retracts the values that it has stored.
+    if node.is_updating() && !node.inputs.is_empty() {
+        exprs_of(node).for_each(Expr::keep_former_rounding);
     }
+}
+
+fn exprs_of(node: &mut Node) -> impl Iterator<Item = &mut Expr> {
+    let exprs = match &mut node.operator {
+        Operator::Filter(condition)
+        | Operator::Join(Join { condition, .. })
+        | Operator::Lookup(Lookup { condition, .. }) => vec![condition],
+        Operator::Project(exprs) => exprs.iter_mut().collect(),
+        Operator::Scan(table) | Operator::Versions(table) => {
+            Vec::from_iter(table.columns.iter_mut().filter_map(|(_, origin)| match origin {
+                Origin::Computed(expr) => Some(expr),
+                _ => None,
+            }))
+        }
+        _ => Vec::new(),
+    };
+    exprs.into_iter()
 }
 
 impl fmt::Display for StoredPlan {

@@ -8,8 +8,32 @@ use super::{Double, Fault, Type, Value, decimal};
 /// An error quotes at most so many characters of a value.
 const QUOTED_CHARS: usize = 60;
 
-/// Converts a value, if [`Type::can_cast_to`] allows that.
+/// `CAST`. As in Flink, it reads more texts than a field may have, and writes a double as Java does.
 pub(crate) fn cast(value: &Value, from: Type, to: Type) -> Result<Value, Fault> {
+    match (value, to) {
+        (Value::Text(text), Type::Boolean) => match &*text.trim_ascii().to_ascii_lowercase() {
+            "t" | "y" | "yes" | "1" => Ok(Value::Boolean(true)),
+            "f" | "n" | "no" | "0" => Ok(Value::Boolean(false)),
+            _ => parse(text, to),
+        },
+        (Value::Text(text), Type::Integer(_)) => parse(text, to).or_else(|fault| {
+            let text = text.trim_ascii();
+            let whole = text.trim_end_matches(|it: char| it.is_ascii_digit());
+            let has_fraction = whole.ends_with('.') && whole != text;
+            parse(&format!("{whole}0"), to).ok().filter(|_| has_fraction).ok_or(fault)
+        }),
+        (&Value::Double(Double(value)), Type::Text)
+            if value != 0.0 && !(1e-3..1e7).contains(&value.abs()) =>
+        {
+            let text = format!("{value:E}");
+            Ok(Value::text(if text.contains('.') { text } else { text.replace('E', ".0E") }))
+        }
+        _ => convert(value, from, to),
+    }
+}
+
+/// Converts a value, if [`Type::can_cast_to`] allows that.
+pub(crate) fn convert(value: &Value, from: Type, to: Type) -> Result<Value, Fault> {
     let converted = match (value, to) {
         (Value::Null, _) => Some(Value::Null),
         (Value::Text(text), _) => return parse(text, to),

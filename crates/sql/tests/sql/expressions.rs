@@ -132,3 +132,26 @@ fn a_double_is_rounded_as_its_decimal_text_is() {
     assert_eq!(select_with_rejects(&format!("{TABLE} {query}"), &records), (vec![], vec![]));
     assert_values(&[("ROUND(f * 1e307, 2) = f * 1e307, ROUND(f * 100, -2)", "TRUE|300.0")]);
 }
+
+#[test]
+fn casts_dates_and_patterns_give_what_flink_gives() {
+    assert_values(&[
+        ("TO_TIMESTAMP(s), TO_TIMESTAMP('2027-01-03 10:00:00')", "NULL|2027-01-03 10:00:00.000"),
+        (
+            "CAST(ts AS DATE) + INTERVAL '1' DAY, TIMESTAMPADD(DAY, i, CAST(ts AS DATE)), CAST(ts AS DATE) - INTERVAL '1' HOUR",
+            "2024-03-01|2024-03-07|2024-02-28 23:00:00.000",
+        ),
+        (
+            r"REGEXP_REPLACE(s, '\W', '_'), REGEXP_REPLACE(s, '[^\w/]', ''), REGEXP('٣', '\d'), REGEXP('<a', '^\<a'), REGEXP('\w', '\\w')",
+            "A_b_c_|Ab/c|FALSE|TRUE|TRUE",
+        ),
+        (
+            "TRY_CAST('1' AS BOOLEAN), CAST('No' AS BOOLEAN), TRY_CAST('1.5' AS INT), CAST('-.9' AS INT), TRY_CAST('1.x' AS INT), TRY_CAST('.' AS INT)",
+            "TRUE|FALSE|1|0|NULL|NULL",
+        ),
+        (
+            "CAST(f * 4e6 AS STRING), CAST(-f / 1e4 AS STRING), CAST(f AS STRING), CAST(f - f AS STRING)",
+            "1.0E7|-2.5E-4|2.5|0.0",
+        ),
+    ]);
+}

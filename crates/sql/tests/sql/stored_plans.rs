@@ -25,6 +25,27 @@ fn an_old_job_computes_what_it_may_retract_as_it_always_has() {
     }
     for (key, format) in [("", None), ("PRIMARY KEY", Some(21))] {
         let actions = Session::default().prepare(&sql(key)).unwrap();
-        assert!(matches!(&actions[..], [Action::Insert(it)] if it.needed_format() == format));
+        assert!(matches!(&actions[..], [Action::Insert(it)] if it.plan_for(20).err() == format));
+    }
+}
+
+/// The plans in the file are those that the last release of format 20 stored for these queries.
+#[test]
+fn an_old_job_is_resumed_by_its_statement_and_writes_what_it_did() {
+    for line in include_str!("first-version-plans.txt").lines() {
+        let [sql, plan, row] = Vec::from_iter(line.split('\t'))[..] else { panic!("{line}") };
+        let mut old = spec(sql);
+        assert_ne!(old.params.insert(PLAN_PARAM.into(), plan.into()).unwrap(), plan, "{sql}");
+        for (sql, is_same) in [(sql, true), (&sql.replace("f DOUBLE", "f DOUBLE NOT NULL"), false)]
+        {
+            let actions = Session::default().prepare(sql).unwrap();
+            assert!(
+                matches!(&actions[..], [Action::Insert(it)] if it.has_plan_of(&old.params) == is_same),
+                "{sql}"
+            );
+        }
+        let mut job = Rehearsal::with(SQL, &old).unwrap();
+        job.send("t", "", &json!({"s": "ñ 1", "d": "2027-01-03", "f": 1e7, "n": 3}));
+        assert_eq!(contents(job.take_records("r")).concat(), row, "{sql}");
     }
 }

@@ -105,19 +105,31 @@ fn start_args(insert: &Insert, catalog: &Catalog) -> anyhow::Result<StartArgs> {
          To start this query beside it, insert into another table, or SET 'pipeline.name'"
     );
     // The same query resumes its job however it is written now.
-    if let Some(job) = catalog.job(name) {
+    if catalog.job(name).is_some() {
         spec.params.remove(QUERY_PARAM);
-        spec.params.insert(PLAN_PARAM.into(), job.plan.release.params[PLAN_PARAM].clone());
-    } else if let Some(format) = insert.needed_format() {
-        ensure!(catalog.format() >= format, Rejection::NeedsFormat(format));
     }
+    spec.params.insert(PLAN_PARAM.into(), plan_to_run(insert, catalog)?.clone());
     Ok(StartArgs::of(SQL, spec).with_standbys(insert.standbys))
+}
+
+/// The plan that the job has, or else the newest that every worker can run.
+fn plan_to_run<'a>(insert: &'a Insert, catalog: &'a Catalog) -> Result<&'a String, Rejection> {
+    let job = insert.spec.name.as_deref().and_then(|name| catalog.job(name));
+    match job.and_then(|job| job.plan.release.params.get(PLAN_PARAM)) {
+        Some(plan) => Ok(plan),
+        None => insert.plan_for(catalog.format()).map_err(Rejection::NeedsFormat),
+    }
 }
 
 async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
     let catalog = admin.catalog().await?;
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
     let args = start_args(&insert, &catalog)?;
+    if *plan_to_run(&insert, &catalog)? != insert.spec.params[PLAN_PARAM] {
+        print_to_stderr(format_args!(
+            "warning: this job runs its query as releases before format 21 did; docs/sql.md lists the differences"
+        ));
+    }
     if let Some(edit) = compaction::edit_for(&insert, &args, admin, &catalog).await?
         && let Err(error) = admin.edit(edit).await
     {
