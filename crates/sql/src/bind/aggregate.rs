@@ -72,11 +72,14 @@ impl Binder<'_> {
             (name, ty) => return Err(format!("{name} takes a number, and not {ty}")),
         };
         let sum = column(AggregateFunction::Sum, call.is_distinct, sum_type);
-        let sum = if let Type::Integer(_) = arg.ty { sum.cast(Type::BIGINT) } else { sum };
+        let is_whole = matches!(arg.ty, Type::Integer(_));
         if call.name == "SUM" {
-            return Ok(sum);
+            return Ok(if is_whole { sum.cast(Type::BIGINT) } else { sum });
         }
         let count = column(AggregateFunction::Count, call.is_distinct, Type::BIGINT);
+        if is_whole {
+            return Ok(Typed::call(Function::WholeAverage, [sum.expr, count.expr], Type::BIGINT));
+        }
         let Type::Decimal(_, scale) = arg.ty else {
             return arithmetic(Arithmetic::Divide, sum, count);
         };

@@ -110,6 +110,9 @@ impl Function {
             (Self::ParseTime, [Value::Text(text)]) => {
                 time::parse(text.trim_ascii()).map_or(Value::Null, Value::Integer)
             }
+            (Self::WholeAverage, [Value::Decimal(sum), Value::Integer(count)]) => {
+                Value::Integer((sum / i128::from(*count)) as i64)
+            }
             (Self::Former(function), _) => function.apply_as_formerly(values)?,
             _ => unreachable!("the planner has checked the arguments of {self:?}"),
         })

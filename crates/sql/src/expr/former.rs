@@ -47,6 +47,9 @@ impl Expr {
         self.visit_mut(&mut |expr| {
             if let Self::Call(function @ Function::ParseTime, _) = expr {
                 *function = Function::Cast(Type::Text, Type::Timestamp);
+            } else if let Self::Call(function @ Function::WholeAverage, args) = expr {
+                *function = Function::Arithmetic(Arithmetic::Divide, 0);
+                args[0] = Function::Cast(Type::Decimal(38, 0), Type::BIGINT).of([args[0].clone()]);
             }
         });
     }

@@ -54,6 +54,8 @@ pub(crate) enum Function {
     Former(Box<Function>),
     /// The timestamp that a text has, or else null.
     ParseTime,
+    /// The average of integers, from their sum as a decimal and their count.
+    WholeAverage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

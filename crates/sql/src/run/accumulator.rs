@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::plan::AggregateFunction;
 use crate::value::{Double, Value};
 
+/// A power of two, so that dividing by it is exact.
+const LARGE_UNIT: f64 = (1_u128 << 100) as f64;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) enum Accumulator {
     #[default]
@@ -19,6 +22,10 @@ pub(super) enum Accumulator {
     Float(i64, Vec<f64>),
     Extreme(Value),
     Distinct(BTreeSet<Value>),
+    /// An exact sum that has overflowed, and how many times 2^128 is to be added to it.
+    LargeExact(i64, i128, i64),
+    /// A sum of doubles that has come near overflow. Of its two lists of parts, the second counts in [`LARGE_UNIT`]s.
+    LargeFloat(i64, Box<[Vec<f64>; 2]>),
 }
 
 impl Accumulator {
@@ -65,17 +72,23 @@ impl Accumulator {
     }
 
     pub fn merge(&mut self, function: AggregateFunction, other: &Self) {
-        match (self, other) {
+        match (&mut *self, other) {
             (_, Self::Empty) => {}
             (Self::Count(count), Self::Count(more)) => *count += more,
-            (Self::Exact(count, sum), Self::Exact(more, addend)) => {
+            (Self::Exact(count, sum), Self::Exact(more, addend))
+                if sum.checked_add(*addend).is_some() =>
+            {
                 *count += more;
-                *sum = sum.checked_add(*addend).expect("a SUM has at most 38 digits");
+                *sum += addend;
             }
-            (Self::Float(count, parts), Self::Float(more, addends)) => {
+            (Self::Exact(..) | Self::LargeExact(..), _) => *self = large_exact([self, other]),
+            (Self::Float(count, parts), Self::Float(more, addends))
+                if is_moderate(parts) && is_moderate(addends) =>
+            {
                 *count += more;
                 addends.iter().for_each(|&addend| add_exactly(parts, addend));
             }
+            (Self::Float(..) | Self::LargeFloat(..), _) => *self = large_float([self, other]),
             (Self::Extreme(value), Self::Extreme(other)) => {
                 if (*other < *value) == (function == AggregateFunction::Min) {
                     value.clone_from(other);
@@ -86,6 +99,7 @@ impl Accumulator {
         }
     }
 
+    /// A sum may be out of its type's range, and the [calculation](super::calculation) that follows then rejects its row.
     #[inline]
     pub fn result(&self, function: AggregateFunction) -> Value {
         let is_count = function == AggregateFunction::Count;
@@ -99,11 +113,54 @@ impl Accumulator {
             Self::Empty if is_count => Value::Integer(0),
             Self::Count(count) => Value::Integer(*count),
             Self::Empty | Self::Exact(0, _) | Self::Float(0, _) => Value::Null,
-            Self::Exact(_, sum) => Value::Decimal(*sum),
+            Self::LargeExact(0, ..) | Self::LargeFloat(0, _) => Value::Null,
+            Self::Exact(_, sum) | Self::LargeExact(_, sum, 0) => Value::Decimal(*sum),
+            Self::LargeExact(..) => Value::Decimal(i128::MAX),
+            Self::LargeFloat(_, parts) => {
+                let [mut all, large] = (**parts).clone();
+                large.iter().for_each(|part| add_exactly(&mut all, part * LARGE_UNIT));
+                Value::double(nearest(&all)).unwrap_or(Value::Double(Double(f64::INFINITY)))
+            }
             Self::Float(_, parts) => Value::Double(Double(nearest(parts) + 0.0)),
             Self::Extreme(value) => value.clone(),
         }
     }
+}
+
+fn large_exact(both: [&Accumulator; 2]) -> Accumulator {
+    let [(count, sum, wraps), (more, addend, more_wraps)] = both.map(|it| match *it {
+        Accumulator::Exact(count, sum) => (count, sum, 0),
+        Accumulator::LargeExact(count, sum, wraps) => (count, sum, wraps),
+        _ => unreachable!("an aggregate's values have one type"),
+    });
+    let (sum, has_wrapped) = sum.overflowing_add(addend);
+    let wrap = if has_wrapped { addend.signum() as i64 } else { 0 };
+    Accumulator::LargeExact(count + more, sum, wraps + more_wraps + wrap)
+}
+
+/// Whether two such sums can be added without overflow.
+fn is_moderate(parts: &[f64]) -> bool {
+    parts.iter().all(|it| it.abs() < f64::MAX / 4.0)
+}
+
+fn large_float(both: [&Accumulator; 2]) -> Accumulator {
+    let (mut total, [mut small, mut large]) = (0, [Vec::new(), Vec::new()]);
+    for one in both {
+        let (count, plain, scaled) = match one {
+            Accumulator::Float(count, parts) => (count, parts, &[][..]),
+            Accumulator::LargeFloat(count, parts) => (count, &parts[0], &parts[1][..]),
+            _ => unreachable!("an aggregate's values have one type"),
+        };
+        total += count;
+        scaled.iter().for_each(|&part| add_exactly(&mut large, part));
+        for &part in plain {
+            match part.abs() < 1.0 {
+                true => add_exactly(&mut small, part),
+                false => add_exactly(&mut large, part / LARGE_UNIT),
+            }
+        }
+    }
+    Accumulator::LargeFloat(total, Box::new([small, large]))
 }
 
 /// Shewchuk's summation: the parts rise in size, and no two have a bit in the same place.
@@ -115,7 +172,6 @@ fn add_exactly(parts: &mut Vec<f64>, mut addend: f64) {
         *part = small - (addend - large);
         *part != 0.0
     });
-    assert!(addend.is_finite(), "a SUM is too large for DOUBLE");
     parts.push(addend);
 }
 

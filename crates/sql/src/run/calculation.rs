@@ -2,7 +2,8 @@
 
 use super::rejects::Rejected;
 use crate::expr::Expr;
-use crate::plan::{Node, Operator};
+use crate::plan::{AggregateFunction, Node, Operator};
+use crate::value::decimal::{self, MAX_PRECISION};
 use crate::value::{Fault, Row, Value, text_bytes};
 
 /// A row may have so many bytes of text. Even as a pair, it then fits an event.
@@ -11,6 +12,8 @@ pub(super) const MAX_ROW_BYTES: usize = 3 << 19;
 pub(super) struct Calculation(Vec<Step>);
 
 enum Step {
+    /// Rejects the row of an aggregate if a sum in it does not fit its type.
+    CheckSums,
     Filter(Expr),
     Project(Projection),
 }
@@ -59,6 +62,12 @@ impl Calculation {
             match &node.operator {
                 Operator::Filter(condition) => steps.insert(0, Step::Filter(condition.clone())),
                 Operator::Project(exprs) => steps.insert(0, Step::Project(Projection::new(exprs))),
+                Operator::Aggregate(all) | Operator::WindowAggregate(_, all)
+                    if all.iter().any(|it| it.function == AggregateFunction::Sum) =>
+                {
+                    steps.insert(0, Step::CheckSums);
+                    return (Self(steps), node);
+                }
                 _ => return (Self(steps), node),
             }
             node = &node.inputs[0];
@@ -83,6 +92,10 @@ impl Calculation {
     fn result<'a>(&'a mut self, mut row: &'a mut Row) -> Result<Option<&'a mut Row>, Rejected> {
         for step in &mut self.0 {
             match step {
+                Step::CheckSums if row.iter().all(is_in_range) => {}
+                Step::CheckSums => {
+                    return Err(Rejected::new("a SUM is too large for its type".into(), row));
+                }
                 Step::Filter(condition) => {
                     if !condition.holds(row).map_err(|reason| Rejected::new(reason, row))? {
                         return Ok(None);
@@ -97,5 +110,13 @@ impl Calculation {
             true => Ok(Some(row)),
             false => Err(Rejected::new("the row has over 1.5 MiB".into(), row)),
         }
+    }
+}
+
+fn is_in_range(value: &Value) -> bool {
+    match value {
+        Value::Decimal(digits) => decimal::fits(*digits, MAX_PRECISION),
+        Value::Double(value) => value.0.is_finite(),
+        _ => true,
     }
 }

@@ -155,3 +155,33 @@ fn casts_dates_and_patterns_give_what_flink_gives() {
         ),
     ]);
 }
+
+#[test]
+fn an_average_of_integers_fits_although_their_sum_does_not() {
+    let sql = format!("{TABLE} SELECT AVG(big), AVG(-big), AVG(-i) FROM t");
+    let records = [("t", 0, ROW), ("t", 1, ROW), ("t", 1, r#"{"i":6}"#)];
+    assert_eq!(
+        select_with_rejects(&sql, &records).0,
+        ["9223372036854775807|-9223372036854775807|-6"]
+    );
+}
+
+#[test]
+fn a_sum_is_rejected_only_while_it_does_not_fit() {
+    for (ty, large, one) in [("DECIMAL(38, 0)", "9e37", "1"), ("DOUBLE", "1.7e308", "1.0")] {
+        for from in [
+            "t",
+            "TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY) GROUP BY window_start, window_end",
+        ] {
+            let sql =
+                format!("CREATE TABLE t (v {ty}, ts AS PROCTIME()); SELECT SUM(v) FROM {from}");
+            let mut records = vec![("t", 0, r#"{"v":1}"#.to_string())];
+            for (sign, sum) in [("", None), ("-", Some(one)), ("-", None), ("", Some(one))] {
+                records.extend((0..8).map(|it| ("t", it % 3, format!(r#"{{"v":{sign}{large}}}"#))));
+                let (rows, rejects) = select_with_rejects(&sql, &records);
+                assert_eq!(rows, sum.as_slice(), "{sql}");
+                assert!(sum.is_some() || rejects[0].contains("SUM"));
+            }
+        }
+    }
+}
