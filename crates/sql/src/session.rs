@@ -268,6 +268,7 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
         return refuse(span, "a query cannot write a stream that it reads");
     }
     root.prune();
+    root.wait_for_first_rows();
     let plan = Plan { root, sink, rejects: format!("{job}-rejects"), rekeys_in_order: false };
     Ok(Plan { rekeys_in_order: plan.rekeys_table(), ..plan })
 }

@@ -92,7 +92,14 @@ impl<'a> RowNumber<'a> {
         if is_first_to_arrive && closes.is_none() {
             order.clear();
         }
-        let top = TopN { order, is_newest_first, limit: usize::MAX, has_numbers: true, closes };
+        let top = TopN {
+            order,
+            is_newest_first,
+            limit: usize::MAX,
+            has_numbers: true,
+            closes,
+            waits_for_log: false,
+        };
         let (key_count, width) = (keys.len(), input.width + sorted_by.len() + 1);
         Ok(input.append([sorted_by, keys].concat()).then(Operator::TopN(top), key_count, width))
     }

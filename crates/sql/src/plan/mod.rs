@@ -4,6 +4,7 @@
 //! any other change needs a new version of [`StoredPlan`].
 
 mod explain;
+mod first_rows;
 mod prune;
 mod stored;
 mod table;
@@ -115,6 +116,10 @@ pub(crate) struct TopN {
     pub has_numbers: bool,
     /// A part of the key, and how long after that time the key can get no more rows. Its rows then come out once.
     pub closes: Option<(usize, i64)>,
+    /// Whether it gives the first rows in the log, and so waits until all partitions have been read that far.
+    /// Only the second version of plans does.
+    #[serde(skip)]
+    pub waits_for_log: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

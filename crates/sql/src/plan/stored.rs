@@ -24,6 +24,7 @@ struct Additions {
     /// By the names of streams.
     key_formats: BTreeMap<String, KeyFormat>,
     rekeys_in_order: bool,
+    waits_for_first_rows: bool,
 }
 
 impl Additions {
@@ -31,11 +32,18 @@ impl Additions {
         let tables = plan.root.tables().chain(plan.root.versioned_tables()).chain([&plan.sink]);
         let key_formats =
             tables.filter_map(|it| Some((it.stream.clone(), it.key_format?))).collect();
-        Self { key_formats, rekeys_in_order: plan.rekeys_in_order }
+        Self {
+            key_formats,
+            rekeys_in_order: plan.rekeys_in_order,
+            waits_for_first_rows: !plan.root.streams_timed_by_log().is_empty(),
+        }
     }
 
     fn add_to(self, plan: &mut Plan) {
         plan.rekeys_in_order = self.rekeys_in_order;
+        if self.waits_for_first_rows {
+            plan.root.wait_for_first_rows();
+        }
         plan.sink.key_format = self.key_formats.get(&plan.sink.stream).copied();
         plan.root.visit_mut(&mut |node| {
             if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {

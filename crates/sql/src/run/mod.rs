@@ -7,6 +7,7 @@ mod accumulator;
 mod aggregate;
 mod arrival;
 mod calculation;
+mod first_logged;
 mod flow;
 mod input;
 mod join;
@@ -146,6 +147,14 @@ impl Builder {
                 let widths = [0, 1].map(|side| node.inputs[side].width - keys);
                 let sides = [0, 1].map(|side| input(side).keyed(KeySplitter::new(keys)));
                 self.rejects.divert(join::run(sides, join, widths, &self.scans.next_name()))
+            }
+            Operator::TopN(top) if top.waits_for_log => {
+                return first_logged::run(
+                    input(0).keyed_rows(keys),
+                    top.limit,
+                    width,
+                    &self.scans.next_name(),
+                );
             }
             Operator::TopN(top) => {
                 top_n::run(input(0).keyed(splitter), mode, (top, width), &self.scans.next_name())

@@ -33,11 +33,13 @@ impl Scans {
         let has_windows = root.all().iter().any(|it| {
             matches!(it.operator, Operator::WindowAggregate(..) | Operator::AssignWindows { .. })
         });
+        let timed_by_log = root.streams_timed_by_log();
         for table in root.tables() {
+            let is_timed_by_log = timed_by_log.contains(table.stream.as_str());
             let flows = copies.entry(table.stream.clone()).or_default();
             match flows.pop() {
                 Some(flow) => flows.extend(<[Flow; 2]>::from(flow.branch())),
-                None => flows.push(read(job, table, can_end, has_windows)),
+                None => flows.push(read(job, table, can_end, has_windows, is_timed_by_log)),
             }
         }
         let mut versions = BTreeMap::<_, Vec<VersionedTable<_, _>>>::new();
@@ -80,16 +82,32 @@ impl Scans {
     }
 }
 
-fn read(job: &mut Job, table: &Table, can_end: bool, has_windows: bool) -> Flow {
+fn read(
+    job: &mut Job,
+    table: &Table,
+    can_end: bool,
+    has_windows: bool,
+    is_timed_by_log: bool,
+) -> Flow {
     if table.primary_key.is_empty() {
         let (names, reader) = (RowReader::new(table), RowReader::new(table));
-        let source = Source::new(&table.stream, decoder(table, can_end, RowReader::read));
+        let decode: Decoder<_> = match is_timed_by_log {
+            true => |reader, message| Ok((reader.read(message)?.0, message.logged)),
+            false => RowReader::read,
+        };
+        let source = Source::new(&table.stream, decoder(table, can_end, decode));
         let source = source.with_numbered_columns(
             move |name| names.column_of(name),
             move |fields, message| {
-                reader.read_columns(fields, message).map(|(row, time)| Decoded::Event(row, time))
+                let (row, time) = reader.read_columns(fields, message)?;
+                Some(Decoded::Event(row, if is_timed_by_log { message.logged } else { time }))
             },
         );
+        if is_timed_by_log {
+            return Flow::Rows(
+                job.read(source.lateness(Duration::ZERO).idle_timeout(Duration::ZERO)),
+            );
+        }
         // No row is ever behind the log's clock if that is what times it.
         let needs_no_timeout = has_windows && table.watermark.is_none();
         return Flow::Rows(job.read(timed(source, table, needs_no_timeout.then_some(0))));

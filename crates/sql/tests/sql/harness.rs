@@ -50,6 +50,12 @@ pub fn cramped_job(sql: &str) -> Rehearsal {
     job(sql).with_memory(Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7))
 }
 
+/// Logs a tick at this time, as a cluster does every second.
+pub fn pass_log_time(job: &mut Rehearsal, time: i64) {
+    job.set_log_time(time);
+    job.pass_age(std::time::Duration::from_secs(1));
+}
+
 #[derive(Default)]
 struct Pages(BTreeMap<u64, Vec<u8>>);
 

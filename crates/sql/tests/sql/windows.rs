@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde_json::json;
 use tagline_stream::Scheduler;
 
-use crate::harness::{contents, job, select, select_with_rejects};
+use crate::harness::{contents, job, pass_log_time, select, select_with_rejects};
 
 const TABLE: &str =
     "CREATE TABLE t (k STRING, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), arrival AS PROCTIME(),
@@ -106,7 +106,9 @@ fn deduplication_keeps_the_first_or_the_last_to_arrive() {
         "{TABLE} CREATE TABLE firsts (k STRING, ms BIGINT); INSERT INTO firsts {}",
         query("arrival")
     ));
+    first.set_log_time(1_000);
     [2, 1].iter().for_each(|ms| first.send("t", "", &json!({"k": "a", "ms": ms})));
+    pass_log_time(&mut first, 2_000);
     assert_eq!(contents(first.take_records("firsts")), [r#"{"k":"a","ms":2}"#]);
 }
 
@@ -125,6 +127,7 @@ fn kept_from_backlog(order: &str) -> BTreeSet<String> {
         }
         let mut scheduler = Scheduler::new(job, seed, 0);
         scheduler.run(200);
+        pass_log_time(scheduler.job(), 6_000);
         contents(scheduler.drained().take_records("kept"))
     };
     (0..20).flat_map(run).collect()
@@ -137,8 +140,7 @@ fn a_result_that_changes_follows_proctime_whichever_partition_is_read_first() {
 }
 
 #[test]
-#[should_panic(expected = "a later row came first")]
-fn known_issue_the_first_row_by_proctime_is_from_whichever_partition_is_read_first() {
+fn the_first_row_by_proctime_is_the_first_in_the_log() {
     let kept = Vec::from_iter(kept_from_backlog("arrival"));
     assert_eq!(kept, [r#"{"n":1,"v":0}"#], "a later row came first");
 }
@@ -171,5 +173,30 @@ fn a_bare_select_keeps_rows_for_the_grace_that_is_set_and_in_a_batch_for_ever() 
             found += run.take_rows().len();
         }
         assert_eq!(found, pairs, "{setting}");
+    }
+}
+
+#[test]
+fn the_first_rows_by_proctime_do_not_depend_on_event_time_crashes_or_rescales() {
+    for seed in 0..10 {
+        let job = job("SET 'partitions' = '3'; SET 'tasks' = '9'; CREATE TABLE kept (v INT, n BIGINT);
+            CREATE TABLE t (v INT, ts AS TO_TIMESTAMP_LTZ(-v, 0), arrival AS PROCTIME(), WATERMARK FOR ts AS ts);
+            INSERT INTO kept SELECT v, n FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY v / 10 ORDER BY arrival) AS n FROM t)
+            WHERE n <= 3");
+        let (mut scheduler, mut expected) = (Scheduler::new(job, seed, 20), Vec::new());
+        for v in 10..100 {
+            pass_log_time(scheduler.job(), v.into());
+            scheduler.job().send_batch(
+                "t",
+                v % 3,
+                [(None, Some(json!({"v": v}).to_string().as_bytes()))],
+            );
+            scheduler.run(seed as _);
+            if v % 30 == 1 {
+                _ = scheduler.job().rescale(v / 10 + 3);
+            }
+            expected.extend((v % 10 < 3).then(|| format!(r#"{{"v":{v},"n":{}}}"#, v % 10 + 1)));
+        }
+        assert_eq!(contents(scheduler.drained().take_records("kept")), expected, "seed {seed}");
     }
 }

@@ -1,0 +1,66 @@
+//! Each key's first rows in the log. A row's time is when it was logged, and it waits until the watermark has passed that.
+
+use tagline_stream::{Out, Process, SortedLists, Table, Time, Timers};
+
+use super::flow::Flow;
+use super::input::KeyedRows;
+use crate::value::{GroupKey, PackedRow, Row, Value};
+
+/// Its own rows have `width` columns, of which the last is their number.
+pub(super) fn run(rows: KeyedRows, limit: usize, width: usize, name: &str) -> Flow {
+    let first = rows.ahead().process(|state| {
+        state.divide_by_key();
+        FirstLogged {
+            limit,
+            width,
+            given: state.table(name),
+            waiting: state.sorted_lists(&format!("{name} waiting")),
+            timers: state.timers(&format!("{name} waits")),
+        }
+    });
+    Flow::Rows(first.unordered())
+}
+
+struct FirstLogged {
+    limit: usize,
+    width: usize,
+    /// How many rows each key has given.
+    given: Table<GroupKey, usize>,
+    /// The earliest of its other rows, as many as it may still give.
+    waiting: SortedLists<GroupKey, (Time, PackedRow)>,
+    timers: Timers<GroupKey>,
+}
+
+impl Process for FirstLogged {
+    type Key = GroupKey;
+    type In = (GroupKey, PackedRow);
+    type Out = Row;
+
+    fn prefetch(&mut self, key: &GroupKey, _: &Self::In) {
+        self.given.prefetch(key);
+    }
+
+    fn on_event(&mut self, key: &GroupKey, (_, row): Self::In, out: &mut Out<'_, Row>) {
+        let (left, time) = (self.limit - self.given.get(key).map_or(0, |it| *it), out.time());
+        if left > 0
+            && self.waiting.insert_among_first(key, left, (time, row), |it, new| it.0 <= new.0)
+        {
+            self.timers.set(key, time + 1);
+        }
+    }
+
+    fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Row>) {
+        let (now, mut count) = (out.time(), 2);
+        // Rows of one millisecond tie, so they are all read before any is removed.
+        while self.waiting.first(key, count).get(count - 1).is_some_and(|it| it.0 <= now) {
+            count *= 2;
+        }
+        for (time, row) in self.waiting.first(key, count).into_iter().filter(|it| it.0 <= now) {
+            self.waiting.remove(key, |it| it.0.cmp(&time));
+            let (mut number, mut row) = (self.given.entry(key), row.unpack(self.width));
+            *number += 1;
+            row.push(Value::Integer(*number as i64));
+            out.emit(row);
+        }
+    }
+}
