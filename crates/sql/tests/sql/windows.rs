@@ -200,3 +200,26 @@ fn the_first_rows_by_proctime_do_not_depend_on_event_time_crashes_or_rescales() 
         assert_eq!(contents(scheduler.drained().take_records("kept")), expected, "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a later row came first")]
+fn known_issue_the_first_row_by_proctime_cannot_wait_if_event_time_is_used_too() {
+    for seed in 0..20 {
+        let mut job = job("SET 'partitions' = '3'; SET 'tasks' = '9'; CREATE TABLE kept (v INT);
+            CREATE TABLE t (v INT, ts AS TO_TIMESTAMP_LTZ(v, 0), arrival AS PROCTIME(), WATERMARK FOR ts AS ts);
+            INSERT INTO kept SELECT v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY arrival) AS n
+            FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY)) WHERE n = 1");
+        for v in 0..3 {
+            pass_log_time(&mut job, v.into());
+            job.send_batch("t", v, [(None, Some(json!({"v": v}).to_string().as_bytes()))]);
+        }
+        pass_log_time(&mut job, 3);
+        let mut scheduler = Scheduler::new(job, seed, 0);
+        scheduler.run(200);
+        assert_eq!(
+            contents(scheduler.drained().take_records("kept")),
+            [r#"{"v":0}"#],
+            "a later row came first"
+        );
+    }
+}
