@@ -8,7 +8,7 @@ use crate::bind::{self, Relation, Tables};
 use crate::error::{Result, SqlError, refuse};
 use crate::local::Select;
 use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
-use crate::plan::{Node, Plan, StoredPlan, Table};
+use crate::plan::{Node, Operator, Plan, StoredPlan, Table, Windows};
 use crate::run::{PLAN_PARAM, QUERY_PARAM};
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
@@ -269,7 +269,11 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
     }
     root.prune();
     root.wait_for_first_rows();
-    let plan = Plan { root, sink, rejects: format!("{job}-rejects"), rekeys_in_order: false };
+    let is_session =
+        |it: &&Node| matches!(it.operator, Operator::WindowAggregate(Windows::Sessions { .. }, _));
+    let closes_sessions_at_once = root.all().iter().any(is_session);
+    let rejects = format!("{job}-rejects");
+    let plan = Plan { root, sink, rejects, rekeys_in_order: false, closes_sessions_at_once };
     Ok(Plan { rekeys_in_order: plan.rekeys_table(), ..plan })
 }
 

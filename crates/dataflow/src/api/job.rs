@@ -156,6 +156,14 @@ impl Job {
         events
     }
 
+    /// Has the sessions that are defined after this call come out as soon as the watermark reaches their ends.
+    ///
+    /// It is off by default, because only events of the same millisecond can then be aggregated before the shuffle
+    /// (`journal/bugs/session-outstays-the-watermark.md`). An upgrade cannot change it.
+    pub fn close_sessions_at_once(&mut self) {
+        self.graph.borrow_mut().closes_sessions_at_once = true;
+    }
+
     /// The records of all sources that could not be decoded. A job that does not take them stops
     /// at such a record, and shows it in `tagline status`. Each call gives a stream of all of them.
     pub fn rejects(&mut self) -> Stream<Reject> {

@@ -290,6 +290,8 @@ pub struct Graph {
     /// The same for outputs.
     pub dropped_outputs: Vec<String>,
     pub(crate) initial_gaps: InitialGaps,
+    /// See [`Job::close_sessions_at_once`](crate::Job::close_sessions_at_once).
+    pub(crate) closes_sessions_at_once: bool,
     /// Why an operator cannot be built as the job asks.
     pub(crate) refusal: Option<String>,
     /// The part of its inputs that it takes.

@@ -50,7 +50,8 @@ impl<K: Key, T: 'static> Sessions<K, T> {
             let mut graph = self.keyed.stream.graph.borrow_mut();
             let (first_gap, fact) = graph.initial_gaps.of(name, gap);
             graph.constants.push(fact);
-            let width = (first_gap / PANES_PER_GAP).max(1);
+            let width =
+                if graph.closes_sessions_at_once { 1 } else { (first_gap / PANES_PER_GAP).max(1) };
             if gap < width {
                 graph.refusal = Some(format!(
                     "the gap of {name:?} can shrink only to {width} ms, a quarter of what the job \

@@ -27,6 +27,9 @@ pub(crate) struct Plan {
     /// Whether it [rekeys a table](Self::rekeys_table) in the order of the log. Plans of the first version do not.
     #[serde(skip)]
     pub rekeys_in_order: bool,
+    /// Whether it has sessions, and gives each at its end. Plans of the first version wait up to a quarter of the gap.
+    #[serde(skip)]
+    pub closes_sessions_at_once: bool,
 }
 
 /// An operator with all that feeds it.

@@ -25,6 +25,7 @@ struct Additions {
     key_formats: BTreeMap<String, KeyFormat>,
     rekeys_in_order: bool,
     waits_for_first_rows: bool,
+    closes_sessions_at_once: bool,
 }
 
 impl Additions {
@@ -36,11 +37,13 @@ impl Additions {
             key_formats,
             rekeys_in_order: plan.rekeys_in_order,
             waits_for_first_rows: !plan.root.streams_timed_by_log().is_empty(),
+            closes_sessions_at_once: plan.closes_sessions_at_once,
         }
     }
 
     fn add_to(self, plan: &mut Plan) {
         plan.rekeys_in_order = self.rekeys_in_order;
+        plan.closes_sessions_at_once = self.closes_sessions_at_once;
         if self.waits_for_first_rows {
             plan.root.wait_for_first_rows();
         }

@@ -65,6 +65,9 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     if plan.upserts_records() || plan.rekeys_in_order {
         plan.root.append_arrival(&mut 0);
     }
+    if plan.closes_sessions_at_once {
+        job.close_sessions_at_once();
+    }
     let grace = job.duration("grace", DEFAULT_GRACE);
     job.grace(grace);
     job.adjustable("grace");

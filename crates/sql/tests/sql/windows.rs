@@ -223,3 +223,16 @@ fn known_issue_the_first_row_by_proctime_cannot_wait_if_event_time_is_used_too()
         );
     }
 }
+
+#[test]
+fn a_session_is_written_as_soon_as_the_watermark_has_passed_its_end() {
+    let mut job = job("CREATE TABLE t (k INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts);
+        CREATE TABLE r (n BIGINT); SET 'tasks' = '3'; INSERT INTO r SELECT COUNT(*)
+        FROM SESSION(TABLE t PARTITION BY k, DESCRIPTOR(ts), INTERVAL '100' SECOND) GROUP BY k, window_start, window_end");
+    for (k, ms, rows) in
+        [(1, 7, ""), (1, 100_007, ""), (2, 200_007, ""), (2, 200_008, r#"{"n":2}"#)]
+    {
+        job.send("t", "", &json!({"k": k, "ms": ms}));
+        assert_eq!(contents(job.take_records("r")).concat(), rows, "{ms}");
+    }
+}
