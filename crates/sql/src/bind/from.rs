@@ -187,13 +187,17 @@ impl Tables {
                      or SESSION(TABLE name PARTITION BY key, DESCRIPTOR(time), gap)";
         let [
             ast::Expr::Prefixed { prefix: name, value },
-            ast::Expr::Function(descriptor),
+            ast::Expr::Function(descriptor @ ast::Function { filter: None, over: None, .. }),
             lengths @ ..,
         ] = &call.args[..]
         else {
             return refuse(span, usage);
         };
         let descriptor = Call::new(descriptor)?;
+        refuse_any(
+            span,
+            &[("DISTINCT in a window function", call.is_distinct || descriptor.is_distinct)],
+        )?;
         let (ast::Expr::Tuple(partition), "DESCRIPTOR", &[time]) =
             (&**value, descriptor.name.as_str(), &descriptor.args[..])
         else {

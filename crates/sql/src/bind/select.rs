@@ -13,6 +13,7 @@ use super::rank::RowNumber;
 use super::{Column, Relation, Tables, Typed};
 use crate::error::{Result, refuse, refuse_any};
 use crate::expr::Expr;
+use crate::names::is_same_name;
 use crate::plan::{Node, Operator};
 use crate::value::Type;
 
@@ -250,7 +251,7 @@ fn star(item: &SelectItem, columns: &[Column]) -> Result<Vec<Item>> {
     let wanted = columns
         .iter()
         .enumerate()
-        .filter(|(_, it)| table.is_none_or(|table| it.table.eq_ignore_ascii_case(&table.value)));
+        .filter(|(_, it)| table.is_none_or(|table| is_same_name(&it.table, &table.value)));
     let items = Vec::from_iter(wanted.map(|(at, it)| Item {
         name: it.name.clone(),
         value: it.at(at),

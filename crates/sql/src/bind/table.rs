@@ -89,6 +89,11 @@ pub(crate) fn table(
 
 fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
     for Setting { name, value, span } in options {
+        if options.iter().any(|it| it.name == *name && it.value != *value) {
+            return refuse(*span, format!("'{name}' is given two values"));
+        } else if name == "connector" && value == "upsert-kafka" && table.primary_key.is_empty() {
+            return refuse(*span, "a table of 'upsert-kafka' needs a PRIMARY KEY");
+        }
         match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
             Some((_, values)) if values.contains(&value.as_str()) => {}
             Some((_, values)) => {

@@ -5,6 +5,7 @@ mod expressions;
 mod harness;
 mod keys;
 mod lookups;
+mod mutations;
 mod refusals;
 mod stored_plans;
 mod tables;
