@@ -2,6 +2,7 @@
 
 mod changes;
 mod expressions;
+mod generated;
 mod harness;
 mod keys;
 mod lookups;
