@@ -74,11 +74,13 @@ class Postgres:
         children = [int(pid) for pid in subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(first)]).split()]
         try:
             for pid in children:
-                os.kill(pid, signal.SIGSTOP)
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGSTOP)
             yield
         finally:
             for pid in [*children, first]:
-                os.kill(pid, signal.SIGCONT)
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
 
     def copy_data(self, source: str | Path, target: str) -> None:
         self.crash()
