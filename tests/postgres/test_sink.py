@@ -167,6 +167,22 @@ class SinkTest(SinkFixture):
         self.assert_refused(self.command(url=self.postgres.url(password=PASSWORD + "x")), "password authentication failed")
         self.assert_refused(self.command(url=self.postgres.url(password="a@" + PASSWORD)), "percent-encoded")
 
+    def test_a_sink_that_is_not_created_leaves_its_stream_of_rejects_as_it_was(self) -> None:
+        def can_be_filled(stream: str) -> bool:
+            tables = f"CREATE TABLE undone (n INT); CREATE TABLE {stream} (n INT)"
+            done = self.cluster.attempt("sql", "-e", f"{tables}; INSERT INTO {stream} SELECT n FROM undone")
+            if done.returncode == 0:
+                self.cluster.run("job", "remove", stream)
+            return done.returncode == 0
+
+        self.prepare("undone", "n int")
+        self.cluster.run("stream", "create", "unused")
+        self.assertTrue(can_be_filled("used"))
+        for stream in ("unmade", "unused", "used"):
+            self.assert_refused(self.command("--rejects", stream, table="missing"), "not created")
+        self.assertNotIn("unmade", self.cluster.run("stream", "list"))
+        self.assertEqual([can_be_filled("unused"), can_be_filled("used")], [True, False])
+
     def test_tls_checks_what_sslmode_says(self) -> None:
         self.prepare("secured", "n int")
         ours, other = (f"&sslrootcert={self.postgres.folder}/{name}.pem" for name in ("ca", "other-ca"))

@@ -37,6 +37,10 @@ impl Catalog {
         let mut stream_spaces = Vec::new();
         for used in &plan.streams {
             let mut stream = self.fit_stream(id, used, next_space)?;
+            if plan.connector.is_some() {
+                stream.former_owner =
+                    self.stream(&used.name).and_then(|it| it.former_owner.clone());
+            }
             if let (Access::Read, Some(time)) = (used.access, input_retention) {
                 let ms = time.as_millis().min(i64::MAX as u128) as u64;
                 stream = stream.limited(&[crate::Limit::Ms(Some(ms))]);
@@ -128,10 +132,14 @@ impl Catalog {
         Ok(Job { previous: Some(previous), ..job })
     }
 
+    /// A sink's rejects are no results that another job could double, so it leaves a stream's mark as it was.
     pub(super) fn remove_job(&self, job: &Job) -> Vec<Change> {
         let outputs = self.streams.values().filter(|stream| stream.owner == Some(job.id));
         let freed = outputs.map(|stream| {
-            let former_owner = Some(job.plan.name.clone());
+            let former_owner = match job.plan.connector {
+                Some(_) => stream.former_owner.clone(),
+                None => Some(job.plan.name.clone()),
+            };
             Stream { owner: None, former_owner, ..Stream::clone(stream) }.into()
         });
         let generations = self.outgoing(job).map(|old| old.id).into_iter().chain([job.id]);

@@ -117,13 +117,19 @@ async fn create(admin: &Admin, args: CreateArgs) -> anyhow::Result<()> {
     let edit =
         Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: true };
     admin.edit(edit).await?;
-    await_tasks(admin, &name, catalog.job(&name).is_none()).await?;
+    let new_stream = spec.rejects.as_deref().filter(|it| catalog.stream(it).is_none());
+    await_tasks(admin, &name, catalog.job(&name).is_none(), new_stream).await?;
     Ok(line(format_args!("sink {name} copies {} into {}", spec.stream, spec.table))?)
 }
 
 /// Only workers need reach Postgres, so it is they who check the options. A new sink whose tasks
-/// cannot open the table is removed again.
-async fn await_tasks(admin: &Admin, name: &str, is_new: bool) -> anyhow::Result<()> {
+/// cannot open the table is removed again, with the stream that was made for its rejects.
+async fn await_tasks(
+    admin: &Admin,
+    name: &str,
+    is_new: bool,
+    new_stream: Option<&str>,
+) -> anyhow::Result<()> {
     let began = Instant::now();
     while began.elapsed() < START_TIMEOUT {
         tokio::time::sleep(POLL_PAUSE).await;
@@ -142,10 +148,25 @@ async fn await_tasks(admin: &Admin, name: &str, is_new: bool) -> anyhow::Result<
         {
             ensure!(is_new, "sink {name} keeps trying: {error}");
             admin.edit(Edit::RemoveJob(name.into())).await?;
+            if let Some(stream) = new_stream {
+                let failure =
+                    || format!("the sink was not created ({error}), but stream {stream} is left");
+                delete_if_empty(admin, stream).await.with_context(failure)?;
+            }
             bail!("the sink was not created: {error}");
         }
     }
     bail!("sink {name} is created, but not all its tasks run yet; see `tagline sink show {name}`")
+}
+
+/// A task may have reached the table, and rejected a record, just before it was removed.
+async fn delete_if_empty(admin: &Admin, stream: &str) -> anyhow::Result<()> {
+    let catalog = admin.catalog().await?;
+    let tags = Vec::from_iter(catalog.stream(stream).into_iter().flat_map(|it| it.tags()));
+    if !tags.is_empty() && admin.client().survey(&tags).await?.iter().all(|it| it.last.is_none()) {
+        admin.edit(Edit::DeleteStream(stream.into())).await?;
+    }
+    Ok(())
 }
 
 async fn survey(admin: &Admin) -> anyhow::Result<Vec<SinkStatus>> {
