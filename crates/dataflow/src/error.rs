@@ -44,6 +44,12 @@ pub enum TaskError {
          --reprocess once that part of the stream has been trimmed"
     )]
     GivenUp(String),
+    /// Retention or compaction has taken records of a replay's period from the input with this name.
+    #[error(
+        "{0} no longer has all the records of the period that the job replays, so the task has \
+         stopped. Remove the job, and replay a later period"
+    )]
+    PeriodGone(String),
     /// The store with this name cannot be divided in a rescale.
     #[error(
         "state {0:?} has an entry under a key that its task does not handle, although the job promises \

@@ -3,9 +3,12 @@
 //! These are parameters that every job has. So they are kept in its release, and stay across upgrades.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use tagline_log::TagInfo;
 use tagline_state::Time;
+
+use crate::graph::{Graph, SourceNode};
 
 pub(crate) const FROM: &str = "replay.from";
 pub(crate) const UNTIL: &str = "replay.until";
@@ -54,6 +57,19 @@ pub struct InputSpan {
 }
 
 impl InputSpan {
+    /// The time through which a partition has lost records, if a job that has yet to read it would lack any.
+    ///
+    /// Without `from`, a job reads whatever retention has left. But compaction must not have passed `until`, or it
+    /// may have replaced a record by one that the job skips.
+    pub fn shortfall(self, partition: &TagInfo) -> Option<SystemTime> {
+        let needed_from = match partition.survivors {
+            Some(_) => self.from.or(self.until.filter(|_| partition.live_survivors().is_some())),
+            None => self.from.filter(|_| partition.expired_below > 0),
+        };
+        let gone = Duration::from_nanos(partition.gone_through().min(partition.last?.stamp).0);
+        (gone.as_millis() as Time >= needed_from?).then_some(UNIX_EPOCH + gone)
+    }
+
     #[inline]
     pub(crate) fn contains(self, logged_ms: u64) -> bool {
         self.from.is_none_or(|from| logged_ms as Time >= from) && !self.has_ended_by(logged_ms)
@@ -62,5 +78,51 @@ impl InputSpan {
     #[inline]
     pub(crate) fn has_ended_by(self, logged_ms: u64) -> bool {
         self.until.is_some_and(|until| logged_ms as Time >= until)
+    }
+}
+
+impl Graph {
+    /// What the job takes of one of its inputs. It reads the whole of a table.
+    pub fn span_of(&self, inlet: &SourceNode) -> InputSpan {
+        if inlet.frontier.is_some() { InputSpan::default() } else { self.span }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::{ShardId, SliceMeta, Stamp, Survivors, Tag};
+
+    use super::*;
+
+    #[test]
+    fn a_replay_is_refused_once_compaction_has_passed_either_of_its_ends() {
+        let (tag, at) = (Tag::local(ShardId(1), 1, 0), |ms: u64| Stamp(ms * 1_000_000));
+        let survivors = Survivors {
+            tag,
+            first: at(60),
+            last: at(60),
+            bytes: 1,
+            through: at(50),
+            offsets: 0..10,
+            tombstones_dropped_below: 0,
+        };
+        let partition = TagInfo {
+            tag,
+            last: Some(SliceMeta { stamp: at(90), ..SliceMeta::default() }),
+            total_bytes: 100,
+            trimmed: at(50),
+            holds: Vec::new(),
+            guests: Vec::new(),
+            is_joined: false,
+            arrival_offset: 0,
+            moved_to: None,
+            first_lost: None,
+            expired_below: 0,
+            gaps: Default::default(),
+            survivors: Some(survivors.into()),
+        };
+        let lacks = |from, until| InputSpan { from, until }.shortfall(&partition).is_some();
+        assert!(lacks(Some(50), None) && lacks(None, Some(50)) && lacks(Some(40), Some(70)));
+        assert!(!lacks(Some(51), None) && !lacks(None, Some(51)) && !lacks(None, None));
     }
 }

@@ -135,6 +135,7 @@ impl EarliestRead {
         {
             return Err(error.into());
         }
+        self.partitions.iter().try_for_each(|it| task.check_period(it))?;
         let skipping = self.partitions.iter().filter(|it| !it.gaps.is_empty());
         task.note_gaps(&Vec::from_iter(skipping.map(|it| (it.tag, it.gaps.clone()))));
         let reached = self.partitions.iter().map(|it| (it.clone(), task.reached_offset(it.tag)));

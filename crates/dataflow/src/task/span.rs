@@ -1,21 +1,38 @@
-//! Ending event time in a job that reads only [until some time](crate::Replay::until).
+//! The ends of a [replay's](crate::Replay) period: its start must still be in the log, and event time ends with it.
 //!
 //! A partition ends at its first record from that time on. A quiet one ends at its shard's first such tick.
 
 use std::time::Duration;
 
-use tagline_log::Slice;
+use tagline_log::{Slice, TagInfo};
 use tagline_state::Time;
 
-use super::Task;
 use super::inputs::Input;
+use super::{Task, TaskError};
 use crate::graph::InputGroup;
+use crate::plan::history::SchemaHistory;
 
 /// A quiet partition may have moved unnoticed. So any shard's tick ends it too, if that is late enough to
 /// allow for the difference between their clocks.
 const CLOCK_TOLERANCE_MS: u64 = 60_000;
 
 impl Task {
+    /// Fails if it is about to start a partition that no longer has all of the replay's period. An input that an
+    /// upgrade has added is read from its oldest record, whenever that was logged.
+    pub fn check_period(&self, partition: &TagInfo) -> Result<(), TaskError> {
+        let tag = partition.tag;
+        if let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&tag)
+            && let graph = &self.lanes[lane].graph
+            && self.reached_offset(tag).is_none()
+            && graph.span_of(&graph.inlets[inlet]).shortfall(partition).is_some()
+            && !SchemaHistory::of(&self.wiring.job)?
+                .is_some_and(|it| it.added_inputs.contains_key(&graph.inlets[inlet].stream))
+        {
+            return Err(TaskError::PeriodGone(self.name_of(tag)));
+        }
+        Ok(())
+    }
+
     pub(super) fn end_quiet_partitions(&mut self, feed: InputGroup, tick: &Slice) {
         let (span, logged_ms) = (self.lanes[0].graph.span, tick.mark.logged_ms);
         if !span.has_ended_by(logged_ms) {

@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{bail, ensure};
 use humantime::format_rfc3339_seconds as utc;
 use tagline_dataflow::graph::Graph;
-use tagline_metadata::{Admin, Catalog};
+use tagline_log::TagInfo;
+use tagline_metadata::{Admin, Catalog, JobId};
 
 use super::time::parse_time;
 use crate::Replay;
@@ -85,21 +86,41 @@ impl ReplayArgs {
         for name in renamed {
             check_is_not_clients(&name, admin, catalog).await?;
         }
-        let Some(from) = self.from else { return Ok(()) };
-        for stream in graph.inlets.iter().filter_map(|inlet| catalog.stream(&inlet.stream)) {
-            let homes = admin.client().trace(&Vec::from_iter(stream.tags())).await?.concat();
-            let trims = homes.iter().filter(|it| it.1.expired_below > 0).map(|it| it.1.trimmed);
-            let trimmed = UNIX_EPOCH + Duration::from_nanos(trims.max().unwrap_or_default().0);
-            ensure!(
-                trimmed <= from,
-                "stream {} no longer has all that was logged from {} on; start at {} or later",
-                stream.name,
-                utc(from),
-                utc(trimmed + Duration::from_secs(1))
-            );
-        }
         Ok(())
     }
+}
+
+/// Says which input no longer has all of a replay's period, if any. Once the job has `started`, a partition that it
+/// holds does not count, since its task has begun to read it.
+pub(super) async fn find_shortfall(
+    graph: &Graph,
+    started: Option<JobId>,
+    admin: &Admin,
+    catalog: &Catalog,
+) -> anyhow::Result<Option<String>> {
+    for inlet in graph.inlets.iter().filter(|_| graph.span.from.or(graph.span.until).is_some()) {
+        let Some(stream) = catalog.stream(&inlet.stream) else { continue };
+        let (name, span) = (&stream.name, graph.span_of(inlet));
+        let mut trails = admin.client().trace(&Vec::from_iter(stream.tags())).await?;
+        trails.retain(|homes| {
+            let mut holds = homes.iter().flat_map(|it| &it.1.holds);
+            holds.all(|it| Some(JobId::of_holder(it.0)) != started)
+        });
+        let partitions = (trails.into_iter())
+            .filter_map(|homes| homes.into_iter().map(|it| it.1).reduce(TagInfo::followed_by));
+        let Some(gone) = partitions.filter_map(|it| span.shortfall(&it)).max() else { continue };
+        let next = utc(gone + Duration::from_secs(1));
+        return Ok(Some(match span.from {
+            Some(from) => format!(
+                "stream {name} no longer has all that was logged from {} on; start at {next} or later",
+                utc(UNIX_EPOCH + Duration::from_millis(from as u64))
+            ),
+            None => {
+                format!("stream {name} has been compacted beyond --until; end at {next} or later")
+            }
+        }));
+    }
+    Ok(None)
 }
 
 /// A job becomes the only writer of its outputs, so a mistaken name would shut a stream's producers out.

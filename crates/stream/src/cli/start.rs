@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use indicatif::ProgressBar;
 use tagline_dataflow::graph::Graph;
 use tagline_dataflow::inspect::Outline;
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan, TaskPlan};
 
-use super::replay::{ReplayArgs, check_outputs_are_free};
+use super::replay::{ReplayArgs, check_outputs_are_free, find_shortfall};
 use crate::{Definition, JobSpec, Replay};
 
 /// Half of what the controller allows, which leaves room for other people's moves.
@@ -147,6 +147,11 @@ impl StartArgs {
         self.replay.check(name, &build(&params)?, admin, catalog).await?;
         params.extend(self.replay.replay().params());
         let graph = build(&params)?;
+        if catalog.job(name).is_none()
+            && let Some(shortfall) = find_shortfall(&graph, None, admin, catalog).await?
+        {
+            bail!(shortfall);
+        }
         check_outputs_are_free(name, &graph, catalog)?;
         let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         if !reprocess {
@@ -176,7 +181,20 @@ impl StartArgs {
         let catalog =
             fitted.await.context("the job's outputs are still being moved; try again")??;
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
-        admin.edit(self.start_edit(plan.clone())).await?;
+        let version = admin.edit(self.start_edit(plan.clone())).await?;
+        // Retention and compaction went on until the shards knew of the job, which they do now.
+        if catalog.job(name).is_none() && graph.span.from.or(graph.span.until).is_some() {
+            let catalog = admin.catalog_with(version).await?;
+            if let Some(job) = catalog.job(name)
+                && let Some(shortfall) =
+                    find_shortfall(&graph, Some(job.id), admin, &catalog).await?
+            {
+                admin.edit(Edit::RemoveJob(name.into())).await?;
+                bail!(
+                    "{shortfall}. That happened while the job was starting, so it has been removed"
+                );
+            }
+        }
         Ok((plan, describe_narrow_stages(&graph)))
     }
 
