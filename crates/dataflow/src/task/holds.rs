@@ -21,6 +21,9 @@ use super::watermark_catch_up::MAX_GAP;
 const LAST_REPEAT_SWEEPS: u32 = 32;
 /// Until a task has run for this long, it does not rely on sweeps to tell it the time.
 const YOUTH: Duration = Duration::from_secs(1);
+/// How long the old task of a rescale puts off trims of its changelog. A new task starts its copy again if one
+/// overtakes it, but a rescale that is stuck must not fill the disks.
+const COPY_TIME: Duration = Duration::from_secs(15 * 60);
 
 /// Holds to place, and then trims to make.
 #[derive(Default)]
@@ -55,6 +58,8 @@ pub(super) struct HoldTracker {
     idle_sweeps: u32,
     /// Trims of the changelog that wait out the job's `history`, each with the time it is due.
     delayed: VecDeque<(Duration, Position)>,
+    /// The same for those that then wait for [`COPY_TIME`].
+    awaiting_copies: VecDeque<(Duration, Position)>,
     /// The clock for those. It leaves out the leaps of the worker's.
     running_time: Duration,
     /// What the worker's clock showed when that was last moved on.
@@ -92,12 +97,24 @@ impl HoldTracker {
         })
     }
 
-    /// Takes a trim that is safe now, and gives the last one that has been safe for `history`.
-    fn delay(&mut self, history: Duration, trim: Option<Position>) -> Option<Position> {
+    /// Takes a trim that is safe now, and gives the last one that has waited long enough.
+    fn delay(
+        &mut self,
+        history: Duration,
+        is_copied: bool,
+        trim: Option<Position>,
+    ) -> Option<Position> {
         let now = self.running_time;
-        self.delayed.extend(trim.map(|it| (now.saturating_add(history), it)));
-        let due = self.delayed.partition_point(|&(at, _)| at <= now);
-        self.delayed.drain(..due).next_back().map(|(_, trim)| trim)
+        let pass = |queue: &mut VecDeque<_>, wait, trim: Option<Position>| {
+            queue.extend(trim.map(|it| (now.saturating_add(wait), it)));
+            let due = queue.partition_point(|&(at, _)| at <= now);
+            queue.drain(..due).next_back().map(|(_, trim)| trim)
+        };
+        let trim = pass(&mut self.delayed, history, trim);
+        match is_copied {
+            true => pass(&mut self.awaiting_copies, COPY_TIME, trim),
+            false => trim.or(self.awaiting_copies.drain(..).next_back().map(|it| it.1)),
+        }
     }
 }
 
@@ -119,7 +136,7 @@ impl Task {
         let HoldTracker { inherited, withheld_until, .. } = &mut self.pinning;
         let (_, trim) =
             inherited.take_if(|(place, _)| self.markers.is_saved_to(*place.max(withheld_until)))?;
-        Some((trim.shard, self.markers.tag(), trim.stamp))
+        (!self.handover.is_outgoing).then(|| (trim.shard, self.markers.tag(), trim.stamp))
     }
 
     /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
@@ -211,7 +228,7 @@ impl Task {
         pins.holds.extend(self.tick_holds().map(|(shard, stamp)| (shard, holder, ticks, stamp)));
         let (tag, trim) =
             (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
-        let trim = self.pinning.delay(self.lanes[0].graph.history, trim);
+        let trim = self.pinning.delay(self.lanes[0].graph.history, self.handover.is_outgoing, trim);
         pins.trims.extend(trim.map(|it| (it.shard, tag, it.stamp)));
         self.pin_ancestors(&mut pins);
         pins

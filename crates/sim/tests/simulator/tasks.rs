@@ -398,3 +398,23 @@ fn a_rescale_ends_only_when_the_new_tasks_hold_every_input_that_the_old_ones_hel
     assert_eq!(scene.partitions_held_by(new), scene.partitions_held_by(old));
     scene.finish();
 }
+
+#[test]
+fn no_trim_overtakes_a_new_task_that_is_slow_to_copy_its_parents_state() {
+    let mut scene = Scene::new(Setup { partitions: 4, ballast_bytes: 4000, ..SETUP });
+    assert!(scene.job.rescale(&mut scene.world, 8));
+    let slow = scene.hire();
+    scene.job.tasks()[..8].iter().for_each(|&task| scene.job.assign(task, slow));
+    [scene.first, slow].into_iter().for_each(|it| scene.job.brief(&mut scene.world, it));
+    scene.world.run_for(ms(1000));
+    scene.world.isolate(slow);
+    for _ in 0..100 {
+        scene.pay_and_wait(6);
+    }
+    scene.world.run_for(ms(3000));
+
+    scene.world.heal();
+    scene.world.run_for(ms(5000));
+    assert_eq!(scene.world.coverage().count("trimmed past"), 0);
+    scene.finish();
+}

@@ -107,6 +107,8 @@ pub(super) struct Handover {
     store: HandoverStore,
     /// The saved one, once the task has resumed.
     phase: Phase,
+    /// Whether new tasks are to take over from it.
+    pub is_outgoing: bool,
     /// Set once it has been told to close, to whether it first takes all that its senders have sent.
     closes: Option<bool>,
     /// The old changelogs that the catalog keeps, unless a rescale is under way.
@@ -133,6 +135,7 @@ impl Handover {
             format: 0,
             store: HandoverStore::new(job),
             phase: Phase::Settled,
+            is_outgoing: false,
             closes: None,
             kept_changelogs: None,
             parents: Vec::new(),
@@ -191,6 +194,7 @@ impl Task {
     /// to change over. The task needs a turn after this.
     pub fn follow_rescale(&mut self, job: &Job) -> bool {
         let group = job.started_group(self.id.index);
+        self.handover.is_outgoing = job.is_outgoing();
         self.handover.closes = group.filter(|_| job.is_outgoing()).map(|group| group.drains);
         self.handover.kept_changelogs =
             job.lineage.rescale.is_none().then(|| job.lineage.changelogs.clone());
