@@ -8,7 +8,7 @@ use std::rc::Rc;
 use super::block_store::{BlockStore, Entry};
 use super::keys::keys_of;
 use super::slots::Slots;
-use super::spill::{Evictor, evictor};
+use super::spill::{Evict, Evictor, evictor};
 use super::{SharedStore, View};
 use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, put, recall};
@@ -142,6 +142,15 @@ impl<K: Data, V: Data> Table<K, V> {
     pub fn overflow_to(&mut self, arena: Rc<RefCell<BlockStore>>) -> Evictor {
         self.overflow = Some(arena.clone());
         evictor(self.slots.clone(), arena)
+    }
+
+    /// Moves what is over its limit to its overflow, for the engine's use while no process runs.
+    #[doc(hidden)]
+    pub fn evict_surplus(&mut self) {
+        if let Some(arena) = &self.overflow {
+            let mut evict = evictor(self.slots.clone(), arena.clone());
+            while evict(Evict::Surplus) {}
+        }
     }
 
     /// Lets a task take over without reading most of a large table first. Its

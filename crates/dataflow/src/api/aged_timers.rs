@@ -5,6 +5,7 @@
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use super::timers::Timers;
 
 /// The length of a period. A timer may wait up to this long behind one that was born after it.
 const PERIOD_MS: Time = 4_000;
+/// How many of a parent's timers a rescale's new task looks at in one turn.
+const INHERITED_AT_ONCE: usize = 2048;
 
 /// When a record was logged, by the clock that measures its age.
 ///
@@ -80,6 +83,8 @@ pub(super) struct YoungTimers<K> {
     grace_start: Birth,
     /// None in the queue was born before this.
     next_birth: Birth,
+    /// In a parent that has closed: the period and the number of each timer that its child has yet to look at.
+    uninherited: Option<Box<dyn Iterator<Item = (Time, u64)>>>,
 }
 
 impl<K: Key> YoungTimers<K> {
@@ -92,7 +97,17 @@ impl<K: Key> YoungTimers<K> {
         let [grace_start, next_birth] = [Birth(Time::MIN); 2];
         let backdated = Rc::new(RefCell::new(TimeQueue::new()));
         let periods = Rc::new(RefCell::new(TimeQueue::new()));
-        Self { queues, periods, backdated, timers, grace, moment, grace_start, next_birth }
+        Self {
+            queues,
+            periods,
+            backdated,
+            timers,
+            grace,
+            moment,
+            grace_start,
+            next_birth,
+            uninherited: None,
+        }
     }
 
     fn push(&mut self, birth: Birth, key: K, time: Time) {
@@ -104,19 +119,28 @@ impl<K: Key> YoungTimers<K> {
         self.next_birth = self.next_birth.min(birth);
     }
 
-    /// Queues those of a parent's timers whose keys have a hash that `has` accepts.
-    pub fn inherit(own: &dyn Any, parent: &dyn Any, has: &dyn Fn(u32) -> bool) {
-        let [own, parent] = [own, parent]
-            .map(|it| it.downcast_ref::<RefCell<Self>>().expect("the graphs are alike"));
-        let (mut timers, mut text) = (Vec::new(), Vec::new());
-        parent.borrow().queues.items.for_each(|place, timer| {
-            spell(&mut text, &timer.1);
-            timers.extend(has(partition_hash(&text)).then(|| (place, timer.clone())));
+    /// Queues those of a parent's next timers whose keys have a hash that `has` accepts. Says whether it has no more.
+    pub fn inherit(own: &dyn Any, parent: &dyn Any, has: &dyn Fn(u32) -> bool) -> bool {
+        let [mut own, mut parent] = [own, parent].map(|it| {
+            it.downcast_ref::<RefCell<Self>>().expect("the graphs are alike").borrow_mut()
         });
-        timers.sort_unstable_by_key(|&(place, _)| place);
-        timers
-            .into_iter()
-            .for_each(|(_, (birth, key, time))| own.borrow_mut().push(birth, key, time));
+        let Self { queues, uninherited, .. } = &mut *parent;
+        let places = uninherited.get_or_insert_with(|| {
+            let mut spans = BTreeMap::new();
+            queues.spans.for_each(|period, numbers| spans.extend([(period, numbers.clone())]));
+            Box::new(spans.into_iter().flat_map(|(period, all)| all.map(move |it| (period, it))))
+        });
+        let (mut taken, mut text) = (0, Vec::new());
+        for (period, number) in places.take(INHERITED_AT_ONCE) {
+            let (birth, key, time) = &*queues.get(&period, number).expect("a span has no gaps");
+            spell(&mut text, key);
+            if has(partition_hash(&text)) {
+                own.push(*birth, key.clone(), *time);
+            }
+            taken += 1;
+        }
+        own.queues.items.evict_surplus();
+        taken < INHERITED_AT_ONCE
     }
 
     /// Takes the lane's settled age, and says whether the first timer is old enough at that.

@@ -279,7 +279,7 @@ impl<K: Key> State<K> {
         let (name, agenda) = (format!("{name} backdated"), young.backdated.clone());
         self.keep::<(K, Time), ()>("timers", &name, agenda.clone(), TimeQueue::view(agenda));
         let young = Rc::new(RefCell::new(young));
-        let queued = Division::AtHandover(young.clone(), YoungTimers::<K>::inherit);
+        let queued = Division::InSteps(young.clone(), YoungTimers::<K>::inherit);
         let divisions =
             [queued, Division::Derived, Division::Derived, Division::by_timed_key::<K>()];
         self.keyed_stores.extend((first..).zip(divisions));

@@ -12,6 +12,8 @@ use super::{Graph, InputGroup};
 pub type KeyHasher = Rc<dyn Fn(&[u8]) -> u32>;
 /// Adds to a task's own piece of state those entries of a parent's whose hashes pass the test.
 type Merger = fn(&dyn Any, &dyn Any, &dyn Fn(u32) -> bool);
+/// The same for the parent's next few entries. Says whether that was all of them.
+type StepMerger = fn(&dyn Any, &dyn Any, &dyn Fn(u32) -> bool) -> bool;
 
 #[derive(Clone)]
 pub enum Division {
@@ -19,6 +21,8 @@ pub enum Division {
     ByKey(KeyHasher),
     /// Its stored form cannot be merged. This function reads the parent's once that has closed.
     AtHandover(Rc<dyn Any>, Merger),
+    /// The same for state that may not fit in memory, so that commits must come between the calls.
+    InSteps(Rc<dyn Any>, StepMerger),
     /// The function of another store rebuilds it.
     Derived,
     /// It is soon empty again, and a task waits for that before it closes.

@@ -325,3 +325,54 @@ fn inputs_gain_no_partitions_if_a_key_would_be_parted_from_its_state() {
     assert!(refusal(checking, 3).contains("`process_movable`"));
     assert!(refusal(counts, 1).contains("can only be added"));
 }
+
+#[test]
+fn young_aged_timers_are_handed_over_in_many_commits_and_a_crash_between_those_loses_none() {
+    const TIMERS: u32 = 60_000;
+    struct Wait(AgedTimers<String>);
+    impl Process for Wait {
+        type Key = String;
+        type In = u32;
+        type Out = u32;
+
+        fn on_event(&mut self, key: &String, _: u32, _: &mut Out<u32>) {
+            self.0.set(key, 0);
+        }
+
+        fn on_timer(&mut self, key: &String, out: &mut Out<u32>) {
+            out.emit(key.parse().unwrap());
+        }
+    }
+    fn define(job: &mut Job) {
+        job.grace(Duration::from_secs(10));
+        let keyed = events(job).flat_map(|it| 0..it.0).key_by(|it| format!("{it:0200}"));
+        let fired = keyed.process(|state| {
+            state.divide_by_key();
+            let timers = state.timers("due");
+            Wait(state.aged_timers("young", timers))
+        });
+        fired.write(Sink::json("out"));
+    }
+    let cache = Box::<Pages>::default();
+    let sizes = Sizes { decoded_bytes: 64 << 10, ..Sizes::USUAL };
+    let memory = Memory::new(Budget::new(1 << 20), cache, sizes, 7);
+    let mut job = rehearse(define, 2, 3).with_memory(memory);
+    for (partition, timers) in [(0, TIMERS), (1, 0)] {
+        job.send_batch("in", partition, [(None, Some(format!("[{timers},1000]").as_bytes()))]);
+        job.send_batch("in", partition, [(None, Some(&b"[0,2000]"[..]))]);
+    }
+    job.run();
+    job.rescale(4).unwrap();
+    let (mut steps, mut peak) = (0, 0);
+    while job.step() {
+        (steps, peak) = (steps + 1, job.memory_bytes().max(peak));
+        if steps == 20 {
+            job.crash();
+        }
+    }
+    assert!(peak < 200 * u64::from(TIMERS), "the tasks took {peak} bytes");
+    job.pass_age(Duration::from_secs(30));
+    let mut fired = job.take::<u32>("out");
+    fired.sort_unstable();
+    assert!(fired.into_iter().eq(0..TIMERS));
+}

@@ -48,10 +48,14 @@ impl Task {
 
     pub(super) fn can_take_over(&self) -> bool {
         let is_over = |it: &Parent| it.task.is_closed() && !it.task.is_fetching();
-        self.handover.is_ready && self.handover.parents.iter().all(is_over)
+        self.handover.is_ready && !self.is_blocked() && self.handover.parents.iter().all(is_over)
     }
 
     pub(super) fn take_over(&mut self, now: Duration) -> Result<(), TaskError> {
+        if !self.handover.parents.iter().all(|it| self.merge_next_step(&it.task)) {
+            self.step.outbox.state_bytes = self.changelog.pending_bytes();
+            return Ok(());
+        }
         let mut parents = std::mem::take(&mut self.handover.parents);
         self.inherit_source_watermarks(&parents);
         parents.pop_if(|_| self.watermark_donor().is_some());
@@ -85,6 +89,22 @@ impl Task {
         }
         tracing::debug!(task = ?self.id, parents = tasks.len(), "took over in a rescale");
         Ok(())
+    }
+
+    /// Takes some more of a parent's state that is merged in steps. Says whether it has all of that.
+    fn merge_next_step(&self, parent: &Task) -> bool {
+        let (_, number) = self.wiring.locate(self.id.index);
+        parent.lanes.iter().filter(|lane| self.is_regrouped(lane.stage)).all(|lane| {
+            let Some(heir) = self.heir_of(lane) else { return true };
+            let has = |hash| self.wiring.layout.stages[lane.stage].task_for(hash) == number;
+            let mut stores = self.lanes[heir].graph.stores.iter().zip(&lane.graph.stores);
+            stores.all(|(ours, theirs)| match (&ours.division, &theirs.division) {
+                (Division::InSteps(ours, merge), Division::InSteps(theirs, _)) => {
+                    merge(&**ours, &**theirs, &has)
+                }
+                _ => true,
+            })
+        })
     }
 
     /// Takes its share of a parent's waiting events, and of the state that is merged only now.
