@@ -1,5 +1,6 @@
 //! The sequence numbers of idempotent producers, by which a shard recognises their retries.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
@@ -12,6 +13,9 @@ use super::entry::Part;
 
 const MAX_SEQUENCE: u32 = i32::MAX as u32;
 const MAX_STORED: u32 = 1 << 30;
+/// How much the copies for further owners may add to a table. Each is a small part of its limit.
+const MAX_COPIED_PRODUCERS: usize = 60_000;
+const MAX_COPIED_PAIRS: usize = 1_000_000;
 
 #[derive(Default)]
 pub struct Producers {
@@ -103,27 +107,41 @@ impl Producers {
     }
 
     /// The table of format 18, which keeps each user's producers apart. The old formats did not say whose
-    /// a producer was, so each of the `owners` gets all of them. `peak_ms` gives the latest time that was
-    /// declared in a tag, unless the tag is gone.
+    /// a producer was, so each of the `owners` gets a copy. If those would crowd the table, the producers that
+    /// have been silent longest count as forgotten. `peak_ms` gives the latest time that was declared in a tag,
+    /// unless the tag is gone.
     pub fn in_format_18(
         &self,
         owners: &[u64],
         (uptime_ms, logged_ms): (u64, u64),
         peak_ms: impl Fn(Tag) -> Option<u64>,
     ) -> impl Serialize {
-        let (mut active, mut pairs) = (BTreeMap::new(), 0);
-        for (&producer, windows) in &self.windows {
+        let mut newest_first = Vec::from_iter(&self.windows);
+        newest_first.sort_by_cached_key(|(id, windows)| {
+            Reverse((windows.values().map(|it| it.batches[0].at.1).max(), **id))
+        });
+        let (mut active, mut producers, mut pairs) = (BTreeMap::new(), 0, 0);
+        let (mut highest_forgotten, mut forgotten_ms) = (self.highest_forgotten, logged_ms);
+        let copies = owners.len().saturating_sub(1);
+        for (&producer, windows) in newest_first {
             let with_peak =
                 |(&tag, &window)| Some((tag, Window { peak_ms: peak_ms(tag)?, ..window }));
             let windows = Vec::from_iter(windows.iter().filter_map(with_peak));
-            pairs += windows.len();
+            if (producers + 1) * copies > MAX_COPIED_PRODUCERS
+                || (pairs + windows.len()) * copies > MAX_COPIED_PAIRS
+            {
+                highest_forgotten = highest_forgotten.max(Some(producer));
+                forgotten_ms = windows.iter().map(|it| it.1.peak_ms).fold(forgotten_ms, u64::max);
+                continue;
+            }
+            (producers, pairs) = (producers + 1, pairs + windows.len());
             for &owner in owners {
                 active.insert((owner, producer), (uptime_ms, None::<u64>, windows.clone()));
             }
         }
-        let usage = owners.iter().map(|&owner| (owner, self.windows.len(), pairs));
+        let usage = owners.iter().map(|&owner| (owner, producers, pairs));
         let usage = Vec::from_iter(usage.filter(|_| !active.is_empty()));
-        let forgotten = |&owner| Some((owner, self.highest_forgotten?, logged_ms));
+        let forgotten = |&owner| Some((owner, highest_forgotten?, forgotten_ms));
         let forgotten: Vec<(u64, _, _)> = owners.iter().filter_map(forgotten).collect();
         let (summarised, excess) = (Vec::<()>::new(), Vec::<()>::new());
         let (counts, next_sweep_ms) = ((pairs * owners.len(), 0_usize), 0_u64);
@@ -247,5 +265,26 @@ impl From<Moved15> for Producers {
             all.set(producer, tag, Window { epoch, next, stored, batches, ..Window::default() });
         }
         all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
+    use tagline_log::format::encode;
+
+    use super::*;
+
+    #[test]
+    fn with_many_users_only_the_latest_producers_are_copied_and_the_rest_count_as_forgotten() {
+        let table = |ids: std::ops::Range<u64>, highest_forgotten| {
+            let mut all = Producers { highest_forgotten, ..Producers::default() };
+            for producer in ids {
+                let part = Part { producer, epoch: 0, first: 0, count: 1 };
+                all.record_if_new(Tag::local(ShardId(1), 1, 0), &[part], (producer, producer));
+            }
+            encode(&all.in_format_18(&Vec::from_iter(0..=100), (0, 0), |_| Some(0)))
+        };
+        assert!(table(0..4_000, None) == table(3_400..4_000, Some(3_399)));
     }
 }
