@@ -224,6 +224,12 @@ impl<K: Key> State<K> {
         ExpiringLists::new(queues, &grace, lifetime, &self.moment)
     }
 
+    /// Notes that each value of this store is a `V` and a stamp, which a migration has to add.
+    pub(crate) fn note_stamped<V: Data>(&self, name: &str) {
+        let skip = |input: &mut &[u8]| tagline_state::encoding::take::<V>(input).map(drop);
+        self.graph.borrow_mut().stamped_stores.push((name.into(), skip));
+    }
+
     /// Notes that the process gives up on its events as they age.
     fn read_age(&self) {
         let mut graph = self.graph.borrow_mut();

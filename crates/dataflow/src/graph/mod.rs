@@ -221,6 +221,9 @@ impl NamedStore {
 
 type OptionalStore = Box<dyn FnOnce(&mut Graph)>;
 
+/// Takes one value from the front of some bytes.
+pub type Skip = fn(&mut &[u8]) -> Result<(), tagline_state::encoding::DecodeError>;
+
 /// All that a job's function has declared: sources, operators, state, shuffles and sinks.
 #[derive(Default)]
 pub struct Graph {
@@ -273,6 +276,8 @@ pub struct Graph {
     pub last_aged_stage: usize,
     /// For each state that waits for age: its stage, and the place in `stores` of a store of its operator.
     pub(crate) age_readers: Vec<(usize, usize)>,
+    /// The stores whose values end in a stamp, each with what takes the rest of a value from some bytes.
+    pub stamped_stores: Vec<(String, Skip)>,
     /// Whether anything in any stage waits for age.
     pub reads_age: bool,
     /// For each state that is held for the grace: its stage, and for how much longer it is held.

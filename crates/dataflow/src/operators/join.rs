@@ -103,6 +103,7 @@ struct Buckets<K, T> {
 impl<K: Key, T: Data> Buckets<K, T> {
     fn new(state: &mut State<K>, name: &str, width: Time, reach: Time, grace: &Grace) -> Self {
         let events = state.expiring_lists(name, reach.max(0));
+        state.note_stamped::<(Time, T)>(name);
         state.divide_by_key();
         state.divide_by(name, |(key, _): (K, Time)| key);
         Self { events, width, reach, grace: grace.clone() }

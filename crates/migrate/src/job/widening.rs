@@ -1,10 +1,10 @@
 //! Converts a value whose type the engine or billing has extended since, or wrapped in another.
 
 use anyhow::Result;
-use tagline_dataflow::graph::Graph;
+use tagline_dataflow::graph::{Graph, Skip};
 use tagline_log::format::encode;
 use tagline_state::Time;
-use tagline_state::schema::facts::Facts;
+use tagline_state::schema::facts::{Facts, escaped, values_of};
 use tagline_state::schema::shape::{Container, Leaf, Shape};
 
 /// Gives the default of the field at a path, if it has one.
@@ -15,6 +15,8 @@ pub enum Widening {
     Parts(Container, Vec<Widening>),
     /// The old value goes between these bytes.
     Wrapped(Vec<u8>, Box<Widening>, Vec<u8>),
+    /// An event that an interval join keeps. It gains a watermark that makes it not late.
+    Stamped(Skip),
 }
 
 impl Widening {
@@ -27,7 +29,10 @@ impl Widening {
             let samples = (stored.samples_without)(path);
             samples.iter().find_map(|sample| new.find(path, sample)).map(Vec::from)
         };
-        Self::between(&old, &new, &default_at).ok_or_else(|| {
+        // Shapes that are partly opaque show neither that a stamp is missing, nor where it goes.
+        let stamped = graph.stamped_stores.iter().find(|it| values_of(&escaped(&it.0)) == subject);
+        let widening = Self::between(&old, &new, &default_at);
+        widening.map(|it| stamped.map_or(it, |it| Self::Stamped(it.1))).ok_or_else(|| {
             anyhow::anyhow!("the type of its {subject} has changed; {}", super::KEEP_THE_CODE)
         })
     }
@@ -104,6 +109,12 @@ impl Widening {
                 out.extend(&start[..start.len() - input.len()]);
                 order.try_for_each(|at| parts[at].convert(input, out))?;
             }
+            Self::Stamped(skip) => {
+                let start = *input;
+                skip(input)?;
+                out.extend(&start[..start.len() - input.len()]);
+                out.extend(encode(&Time::MIN));
+            }
             Self::Wrapped(before, inner, after) => {
                 out.extend(before);
                 inner.convert(input, out)?;
@@ -116,6 +127,7 @@ impl Widening {
 
 #[cfg(test)]
 mod tests {
+    use tagline_dataflow::{Definition, Params, Source};
     use tagline_state::Data;
 
     use super::*;
@@ -126,6 +138,22 @@ mod tests {
         let mut new = Vec::new();
         widening.convert(&mut &encode(old)[..], &mut new).unwrap();
         Some(postcard::from_bytes(&new).unwrap())
+    }
+
+    #[test]
+    fn an_event_of_a_join_gets_its_stamp_though_the_old_release_could_not_describe_its_type() {
+        let definition = Definition::new("join", |job| {
+            let [a, b] = ["a", "b"].map(|stream| {
+                job.read(Source::json(stream).timed_by(|it: &(u8, Time)| it.1)).key_by(|it| it.0)
+            });
+            _ = a.interval_join("pairs", b, 0..=1);
+        });
+        let graph = definition.build(&Params::new()).unwrap();
+        let subject = values_of("pairs left");
+        let widening = Widening::of_subject([&Facts::new(); 2], &graph, &subject).unwrap();
+        let (event, mut new) = ((5_i64, (200_u8, 5_i64)), Vec::new());
+        widening.convert(&mut &encode(&event)[..], &mut new).unwrap();
+        assert_eq!(new, encode(&(event, Time::MIN)));
     }
 
     #[test]
