@@ -1,14 +1,23 @@
 //! `tagline job`: starting, upgrading, watching and stopping jobs.
 
 use std::io::{IsTerminal, Write, stderr, stdin};
+use std::time::Duration;
 
+use anyhow::Context;
+use futures::future::join_all;
+use tagline_log::Command;
 use tagline_metadata::status::JobStatus;
 use tagline_metadata::{Admin, AdminError, Edit};
 use tagline_sql::{PLAN_PARAM, QUERY_PARAM};
 use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
+use tokio::time::{sleep, timeout};
 
 use super::worker::JOBS;
 use crate::output::{self, line, list, table, time};
+
+const FENCE_PATIENCE: Duration = Duration::from_secs(30);
+/// The wait before fencing again, as when a task was between two shards.
+const FENCE_PAUSE: Duration = Duration::from_millis(100);
 
 pub type Args = super::arguments::OnCluster<Action>;
 
@@ -70,7 +79,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Show { name, json } => show(&admin, &name, json).await?,
         Action::State(state) => line(state.show(&args.cluster, &admin, JOBS).await?)?,
         Action::Stop { name } => {
-            admin.edit(Edit::StopJob(name.clone())).await?;
+            let version = admin.edit(Edit::StopJob(name.clone())).await?;
+            timeout(FENCE_PATIENCE, fence_tasks(&admin, &name, version)).await.context(
+                "the job is stopping, but a shard of its tasks has not confirmed that; repeat the command",
+            )??;
             line(format_args!("stopped {name}"))?;
         }
         Action::Remove { name, yes } => {
@@ -82,6 +94,28 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Has the log refuse the commits of a worker that has not heard of the stop, which made this `version`. Claims
+/// are versions too, so a later start is not hindered.
+async fn fence_tasks(admin: &Admin, name: &str, version: u64) -> anyhow::Result<()> {
+    let token = rand::random();
+    loop {
+        let catalog = &admin.catalog_with(version).await?;
+        let job = catalog.job(name).filter(|it| !it.running && it.plan.connector.is_none());
+        let Some(job) = job else { return Ok(()) };
+        let outgoing = catalog.outgoing(job);
+        let fences = outgoing.iter().chain([&**job]).flat_map(|job| {
+            job.tasks().map(move |(task, _)| {
+                let fence = Command::Fence { writer: task.writer(), claim: version, token };
+                admin.client().call(catalog.home(job.changelog(task.index)), fence)
+            })
+        });
+        if join_all(fences).await.iter().all(Result::is_ok) {
+            return Ok(());
+        }
+        sleep(FENCE_PAUSE).await;
+    }
 }
 
 async fn confirm_removal(admin: &Admin, name: &str) -> anyhow::Result<()> {

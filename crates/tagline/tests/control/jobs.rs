@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use clap::Parser;
 use serde_json::{Value, json};
-use tagline_log::{Seek, Tag};
+use tagline_log::{Command, Seek, Tag};
 use tagline_metadata::status::Status;
 use tagline_metadata::{Admin, Phase};
 use tagline_stream::cli::{StartArgs, UpgradeArgs, WorkerArgs};
@@ -127,6 +127,22 @@ async fn a_job_whose_changelog_and_input_were_trimmed_resumes_exactly() {
     tagline(&job.cluster, "job start tally");
     job.touch();
     job.check().await;
+}
+
+#[tokio::test]
+async fn once_a_stop_is_confirmed_the_log_refuses_every_earlier_claim() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let admin = connect(&cluster).await;
+    tagline(&cluster, "job start billing --tasks 3");
+    let catalog = admin.catalog().await.unwrap();
+    tagline(&cluster, "job stop billing");
+    let job = catalog.job("billing").unwrap();
+    for (task, plan) in job.tasks() {
+        let claim = catalog.assignments[&task].claim;
+        let fence = Command::Fence { writer: task.writer(), claim, token: 1 };
+        assert!(admin.client().call(plan.home, fence).await.is_err());
+    }
+    tagline(&cluster, "job start billing");
 }
 
 async fn until_trimmed(admin: &Admin, tag: Tag) {
