@@ -13,4 +13,5 @@ confirmed only once its streams' shards have that policy, and a partition's next
 
 **Cost.** A new job's start is not confirmed while a shard of one of its streams has no leader. A move takes one more commit.
 
-**What remains.** Clients may write until the start is confirmed, and the job's first tasks can be running a moment before that.
+**What remains.** Clients may write until the start is confirmed. The job's first tasks used to be able to run before that. They now wait for it, as
+`a_new_jobs_tasks_wait_until_clients_are_shut_out_of_its_outputs` shows, so no client's record follows one of the job's.

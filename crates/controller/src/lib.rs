@@ -455,6 +455,10 @@ impl Controller {
     /// Takes what came of the last policy for `shard`.
     pub fn handle_enforced(&mut self, shard: ShardId, outcome: Result<(), Failure>) {
         let change = self.enforcement.handle_outcome(self.scribe.ahead(), shard, outcome);
+        if change.is_some() {
+            // A new job's tasks may have been waiting for this.
+            self.place_at = Some(self.stirred);
+        }
         self.scribe.stage(change);
     }
 

@@ -234,7 +234,7 @@ impl Placer {
     pub fn place(&mut self, scene: &PlacementInputs, weights: &Weights) -> Vec<Change> {
         self.moves.review(scene);
         self.is_waiting = false;
-        let running = scene.catalog.jobs.values().filter(|job| job.running);
+        let running = scene.catalog.jobs.values().filter(|job| scene.catalog.may_place(job));
         let mut jobs: Vec<_> = running.map(|job| (job, scene.seats(job, weights))).collect();
         let mut loads = BTreeMap::<_, WorkerLoad>::new();
         for seat in jobs.iter().flat_map(|(_, seats)| seats) {

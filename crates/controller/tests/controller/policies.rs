@@ -48,6 +48,20 @@ fn a_new_jobs_input_is_safe_from_retention_and_its_output_from_clients_before_it
 }
 
 #[test]
+fn a_new_jobs_tasks_wait_until_clients_are_shut_out_of_its_outputs() {
+    let mut world = World::new(1);
+    let (plan, input_retention) = (plan(1, 0), None);
+    let start = Edit::StartJob { plan, input_retention, keeps_standbys: false, reprocess: false };
+    world.dead_shard = Some(HOME);
+    assert_eq!(world.edit_with_token(1 << 40, start), None);
+    world.run(millis(3000));
+    assert!(world.catalog.assignments.is_empty());
+    world.dead_shard = None;
+    world.run(millis(3000));
+    assert_eq!(world.catalog.assignments.len(), 1);
+}
+
+#[test]
 fn a_jobs_tasks_are_fenced_before_its_removal_is_confirmed() {
     let mut world = World::with_job(1, 2, 0);
     let (task, _) = world.catalog.job("count").unwrap().tasks().next().unwrap();

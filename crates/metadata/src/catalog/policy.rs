@@ -54,6 +54,14 @@ impl Catalog {
         self.unenforced.get(subject)?.shards.first().copied()
     }
 
+    /// Whether a job's tasks may be given to workers. Its first ones wait until no client can write its outputs.
+    pub fn may_place(&self, job: &Job) -> bool {
+        let mut outputs = job.plan.streams.iter().filter(|it| it.access == Access::Write);
+        job.running
+            && (outputs.all(|it| self.unaware_of(&Subject::Stream(it.name.clone())).is_none())
+                || job.tasks().any(|(task, _)| self.assignments.contains_key(&task)))
+    }
+
     /// A shard that may not have retired a deleted stream whose name these changes give out again.
     /// Clients would find the new stream while that shard still passes the old one for alive.
     pub fn unaware_of_predecessor(&self, changes: &[Change]) -> Option<ShardId> {
