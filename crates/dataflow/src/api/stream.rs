@@ -155,6 +155,7 @@ impl<T: 'static> Stream<T> {
     pub fn split_late(self) -> (Self, Self) {
         let clock = self.clock.clone();
         self.graph.borrow_mut().read_time(&clock, 1);
+        self.graph.borrow_mut().splits_late = true;
         clock.demand_order();
         let sorted = self.sibling();
         let (next, own_clock) = (sorted.outlet.clone(), clock.clone());

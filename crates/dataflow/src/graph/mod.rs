@@ -276,6 +276,8 @@ pub struct Graph {
     pub last_aged_stage: usize,
     /// For each state that waits for age: its stage, and the place in `stores` of a store of its operator.
     pub(crate) age_readers: Vec<(usize, usize)>,
+    /// Whether it sets late events apart anywhere.
+    pub(crate) splits_late: bool,
     /// The stores whose values end in a stamp, each with what takes the rest of a value from some bytes.
     pub stamped_stores: Vec<(String, Skip)>,
     /// Whether anything in any stage waits for age.

@@ -84,6 +84,8 @@ pub struct Rehearsal {
     lead: ClockLead,
     unpacker: Unpacker,
     memory: Memory,
+    /// Whether a change of release leaves the tasks running, for a [`Scheduler`] to replace.
+    rolls_out_slowly: bool,
 }
 
 /// A task, with the last stamp that each of its feeds was offered.
@@ -129,9 +131,19 @@ impl Rehearsal {
         definition: Definition,
         spec: &JobSpec,
     ) -> Result<Self, PlanError> {
+        Self::in_format(tagline_log::format::FORMAT, streams, definition, spec)
+    }
+
+    /// The same in a cluster that uses this format until [`Rehearsal::raise_format`].
+    #[doc(hidden)]
+    pub fn in_format(
+        format: u32,
+        streams: &[(&str, u32)],
+        definition: Definition,
+        spec: &JobSpec,
+    ) -> Result<Self, PlanError> {
         let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
-        let topology =
-            Topology { shards, raised_format: tagline_log::format::FORMAT, ..Topology::default() };
+        let topology = Topology { shards, raised_format: format, ..Topology::default() };
         let mut catalog = Catalog::founded("rehearsal", &topology, Settings::default());
         for &(name, partitions) in streams {
             let (name, partitions) = (name.into(), Some(partitions));
@@ -162,6 +174,7 @@ impl Rehearsal {
             lead: ClockLead::default(),
             unpacker: Unpacker::new(),
             memory: Memory::unlimited(),
+            rolls_out_slowly: false,
         };
         rehearsal.crash();
         Ok(rehearsal)
@@ -354,7 +367,6 @@ impl Rehearsal {
         task.fetch_indexes();
         supply(&self.log, &mut task)?;
         task.resume(1, None)?;
-        task.note_format(tagline_log::format::FORMAT);
         task.follow_rescale(&self.catalog.jobs[&task.id().job]);
         let mut reader = Reader { task, feeds: Vec::new(), is_ready: false };
         reader.subscribe();

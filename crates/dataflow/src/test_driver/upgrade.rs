@@ -9,6 +9,7 @@ use crate::api::Definition;
 use crate::error::PlanError;
 use crate::evolution::Rollout;
 use crate::plan::PlannedJob;
+use crate::task::Task;
 
 impl Rehearsal {
     /// Has the job go on from what it has committed with this code, as `tagline job upgrade` does.
@@ -47,6 +48,12 @@ impl Rehearsal {
         rollout.map_or(Ok(()), |rollout| self.roll_out(&rollout.edit, self.definition))
     }
 
+    /// Does what `tagline upgrade finish` does.
+    #[doc(hidden)]
+    pub fn raise_format(&mut self) {
+        self.catalog.apply(&Change::Format(tagline_log::format::FORMAT));
+    }
+
     /// The catalog has no workers, so there the job counts as stopped.
     fn roll_out(&mut self, edit: &Edit, definition: Definition) -> Result<(), PlanError> {
         let mut job = self.wiring.job.clone();
@@ -60,7 +67,20 @@ impl Rehearsal {
         }
         self.wiring = Rc::new(PlannedJob::new(job).expect("the layout has not changed"));
         self.definition = definition;
-        self.crash();
+        if !self.rolls_out_slowly {
+            self.crash();
+        }
         Ok(())
+    }
+
+    /// Whether a task has yet to be replaced in a rollout.
+    pub(super) fn is_outdated(&self, task: &Task) -> bool {
+        let (its, latest) = (&task.wiring().job, &self.wiring.job);
+        its.id == latest.id && its.revision != latest.revision
+    }
+
+    /// What a task's next instance is made from.
+    pub(super) fn next_wiring<'a>(&'a self, task: &'a Task) -> &'a Rc<PlannedJob> {
+        if self.is_outdated(task) { &self.wiring } else { task.wiring() }
     }
 }

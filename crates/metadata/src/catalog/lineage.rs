@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::Tag;
+use tagline_log::{FieldSince, Tag};
 
 use crate::{Catalog, Job, JobId, Plan};
 
@@ -36,6 +36,14 @@ pub struct Rescale {
     pub started: usize,
     /// Whether all new tasks have taken over. They may still be reading what the old ones sent.
     pub is_handed_over: bool,
+    /// Whether its tasks pass on the watermarks of partitions, and how keys were placed.
+    #[serde(with = "FieldSince::<21>")]
+    pub hands_over_time: bool,
+}
+
+impl Rescale {
+    /// A rescale that begins in a cluster with this format [hands time over](Rescale::hands_over_time).
+    pub const TIME_FORMAT: u32 = 21;
 }
 
 /// What sets a job's earlier generation apart from the job.

@@ -345,7 +345,8 @@ fn young_aged_timers_are_handed_over_in_many_commits_and_a_crash_between_those_l
     }
     fn define(job: &mut Job) {
         job.grace(Duration::from_secs(10));
-        let keyed = events(job).flat_map(|it| 0..it.0).key_by(|it| format!("{it:0200}"));
+        let numbers = events(job).flat_map(|it| 500 * it.0..TIMERS.min(500 * it.0 + 500));
+        let keyed = numbers.key_by(|it| format!("{it:0200}"));
         let fired = keyed.process(|state| {
             state.divide_by_key();
             let timers = state.timers("due");
@@ -357,11 +358,11 @@ fn young_aged_timers_are_handed_over_in_many_commits_and_a_crash_between_those_l
     let sizes = Sizes { decoded_bytes: 64 << 10, ..Sizes::USUAL };
     let memory = Memory::new(Budget::new(1 << 20), cache, sizes, 7);
     let mut job = rehearse(define, 2, 3).with_memory(memory);
-    for (partition, timers) in [(0, TIMERS), (1, 0)] {
-        job.send_batch("in", partition, [(None, Some(format!("[{timers},1000]").as_bytes()))]);
-        job.send_batch("in", partition, [(None, Some(&b"[0,2000]"[..]))]);
+    for number in 0..TIMERS / 500 + 4 {
+        let event = format!("[{number},{}]", 1_000 * number);
+        job.send_batch("in", number % 2, [(None, Some(event.as_bytes()))]);
+        job.run();
     }
-    job.run();
     job.rescale(4).unwrap();
     let (mut steps, mut peak) = (0, 0);
     while job.step() {
@@ -375,4 +376,19 @@ fn young_aged_timers_are_handed_over_in_many_commits_and_a_crash_between_those_l
     let mut fired = job.take::<u32>("out");
     fired.sort_unstable();
     assert!(fired.into_iter().eq(0..TIMERS));
+}
+
+#[test]
+fn a_job_that_sets_late_events_apart_gains_partitions_as_soon_as_the_format_is_raised() {
+    let definition = Definition::new("test", |job| write(events(job).split_late().1));
+    let spec = JobSpec { partitions: Some(2), ..JobSpec::default() };
+    let mut job = Rehearsal::in_format(20, &[], definition, &spec).unwrap();
+    (0..2).for_each(|it| job.send_batch("in", it, [(None, Some(&b"[7,1000]"[..]))]));
+    job.run();
+    assert!(job.rescale_with(&wider(3)).unwrap_err().to_string().contains("upgrade finish"));
+    job.raise_format();
+    job.rescale_with(&wider(3)).unwrap();
+    job.run();
+    job.send_batch("in", 2, [(None, Some(&b"[7,500]"[..]))]);
+    assert_eq!(job.take::<Event>("out"), [(7, 500)]);
 }

@@ -449,7 +449,6 @@ impl Runner {
                 self.follow_rescale();
             }
             State::Running(live, _) => {
-                task.note_format(link.session.topology().format());
                 if self.inheritance.is_under_way() {
                     self.inheritance.turn(now, link, task, self.is_changing_over)?;
                 }

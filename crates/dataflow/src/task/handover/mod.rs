@@ -36,8 +36,6 @@ use parents::Parent;
 
 /// The slice with which a task ends each tag that it shuffles to. Any event is longer.
 const CLOSING: &[u8] = &[0];
-/// From this format on, a handover passes on the watermarks of partitions, and how keys were placed.
-const TIME_FORMAT: u32 = 21;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Phase {
@@ -102,8 +100,8 @@ impl HandoverStore {
 pub(super) struct Handover {
     definition: Definition,
     pub memory: Memory,
-    /// The format that the cluster uses, as far as the task has been told.
-    format: u32,
+    /// See [`Rescale::hands_over_time`](tagline_metadata::Rescale::hands_over_time).
+    hands_over_time: bool,
     store: HandoverStore,
     /// The saved one, once the task has resumed.
     phase: Phase,
@@ -132,7 +130,7 @@ impl Handover {
         Self {
             definition,
             memory: Memory::unlimited(),
-            format: 0,
+            hands_over_time: false,
             store: HandoverStore::new(job),
             phase: Phase::Settled,
             is_outgoing: false,
@@ -170,10 +168,6 @@ impl Handover {
         self.phase != Phase::Settled || self.closes.is_some() || self.is_loading
     }
 
-    fn hands_over_time(&self) -> bool {
-        self.format >= TIME_FORMAT
-    }
-
     fn enter(&mut self, phase: Phase) {
         (self.phase, self.store.table.entry(&()).phase) = (phase, phase);
     }
@@ -194,16 +188,12 @@ impl Task {
     /// to change over. The task needs a turn after this.
     pub fn follow_rescale(&mut self, job: &Job) -> bool {
         let group = job.started_group(self.id.index);
+        self.handover.hands_over_time = job.lineage.rescale.iter().any(|it| it.hands_over_time);
         self.handover.is_outgoing = job.is_outgoing();
         self.handover.closes = group.filter(|_| job.is_outgoing()).map(|group| group.drains);
         self.handover.kept_changelogs =
             job.lineage.rescale.is_none().then(|| job.lineage.changelogs.clone());
         group.is_some()
-    }
-
-    /// Takes note of the format that the cluster uses.
-    pub fn note_format(&mut self, format: u32) {
-        self.handover.format = format;
     }
 
     /// Ends a replay. Says whether the task runs.

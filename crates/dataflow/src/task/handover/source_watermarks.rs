@@ -38,7 +38,7 @@ impl Task {
 
     /// Called just before it closes.
     pub(super) fn save_source_watermarks(&mut self) {
-        if self.handover.hands_over_time() {
+        if self.handover.hands_over_time {
             for (tag, clock) in self.source_clocks() {
                 self.received.insert(&key(tag), clock.get());
             }

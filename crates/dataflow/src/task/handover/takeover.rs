@@ -38,7 +38,7 @@ impl Task {
         }
         let graph = &self.lanes[0].graph;
         let stream = &graph.inlets[graph.forwards[0].inlet].stream;
-        let ancestry = self.wiring.ancestry.as_ref().filter(|_| self.handover.hands_over_time());
+        let ancestry = self.wiring.ancestry.as_ref().filter(|_| self.handover.hands_over_time);
         let placement = ancestry.and_then(|ancestry| {
             let old = &ancestry.old;
             Some(Placement::By(partitioner_of(&old.job.plan.release)?, old.partitions_of(stream)))
