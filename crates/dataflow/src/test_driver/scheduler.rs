@@ -62,6 +62,20 @@ impl Scheduler {
         &mut self.job
     }
 
+    /// Upgrades the job or rolls it back by `change`. Its tasks are replaced one at a time as it [runs](Self::run).
+    pub fn roll_out<T>(&mut self, change: impl FnOnce(&mut Rehearsal) -> T) -> T {
+        self.job.rolls_out_slowly = true;
+        let outcome = change(&mut self.job);
+        self.job.rolls_out_slowly = false;
+        self.pending.iter_mut().for_each(|it| it.standby = None);
+        outcome
+    }
+
+    /// Whether some task has yet to be replaced.
+    pub fn is_rolling_out(&self) -> bool {
+        self.job.tasks.iter().any(|it| self.job.is_outdated(&it.task))
+    }
+
     /// Makes so many things happen.
     pub fn run(&mut self, actions: u32) {
         for _ in 0..actions {
@@ -111,6 +125,7 @@ impl Scheduler {
                 trim(&mut self.job.log, task);
             }
             95..99 => self.follow(index)?,
+            99 if self.job.is_outdated(&self.job.tasks[index].task) => self.crash(index)?,
             99 => self.maybe_crash(index)?,
             _ => {}
         }
@@ -186,8 +201,9 @@ impl Scheduler {
             }
         });
         let running = &self.job.tasks[index].task;
-        let mut task =
-            followed.unwrap_or_else(|| self.job.follower(running.wiring(), running.id().index))?;
+        let mut task = followed.unwrap_or_else(|| {
+            self.job.follower(self.job.next_wiring(running), running.id().index)
+        })?;
         task.fetch_indexes();
         supply(&self.job.log, &mut task)?;
         task.spill();

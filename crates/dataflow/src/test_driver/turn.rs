@@ -21,8 +21,11 @@ impl Rehearsal {
             Some(why) => panic!("{why}"),
             None => resume_unwind(panic),
         }
-        let mut task =
-            Task::new(&self.definition, reader.task.wiring().clone(), reader.task.id().index)?;
+        let mut task = Task::new(
+            &self.definition,
+            self.next_wiring(&reader.task).clone(),
+            reader.task.id().index,
+        )?;
         task.attach(&self.memory);
         let mut changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
         changelog.try_for_each(|slice| task.replay(slice))?;
