@@ -13,7 +13,7 @@ use tagline_log::{
     Batch, Client, Command, Cursor, Failure, HolderId, Order, Position, ReadSpec, Record, Refusal,
     Seek, ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
 };
-use tagline_metadata::{Access, Phase, TaskId, TaskReport};
+use tagline_metadata::{Access, InputReport, Phase, TaskId, TaskReport};
 use tagline_worker::{Connector, ConnectorTask};
 use tokio::time::{Instant, sleep};
 
@@ -76,6 +76,8 @@ impl Driver {
     async fn attempt(&self) -> Result<Infallible, Stop> {
         let ConnectorTask { job, id, claim, .. } = &self.task;
         let layout = SinkLayout::of(job).ok_or(Stop::Failed("its plan cannot be read".into()))?;
+        let input = InputReport { stream: layout.spec.stream.clone(), ..InputReport::default() };
+        self.report(|report| report.inputs.resize(1, input));
         let cluster = self.client.cluster().id.to_string();
         let owner = Owner { cluster, claim: *claim, fence: rand::random_range(1..1 << 63) };
         let SinkSpec { postgres, key, rejects, rewind, .. } = &layout.spec;

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
 use futures::lock::Mutex;
-use tagline_metadata::{Phase, TaskReport};
+use tagline_metadata::{Incident, Incidents, Phase, TaskReport};
 
 use changelog::Changelog;
 pub use input::RowLimit;
@@ -168,12 +168,16 @@ impl<C: Cluster> Task<'_, C> {
         mut left_out: Rejected,
     ) -> Result<(), Stop> {
         let Rows { mut rows, mut ends, oldest_ms } = batch;
-        let mut outcome = Ok(());
+        let (mut outcome, mut rejects) = (Ok(()), Incidents::default());
         loop {
             table.begin(self.owner, &self.committed(), &ends).await?;
             let misfits = self.write(table, &rows).await?;
             let Some(&(first, Misfit(ref reason))) = misfits.first() else { break };
             if self.policy.has_rejects {
+                let Row { partition, offset, .. } = rows[misfits[misfits.len() - 1].0];
+                let detail = "its stream of rejects has the reason".into();
+                let last = Some(Incident { ago_ms: 0, partition, offset, detail });
+                rejects = Incidents { count: misfits.len() as u64, last };
                 left_out.extend(misfits.iter().map(|&(at, _)| rows[at].id()));
                 let misfits = misfits.into_iter().map(|(at, misfit)| (&rows[at], misfit));
                 let misfits = misfits.filter(|(row, _)| self.old_rejects.find(row).is_none());
@@ -198,6 +202,11 @@ impl<C: Cluster> Task<'_, C> {
                 report.records += rows.len() as u64;
                 report.latencies.record(latency);
                 self.report_health(report);
+                if let Some(input) = report.inputs.first_mut() {
+                    input.events += rows.len() as u64 - rejects.count;
+                    input.rejects.count += rejects.count;
+                    input.rejects.last = rejects.last.or(input.rejects.last.take());
+                }
             });
         })
     }
@@ -261,6 +270,9 @@ impl<C: Cluster> Task<'_, C> {
 
     fn report_health(&self, report: &mut TaskReport) {
         (report.phase, report.error, report.higher_claim) = (Phase::Running, None, None);
-        report.counted_at_ms = self.cluster.now_ms();
+        let before_ms = std::mem::replace(&mut report.counted_at_ms, self.cluster.now_ms());
+        for last in report.inputs.iter_mut().filter_map(|it| it.rejects.last.as_mut()) {
+            last.ago_ms += report.counted_at_ms.saturating_sub(before_ms);
+        }
     }
 }
