@@ -62,3 +62,14 @@ async fn rejected_rows_are_warned_of_in_whichever_stage_they_fail() {
     })
     .await;
 }
+
+#[test]
+fn a_script_whose_select_has_no_stream_starts_no_job() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let script =
+        "CREATE TABLE a (n INT); CREATE TABLE copies (n INT); CREATE TABLE missing (n INT);
+        INSERT INTO copies SELECT n FROM a; SELECT n FROM missing LIMIT 0";
+    assert!(cluster.cli().run(&["sql", "-e", script]).is_err());
+    assert!(!cluster.cli().run(&["job", "list"]).unwrap().contains("copies"));
+    cluster.cli().run(&["sql", "-e", &script.replace("FROM missing", "FROM copies")]).unwrap();
+}

@@ -63,7 +63,7 @@ pub async fn run(Args { cluster, files, execute, interactive, json }: Args) -> a
 impl Executor {
     async fn execute(&self, actions: Vec<Action>) -> anyhow::Result<()> {
         let admin = || self.admin.get_or_try_init(|| self.cluster.connect());
-        // Every INSERT is judged, after those before it, before any job starts.
+        // Every statement is judged, after those before it, before any job starts.
         if actions.iter().any(|it| matches!(it, Action::Insert(_))) {
             let admin = admin().await?;
             let catalog = admin.catalog().await?;
@@ -83,6 +83,8 @@ impl Executor {
                         copy.dry_run(&edit)?;
                     }
                     args.dry_run(admin, &[SQL], &mut copy).await?;
+                } else if let Action::Select(select) = action {
+                    select::streams_of(select, &copy)?;
                 }
             }
         }

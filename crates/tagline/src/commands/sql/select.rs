@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tagline_batch::{Batch, Unpacker};
 use tagline_log::{Client, ReadSpec, SliceMeta, Tag, TagInfo};
-use tagline_metadata::{Admin, Stream};
+use tagline_metadata::{Admin, Catalog, Stream};
 use tagline_monitor::print_to_stderr;
 use tagline_sql::{LocalRun, Select};
 
@@ -21,10 +21,15 @@ const QUIET_PERIOD: Duration = Duration::from_secs(1);
 /// A survey that takes longer may have waited for the end of an outage.
 const SLOWEST_SURVEY: Duration = Duration::from_millis(900);
 
+/// The streams that it reads, which must all exist.
+pub(super) fn streams_of(select: &Select, catalog: &Catalog) -> anyhow::Result<Vec<Stream>> {
+    let find = |name| catalog.stream(name).with_context(|| format!("there is no stream {name}"));
+    select.streams().into_iter().map(|name| Ok(Stream::clone(find(name)?))).collect()
+}
+
 pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::Result<()> {
     let (client, catalog) = (admin.client(), admin.catalog().await?);
-    let find = |name| catalog.stream(name).with_context(|| format!("there is no stream {name}"));
-    let streams = select.streams().into_iter().map(find).collect::<anyhow::Result<Vec<_>>>()?;
+    let streams = streams_of(select, &catalog)?;
     let mut spec = ReadSpec::new(streams.iter().flat_map(|it| it.tags()));
     let infos = client.survey(&spec.tags).await?;
     let start = infos.iter().map(last_stamp).max();
