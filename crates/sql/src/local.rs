@@ -8,7 +8,7 @@ use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time, millis};
 
 use crate::bind::Column;
 use crate::expr::Expr;
-use crate::plan::{Node, Operator, Plan, StoredPlan, Table};
+use crate::plan::{Node, Operator, Plan, Table};
 use crate::run::{END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
 use crate::value::json::{Field, RowWriter};
 use crate::value::{Row, cast};
@@ -79,7 +79,7 @@ impl Select {
     pub fn start(&self, partitions: &[(&str, u32)]) -> Result<LocalRun<'_>, PlanError> {
         let mut plan = self.plan.clone();
         let has_totals = self.is_batch && start_totals(&mut plan.root);
-        let mut params = Params::from([(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string())]);
+        let mut params = Params::from([(PLAN_PARAM.into(), plan.to_stored())]);
         params.extend(self.grace.clone().map(|it| ("grace".into(), it)));
         let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };
         let streams = partitions.iter().copied().chain(has_totals.then_some((EMPTY_ROW, 1)));

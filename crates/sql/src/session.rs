@@ -228,7 +228,7 @@ impl Session {
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
         let former_plan = plan.in_first_version();
         let needs_second_version = plan.needs_second_version();
-        spec.params.insert(PLAN_PARAM.into(), StoredPlan(Some(plan)).to_string());
+        spec.params.insert(PLAN_PARAM.into(), plan.to_stored());
         Ok(Action::Insert(Insert {
             spec,
             stream,

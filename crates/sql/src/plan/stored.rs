@@ -16,7 +16,12 @@ use crate::expr::Expr;
 use crate::value::Type;
 
 /// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
-pub(crate) struct StoredPlan(pub Option<Plan>);
+#[derive(Default)]
+pub(crate) struct StoredPlan {
+    pub plan: Option<Plan>,
+    /// It is shown as it was read, since a job does not start if a parameter seems to have changed.
+    text: String,
+}
 
 /// What follows the plan in the second version.
 #[derive(Serialize, Deserialize)]
@@ -57,6 +62,15 @@ impl Additions {
 }
 
 impl Plan {
+    /// Its text in the oldest version that means the same.
+    pub fn to_stored(&self) -> String {
+        let first = self.in_first_version();
+        match decode(&first).as_ref() == Some(self) {
+            true => first,
+            false => encode(2, &(self, Additions::of(self))),
+        }
+    }
+
     /// What a release that had only the first version stored for the same query.
     pub fn in_first_version(&self) -> String {
         let mut former = self.clone();
@@ -144,12 +158,7 @@ fn exprs_of(node: &mut Node) -> impl Iterator<Item = &mut Expr> {
 
 impl fmt::Display for StoredPlan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(plan) = &self.0 else { return Ok(()) };
-        let first = plan.in_first_version();
-        match decode(&first).as_ref() == Some(plan) {
-            true => f.write_str(&first),
-            false => f.write_str(&encode(2, &(plan, Additions::of(plan)))),
-        }
+        f.write_str(&self.text)
     }
 }
 
@@ -158,6 +167,6 @@ impl FromStr for StoredPlan {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let plan = decode(text).ok_or("it is not a plan; start such a job with `tagline sql`")?;
-        Ok(Self(Some(plan)))
+        Ok(Self { plan: Some(plan), text: text.into() })
     }
 }

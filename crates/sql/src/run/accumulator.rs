@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::large_sum;
 use crate::plan::AggregateFunction;
 use crate::value::{Double, Value};
 
-/// A power of two, so that dividing by it is exact.
-const LARGE_UNIT: f64 = (1_u128 << 100) as f64;
-
+/// A job does not start on state of another type, so this cannot even gain a variant.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) enum Accumulator {
     #[default]
@@ -18,14 +17,10 @@ pub(super) enum Accumulator {
     /// How many values it has, and their sum.
     Exact(i64, i128),
     /// The same, with the sum as parts that add up to it without any rounding. So it does not depend on the
-    /// order of the values, and a retraction leaves no trace.
+    /// order of the values, and a retraction leaves no trace. It also holds [large sums](super::large_sum) of either kind.
     Float(i64, Vec<f64>),
     Extreme(Value),
     Distinct(BTreeSet<Value>),
-    /// An exact sum that has overflowed, and how many times 2^128 is to be added to it.
-    LargeExact(i64, i128, i64),
-    /// A sum of doubles that has come near overflow. Of its two lists of parts, the second counts in [`LARGE_UNIT`]s.
-    LargeFloat(i64, Box<[Vec<f64>; 2]>),
 }
 
 impl Accumulator {
@@ -81,14 +76,13 @@ impl Accumulator {
                 *count += more;
                 *sum += addend;
             }
-            (Self::Exact(..) | Self::LargeExact(..), _) => *self = large_exact([self, other]),
             (Self::Float(count, parts), Self::Float(more, addends))
                 if is_moderate(parts) && is_moderate(addends) =>
             {
                 *count += more;
                 addends.iter().for_each(|&addend| add_exactly(parts, addend));
             }
-            (Self::Float(..) | Self::LargeFloat(..), _) => *self = large_float([self, other]),
+            (Self::Exact(..) | Self::Float(..), _) => *self = large_sum::add(self, other),
             (Self::Extreme(value), Self::Extreme(other)) => {
                 if (*other < *value) == (function == AggregateFunction::Min) {
                     value.clone_from(other);
@@ -113,29 +107,12 @@ impl Accumulator {
             Self::Empty if is_count => Value::Integer(0),
             Self::Count(count) => Value::Integer(*count),
             Self::Empty | Self::Exact(0, _) | Self::Float(0, _) => Value::Null,
-            Self::LargeExact(0, ..) | Self::LargeFloat(0, _) => Value::Null,
-            Self::Exact(_, sum) | Self::LargeExact(_, sum, 0) => Value::Decimal(*sum),
-            Self::LargeExact(..) => Value::Decimal(i128::MAX),
-            Self::LargeFloat(_, parts) => {
-                let [mut all, large] = (**parts).clone();
-                large.iter().for_each(|part| add_exactly(&mut all, part * LARGE_UNIT));
-                Value::double(nearest(&all)).unwrap_or(Value::Double(Double(f64::INFINITY)))
-            }
+            Self::Exact(_, sum) => Value::Decimal(*sum),
+            Self::Float(_, parts) if !is_moderate(parts) => large_sum::result(self),
             Self::Float(_, parts) => Value::Double(Double(nearest(parts) + 0.0)),
             Self::Extreme(value) => value.clone(),
         }
     }
-}
-
-fn large_exact(both: [&Accumulator; 2]) -> Accumulator {
-    let [(count, sum, wraps), (more, addend, more_wraps)] = both.map(|it| match *it {
-        Accumulator::Exact(count, sum) => (count, sum, 0),
-        Accumulator::LargeExact(count, sum, wraps) => (count, sum, wraps),
-        _ => unreachable!("an aggregate's values have one type"),
-    });
-    let (sum, has_wrapped) = sum.overflowing_add(addend);
-    let wrap = if has_wrapped { addend.signum() as i64 } else { 0 };
-    Accumulator::LargeExact(count + more, sum, wraps + more_wraps + wrap)
 }
 
 /// Whether two such sums can be added without overflow.
@@ -143,28 +120,8 @@ fn is_moderate(parts: &[f64]) -> bool {
     parts.iter().all(|it| it.abs() < f64::MAX / 4.0)
 }
 
-fn large_float(both: [&Accumulator; 2]) -> Accumulator {
-    let (mut total, [mut small, mut large]) = (0, [Vec::new(), Vec::new()]);
-    for one in both {
-        let (count, plain, scaled) = match one {
-            Accumulator::Float(count, parts) => (count, parts, &[][..]),
-            Accumulator::LargeFloat(count, parts) => (count, &parts[0], &parts[1][..]),
-            _ => unreachable!("an aggregate's values have one type"),
-        };
-        total += count;
-        scaled.iter().for_each(|&part| add_exactly(&mut large, part));
-        for &part in plain {
-            match part.abs() < 1.0 {
-                true => add_exactly(&mut small, part),
-                false => add_exactly(&mut large, part / LARGE_UNIT),
-            }
-        }
-    }
-    Accumulator::LargeFloat(total, Box::new([small, large]))
-}
-
 /// Shewchuk's summation: the parts rise in size, and no two have a bit in the same place.
-fn add_exactly(parts: &mut Vec<f64>, mut addend: f64) {
+pub(super) fn add_exactly(parts: &mut Vec<f64>, mut addend: f64) {
     parts.retain_mut(|part| {
         let (large, small) =
             if part.abs() < addend.abs() { (addend, *part) } else { (*part, addend) };
@@ -176,7 +133,7 @@ fn add_exactly(parts: &mut Vec<f64>, mut addend: f64) {
 }
 
 /// The double that is nearest to the sum of such parts.
-fn nearest(parts: &[f64]) -> f64 {
+pub(super) fn nearest(parts: &[f64]) -> f64 {
     let (mut sum, mut rest) = (0.0, parts.iter().rev());
     while let Some(part) = rest.next() {
         let error = part - ((sum + part) - sum);

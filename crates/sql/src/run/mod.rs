@@ -11,6 +11,7 @@ mod first_logged;
 mod flow;
 mod input;
 mod join;
+mod large_sum;
 mod pending;
 mod reader;
 mod rejects;
@@ -61,7 +62,7 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
 });
 
 fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
-    let mut plan = job.param(PLAN_PARAM, StoredPlan(None)).0?;
+    let mut plan = job.param(PLAN_PARAM, StoredPlan::default()).plan?;
     if plan.upserts_records() || plan.rekeys_in_order {
         plan.root.append_arrival(&mut 0);
     }

@@ -1,4 +1,4 @@
-//! Values and rows. They are stored in jobs' state, so variants may only be added at the end.
+//! Values and rows. They are stored in jobs' state, so their types cannot change.
 
 pub(crate) mod cast;
 pub(crate) mod decimal;
