@@ -5,6 +5,8 @@ use tagline_state::Time;
 
 /// A producer's clock that is no further ahead than this is taken to be right.
 const CLOCK_TOLERANCE_MS: Time = 60_000;
+/// Above the rounding of a mark's leads, and what a change from one node's clock to another's amounts to.
+pub(crate) const CLOCK_JITTER_MS: Time = 6_000;
 /// Producers that share the nodes' clocks, right or wrong, are no further ahead of them than this.
 const SHARED_CLOCK_SPREAD_MS: Time = 20_000;
 
@@ -97,7 +99,7 @@ impl WatermarkCap {
             0 => Time::MAX,
             _ => steady.saturating_add(wall_lead.max(logged_lead) + SHARED_CLOCK_SPREAD_MS),
         };
-        let is_disproved = logged_lead > wall_lead + CLOCK_TOLERANCE_MS;
+        let is_disproved = logged_lead > wall_lead + CLOCK_JITTER_MS;
         Self {
             steady,
             wall: steady.saturating_add(wall_lead.min(logged_lead)),

@@ -25,7 +25,7 @@ use tagline_state::Time;
 use super::inputs::Input;
 use super::{Task, TaskError};
 use crate::graph::InputGroup;
-use crate::message::{Message, WatermarkCap};
+use crate::message::{CLOCK_JITTER_MS, Message, WatermarkCap};
 use crate::watermark::millis;
 
 /// Clocks that keep their lead for this long are believed.
@@ -34,7 +34,7 @@ const PROBATION: Duration = Duration::from_secs(30);
 const PROVISIONAL: Duration = Duration::from_secs(25);
 /// The least time that a feed is given to deliver the marks that follow.
 const MIN_WAIT: Duration = Duration::from_secs(1);
-/// Well above the rounding of a mark's leads, and well below the least leap.
+/// Well above the rounding of a mark's leads, and no more than the least leap.
 const TOLERANCE_MS: Time = 20_000;
 
 #[derive(Default)]
@@ -72,7 +72,8 @@ impl HeldSlice {
 
     /// The end of the records whose leap a shard's answer takes back, if it does.
     fn disproved_until(&self, clocks: Option<ShardClocks>) -> Option<Stamp> {
-        let clocks = clocks.filter(|it| (it.wall_ms as Time) < wall(&self.mark) - TOLERANCE_MS)?;
+        let clocks =
+            clocks.filter(|it| (it.wall_ms as Time) < wall(&self.mark) - CLOCK_JITTER_MS)?;
         Some(clocks.last_stamp.max(self.mark.stamp).plus(1))
     }
 
@@ -93,6 +94,13 @@ fn wall(mark: &SliceMeta) -> Time {
 /// Stays the same while the steady time catches up with one leap at double speed, and rises with the next.
 fn level(mark: &SliceMeta) -> Time {
     wall(mark) - steady(mark) / 2
+}
+
+/// Whether the clocks were put back between two slices.
+fn has_gone_back(earlier: &SliceMeta, later: &SliceMeta) -> bool {
+    // The steady time hides how far they fell. The logged time stays where they had been.
+    let behind = |mark: &SliceMeta| (mark.logged_ms as Time - wall(mark)).max(0);
+    (wall(earlier) - wall(later)).max(behind(later) - behind(earlier)) > CLOCK_JITTER_MS
 }
 
 impl ClockJumpCheck {
@@ -140,7 +148,7 @@ impl ClockJumpCheck {
             return false;
         }
         let gain = wall(&slice.mark) - wall(&trial.mark);
-        if gain < -TOLERANCE_MS {
+        if has_gone_back(&trial.mark, &slice.mark) {
             self.disprove(feed, slice.mark.stamp);
         } else if gain >= millis(PROBATION) || slice.mark.lead.wall_s == 0 {
             self.believe(feed);
@@ -300,5 +308,32 @@ impl Task {
             }
         }
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ClockLead;
+
+    use super::*;
+
+    /// The mark of a slice that is logged `after_s` into a step, which is undone just then or else stays.
+    fn mark(step_s: u32, after_s: u32, is_undone: bool) -> SliceMeta {
+        let logged_s = step_s.saturating_sub(after_s);
+        let lead = ClockLead { logged_s, wall_s: if is_undone { 0 } else { logged_s } };
+        SliceMeta {
+            logged_ms: 1000 * u64::from(9000 + step_s + after_s),
+            lead,
+            ..SliceMeta::default()
+        }
+    }
+
+    #[test]
+    fn a_step_that_is_undone_does_not_pass_for_one_that_the_steady_time_has_caught_up_with() {
+        for (step_s, after_s) in [(25, 3), (35, 10), (59, 22), (300, 10)] {
+            let first = mark(step_s, 0, false);
+            assert!(has_gone_back(&first, &mark(step_s, after_s, true)), "{step_s} s");
+            assert!((0..400).all(|it| !has_gone_back(&first, &mark(step_s, it, false))));
+        }
     }
 }
