@@ -252,4 +252,7 @@ pub struct StreamSize {
     /// are none, all partitions count as equal.
     #[serde(with = "tagline_log::FieldSince::<21>")]
     pub groups: Vec<(u64, u64)>,
+    /// A checksum of where all its partitions live. Reports that differ in it may count a partition twice.
+    #[serde(with = "tagline_log::FieldSince::<21>")]
+    pub homes: u64,
 }

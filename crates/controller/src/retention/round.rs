@@ -319,9 +319,16 @@ impl<C: Cluster> Round<'_, C> {
         let size = |(stream, sizes): (&Stream, Vec<u64>)| {
             let (space, limit) = (stream.space, stream.retention.stream_bytes?);
             let (bytes, partitions) = (sizes.iter().sum(), sizes.len() as u32);
-            let groups = if self.catalog.format() >= 21 { group(sizes) } else { Vec::new() };
+            let homes = stream.tags().flat_map(|tag| self.catalog.home(tag).0.to_le_bytes());
+            let (groups, homes) = match self.catalog.format() >= 21 {
+                true => (
+                    group(sizes),
+                    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &Vec::from_iter(homes)),
+                ),
+                false => Default::default(),
+            };
             let is_shared = stream.tags().any(|tag| self.catalog.home(tag) != self.shard);
-            is_shared.then_some(StreamSize { space, limit, bytes, partitions, groups })
+            is_shared.then_some(StreamSize { space, limit, bytes, partitions, groups, homes })
         };
         self.by_stream(kept).filter_map(size).collect()
     }

@@ -38,6 +38,7 @@ impl Sizes {
         let budget = |mine: &StreamSize| {
             let theirs =
                 others.clone().filter_map(|it| Some(&it.streams[find(&it.streams, mine.space)?]));
+            let theirs = theirs.filter(|it| it.homes == mine.homes);
             let level = level(theirs.chain([mine]).flat_map(groups_of).collect(), mine.limit);
             let groups = groups_of(mine);
             // Only the largest get more than they keep, so a budget falls as soon as the level does.
@@ -180,8 +181,14 @@ mod tests {
     }
 
     fn budget(sizes: &mut Sizes, seconds: u64, (shard, term): (u16, u64), bytes: u64) -> u64 {
-        let streams =
-            vec![StreamSize { space: 64, limit: 100, bytes, partitions: 2, groups: Vec::new() }];
+        let streams = vec![StreamSize {
+            space: 64,
+            limit: 100,
+            bytes,
+            partitions: 2,
+            groups: Vec::new(),
+            homes: 0,
+        }];
         let report = SizeReport { shard: ShardId(shard), term, streams };
         sizes.handle_report(Duration::from_secs(seconds), report)[0]
     }
@@ -200,7 +207,8 @@ mod tests {
         let mut sizes = Sizes::default();
         let mut budget = |shard, kept: [u64; 4]| {
             let (bytes, groups) = (kept.iter().sum(), group(kept.into()));
-            let streams = vec![StreamSize { space: 64, limit: 403, bytes, partitions: 4, groups }];
+            let streams =
+                vec![StreamSize { space: 64, limit: 403, bytes, partitions: 4, groups, homes: 0 }];
             sizes.handle_report(
                 Duration::ZERO,
                 SizeReport { shard: ShardId(shard), term: 1, streams },
@@ -208,6 +216,22 @@ mod tests {
         };
         budget(1, [80; 4]);
         assert_eq!([budget(2, [1, 190, 1, 1]), budget(1, [80; 4])], [83, 320]);
+    }
+
+    #[test]
+    fn a_moved_partition_does_not_count_in_the_last_report_of_its_earlier_home_too() {
+        let mut sizes = Sizes::default();
+        budget(&mut sizes, 0, (1, 1), 90);
+        let streams = vec![StreamSize {
+            space: 64,
+            limit: 100,
+            bytes: 90,
+            partitions: 2,
+            groups: Vec::new(),
+            homes: 1,
+        }];
+        let report = SizeReport { shard: ShardId(2), term: 1, streams };
+        assert_eq!(sizes.handle_report(Duration::ZERO, report), [100]);
     }
 
     #[test]
