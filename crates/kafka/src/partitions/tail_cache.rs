@@ -219,7 +219,7 @@ impl TailCache {
         let mut refreshing = Box::pin(self.refresh_starts(shard, tags.clone()));
         loop {
             tokio::select! {
-                () = &mut refreshing => {}
+                () = &mut refreshing => break,
                 batch = reader.next() => match batch {
                     Ok(Some(batch)) => self.take_in(batch.slices).await,
                     Ok(None) | Err(_) => break,
@@ -235,13 +235,16 @@ impl TailCache {
         }
     }
 
-    /// Never ends.
+    /// Ends once one of the tags has moved away, since this shard no longer knows its start.
     async fn refresh_starts(&self, shard: ShardId, tags: Vec<Tag>) {
         loop {
             tokio::time::sleep(START_REFRESH).await;
             let described = self.client.describe(shard, tags.clone()).await;
             let mut state = self.state.lock();
             for info in described.iter().flatten() {
+                if info.moved_to.is_some() {
+                    return;
+                }
                 state.change(info.tag, |tail| tail.note_start(info));
             }
         }
