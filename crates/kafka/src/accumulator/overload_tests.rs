@@ -104,6 +104,34 @@ fn a_slow_log_is_sent_as_much_of_a_normal_stream_as_of_an_urgent_one() {
 }
 
 #[test]
+fn slow_commits_take_as_much_of_a_normal_input_as_of_an_urgent_one_whatever_its_batches_size() {
+    for bytes in [3_000, BATCH_BYTES] {
+        let rounds = [Urgent, Normal].map(|priority| {
+            let mut queue = Queue::default();
+            let input = ProducedBatch { serial: None, is_input: true, ..batch(0, 0, bytes) };
+            queue.push(
+                ms(0),
+                Submission {
+                    patience: None,
+                    ..submission(priority, vec![input; 40_000_000 / bytes])
+                },
+                (),
+            );
+            (1..).find(|&round| {
+                let commands =
+                    (0..).map_while(|it| queue.poll_command(ms(1_000 * round + 10 * it)));
+                for items in Vec::from_iter(commands) {
+                    let published = Ok(tagline_log::Published { offset: 0, logged_ms: 0 });
+                    queue.handle_answer(ms(1_000 * round + 900), Ok(vec![published; items.len()]));
+                }
+                queue.is_empty()
+            })
+        });
+        assert_eq!(rounds, [Some(3); 2], "with batches of {bytes} bytes");
+    }
+}
+
+#[test]
 fn distant_replicas_and_short_stalls_cost_bulk_nothing() {
     for scene in [Scene { commit_ms: 100, ..OVERLOAD }, Scene { stall_ms: 250, ..OVERLOAD }] {
         assert_eq!(run(scene).0, [28, 12]);

@@ -39,6 +39,8 @@ const BUSY_BULK_BYTES: usize = 4 << 10;
 const URGENT_MERGE_BATCHES: usize = 4;
 /// A stream is heavy if so many batches came in one period. Only then is a job's urgent input merged.
 const HEAVY_BATCHES: usize = 400;
+/// A job's input is not merged while a batch that has waited so long is left for the next command.
+const BEHIND: Duration = Duration::from_millis(250);
 /// A queue that waits for an answer still looks this often for batches that have waited too long.
 const BLOCKED_PAUSE: Duration = Duration::from_millis(100);
 /// Whatever their pace, held batches stay held while this much is on its way.
@@ -73,6 +75,7 @@ struct Waiting {
     batch: ProducedBatch,
     /// Its submission's number, and its place in that.
     origin: (u64, usize),
+    came: Duration,
     expires: Duration,
 }
 
@@ -166,7 +169,7 @@ impl<R> Queue<R> {
             let sender = batch
                 .serial
                 .map_or(Sender::Connection(connection), |it| Sender::Numbered(it.source));
-            let waiting = Waiting { batch, origin: (number, place), expires };
+            let waiting = Waiting { batch, origin: (number, place), came: now, expires };
             if is_mixed || priority != Priority::Bulk {
                 self.held.release_all(sender, &mut self.waiting);
                 self.waiting.push_back(waiting);
@@ -296,7 +299,10 @@ impl<R> Queue<R> {
         now: Duration,
         mut batches: &[Waiting],
     ) -> (Vec<PublishItem>, Vec<usize>) {
+        let is_behind = self.waiting.front().is_some_and(|next| now >= next.came + BEHIND);
         let least = match self.priority {
+            // A backlog would get one command for each commit, and fall behind its partner in a join.
+            Priority::Urgent | Priority::Normal if self.is_input && is_behind => usize::MAX,
             Priority::Urgent if self.is_input && now >= self.load.heavy_until => usize::MAX,
             Priority::Urgent => URGENT_MERGE_BATCHES,
             Priority::Normal | Priority::Bulk => 2,
