@@ -62,6 +62,7 @@ pub struct ClockReading {
     /// The time since the leader's previous proposal. The first of a term has none.
     pub elapsed_ns: Option<u64>,
     /// The part of that time in which the leader did not run, or by which its clocks jumped.
+    /// The first of a term has the time since the shard's last proposal here, or zero if that is not known.
     pub paused_ns: u64,
 }
 
@@ -254,6 +255,9 @@ impl Clock {
         match (format >= CAUTIOUS_FORMAT, self.has_gap) {
             // What is left of a leap is no more to be trusted than the whole of it was.
             (true, _) if self.wall_lead_ns > 0 => 0,
+            (true, true) if paused_ns > 0 => {
+                MAX_STEADY_STEP_NS.saturating_add(paused_ns).min(MAX_STEADY_GAP_NS)
+            }
             (_, true) => MAX_STEADY_GAP_NS,
             (true, false) => MAX_STEADY_STEP_NS.saturating_add(paused_ns).min(MAX_JUMP_NS),
             (false, false) => MAX_JUMP_NS,

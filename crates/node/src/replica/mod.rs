@@ -50,6 +50,7 @@ pub(crate) struct Replica {
     state: ReplicaState,
     applied: LogEnd,
     leadership: Option<Leadership>,
+    proposal_age: clock::reader::ProposalAge,
     subscriptions: Subscriptions,
     copier: ReplicaFetcher,
     room: DiskAdmission,
@@ -112,6 +113,7 @@ impl Replica {
             state: ReplicaState::new(state),
             applied,
             leadership: None,
+            proposal_age: Default::default(),
             subscriptions: Subscriptions::new(shard),
             copier: ReplicaFetcher::new(incarnation),
             room: DiskAdmission::default(),
@@ -137,6 +139,7 @@ impl Replica {
         self.release_held(None, cx);
         let committed = self.raft.raft.raft_log.committed;
         write::deferred_sends::fit_windows(self.raft.raft.mut_prs(), committed);
+        self.proposal_age.measure(self.shard, self.logged_ms(), cx);
         self.tick_stopping(cx);
         self.tick_witness(cx);
         self.tick_hold(cx);

@@ -160,6 +160,19 @@ fn a_short_step_moves_the_steady_time_only_by_as_long_as_it_lasts() {
 }
 
 #[test]
+fn an_election_excuses_only_as_much_of_a_step_as_the_new_leader_saw_go_by() {
+    let lead_s = |(unmeasured_s, format): (u64, u32)| {
+        let (mut clock, wall_ns) = (started(), START * MINUTE_NS + 100 * SECOND_NS);
+        clock.advance(
+            ClockReading { wall_ns, elapsed_ns: None, paused_ns: unmeasured_s * SECOND_NS },
+            format,
+        );
+        clock.wall_lead_ns / SECOND_NS
+    };
+    assert_eq!([(1, FORMAT), (90, FORMAT), (1, 20)].map(lead_s), [100, 0, 0]);
+}
+
+#[test]
 fn a_shard_of_format_20_keeps_the_steady_time_that_its_other_replicas_have() {
     assert_eq!([21, 59, 65, 300].map(|step_s| steady_gain_s(step_s, 20)), [21, 59, 65, 10]);
 }

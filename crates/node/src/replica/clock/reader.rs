@@ -15,8 +15,29 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 /// Well above what a change from one node's clock to another's amounts to.
 const STEP: Duration = Duration::from_secs(10);
 
+/// How long ago a replica's logged time last moved. A later step of the wall clocks does not change that.
+#[derive(Default)]
+pub(crate) struct ProposalAge {
+    logged_ms: u64,
+    /// When that time was first seen, and how old it was then.
+    seen: (Duration, Duration),
+}
+
+impl ProposalAge {
+    /// Call it at every tick.
+    pub fn measure(&mut self, shard: ShardId, logged_ms: u64, cx: &Context) -> Duration {
+        if std::mem::replace(&mut self.logged_ms, logged_ms) != logged_ms {
+            let wall = Duration::from_nanos(cx.trusted_time_ns(shard, logged_ms));
+            self.seen = (cx.time(), wall.saturating_sub(Duration::from_millis(logged_ms)));
+        }
+        cx.time().saturating_sub(self.seen.0) + self.seen.1
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ClockReader {
+    /// The time between the shard's last proposal and the start of this term.
+    gap_ns: u64,
     /// Counts from this term's last proposal, if it has had one.
     stopwatch: Option<ElapsedTime>,
     /// The wall clock at that proposal.
@@ -29,6 +50,10 @@ pub(crate) struct ClockReader {
 }
 
 impl ClockReader {
+    pub fn after(gap: Duration) -> Self {
+        Self { gap_ns: (gap.as_nanos() as u64).max(1), ..Self::default() }
+    }
+
     /// What the clocks show now, and the stopwatch if this term has had a proposal.
     fn read(
         &self,
@@ -45,7 +70,8 @@ impl ClockReader {
     pub fn take(&mut self, shard: ShardId, clock: &Clock, cx: &Context) -> (ClockReading, Stamp) {
         let (now, mut stopwatch) = self.read(shard, clock, cx);
         let elapsed_ns = stopwatch.as_mut().map(|it| std::mem::take(&mut it.elapsed_ns));
-        let paused_ns = stopwatch.as_mut().map_or(0, |it| std::mem::take(&mut it.paused_ns));
+        let paused_ns =
+            stopwatch.as_mut().map_or(self.gap_ns, |it| std::mem::take(&mut it.paused_ns));
         self.stopwatch = stopwatch.or(Some(ElapsedTime::start(now)));
         (self.proposed_wall_ns, self.is_due) = (now.wall_ns, false);
         let reading = ClockReading { wall_ns: now.wall_ns, elapsed_ns, paused_ns };

@@ -202,7 +202,8 @@ impl Replica {
             }
             self.end_leadership(cx);
             self.leadership = term.map(|term| {
-                Leadership::new(term, Proposer::new(self.shard, self.is_cold(), &self.state))
+                let gap = self.proposal_age.measure(self.shard, self.logged_ms(), cx);
+                Leadership::new(term, Proposer::new(self.shard, self.is_cold(), &self.state, gap))
             });
         }
     }

@@ -63,7 +63,7 @@ struct InFlight {
 }
 
 impl Proposer {
-    pub fn new(shard: ShardId, owes_cold_start: bool, state: &ShardState) -> Self {
+    pub fn new(shard: ShardId, owes_cold_start: bool, state: &ShardState, gap: Duration) -> Self {
         Self {
             shard,
             owes_cold_start,
@@ -77,7 +77,7 @@ impl Proposer {
             proposed_ceiling: Stamp::ZERO,
             awaited_input: AwaitedInput::default(),
             intake: Intake::default(),
-            clock_reader: ClockReader::default(),
+            clock_reader: ClockReader::after(gap),
         }
     }
 
