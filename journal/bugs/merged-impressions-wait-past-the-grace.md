@@ -6,7 +6,7 @@
 
 **Cause.** Nothing is sent behind a command with merged batches, so a normal stream got one command for each commit where an urgent one got eight.
 
-**Fix.** A job's input is not merged while a backlog has waited for 250 ms. Both then get eight.
+**Fix.** A job's input is not merged while a backlog has waited for 250 ms. Both then get eight. That alone left the case broken, probably because its backlog waits in the producer's connection, where the queue cannot see it. So while commits take 250 ms, a normal input is also merged only when an urgent one would be.
 
 **Test.** `slow_commits_take_as_much_of_a_normal_input_as_of_an_urgent_one_whatever_its_batches_size`.
 
