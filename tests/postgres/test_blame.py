@@ -66,6 +66,16 @@ class BlameTest(SinkFixture):
         self.expect([(1, 4, 5)])
         self.assert_rejected(2, 3)
 
+    def test_an_update_does_not_get_round_a_trigger_for_inserts(self) -> None:
+        self.prepare("balances", "n int PRIMARY KEY, balance int, note text DEFAULT ''")
+        self.postgres.sql("""CREATE TABLE ledger (balance int CHECK (balance < 9)); CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS $$
+            BEGIN IF NEW.balance < 0 THEN RAISE check_violation; END IF; INSERT INTO ledger VALUES (NEW.balance); RETURN NEW; END $$;
+            CREATE TRIGGER book BEFORE INSERT ON balances FOR EACH ROW EXECUTE FUNCTION book()""")
+        self.start("--key", "n")
+        self.send(("1", {"balance": 5}), ("1", {"balance": -7}), ("1", {"balance": 9}), ("2", {"balance": 1}))
+        self.expect([(1, 5, ""), (2, 1, "")])
+        self.assert_rejected(1, 2)
+
     def test_a_deferrable_key_is_refused(self) -> None:
         self.prepare("deferred_key", "n int PRIMARY KEY DEFERRABLE")
         self.assert_refused(self.command("--key", "n"), "DEFERRABLE")

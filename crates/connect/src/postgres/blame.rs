@@ -52,6 +52,11 @@ pub fn is_about_data(error: &DbError) -> bool {
         && (is_refusal(error) || classes.iter().any(|it| error.code().code().starts_with(it)))
 }
 
+/// Postgres checks an upsert's defaults even if it then updates a row, and so uses none of them.
+pub fn may_be_about_unused_default(error: &DbError) -> bool {
+    error.routine() == Some("ExecConstraints") && error.where_().is_none()
+}
+
 impl PostgresTable {
     /// The reason to reject a row that has failed by itself, if that is its own fault.
     pub(super) async fn blame(

@@ -16,10 +16,9 @@ mod writer;
 use futures::future::{join, join3};
 use tagline_metadata::Job;
 use tokio_postgres::Error;
-use tokio_postgres::error::SqlState;
 
 pub use address::Address;
-use columns::push_cells;
+use columns::{Cell, push_cells};
 use progress::ProgressTable;
 pub use session::Session;
 use target::{Description, Target};
@@ -166,10 +165,7 @@ impl Table for PostgresTable {
                 Err(error) => {
                     let error = self.survive(error).await?;
                     is_last_try = true;
-                    // Postgres checks an upsert's defaults even if it then updates a row, and so uses none.
-                    if [SqlState::CHECK_VIOLATION, SqlState::NOT_NULL_VIOLATION]
-                        .contains(error.code())
-                    {
+                    if cells.contains(&Cell::Absent) && blame::may_be_about_unused_default(&error) {
                         method = Method::Update;
                     }
                 }
