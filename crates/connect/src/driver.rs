@@ -13,7 +13,7 @@ use tagline_log::{
     Batch, Client, Command, Cursor, Failure, HolderId, Order, Position, ReadSpec, Record, Refusal,
     Seek, ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
 };
-use tagline_metadata::{Access, InputReport, Phase, TaskId, TaskReport};
+use tagline_metadata::{Access, Admin, InputReport, Phase, TaskId, TaskReport};
 use tagline_worker::{Connector, ConnectorTask};
 use tokio::time::{Instant, sleep};
 
@@ -146,6 +146,11 @@ impl From<Failure> for Stop {
 
 impl Cluster for Driver {
     type Writer = Writer;
+
+    async fn format(&self) -> Result<u32, Stop> {
+        let catalog = Admin::new(self.client.clone()).catalog().await;
+        catalog.map(|it| it.format()).map_err(|error| Stop::Failed(error.to_string()))
+    }
 
     async fn survey(&self) -> Result<BTreeMap<u32, Extent>, Stop> {
         let infos = self.client.survey(&Vec::from_iter(self.tags.values().copied())).await?;

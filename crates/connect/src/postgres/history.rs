@@ -2,6 +2,7 @@
 //!
 //! They are the stamps at the offsets -1, -2 and so on of `tagline_sink_rejected`, since a sink's user may
 //! have no right to add a table or a column, or to delete a row. A number that is missing is zero.
+//! Partition -1 has one number, which is the format in which the copying began.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,21 @@ use super::session::Session;
 use crate::sink::{Histories, History, Owner};
 
 impl ProgressTable {
+    /// Below format 21 it notes nothing, since a task may then move to a worker that would not look.
+    pub async fn note_first_format(&self, session: &Session, format: u32) -> Result<(), Error> {
+        let Self { name, rejected, target, stream, .. } = self;
+        let sql = format!(
+            "INSERT INTO {rejected} SELECT $1::oid, $2, -1, -1, $3
+             WHERE $3 >= 21 AND NOT EXISTS (SELECT FROM {name} p WHERE {OWN}) ON CONFLICT DO NOTHING"
+        );
+        session.execute(&sql, &[&target.oid, stream, &i64::from(format)]).await.map(drop)
+    }
+
+    pub async fn has_first_format(&self, session: &Session) -> Result<bool, Error> {
+        let sql = format!("SELECT FROM {} p WHERE {OWN} AND partition = -1", self.rejected);
+        Ok(session.execute(&sql, &[&self.target.oid, &self.stream]).await? > 0)
+    }
+
     pub async fn histories(&self, session: &Session) -> Result<Histories, Error> {
         let sql = format!(
             "SELECT partition, stamp FROM {} p WHERE {OWN} AND partition = ANY($3) AND record_offset < 0

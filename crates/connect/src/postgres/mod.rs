@@ -39,6 +39,8 @@ pub struct PostgresTable {
     writer: RowWriter,
     /// Whether rows have been written since the transaction's savepoint.
     has_written: bool,
+    /// Whether the copying into this table began before format 21. It is known after the claim.
+    is_old: bool,
 }
 
 impl PostgresTable {
@@ -58,8 +60,15 @@ impl PostgresTable {
         // The check takes a lock, and would queue behind an `ALTER TABLE` that waits for a frozen task.
         progress.end_predecessors(&session, owner).await?;
         let writer = RowWriter::new(target.name.clone(), Description::default());
-        let table =
-            Self { session, target, key: spec.key.clone(), progress, writer, has_written: false };
+        let table = Self {
+            session,
+            target,
+            key: spec.key.clone(),
+            progress,
+            writer,
+            has_written: false,
+            is_old: false,
+        };
         table.lock().await?.check(&table.session).await?;
         table.session.batch_execute("ROLLBACK").await?;
         Ok(table)
@@ -77,7 +86,7 @@ impl PostgresTable {
             target.name
         );
         let (begun, description) =
-            join(session.batch_execute(&begin), target.describe(session, key)).await;
+            join(session.batch_execute(&begin), target.describe(session, key, self.is_old)).await;
         begun?;
         Ok(RowWriter::new(target.name.clone(), description?))
     }
@@ -89,7 +98,13 @@ impl Table for PostgresTable {
     }
 
     async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop> {
-        self.progress.claim(&self.session, owner, starts).await
+        self.progress.claim(&self.session, owner, starts).await?;
+        self.is_old = !self.progress.has_first_format(&self.session).await?;
+        Ok(())
+    }
+
+    async fn note_first_format(&mut self, format: u32) -> Result<(), Stop> {
+        Ok(self.progress.note_first_format(&self.session, format).await?)
     }
 
     async fn histories(&mut self) -> Result<Histories, Stop> {

@@ -75,10 +75,16 @@ impl Target {
     }
 
     /// Fails unless the table suits a sink with this key.
-    pub async fn describe(&self, session: &Session, key: &[String]) -> Result<Description, Stop> {
+    pub async fn describe(
+        &self,
+        session: &Session,
+        key: &[String],
+        is_old: bool,
+    ) -> Result<Description, Stop> {
         let column = |row: &tokio_postgres::Row| {
             let kind = match Type::from_oid(row.get(1)) {
                 Some(Type::JSON | Type::JSONB) => Kind::Json,
+                Some(Type::TIMESTAMPTZ) if is_old => Kind::LocalTimestamp,
                 Some(Type::TIMESTAMP | Type::TIMESTAMPTZ) => Kind::Timestamp,
                 Some(Type::BYTEA) => Kind::Bytes,
                 Some(
@@ -94,6 +100,7 @@ impl Target {
             let name = row.get(0);
             Column {
                 is_key: key.contains(&name),
+                is_old_key: is_old && key.contains(&name),
                 name,
                 kind,
                 is_array: row.get(2),

@@ -117,6 +117,10 @@ pub trait Table {
     /// of `starts` that are new. From then on, no earlier owner of those can commit.
     async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop>;
 
+    /// Notes the cluster's format, unless the table has some partition of the stream already. Records are
+    /// read by that format's rules for as long as the table is filled.
+    async fn note_first_format(&mut self, format: u32) -> Result<(), Stop>;
+
     async fn histories(&mut self) -> Result<Histories, Stop>;
 
     /// Replaces the histories of those of these partitions that are still the owner's.
@@ -147,6 +151,9 @@ pub trait Table {
 pub trait Cluster {
     /// One instance of the task's writer.
     type Writer;
+
+    /// The format that the cluster has.
+    async fn format(&self) -> Result<u32, Stop>;
 
     /// The state of each of the task's partitions.
     async fn survey(&self) -> Result<BTreeMap<u32, Extent>, Stop>;

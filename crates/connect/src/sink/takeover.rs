@@ -59,6 +59,9 @@ pub async fn claim(
     last_marker: Stamp,
 ) -> Result<BTreeMap<u32, Start>, Stop> {
     let known = table.load().await?;
+    if known.is_empty() {
+        table.note_first_format(cluster.format().await?).await?;
+    }
     let oldest =
         locate_all(cluster, |at| (!known.contains_key(&at)).then(SinkCursor::default)).await?;
     let cursor = |it: &Start| SinkCursor { offset: it.resume_offset, stamp: Stamp::ZERO };

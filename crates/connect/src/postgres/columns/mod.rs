@@ -25,6 +25,9 @@ pub struct Column {
     pub has_default: bool,
     /// Whether rows are upserted by it.
     pub is_key: bool,
+    /// Whether it is in the key of a table that was begun before format 21. Connect's schema is then ignored,
+    /// and bytes are taken from a record's key as they are, so that a key goes on naming the same row.
+    pub is_old_key: bool,
     /// Whether it is an identity that is `GENERATED ALWAYS`, which no update may set.
     pub is_fixed: bool,
     /// Its type in SQL, if that rounds what it is given.
@@ -43,6 +46,10 @@ impl Column {
         matches!(self.name.as_str(), "_key" | "_partition" | "_offset" | "_timestamp")
     }
 
+    fn is_time(&self) -> bool {
+        matches!(self.kind, Kind::Timestamp | Kind::LocalTimestamp)
+    }
+
     fn dimensions(&self) -> u32 {
         match (self.is_array, self.kind) {
             (false, _) => 0,
@@ -57,6 +64,8 @@ impl Column {
 pub enum Kind {
     Json,
     Timestamp,
+    /// The same, but Postgres reads a time without an offset in its session's zone.
+    LocalTimestamp,
     Bytes,
     Number,
     Other,
@@ -169,11 +178,11 @@ fn payload<'a, 'c>(
     let destination = |name: Option<&str>| {
         let named = columns.clone().filter(|it| name.is_none_or(|name| it.is_called(name)));
         let column = named.min_by_key(|it| Some(it.name.as_str()) != name);
-        match column.filter(|it| !it.is_coordinate()).map(|it| it.kind) {
+        match column.filter(|it| !it.is_coordinate() && !it.is_old_key).map(|it| it.kind) {
             None | Some(Kind::Json) => Destination::Verbatim,
             Some(Kind::Number) => Destination::Number,
             Some(Kind::Bytes) => Destination::Bytes,
-            Some(Kind::Timestamp | Kind::Other) => Destination::Other,
+            Some(Kind::Timestamp | Kind::LocalTimestamp | Kind::Other) => Destination::Other,
         }
     };
     let plain = decode_logical_types(json, destination).map_err(|it| Misfit(it.to_string()))?;
@@ -208,10 +217,10 @@ fn coordinate<'a>(column: &Column, row: &'a Row) -> Result<Option<Cell<'a>>, Mis
         "_key" => return key_cell(column, row.key.as_deref()).map(Some),
         "_partition" => row.partition.to_string(),
         "_offset" => row.offset.to_string(),
-        "_timestamp" if column.kind == Kind::Timestamp && row.timestamp_ms == -1 => {
+        "_timestamp" if column.is_time() && row.timestamp_ms == -1 => {
             return Err(Misfit("it has no timestamp".into()));
         }
-        "_timestamp" if column.kind == Kind::Timestamp => {
+        "_timestamp" if column.is_time() => {
             timestamp(&row.timestamp_ms.to_string()).map_err(Misfit)?
         }
         "_timestamp" => row.timestamp_ms.to_string(),
@@ -233,6 +242,12 @@ fn only_key_cell<'a>(
     };
     match read_key(row.key.as_deref().unwrap_or_default(), unwrapped, row.key_format, &column.name)
     {
+        _ if column.is_old_key
+            && column.kind == Kind::Bytes
+            && !unwrapped.trim_ascii_start().starts_with(b"{") =>
+        {
+            key_cell(column, Some(unwrapped))
+        }
         Ok(KeyValue::Json(json)) => as_field(json),
         Ok(KeyValue::TextOrJson(json)) if json.trim_ascii_start().starts_with('"') => {
             as_field(json)
@@ -241,9 +256,7 @@ fn only_key_cell<'a>(
         Ok(KeyValue::TextOrJson(_)) | Err(KeyError::NoField) if column.kind != Kind::Json => {
             Ok(Cell::Absent)
         }
-        Ok(KeyValue::Text(text)) if column.kind == Kind::Timestamp || column.is_array => {
-            as_field(text)
-        }
+        Ok(KeyValue::Text(text)) if column.is_time() || column.is_array => as_field(text),
         Ok(KeyValue::Text(text)) if is_hex(text) => Ok(Cell::Text(text.into())),
         Ok(KeyValue::Text(text)) => key_cell(column, Some(text.as_bytes())),
         Ok(KeyValue::TextOrJson(_)) | Err(_) => key_cell(column, Some(unwrapped)),
@@ -328,7 +341,7 @@ fn cell(kind: Kind, dimensions: u32, value: &RawValue) -> Result<Cell<'_>, Strin
         (b'"', _) => {
             text(kind, serde_json::from_str::<Unescaped>(json).map_err(|it| it.to_string())?.0)?
         }
-        (b'-' | b'0'..=b'9', Kind::Timestamp) => timestamp(json)?.into(),
+        (b'-' | b'0'..=b'9', Kind::Timestamp | Kind::LocalTimestamp) => timestamp(json)?.into(),
         _ => json.into(),
     };
     Ok(Cell::Text(text))

@@ -11,6 +11,7 @@ fn column(name: &str, kind: Kind) -> Column {
         is_array: false,
         has_default: false,
         is_key: false,
+        is_old_key: false,
         is_fixed: false,
         rounded_to: None,
     }

@@ -142,6 +142,10 @@ impl Member<'_> {
 impl Cluster for Member<'_> {
     type Writer = u64;
 
+    async fn format(&self) -> Result<u32, Stop> {
+        self.on_log(|_| 21).await
+    }
+
     async fn survey(&self) -> Result<BTreeMap<u32, Extent>, Stop> {
         let extent = |it: &Partition| Extent {
             end: it.end(),
@@ -314,6 +318,10 @@ impl Table for Connection<'_> {
             Some(())
         })
         .await
+    }
+
+    async fn note_first_format(&mut self, _: u32) -> Result<(), Stop> {
+        self.run(|_| Some(())).await
     }
 
     async fn histories(&mut self) -> Result<Histories, Stop> {
