@@ -25,7 +25,7 @@ The sum makes that one for each 45 ms where a partition has 1,000 timers a secon
 If a partition's records are more than a second apart, a job with timers fetches state for about one of them at a time. The review has measurements.
 A task in which no event waits does no more work than before, and no format changes.
 
-**What is not limited.** Overdue timers still fire without a commit between them, as they do when nothing is deferred. The deferred events' own output is limited only by the input of one turn.
+**What is not limited.** The deferred events' own output is limited only by the input of one turn.
 
 **Timers that deferred events set.** Those are not known when the events are deferred, so each could still repeat for a second of event time in one commit. A turn of 512 events whose timers repeat every
 millisecond would have made 512,000 calls. To count every deferred event as a timer would have closed the gap, but a partition with 5,000 events a second would then advance by only 14 ms for each round trip.

@@ -68,8 +68,11 @@ impl AssignmentIndex {
                 |sheet: &WorkerAssignments| sheet.tasks.keys().any(|task| task.job == job);
             touched.extend(self.sheets.iter().filter(|it| has_part(it.1)).map(|it| *it.0));
         }
-        // A worker must know where to look for the next controller before it loses this one.
-        if before.shards.get(&ShardId::CONTROL) != self.saved.shards.get(&ShardId::CONTROL) {
+        // A worker must know where to look for the next controller before it loses this one, and its tasks must hear
+        // of a new format.
+        if before.shards.get(&ShardId::CONTROL) != self.saved.shards.get(&ShardId::CONTROL)
+            || before.format() != self.saved.format()
+        {
             touched.extend(self.sheets.keys());
         }
         for &worker in &touched {
@@ -119,7 +122,15 @@ impl AssignmentIndex {
         let hangs = hangs.filter(|&(_, count)| count > 0).collect();
         let jobs = jobs.map(|job| (job.id, job.clone())).collect();
         let topology_version = self.saved.topology_version();
-        Some(AssignedTasks { jobs, tasks, hangs, topology_version, ..AssignedTasks::default() })
+        let format = Some(self.saved.format()).filter(|&it| it >= 21).unwrap_or(0);
+        Some(AssignedTasks {
+            jobs,
+            tasks,
+            hangs,
+            topology_version,
+            format,
+            ..AssignedTasks::default()
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::NodeId;
+use tagline_log::{FieldSince, NodeId};
 
 use crate::{HandoverReport, InputReport, Job, JobId, TaskId};
 
@@ -24,6 +24,9 @@ pub struct AssignedTasks {
     pub asked_at: Duration,
     /// The version of the controller's topology. A worker that has an older one asks for this one.
     pub topology_version: u64,
+    /// The format that the cluster uses, or zero before format 21.
+    #[serde(with = "FieldSince::<21>")]
+    pub format: u32,
 }
 
 /// A worker's part in one task.

@@ -9,13 +9,14 @@
 //! ```
 //!
 //! The stores that upgrades have added are numbered from [`FIRST_ADDED_STORE`], so that both the engine and
-//! the job can gain stores without renumbering any.
+//! the job can gain stores without renumbering any. An *annex* is a store that a later release has added to
+//! another, its *host*. Annexes are numbered from [`FIRST_ANNEX`], by their hosts' numbers.
 //!
 //! `reach` is how far back the state depends, in bytes. `recent` is the stamp of a marker from which a
 //! replay gives all but what can be [fetched on demand](super::block_store), or else zero.
 
 use std::cell::RefMut;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use tagline_log::{Position, Stamp, Tag};
@@ -28,6 +29,9 @@ use crate::encoding::{DecodeError, put, put_bytes, take};
 const FIRST_ADDED_STORE: usize = 1 << 24;
 /// The number of the store in which a task notes its part in a rescale. Any reader can thus find it.
 const HANDOVER_STORE: usize = FIRST_ADDED_STORE - 1;
+const FIRST_ANNEX: usize = 1 << 27;
+/// How many annexes one store can have.
+const ANNEX_SLOTS: usize = 32;
 /// What any marker may spend on renewals, however little else it carries.
 const BASE_RENEWAL_BYTES: usize = 4 << 10;
 /// Most commits touch only the stores that have changed. All are reviewed after so many commits, or after
@@ -81,6 +85,8 @@ pub struct Changelog {
     first_stores: usize,
     /// The index of the [handover's store](Changelog::with_handover_store).
     handover_store: Option<usize>,
+    /// What commits call the annexes, which come last.
+    annexes: Vec<usize>,
     /// The numbers of those that are arenas.
     arenas: Vec<usize>,
     sizes: Sizes,
@@ -126,6 +132,7 @@ impl Changelog {
             changed,
             first_stores,
             handover_store: None,
+            annexes: Vec::new(),
             arenas,
             sizes,
             needed_from: 0,
@@ -145,6 +152,32 @@ impl Changelog {
             (Some(self.stores.len()), self.stores.split_off(self.first_stores));
         added.push(store);
         Self { handover_store, is_partial: self.is_partial, ..Self::new(self.stores, added) }
+    }
+
+    /// The same with annexes, each given after its host and its slot there. No other store may be added later.
+    pub fn with_annexes<'a>(
+        mut self,
+        annexes: impl Iterator<Item = (&'a SharedStore, usize, &'a SharedStore)>,
+    ) -> Self {
+        let address = |store: &SharedStore| Rc::as_ptr(store).cast::<()>();
+        let indexes = BTreeMap::from_iter(self.stores.iter().map(address).zip(0..));
+        let numbered = BTreeMap::from_iter(annexes.map(|(host, slot, annex)| {
+            assert!(slot < ANNEX_SLOTS, "a store has few annexes");
+            let host = self.logged_number(indexes[&address(host)]);
+            (FIRST_ANNEX + host * ANNEX_SLOTS + slot, annex.clone())
+        }));
+        let mut added = self.stores.split_off(self.first_stores);
+        added.extend(numbered.values().cloned());
+        Self {
+            handover_store: self.handover_store,
+            annexes: numbered.into_keys().collect(),
+            is_partial: self.is_partial,
+            ..Self::new(self.stores, added)
+        }
+    }
+
+    fn first_annex(&self) -> usize {
+        self.stores.len() - self.annexes.len()
     }
 
     /// Has a replay give the deltas of some stores to their stand-ins instead.
@@ -181,6 +214,8 @@ impl Changelog {
     fn logged_number(&self, index: usize) -> usize {
         if Some(index) == self.handover_store {
             return HANDOVER_STORE;
+        } else if let Some(annex) = index.checked_sub(self.first_annex()) {
+            return self.annexes[annex];
         }
         index.checked_sub(self.first_stores).map_or(index, |added| FIRST_ADDED_STORE + added)
     }
@@ -191,6 +226,8 @@ impl Changelog {
             self.stores.split_at(self.handover_store.unwrap_or(self.stores.len()));
         if number == HANDOVER_STORE {
             return handover.first();
+        } else if number >= FIRST_ANNEX {
+            return self.stores.get(self.first_annex() + self.annexes.binary_search(&number).ok()?);
         }
         let (first, added) = stores.split_at(self.first_stores);
         number.checked_sub(FIRST_ADDED_STORE).map_or(first.get(number), |at| added.get(at))
@@ -276,7 +313,7 @@ impl Changelog {
 
     /// Says whether all that was due has been renewed.
     fn renew(&mut self, place: u64, mut budget: usize) -> bool {
-        let (live_bytes, stores) = (self.live_bytes(), self.stores.len() as u64);
+        let (live_bytes, stores) = (self.live_bytes(), self.first_annex() as u64);
         let on_demand = self.arenas().filter(|arena| arena.is_on_demand);
         let on_demand_bytes: u64 = on_demand.map(|arena| super::Store::live_bytes(&*arena)).sum();
         for store in &self.stores {
@@ -300,6 +337,8 @@ impl Changelog {
     pub fn apply(&mut self, place: u64, input: &mut &[u8]) -> Result<(), DecodeError> {
         let (reach, _) = parse(input, |store, delta| match self.logged_as(store) {
             Some(store) => store.borrow_mut().apply(place, delta),
+            // An upgrade of the job has dropped it.
+            None if store >= FIRST_ANNEX => Ok(()),
             None => self.is_partial.then_some(()).ok_or(DecodeError),
         })?;
         self.unsaved.clear();

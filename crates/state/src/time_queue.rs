@@ -30,7 +30,8 @@ pub struct TimeQueue<K, V> {
     slots: Slots<V>,
     /// Every occupied slot. Not logged: it is rebuilt from the keys.
     due: BTreeMap<Time, VecDeque<u32>>,
-    /// The due time whose slots are in the order of their keys, but for any that came after the first left.
+    /// The due time whose slots are in the order of their keys. Only [timers](TimeQueue::add_later) that come after
+    /// the first has left are put in that order too.
     sorted: Option<Time>,
     /// The first key of `due`, or the least time in `pending`.
     first_due: Option<Time>,
@@ -120,10 +121,22 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         for key in (0..keys.len()).map(|number| keys.get(number)) {
             if self.slots.find_hashed(key.hash, key.bytes).is_none() {
                 self.add(key);
+                self.keep_sorted(key.due);
             }
         }
         keys.clear();
         self.pending.0 = keys;
+    }
+
+    /// Puts the last entry of this time in its place, if the others have been sorted. A successor would do the same.
+    fn keep_sorted(&mut self, due: Time) {
+        if self.sorted == Some(due)
+            && let Some(slots) = self.due.get_mut(&due)
+            && let Some(new) = slots.pop_back()
+        {
+            slots
+                .insert(slots.partition_point(|&it| self.slots.key(it) < self.slots.key(new)), new);
+        }
     }
 
     /// Whether it has a value for this due time and key.
@@ -338,16 +351,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_timer_that_is_set_while_others_of_its_time_fire_takes_the_place_that_a_successor_gives_it()
+    {
+        let mut timers = TimeQueue::<u8, ()>::new();
+        [1, 3, 5].iter().for_each(|key| timers.add_later(9, key));
+        assert_eq!(timers.pop().0, 1);
+        timers.add_later(9, &4);
+        assert_eq!([(); 3].map(|()| timers.pop().0), [3, 4, 5]);
+    }
+
+    #[test]
     fn keys_that_are_added_later_fall_due_and_are_logged_like_any_others() {
         let mut rng = SmallRng::seed_from_u64(1);
-        let [mut ours, mut model, mut replica] = [(); 3].map(|()| TimeQueue::<u8, ()>::new());
+        let [mut ours, mut replica] = [(); 2].map(|()| TimeQueue::<u8, ()>::new());
+        let mut model = std::collections::BTreeSet::new();
         for place in 0..20_000 {
             let (due, key) = (rng.random_range(0..30), rng.random_range(0..5));
             ours.add_later(due, &key);
-            model.entry(due, &key);
+            model.insert((due, key));
             while !model.is_empty() && rng.random_bool(0.3) {
-                assert_eq!(ours.pop(), model.pop());
-                assert_eq!(ours.due_by(Time::MAX), model.due_by(Time::MAX));
+                assert_eq!(ours.pop().0, model.pop_first().unwrap().1);
+                assert_eq!(ours.due_by(Time::MAX), model.first().map(|it| it.0));
             }
             if rng.random_bool(0.05) {
                 let mut delta = Vec::new();

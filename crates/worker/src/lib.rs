@@ -187,6 +187,7 @@ impl Worker {
             self.reports.remove(&task);
             self.wake(task);
         }
+        self.runners.values_mut().for_each(|runner| runner.format = duties.format);
         // One of them may have been told to take over.
         self.building.drain(..).for_each(|task| self.ready.push(task, Need::Ordinary));
     }

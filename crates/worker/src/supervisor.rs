@@ -83,6 +83,7 @@ impl Supervisor {
             tasks: thread.tasks.clone(),
             jobs: self.duties.jobs.clone(),
             asked_at: self.duties.asked_at,
+            format: self.duties.format,
             ..AssignedTasks::default()
         };
         self.threads.iter().map(|(&id, thread)| (id, share(thread))).collect()

@@ -17,6 +17,7 @@ use super::keyed::Keyed;
 use super::stream::Stream;
 use super::timers::{Side, TimerSignals, Timers};
 use super::upkeep::Upkeep;
+use crate::graph::annex::SavedWatermark;
 use crate::graph::batch::{Row, RunAhead};
 use crate::graph::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use crate::graph::division::Division;
@@ -148,6 +149,8 @@ pub struct State<K> {
     /// Its stores that have keys of its own type, by their places in the graph, and how each could be divided.
     keyed_stores: Vec<(usize, Division)>,
     is_divided_by_key: bool,
+    /// If it can have overdue work, the place in the graph of the store that keeps its watermark meanwhile.
+    watermark_host: Option<usize>,
     maps: Vec<Map>,
 }
 
@@ -353,6 +356,7 @@ impl<K: Key> State<K> {
         self.followed.push(clock.clone());
         self.keep::<K, ()>("timers", name, agenda.clone(), TimeQueue::view(agenda.clone()));
         self.may_divide_last(Division::by_timed_key::<K>());
+        self.watermark_host.get_or_insert(self.graph.borrow().stores.len() - 1);
         let signals = self.signals.clone();
         let own = Timers { agenda: agenda.clone(), clock: clock.clone(), signals: signals.clone() };
         self.timers.push(own);
@@ -399,6 +403,7 @@ pub(super) struct Running<P: Process> {
     upkeep: Upkeep,
     input: Watermark,
     output: Watermark,
+    saved_output: Option<SavedWatermark>,
     outlet: Downstream<P::Out>,
     signals: Rc<TimerSignals>,
 }
@@ -484,6 +489,7 @@ impl<P: Process> Running<P> {
 
 impl<P: Process> Operator for Running<P> {
     fn poll(&mut self, step: &mut OperatorContext) -> Option<Due> {
+        self.saved_output.iter_mut().for_each(|it| _ = it.restore());
         let next = self.next_timer().map(|(time, _)| time);
         let due = Due::holding_back(next, &self.input, &self.output);
         // Expiry follows the output, so that a timer still finds whatever had not expired by its time.
@@ -558,6 +564,12 @@ impl<P: Process> Operator for Running<P> {
         self.is_in_turn = false;
         let (outlet, input) = (&self.outlet, &self.input);
         self.process.on_turn_end(&mut Out { step, outlet, input, firing: None });
+        if let Some(saved) = &mut self.saved_output {
+            saved.restore();
+            let is_overdue =
+                |it: &Timers<_>| it.agenda.borrow().due_by(self.output.get()).is_some();
+            saved.save_if(self.timers.iter().any(is_overdue));
+        }
         if !self.upkeep.starts(step) && self.is_all_here {
             return;
         }
@@ -629,6 +641,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             moment: Rc::default(),
             keyed_stores: Vec::new(),
             is_divided_by_key: false,
+            watermark_host: None,
             maps: Vec::new(),
         };
         let process = make(&mut state);
@@ -649,7 +662,9 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let output = Watermark::behind(vec![input.clone()]);
         let next = Stream { clock: output.clone(), ..stream.sibling() };
         let outlet = next.outlet.clone();
+        let save = |host: usize| SavedWatermark::new(&mut graph.borrow_mut().stores[host], &output);
         let running = Running {
+            saved_output: state.watermark_host.map(save),
             process,
             timers,
             chores,

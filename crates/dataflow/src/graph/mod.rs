@@ -4,6 +4,7 @@
 //! builds the whole graph, for each of its partitions, and runs only its own stage of it. So a
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
+pub(crate) mod annex;
 pub(crate) mod batch;
 pub(crate) mod blocked_events;
 mod context;
@@ -200,6 +201,7 @@ pub struct NamedStore {
     pub store: SharedStore,
     /// Where a table keeps all but its newest entries.
     pub overflow: Option<SharedStore>,
+    pub(crate) annexes: Vec<annex::Annex>,
     /// Shows its entries to those who do not know their types.
     pub view: View,
     /// The watermark of each input of its operator.
@@ -253,6 +255,7 @@ pub struct Graph {
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
     /// The state of all stages.
     pub stores: Vec<NamedStore>,
+    pub(crate) annex_gate: annex::AnnexGate,
     pub(crate) key_warmer: Rc<key_warmer::KeyWarmer>,
     /// Each may add a store once the job's function has returned.
     pub(crate) optional_stores: Vec<OptionalStore>,
@@ -327,6 +330,7 @@ impl Graph {
             name,
             store,
             overflow: None,
+            annexes: Vec::new(),
             inputs: Vec::new(),
             view,
             shuffles_before,

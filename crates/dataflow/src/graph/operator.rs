@@ -175,8 +175,8 @@ pub trait Operator {
 pub struct Due {
     /// The event time for which it was set.
     pub time: Time,
-    /// Whether it was set for a time that its operator's own watermark had passed. No commit may come
-    /// before it, since a successor works out that watermark from what is still due.
+    /// Whether it was set for a time that its operator's own watermark had passed. A commit may come before it
+    /// only if that watermark can be [saved](super::annex::SavedWatermark).
     pub is_overdue: bool,
 }
 

@@ -19,6 +19,7 @@ use super::pane_aggregator::PaneAggregator;
 use super::pane_chunks::hash_of;
 use super::row_watermarks::RowWatermarks;
 use crate::api::{Keyed, Stream};
+use crate::graph::annex::SavedWatermark;
 use crate::graph::blocked_events::MAX_DEFERRED_DUE;
 use crate::graph::division::Division;
 use crate::graph::{Downstream, Due, Operator, OperatorContext};
@@ -270,18 +271,20 @@ impl<T: 'static> Stream<T> {
             is_spread: false,
             ..self.sibling()
         };
+        let mut graph = self.graph.borrow_mut();
+        let (kind, view) = (format!("panes of {width} ms"), TimeQueue::view(agenda.clone()));
+        graph.keep::<K, A>((self.stage, &kind, name), agenda.clone(), view);
+        graph.feed_last(std::slice::from_ref(&self.clock));
+        graph.divide_last(Division::by_timed_key::<Q>());
+        let saved_output = SavedWatermark::new(graph.host(name), &output);
         let closer = WindowTrigger {
-            agenda: agenda.clone(),
+            agenda,
             pace,
             input,
             output,
+            saved_output,
             outlet: next.outlet.clone(),
         };
-        let mut graph = self.graph.borrow_mut();
-        let (kind, view) = (format!("panes of {width} ms"), TimeQueue::view(agenda.clone()));
-        graph.keep::<K, A>((self.stage, &kind, name), agenda, view);
-        graph.feed_last(std::slice::from_ref(&self.clock));
-        graph.divide_last(Division::by_timed_key::<Q>());
         graph.operators.push((self.stage, Rc::new(RefCell::new(closer))));
         next
     }
@@ -344,6 +347,7 @@ struct WindowTrigger<K, A> {
     pace: Option<Pace<K>>,
     input: Watermark,
     output: Watermark,
+    saved_output: SavedWatermark,
     outlet: Downstream<(K, A)>,
 }
 
@@ -360,6 +364,7 @@ impl<K: Data, A: Data + Default> Operator for WindowTrigger<K, A> {
             return None;
         }
         self.pace = None;
+        self.saved_output.restore();
         Due::holding_back(self.agenda.borrow().due_by(self.input.get()), &self.input, &self.output)
     }
 
@@ -375,7 +380,11 @@ impl<K: Data, A: Data + Default> Operator for WindowTrigger<K, A> {
     }
 
     fn advance(&mut self, step: &mut OperatorContext) {
-        let Some(pace) = &mut self.pace else { return };
+        let Some(pace) = &mut self.pace else {
+            self.saved_output.restore();
+            let is_overdue = self.agenda.borrow().due_by(self.output.get()).is_some();
+            return self.saved_output.save_if(is_overdue);
+        };
         let (mut agenda, watermark) = (self.agenda.borrow_mut(), self.input.get());
         while let Some(end) = agenda.due_by(watermark) {
             let last = end.saturating_sub(1);

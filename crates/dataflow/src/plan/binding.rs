@@ -76,7 +76,7 @@ impl Binding {
     pub fn apply(&self, graph: &Graph) {
         for state in &graph.stores {
             if let Some(translator) = self.translators.get(&values_of(&escaped(&state.name))) {
-                for store in state.parts() {
+                for store in state.typed_parts() {
                     store.borrow().codec().expect("a job's stores have codecs").bind(translator);
                 }
             }

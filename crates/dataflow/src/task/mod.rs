@@ -8,6 +8,7 @@
 mod additions;
 mod aging;
 mod alignment_backlog;
+mod annexes;
 mod census;
 mod clock_jump;
 mod commit;
@@ -200,7 +201,8 @@ impl Task {
         let changelog =
             Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect(), added);
         let handover = Handover::new(*definition, &wiring.job);
-        let changelog = changelog.with_handover_store(handover.store());
+        let changelog =
+            annexes::with_annexes(changelog.with_handover_store(handover.store()), &lanes);
         let streams = &wiring.job.plan.streams;
         let place = |output: &Output| {
             streams.iter().position(|it| it.name == output.stream).ok_or(DecodeError)
@@ -310,6 +312,7 @@ impl Task {
 
     /// Sets its clocks, and whatever else follows from what its stores have.
     fn start(&mut self) {
+        self.resume_annexes();
         self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
         for lane in &mut self.lanes {
             lane.sorters.iter_mut().for_each(Sorter::resume);

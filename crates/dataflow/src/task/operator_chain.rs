@@ -24,6 +24,8 @@ use crate::watermark::Watermark;
 
 /// The fuel that one timer, one row of a window or one sorted event takes.
 const DUE_FUEL: usize = 2;
+/// So many overdue ones in a row take none, so that a commit seldom has to save an operator's watermark.
+const FREE_OVERDUE: usize = 32;
 
 /// One copy of the job's graph. The first stage has one for each partition, because event time and
 /// joins are a partition's own affair. A later stage has one in all.
@@ -279,6 +281,7 @@ fn settle_while(
     may_go_on: impl Fn(&mut OperatorContext) -> bool,
 ) -> Option<bool> {
     step.origin = None;
+    let mut fired = 0;
     while !step.is_deferring() {
         let mut first: Option<(Due, _)> = None;
         let rank = |due: Due| (!due.is_overdue, due.time);
@@ -296,9 +299,11 @@ fn settle_while(
             serial_announcers.iter_mut().for_each(|it| it.note_settled(*lane, outbox));
             return Some(true);
         };
-        if !(due.is_overdue || may_go_on(step)) {
+        let is_free = || fired < FREE_OVERDUE && !step.outbox.is_full();
+        if !(due.is_overdue && (is_free() || !graph.annex_gate.is_open()) || may_go_on(step)) {
             return Some(false);
         }
+        fired += 1;
         ProgressCounter::beat();
         operator.borrow_mut().fire(step);
     }

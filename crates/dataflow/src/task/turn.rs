@@ -36,7 +36,9 @@ impl Task {
         let takes_input = !self.step.is_deferring();
         let earlier_items = self.step.outbox.items();
         self.run_deferred();
-        while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input) {
+        let is_closing = self.is_finishing_to_close();
+        while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input && !is_closing)
+        {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
             let mut position = Time::MIN;
@@ -87,6 +89,7 @@ impl Task {
             lane.end_turn(step);
             (lane.wake, step.may_have_due) = (step.wake.take(), true);
         }
+        self.cadence.is_forced |= is_closing;
         self.advance_forwarding();
         self.follow_senders();
         self.keep_received_clocks();

@@ -86,6 +86,8 @@ pub struct Rehearsal {
     memory: Memory,
     /// Whether a change of release leaves the tasks running, for a [`Scheduler`] to replace.
     rolls_out_slowly: bool,
+    /// The format that its tasks are told of.
+    format: u32,
 }
 
 /// A task, with the last stamp that each of its feeds was offered.
@@ -175,6 +177,7 @@ impl Rehearsal {
             unpacker: Unpacker::new(),
             memory: Memory::unlimited(),
             rolls_out_slowly: false,
+            format,
         };
         rehearsal.crash();
         Ok(rehearsal)
@@ -341,6 +344,13 @@ impl Rehearsal {
         due.is_some() || self.stamp > before
     }
 
+    /// Crashes, and goes on as on workers that believe their cluster to use this format.
+    #[doc(hidden)]
+    pub fn restart_with_format(&mut self, format: u32) {
+        self.format = format;
+        self.crash();
+    }
+
     /// Loses all that the tasks have not committed, and restores them from their changelogs.
     pub fn crash(&mut self) {
         let outgoing = self.wiring.ancestry.iter().map(|ancestry| &ancestry.old);
@@ -367,6 +377,7 @@ impl Rehearsal {
         task.fetch_indexes();
         supply(&self.log, &mut task)?;
         task.resume(1, None)?;
+        task.note_format(self.format);
         task.follow_rescale(&self.catalog.jobs[&task.id().job]);
         let mut reader = Reader { task, feeds: Vec::new(), is_ready: false };
         reader.subscribe();

@@ -51,7 +51,9 @@ impl Rehearsal {
     /// Does what `tagline upgrade finish` does.
     #[doc(hidden)]
     pub fn raise_format(&mut self) {
-        self.catalog.apply(&Change::Format(tagline_log::format::FORMAT));
+        self.format = tagline_log::format::FORMAT;
+        self.catalog.apply(&Change::Format(self.format));
+        self.tasks.iter().for_each(|it| it.task.note_format(self.format));
     }
 
     /// The catalog has no workers, so there the job counts as stopped.

@@ -101,7 +101,8 @@ impl BlockStore {
     pub(crate) fn finish_copies(&mut self, sources: &[&CopySource]) {
         self.clocks.follow_slowest(sources.iter().map(|source| &source.blocks.clocks));
         self.last_lookup.1 = None;
-        self.unlogged.note_news(self.clocks.cutoff != Cutoff::FIRST || !self.is_empty());
+        self.unlogged
+            .note_news(self.may_log() && (self.clocks.cutoff != Cutoff::FIRST || !self.is_empty()));
         for CopySource { has_key, blocks: CopiedBlocks { clocks, written, .. }, .. } in sources {
             let is_gone =
                 |it: Entry<'_>| !clocks.cutoff.holds(it.expiry, it.born) && has_key(it.key);
@@ -153,7 +154,11 @@ impl BlockStore {
     /// its clocks may be behind.
     pub fn log_clocks(&mut self) {
         self.clocks.logs_samples = true;
-        self.unlogged.note_news(true);
+        self.unlogged.note_news(self.may_log());
+    }
+
+    fn may_log(&self) -> bool {
+        !self.is_annex || self.next_block() > 0
     }
 
     /// Has an arena that has never logged anything become `other`, which has replayed another task's

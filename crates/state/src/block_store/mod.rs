@@ -79,6 +79,8 @@ pub struct BlockStore {
     fetches: Fetches,
     /// Whether its user announces each key before it is needed, so a task may start without them.
     pub is_on_demand: bool,
+    /// Whether it is an annex, which logs nothing before its first entry, since older releases do not know it.
+    pub is_annex: bool,
     /// For those who read and write its values.
     pub codec: Codec,
 }
@@ -120,6 +122,7 @@ impl BlockStore {
             seals: SealedIndexes::default(),
             fetches: Fetches::default(),
             is_on_demand: false,
+            is_annex: false,
             codec: Codec::default(),
         }
     }

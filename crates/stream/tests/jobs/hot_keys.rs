@@ -1,6 +1,9 @@
 //! Each operator gets one hot key at two sizes. What it costs may grow no faster than the job needs.
 
-use tagline_stream::{Budget, Job, Memory, Rehearsal, Sink, Sizes, Source, Stream, Time};
+use tagline_stream::{
+    Budget, Job, Memory, Out, Process, ProgressCounter, Rehearsal, Scheduler, Sink, Sizes, Source,
+    Stream, Time, Timers,
+};
 
 use crate::rehearse;
 use crate::state::Pages;
@@ -56,4 +59,108 @@ fn events_that_wait_for_a_quiet_partition_take_a_few_bytes_of_memory_each() {
 #[test]
 fn so_do_those_of_a_backlog_of_large_batches() {
     assert_waiting_takes_little_memory(40_000);
+}
+
+#[derive(Debug)]
+struct Cost {
+    /// Events, timers and stored items that were handled.
+    work: u64,
+    logged_bytes: u64,
+    largest_slice_bytes: usize,
+}
+
+/// Runs the job until it has done all that it was sent.
+fn cost_of(job: &mut Rehearsal) -> Cost {
+    let (before, mut largest_slice_bytes) = (job.changelog_bytes_written(), 0);
+    let work = ProgressCounter::beats_during(|| {
+        while job.step() {
+            let slices = job.stored();
+            largest_slice_bytes =
+                slices.map(|it| it.data.len()).fold(largest_slice_bytes, usize::max);
+        }
+    });
+    Cost { work, logged_bytes: job.changelog_bytes_written() - before, largest_slice_bytes }
+}
+
+/// Ten times the size may cost twenty times as much, and no commit may fill a slice.
+fn assert_linear(size: Time, cost_at: impl Fn(Time) -> Cost) {
+    let [small, large] = [size, 10 * size].map(cost_at);
+    assert!(large.largest_slice_bytes < 1 << 20, "{large:?}");
+    assert!(large.work <= 20 * small.work, "{small:?} became {large:?}");
+    assert!(
+        large.logged_bytes <= 20 * small.logged_bytes.max(10_000),
+        "{small:?} became {large:?}"
+    );
+}
+
+/// Gives the rows of an undisturbed run, which must also be those of one with crashes and rescales, and of one
+/// that has the format of the last release.
+fn assert_undisturbed(define: fn(&mut Job), send_all: impl Fn(&mut Rehearsal)) -> Vec<Vec<u8>> {
+    let rows = |job: &mut Rehearsal| {
+        Vec::from_iter(job.take_records("out").into_iter().map(|it| it.value))
+    };
+    let [old, new] = [20, 21].map(|format| {
+        let mut job = rehearse(define, 1, 3);
+        job.restart_with_format(format);
+        send_all(&mut job);
+        rows(&mut job)
+    });
+    assert!(old == new, "{} rows became {}", old.len(), new.len());
+    for seed in 0..3 {
+        let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
+        let mut cluster = Scheduler::new(rehearse(define, 1, 3).with_memory(memory), seed, 100);
+        send_all(cluster.job());
+        for round in 0..60 {
+            cluster.run(20);
+            if round % 10 == 9 && !cluster.job().is_rescaling() {
+                _ = cluster.job().rescale(3 + round % 3);
+            }
+        }
+        assert!(rows(cluster.drained()) == new, "the rows differ for seed {seed}");
+    }
+    new
+}
+
+/// Gives a row for each millisecond from an event's time up to zero, by a timer that sets the next.
+struct Meter(Timers<u32>);
+
+impl Process for Meter {
+    type Key = u32;
+    type In = Event;
+    type Out = (Time, Time, String);
+
+    fn on_event(&mut self, key: &u32, event: Event, _: &mut Out<'_, Self::Out>) {
+        self.0.set(key, event.1);
+    }
+
+    fn on_timer(&mut self, key: &u32, out: &mut Out<'_, Self::Out>) {
+        out.emit((out.time(), out.watermark(), "x".repeat(100)));
+        if out.time() < -2 {
+            self.0.set(key, out.time() + 2);
+        }
+    }
+}
+
+fn meter(job: &mut Job) {
+    let rows = read(job, "in").key_by(|it| it.0).process(|state| {
+        state.divide_by_key();
+        Meter(state.timers("ticks"))
+    });
+    rows.write(Sink::json("out"));
+}
+
+#[test]
+fn the_repeating_timer_of_a_late_event_fires_in_small_commits() {
+    assert_linear(4_000, |ticks| {
+        let mut job = rehearse(meter, 1, 2);
+        send(&mut job, ("in", 0), [500, -ticks, 900]);
+        cost_of(&mut job)
+    });
+}
+
+#[test]
+fn it_sees_the_same_watermark_after_a_takeover() {
+    let rows =
+        assert_undisturbed(meter, |job| send(job, ("in", 0), [500, -20_000, 900, -9_000, 950]));
+    assert_eq!(rows.len(), 29_003);
 }

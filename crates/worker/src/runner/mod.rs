@@ -103,6 +103,8 @@ pub(super) struct Runner {
     is_claim_in_doubt: bool,
     /// The [`asked_at`](tagline_metadata::AssignedTasks::asked_at) of its duty.
     pub asked_at: Duration,
+    /// The [format](tagline_metadata::AssignedTasks::format) in its worker's duties. Its session may not hear of that.
+    pub format: u32,
     /// The last fence that showed its claim to be good.
     good_fence: Option<Position>,
     /// How far each input is known to go.
@@ -144,6 +146,7 @@ impl Runner {
             has_lost_connection: false,
             is_claim_in_doubt: false,
             asked_at: Duration::ZERO,
+            format: 0,
             good_fence: None,
             ends: BTreeMap::new(),
             timeliness: Timeliness::Starting,
@@ -449,6 +452,7 @@ impl Runner {
                 self.follow_rescale();
             }
             State::Running(live, _) => {
+                task.note_format(self.format.max(link.session.topology().format()));
                 if self.inheritance.is_under_way() {
                     self.inheritance.turn(now, link, task, self.is_changing_over)?;
                 }

@@ -240,6 +240,11 @@ impl Task {
         Ok(false)
     }
 
+    /// Whether it takes no input for now, since further events could keep it from ever closing.
+    pub(super) fn is_finishing_to_close(&self) -> bool {
+        self.handover.closes.is_some() && self.has_work_under_way()
+    }
+
     fn can_close(&self) -> bool {
         let Some(drains) = self.handover.closes else { return false };
         let stores = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
@@ -248,6 +253,7 @@ impl Task {
         let has_entries = |store: &dyn Store| store.live_bytes() > 0 || store.pending_bytes() > 0;
         let must_wait = self.step.is_deferring()
             || self.is_moving_state()
+            || self.has_work_under_way()
             || transient.any(|it| has_entries(&*it.store.borrow()))
             || drains && is_last && !self.have_senders_closed(&self.wiring);
         !must_wait

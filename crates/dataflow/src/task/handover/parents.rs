@@ -104,7 +104,7 @@ impl Task {
         let wiring = self.wiring.clone();
         let ancestry = wiring.ancestry.as_ref().ok_or(TaskError::Lost(self.changelog()))?;
         let states = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
-        states.flat_map(NamedStore::parts).for_each(|store| store.borrow_mut().clear());
+        states.flat_map(NamedStore::inherited_parts).for_each(|store| store.borrow_mut().clear());
         let (stages, number) = wiring.locate(self.id.index);
         let parents = stages.flat_map(|stage| {
             let first = ancestry.old.layout.stages[stage].first_task;
@@ -138,11 +138,12 @@ impl Task {
         for lane in &task.lanes {
             let (heir, is_whole) = (self.heir_of(lane), !self.is_regrouped(lane.stage));
             for (at, state) in lane.graph.stores.iter().enumerate() {
-                for (part, store) in state.parts().enumerate() {
+                for (part, store) in state.inherited_parts().enumerate() {
                     let stays = stays_behind(state, store);
                     bequeathed.extend(task.changelog.number_of(store).filter(|_| stays));
-                    let own =
-                        heir.and_then(|lane| self.lanes[lane].graph.stores[at].parts().nth(part));
+                    let own = heir.and_then(|lane| {
+                        self.lanes[lane].graph.stores[at].inherited_parts().nth(part)
+                    });
                     let stand_in = match (own, &state.division) {
                         (None, _) => dropped_store(),
                         (Some(own), _) if stays => {
