@@ -25,7 +25,7 @@ mod watermark;
 pub use api::{
     AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, NumberedFields, Out,
     Placement, Process, Reject, Side, Sink, SortedLists, Source, State, Stream, TableSource,
-    Timers, VersionedTable,
+    Timers, Unfinished, VersionedTable,
 };
 pub use error::PlanError;
 pub use evolution::Rollout;

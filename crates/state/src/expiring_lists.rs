@@ -13,6 +13,7 @@ use crate::encoding::{Data, Time};
 use crate::expiring::Expiring;
 use crate::progress::ProgressCounter;
 use crate::queues::Queues;
+use crate::schema::codec::Codec;
 
 /// A list for each key, whose items expire.
 pub struct ExpiringLists<K, V> {
@@ -49,11 +50,21 @@ impl<K: Data + Clone, V: Data> ExpiringLists<K, V> {
         self.spans.insert(key, &(start..end + 1), expiry);
     }
 
-    /// Visits the key's items in order. The oldest may have been let go before the rest.
-    pub fn for_each(&mut self, key: &K, mut visit: impl FnMut(&V)) {
-        for number in self.queues.numbers(key) {
+    /// The numbers of the key's items.
+    pub fn numbers(&mut self, key: &K) -> Range<u64> {
+        self.queues.numbers(key)
+    }
+
+    /// Visits those of the key's items in order. The oldest may have been let go before the rest.
+    pub fn for_each(&mut self, key: &K, numbers: Range<u64>, mut visit: impl FnMut(&V)) {
+        for number in numbers {
             self.queues.get(key, number).iter().for_each(|item| visit(item));
         }
+    }
+
+    /// What stores an item so that later versions of the job can read it.
+    pub fn codec(&self) -> Codec {
+        self.queues.items.overflow().borrow().codec.clone()
     }
 
     /// Gives an expiry to a list of format 18.
@@ -75,13 +86,17 @@ impl<K: Data + Clone, V: Data> ExpiringLists<K, V> {
         }
     }
 
-    /// Announces a [visit](ExpiringLists::for_each).
-    pub fn prefetch_all(&mut self, key: &K) {
-        if self.queues.spans.is_ready_for(key) {
-            for number in self.queues.numbers(key) {
-                ProgressCounter::beat();
-                self.items.prefetch(&(key.clone(), number));
-            }
-        }
+    /// Announces a call of [`ExpiringLists::numbers`], and says whether that can be made now.
+    pub fn prefetch_numbers(&mut self, key: &K) -> bool {
+        self.queues.spans.is_ready_for(key)
+    }
+
+    /// The same for a [visit](ExpiringLists::for_each).
+    pub fn prefetch_items(&mut self, key: &K, numbers: Range<u64>) -> bool {
+        let is_missing = |&number: &u64| {
+            ProgressCounter::beat();
+            !self.queues.items.is_ready_for(&(key.clone(), number))
+        };
+        numbers.filter(is_missing).count() == 0
     }
 }

@@ -129,7 +129,7 @@ pub enum Unavailable {
     #[error("state was needed that `Process::prefetch` had not announced")]
     NotFetched,
     /// More fell due behind an event that waited than fits in one commit.
-    #[error("timers that repeat made too much output while events waited for their state")]
+    #[error("repeating timers or a join made too much output while events waited for their state")]
     TooMuchDeferred,
     /// State has to be moved between partitions, which takes all of it.
     #[error("all state is needed, to move entries to their keys' own partitions")]

@@ -14,6 +14,8 @@ pub mod cli;
 
 pub use cli::main;
 pub use tagline_dataflow::Rollout;
+#[doc(hidden)]
+pub use tagline_dataflow::Unfinished;
 pub use tagline_dataflow::millis;
 pub use tagline_dataflow::{
     AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, LogClocks, Message,

@@ -20,6 +20,7 @@ mod source_batch;
 mod stream;
 mod table_source;
 mod timers;
+mod unfinished;
 mod upkeep;
 
 pub use aged_timers::{AgedTimers, Birth};
@@ -37,3 +38,4 @@ pub use source::Source;
 pub use stream::{Either, Stream};
 pub use table_source::{TableSource, VersionedTable};
 pub use timers::{Side, Timers};
+pub use unfinished::Unfinished;

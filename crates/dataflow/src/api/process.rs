@@ -75,11 +75,25 @@ pub trait Process: 'static {
     /// At other times it may be called for a batch of events before any of them is handled, so that their
     /// lookups wait for memory together. It must do nothing but announce keys.
     fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
+
+    /// Whether it has [unfinished](super::Unfinished) events.
+    #[doc(hidden)]
+    fn has_unfinished(&mut self) -> bool {
+        false
+    }
+
+    /// As [`Process::prefetch`], for the next call of [`Process::go_on`].
+    #[doc(hidden)]
+    fn prefetch_unfinished(&mut self) {}
+
+    /// Takes a small step with the first of its unfinished events.
+    #[doc(hidden)]
+    fn go_on(&mut self, _out: &mut Out<'_, Self::Out>) {}
 }
 
 /// Takes the events that a [`Process`] makes.
 pub struct Out<'a, T> {
-    step: &'a mut OperatorContext,
+    pub(super) step: &'a mut OperatorContext,
     outlet: &'a Downstream<T>,
     input: &'a Watermark,
     /// How far time has come for the timer that is being handled, if one is.
@@ -131,7 +145,7 @@ impl<T> Out<'_, T> {
 /// Gives a new [`Process`] its state. Each piece has a name, by which a later version of the job
 /// is checked against the state that it would inherit.
 pub struct State<K> {
-    graph: Rc<RefCell<Graph>>,
+    pub(super) graph: Rc<RefCell<Graph>>,
     stage: usize,
     clock: Watermark,
     sides: Option<[Watermark; 2]>,
@@ -150,7 +164,7 @@ pub struct State<K> {
     keyed_stores: Vec<(usize, Division)>,
     is_divided_by_key: bool,
     /// If it can have overdue work, the place in the graph of the store that keeps its watermark meanwhile.
-    watermark_host: Option<usize>,
+    pub(super) watermark_host: Option<usize>,
     maps: Vec<Map>,
 }
 
@@ -393,6 +407,8 @@ pub(super) struct Running<P: Process> {
     is_after_shuffle: bool,
     /// Whether the process has been called since its last [`Process::on_turn_end`].
     is_in_turn: bool,
+    /// Whether the process had unfinished events when it was last polled.
+    has_unfinished: bool,
     /// For the tables with keys of its own type, in which a timer most likely looks its key up.
     warmers: Vec<Warmer>,
     evictors: Vec<Evictor>,
@@ -414,7 +430,7 @@ impl<P: Process> Running<P> {
     fn push(this: &Rc<RefCell<Self>>, step: &mut OperatorContext, key: P::Key, event: P::In) {
         let running = &mut *this.borrow_mut();
         running.show_stores(step);
-        if running.is_ready_for(&key, &event) && !step.is_deferring() {
+        if running.is_ready_for(|it| it.prefetch(&key, &event)) && !step.is_deferring() {
             let Self { process, outlet, input, .. } = running;
             process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
             step.may_have_due |= running.signals.may_be_due.take();
@@ -467,16 +483,25 @@ impl<P: Process> Running<P> {
         call(process, &mut Out { step, outlet, input, firing: None })
     }
 
-    /// Whether the event's state is here. What is not is asked for.
+    /// Whether the state that the process announces is here. What is not is asked for.
     #[inline]
-    fn is_ready_for(&mut self, key: &P::Key, event: &P::In) -> bool {
+    fn is_ready_for(&mut self, announce: impl FnOnce(&mut P)) -> bool {
         self.is_all_here =
             self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
         if self.is_all_here {
             return true;
         }
-        self.process.prefetch(key, event);
+        announce(&mut self.process);
         self.arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() == 0
+    }
+
+    /// Takes a step with an unfinished event, or has the task wait for the state that this needs.
+    fn go_on(&mut self, step: &mut OperatorContext) {
+        if !self.is_ready_for(P::prefetch_unfinished) {
+            return step.defer(Action::Call(Box::new(|_| {})));
+        }
+        step.has_repeating_timers = true;
+        self.call(step, P::go_on);
     }
 
     /// The time of the first timer that is due, and which of the timers have it.
@@ -490,6 +515,10 @@ impl<P: Process> Running<P> {
 impl<P: Process> Operator for Running<P> {
     fn poll(&mut self, step: &mut OperatorContext) -> Option<Due> {
         self.saved_output.iter_mut().for_each(|it| _ = it.restore());
+        self.has_unfinished = self.process.has_unfinished();
+        if self.has_unfinished {
+            return Some(Due::UNFINISHED);
+        }
         let next = self.next_timer().map(|(time, _)| time);
         let due = Due::holding_back(next, &self.input, &self.output);
         // Expiry follows the output, so that a timer still finds whatever had not expired by its time.
@@ -508,6 +537,9 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn fire(&mut self, step: &mut OperatorContext) {
+        if self.has_unfinished {
+            return self.go_on(step);
+        }
         let Some((time, at)) = self.next_timer() else {
             let has_aged = self.young_timers.iter().any(|young| young.borrow_mut().promote());
             return assert!(has_aged, "a timer is due, or has come of age");
@@ -535,6 +567,9 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn may_have_much_due(&self, _: &OperatorContext) -> bool {
+        if self.has_unfinished {
+            return true;
+        }
         self.timers.iter().any(|Timers { agenda, clock, .. }| {
             agenda.borrow_mut().add_pending();
             let (agenda, ceiling) = (agenda.borrow(), clock.ceiling());
@@ -568,7 +603,7 @@ impl<P: Process> Operator for Running<P> {
             saved.restore();
             let is_overdue =
                 |it: &Timers<_>| it.agenda.borrow().due_by(self.output.get()).is_some();
-            saved.save_if(self.timers.iter().any(is_overdue));
+            saved.save_if(self.process.has_unfinished() || self.timers.iter().any(is_overdue));
         }
         if !self.upkeep.starts(step) && self.is_all_here {
             return;
@@ -672,6 +707,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             is_all_here: false,
             is_after_shuffle: stage > 0,
             is_in_turn: false,
+            has_unfinished: false,
             evictors,
             young_timers: state.young_timers,
             floors: state.floors,

@@ -83,7 +83,8 @@ pub struct OperatorContext {
     /// An event that waits for its state, and all that is to happen after it. Their input counts as
     /// read, so the task must not commit until there is none.
     pub deferred: VecDeque<BlockedEvent>,
-    /// Whether a timer has set another since the task last went on with what is deferred.
+    /// Whether a timer has set another, or a step was taken with an unfinished event, since the task last went
+    /// on with what is deferred.
     pub has_repeating_timers: bool,
     /// How long this task puts off what all of its stage would otherwise send at once.
     pub stagger: Duration,

@@ -171,7 +171,7 @@ pub trait Operator {
 }
 
 /// A timer or a window that the watermark has reached.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Due {
     /// The event time for which it was set.
     pub time: Time,
@@ -181,6 +181,10 @@ pub struct Due {
 }
 
 impl Due {
+    /// The next step with an [unfinished](crate::api::Unfinished) event. If several operators have one, the last
+    /// goes first, so that what an earlier one makes does not pile up.
+    pub const UNFINISHED: Self = Self { time: Time::MIN, is_overdue: true };
+
     /// Raises `output` to `input`, or to just before what is due.
     #[inline]
     pub fn holding_back(time: Option<Time>, input: &Watermark, output: &Watermark) -> Option<Self> {

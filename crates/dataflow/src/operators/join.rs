@@ -3,15 +3,24 @@
 use std::cell::Cell;
 use std::iter::successors;
 use std::marker::PhantomData;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tagline_state::schema::codec::Form;
 use tagline_state::{Data, ExpiringLists, Grace, Key, Moment, Table, Time};
 
-use crate::api::{Either, Keyed, Out, Process, State, Stream, Timers};
+use crate::api::{Either, Keyed, Out, Process, State, Stream, Timers, Unfinished};
 use crate::watermark::{Watermark, floor};
 
 const BUCKETS_PER_INTERVAL: Time = 4;
+/// An event with more candidates than this is paired in steps, between which the task can commit.
+const MAX_CANDIDATES_AT_ONCE: u64 = 256;
+const CANDIDATES_PER_STEP: u64 = 16;
+/// If one of those is only in the log, so many are fetched together.
+const CANDIDATES_PER_FETCH: u64 = 8 << 10;
 
 impl<K: Key, L: Data + Clone> Keyed<K, L> {
     /// Every pair of events with the same key for which the right one's time, less the left
@@ -40,17 +49,20 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         let (left, right) = (self.stamped(&clocks[0]), right.stamped(&clocks[1]));
         let grace = left.stream.graph.borrow().grace.clone();
         left.connect(right).process_in_any_order(|state| IntervalJoin {
-            lefts: Buckets::new(state, &format!("{name} left"), width, most, &grace),
-            rights: Buckets::new(
-                state,
-                &format!("{name} right"),
-                width,
-                least.saturating_neg(),
-                &grace,
-            ),
+            sides: Sides {
+                lefts: Buckets::new(state, &format!("{name} left"), width, most, &grace),
+                rights: Buckets::new(
+                    state,
+                    &format!("{name} right"),
+                    width,
+                    least.saturating_neg(),
+                    &grace,
+                ),
+                within,
+            },
             _expiries: state.timers(&format!("{name} expiries")),
+            unfinished: state.unfinished(&format!("{name} expiries")),
             moment: state.moment.clone(),
-            within,
         })
     }
 }
@@ -86,6 +98,39 @@ impl<K: Key, L: Data> Keyed<K, L> {
             state.divide_by_key();
             TableJoin { rows: state.table(name).on_demand(), events: PhantomData }
         })
+    }
+}
+
+/// The events that one may pair with: the start of each stretch of time that has any, and their numbers there.
+type Candidates = SmallVec<[(Time, Range<u64>); BUCKETS_PER_INTERVAL as usize + 1]>;
+
+fn are_many(candidates: &Candidates) -> bool {
+    candidates.iter().map(|(_, it)| it.end - it.start).sum::<u64>() > MAX_CANDIDATES_AT_ONCE
+}
+
+/// An event that is being paired in steps.
+#[derive(Serialize, Deserialize)]
+struct Pairing<K> {
+    key: K,
+    is_left: bool,
+    /// As its side stores it. The side may have let it go already.
+    event: (Form, Bytes),
+    rest: Candidates,
+}
+
+impl<K> Pairing<K> {
+    /// Up to so many of the first candidates that are left, all of one stretch.
+    fn next(&self, most: u64) -> Candidates {
+        let first = self.rest.iter().take(1);
+        first.map(|(start, it)| (*start, it.start..it.end.min(it.start + most))).collect()
+    }
+
+    /// Takes the candidates of the next step.
+    fn take_step(&mut self) -> Candidates {
+        let next = self.next(CANDIDATES_PER_STEP);
+        self.rest.iter_mut().zip(&next).for_each(|(rest, taken)| rest.1.start = taken.1.end);
+        self.rest.retain(|(_, numbers)| !numbers.is_empty());
+        next
     }
 }
 
@@ -129,23 +174,32 @@ impl<K: Key, T: Data> Buckets<K, T> {
         successors(Some(first), next).take_while(move |&start| start <= last)
     }
 
-    /// Visits the partners of an event that has this stamp and expiry.
+    /// The candidates of an event that has this stamp, and whose partners have these times.
+    fn candidates(&mut self, key: &K, times: &RangeInclusive<Time>, stamp: Time) -> Candidates {
+        let mut candidates = Candidates::new();
+        for start in self.starts(times) {
+            if self.grace.get() > 0 || self.expiry(start) > stamp {
+                let numbers = self.events.numbers(&(key.clone(), start));
+                candidates.extend((!numbers.is_empty()).then_some((start, numbers)));
+            }
+        }
+        candidates
+    }
+
+    /// Visits the partners among the candidates of an event that has this stamp and expiry.
     ///
     /// With no grace, those are only the ones for which neither of the two could have been let go before
     /// the other came. So even then the order in which they came does not matter.
     fn visit(
         &mut self,
-        key: &K,
+        (key, candidates): (&K, Candidates),
         times: RangeInclusive<Time>,
         (stamp, expiry): (Time, Time),
         mut visit: impl FnMut(Time, &T, Time),
     ) {
         let has_grace = self.grace.get() > 0;
-        for start in self.starts(&times) {
-            if !has_grace && self.expiry(start) <= stamp {
-                continue;
-            }
-            self.events.for_each(&(key.clone(), start), |(time, (event, its_stamp))| {
+        for (start, numbers) in candidates {
+            self.events.for_each(&(key.clone(), start), numbers, |(time, (event, its_stamp))| {
                 if times.contains(time) && (has_grace || *its_stamp < expiry) {
                     visit(*time, event, stamp.max(*its_stamp));
                 }
@@ -153,12 +207,37 @@ impl<K: Key, T: Data> Buckets<K, T> {
         }
     }
 
+    fn encode(&self, event: &(Time, Stamped<T>)) -> (Form, Bytes) {
+        let (codec, mut bytes) = (self.events.codec(), Vec::new());
+        codec.put(&mut bytes, event);
+        (codec.form(), bytes.into())
+    }
+
+    fn decode(&self, (form, bytes): &(Form, Bytes)) -> Stamped<T> {
+        self.events.codec().recall::<(Time, Stamped<T>)>(*form, bytes).1
+    }
+
     fn prefetch_keep(&mut self, key: &K, time: Time) {
         self.events.prefetch_push(&(key.clone(), floor(time, self.width)));
     }
 
-    fn prefetch_visit(&mut self, key: &K, times: RangeInclusive<Time>) {
-        self.starts(&times).for_each(|start| self.events.prefetch_all(&(key.clone(), start)));
+    /// Gives the [candidates](Buckets::candidates), or else asks for what is needed to know them.
+    fn prefetch_candidates(
+        &mut self,
+        key: &K,
+        times: RangeInclusive<Time>,
+        stamp: Time,
+    ) -> Option<Candidates> {
+        let starts = self.starts(&times);
+        let missing = starts.filter(|&it| !self.events.prefetch_numbers(&(key.clone(), it)));
+        (missing.count() == 0).then(|| self.candidates(key, &times, stamp))
+    }
+
+    /// Asks for those that are only in the log, and says whether all are here.
+    fn prefetch_visit(&mut self, key: &K, candidates: Candidates) -> bool {
+        candidates.into_iter().fold(true, |are_here, (start, numbers)| {
+            self.events.prefetch_items(&(key.clone(), start), numbers) && are_here
+        })
     }
 
     /// Gives an expiry to the key's latest stretch that no event at or after `watermark` can pair with.
@@ -169,15 +248,41 @@ impl<K: Key, T: Data> Buckets<K, T> {
 }
 
 struct IntervalJoin<K, L, R> {
-    lefts: Buckets<K, L>,
-    rights: Buckets<K, R>,
+    sides: Sides<K, L, R>,
     /// Only state of format 18 has any. Its events have no expiry until their timer fires.
     _expiries: Timers<K>,
+    unfinished: Unfinished<Pairing<K>>,
     moment: Rc<Cell<Moment>>,
+}
+
+struct Sides<K, L, R> {
+    lefts: Buckets<K, L>,
+    rights: Buckets<K, R>,
     within: RangeInclusive<Time>,
 }
 
-impl<K, L, R> IntervalJoin<K, L, R> {
+impl<K: Key, L: Data + Clone, R: Data + Clone> Sides<K, L, R> {
+    fn pair_left(&mut self, with: (&K, Candidates), left: &Stamped<L>, out: &mut Out<'_, (L, R)>) {
+        let time = out.time();
+        let (times, expiry) = (self.right_times(time), self.lefts.expiry(time));
+        self.rights.visit(with, times, (left.1, expiry), |at, right, stamp| {
+            out.emit_stamped(time.max(at), stamp, (left.0.clone(), right.clone()));
+        });
+    }
+
+    fn pair_right(
+        &mut self,
+        with: (&K, Candidates),
+        right: &Stamped<R>,
+        out: &mut Out<'_, (L, R)>,
+    ) {
+        let time = out.time();
+        let (times, expiry) = (self.left_times(time), self.rights.expiry(time));
+        self.lefts.visit(with, times, (right.1, expiry), |at, left, stamp| {
+            out.emit_stamped(time.max(at), stamp, (left.clone(), right.0.clone()));
+        });
+    }
+
     /// The times of the partners of a left event.
     fn right_times(&self, time: Time) -> RangeInclusive<Time> {
         time.saturating_add(*self.within.start())..=time.saturating_add(*self.within.end())
@@ -195,25 +300,28 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
 
     fn on_event(&mut self, key: &K, event: Self::In, out: &mut Out<'_, Self::Out>) {
         let time = out.time();
-        let mut pair = |at: Time, left: &L, right: &R, stamp: Time| {
-            out.emit_stamped(time.max(at), stamp, (left.clone(), right.clone()));
-        };
         match event {
             Either::Left(left) => {
-                let times = self.right_times(time);
-                let expiry = self.lefts.expiry(time);
-                self.rights.visit(key, times, (left.1, expiry), |at, it, stamp| {
-                    pair(at, &left.0, it, stamp)
-                });
-                self.lefts.keep(key, time, left);
+                let rest = self.sides.rights.candidates(key, &self.sides.right_times(time), left.1);
+                if self.unfinished.must_take(are_many(&rest)) {
+                    let event = self.sides.lefts.encode(&(time, left.clone()));
+                    self.unfinished
+                        .push(Pairing { key: key.clone(), is_left: true, event, rest }, out);
+                } else {
+                    self.sides.pair_left((key, rest), &left, out);
+                }
+                self.sides.lefts.keep(key, time, left);
             }
             Either::Right(right) => {
-                let times = self.left_times(time);
-                let expiry = self.rights.expiry(time);
-                self.lefts.visit(key, times, (right.1, expiry), |at, it, stamp| {
-                    pair(at, it, &right.0, stamp)
-                });
-                self.rights.keep(key, time, right);
+                let rest = self.sides.lefts.candidates(key, &self.sides.left_times(time), right.1);
+                if self.unfinished.must_take(are_many(&rest)) {
+                    let event = self.sides.rights.encode(&(time, right.clone()));
+                    self.unfinished
+                        .push(Pairing { key: key.clone(), is_left: false, event, rest }, out);
+                } else {
+                    self.sides.pair_right((key, rest), &right, out);
+                }
+                self.sides.rights.keep(key, time, right);
             }
         }
     }
@@ -221,20 +329,57 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
     fn prefetch(&mut self, key: &K, event: &Self::In) {
         let time = self.moment.get().time;
         match event {
-            Either::Left(_) => {
-                self.rights.prefetch_visit(key, self.right_times(time));
-                self.lefts.prefetch_keep(key, time);
+            Either::Left((_, stamp)) => {
+                let all = self.sides.rights.prefetch_candidates(
+                    key,
+                    self.sides.right_times(time),
+                    *stamp,
+                );
+                let at_once = all.filter(|it| !self.unfinished.must_take(are_many(it)));
+                self.sides.rights.prefetch_visit(key, at_once.unwrap_or_default());
+                self.sides.lefts.prefetch_keep(key, time);
             }
-            Either::Right(_) => {
-                self.lefts.prefetch_visit(key, self.left_times(time));
-                self.rights.prefetch_keep(key, time);
+            Either::Right((_, stamp)) => {
+                let all =
+                    self.sides.lefts.prefetch_candidates(key, self.sides.left_times(time), *stamp);
+                let at_once = all.filter(|it| !self.unfinished.must_take(are_many(it)));
+                self.sides.lefts.prefetch_visit(key, at_once.unwrap_or_default());
+                self.sides.rights.prefetch_keep(key, time);
             }
         }
     }
 
+    fn has_unfinished(&mut self) -> bool {
+        self.unfinished.has_any()
+    }
+
+    fn prefetch_unfinished(&mut self) {
+        self.unfinished.inspect(|pairing| {
+            let mut prefetch = |count| match pairing.is_left {
+                true => self.sides.rights.prefetch_visit(&pairing.key, pairing.next(count)),
+                false => self.sides.lefts.prefetch_visit(&pairing.key, pairing.next(count)),
+            };
+            if !prefetch(CANDIDATES_PER_STEP) {
+                prefetch(CANDIDATES_PER_FETCH);
+            }
+        });
+    }
+
+    fn go_on(&mut self, out: &mut Out<'_, Self::Out>) {
+        self.unfinished.go_on(out, |pairing, out| {
+            let next = pairing.take_step();
+            let (sides, Pairing { key, event, .. }) = (&mut self.sides, &*pairing);
+            match pairing.is_left {
+                true => sides.pair_left((key, next), &sides.lefts.decode(event), out),
+                false => sides.pair_right((key, next), &sides.rights.decode(event), out),
+            }
+            pairing.rest.is_empty()
+        });
+    }
+
     fn on_timer(&mut self, key: &K, out: &mut Out<'_, Self::Out>) {
-        self.lefts.set_expiry(key, out.time() + 1);
-        self.rights.set_expiry(key, out.time() + 1);
+        self.sides.lefts.set_expiry(key, out.time() + 1);
+        self.sides.rights.set_expiry(key, out.time() + 1);
     }
 }
 

@@ -98,6 +98,41 @@ mod tests {
     }
 
     #[test]
+    fn an_event_is_not_tried_again_until_all_that_it_asked_for_has_come() {
+        let define = |job: &mut Job| {
+            let [left, right] = ["left", "right"]
+                .map(|it| job.read(Source::<u32>::json(it)).key_by(|_| 0).already_partitioned());
+            left.interval_join("pairs", right, 0..=1_000).write(Sink::json("pairs"));
+        };
+        let cache = Box::new(UnnamedFile::new(std::env::temp_dir()));
+        let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };
+        let memory = Memory::new(Budget::new(usize::MAX), cache, sizes, 7);
+        let mut job = Rehearsal::new(Definition::new("pairs", define)).with_memory(memory);
+        for tens in 0..200 {
+            (0..10).for_each(|ones| job.send("left", "", &(10 * tens + ones)));
+            job.run();
+        }
+        // In that format an event asks for all of its partners at once.
+        job.restart_with_format(20);
+        job.send("right", "", &0);
+        let log = Vec::from_iter(job.stored().cloned());
+        let (mut task, mut fetches) = (job.into_first_task(), 0);
+        let work = tagline_state::ProgressCounter::beats_during(|| {
+            task.turn(Duration::ZERO, &mut Unpacker::new()).unwrap();
+            while let Some(fetch) = task.poll_fetch() {
+                let (tag, stamps) = (task.changelog(), fetch.span.from..=fetch.span.through);
+                let wanted =
+                    log.iter().filter(|it| it.tag == tag && stamps.contains(&it.mark.stamp));
+                task.supply(fetch, &Vec::from_iter(wanted.cloned())).unwrap();
+                task.turn(Duration::ZERO, &mut Unpacker::new()).unwrap();
+                fetches += 1;
+            }
+        });
+        assert!(!task.step.is_deferring() && fetches > 50, "{fetches} fetches");
+        assert!(work < 10 * 2_000, "{work} steps");
+    }
+
+    #[test]
     fn a_panic_in_an_event_that_waited_for_its_state_is_blamed_on_its_own_record() {
         let cache = Box::new(UnnamedFile::new(std::env::temp_dir()));
         let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };

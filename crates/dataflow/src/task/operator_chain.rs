@@ -287,7 +287,7 @@ fn settle_while(
         let rank = |due: Due| (!due.is_overdue, due.time);
         for (_, operator) in &graph.operators {
             if let Some(due) = operator.borrow_mut().poll(step)
-                && first.is_none_or(|(other, _)| rank(due) < rank(other))
+                && first.is_none_or(|(other, _)| rank(due) < rank(other) || due == Due::UNFINISHED)
             {
                 first = Some((due, operator));
             }
@@ -313,11 +313,12 @@ fn settle_while(
 impl Task {
     /// Does what was deferred, in order, as far as the state for it has come.
     pub(super) fn run_deferred(&mut self) {
-        let step = &mut self.step;
-        step.has_repeating_timers = false;
-        if !step.is_deferring() {
+        self.step.has_repeating_timers = false;
+        // To try an event again may take as long as to handle it, so that waits for all that was asked for.
+        if !self.step.is_deferring() || self.is_fetching() {
             return;
         }
+        let step = &mut self.step;
         let mut rest = std::mem::take(&mut step.deferred);
         let latest_age = step.age;
         while !step.is_deferring()

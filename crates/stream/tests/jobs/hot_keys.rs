@@ -164,3 +164,46 @@ fn it_sees_the_same_watermark_after_a_takeover() {
         assert_undisturbed(meter, |job| send(job, ("in", 0), [500, -20_000, 900, -9_000, 950]));
     assert_eq!(rows.len(), 29_003);
 }
+
+fn pairs(job: &mut Job) -> Stream<(Event, Event)> {
+    let [left, right] = ["left", "right"].map(|it| read(job, it).key_by(|it| it.0));
+    left.interval_join("pairs", right, 0..=100_000)
+}
+
+#[test]
+fn an_event_with_many_partners_is_paired_in_small_commits_after_a_takeover() {
+    assert_linear(4_000, |partners| {
+        let define = |job: &mut Job| pairs(job).map(|_| "x".repeat(100)).write(Sink::json("out"));
+        let sizes = Sizes { fingerprint_bits: 32, ..Sizes::TINY };
+        let memory = Memory::new(Budget::new(usize::MAX), Box::<Pages>::default(), sizes, 7);
+        let mut job = rehearse(define, 1, 2).with_memory(memory);
+        for first in (0..partners).step_by(100) {
+            send(&mut job, ("left", 0), first..first + 100);
+            job.run();
+        }
+        job.crash();
+        send(&mut job, ("right", 0), [partners]);
+        let cost = cost_of(&mut job);
+        assert_eq!(job.take_records("out").len() as Time, partners);
+        cost
+    });
+}
+
+#[test]
+fn such_pairs_keep_their_order_and_are_on_time_for_a_window() {
+    let send_all = |job: &mut Rehearsal| {
+        send(job, ("left", 0), 0..6_000);
+        send(job, ("right", 0), [5_000, 6_000, 102_000]);
+        send(job, ("right", 0), 300_000..300_500);
+        send(job, ("left", 0), [300_100, 300_200, 900_000]);
+        send(job, ("right", 0), [2_000_000]);
+    };
+    let rows = assert_undisturbed(|job| pairs(job).write(Sink::json("out")), send_all);
+    assert_eq!(rows.len(), 5_001 + 6_000 + 4_000 + 400 + 300);
+    let counts = |job: &mut Job| {
+        job.grace(std::time::Duration::ZERO);
+        let windows = pairs(job).key_by(|it| it.0.0).tumbling(std::time::Duration::from_secs(1));
+        windows.count("counts").write(Sink::json("out"));
+    };
+    assert_eq!(assert_undisturbed(counts, send_all).len(), 4);
+}

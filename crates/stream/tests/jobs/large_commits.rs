@@ -225,8 +225,7 @@ fn pairs(job: &mut Job) -> Stream<(Event, Event)> {
 }
 
 #[test]
-#[should_panic(expected = "one commit wrote a slice")]
-fn known_issue_all_pairs_of_one_event_of_an_interval_join_are_one_commit() {
+fn the_pairs_of_one_event_of_an_interval_join_come_in_small_commits() {
     let mut job = rehearse(|job| pairs(job).map(row).write(Sink::json("out")), 1, 1);
     send(&mut job, "right", (0..MANY).map(|_| (7, 0)));
     job.run();
