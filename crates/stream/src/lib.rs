@@ -14,14 +14,14 @@ pub mod cli;
 
 pub use cli::main;
 pub use tagline_dataflow::Rollout;
-#[doc(hidden)]
-pub use tagline_dataflow::Unfinished;
 pub use tagline_dataflow::millis;
 pub use tagline_dataflow::{
     AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, LogClocks, Message,
     Movable, Out, Params, Placement, Process, Reject, Sessions, Side, Sink, Source, State, Stream,
     Timers, Window, Windowed,
 };
+#[doc(hidden)]
+pub use tagline_dataflow::{AnnexGate, Unfinished};
 pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replay, RescaleSpec};

@@ -11,6 +11,7 @@ mod intake;
 mod job;
 mod keyed;
 mod movable;
+mod page_tree;
 mod process;
 mod replay;
 mod sink;

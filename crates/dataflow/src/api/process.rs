@@ -17,7 +17,7 @@ use super::keyed::Keyed;
 use super::stream::Stream;
 use super::timers::{Side, TimerSignals, Timers};
 use super::upkeep::Upkeep;
-use crate::graph::annex::SavedWatermark;
+use crate::graph::annex::{AnnexGate, AnnexKind, SavedWatermark};
 use crate::graph::batch::{Row, RunAhead};
 use crate::graph::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
 use crate::graph::division::Division;
@@ -375,6 +375,25 @@ impl<K: Key> State<K> {
         let own = Timers { agenda: agenda.clone(), clock: clock.clone(), signals: signals.clone() };
         self.timers.push(own);
         Timers { agenda, clock, signals }
+    }
+
+    /// Says whether [annexes](crate::graph::annex) may be filled.
+    #[doc(hidden)]
+    pub fn annex_gate(&self) -> AnnexGate {
+        self.graph.borrow().annex_gate.clone()
+    }
+
+    /// A table in annexes of the store with this name. Its types must never change.
+    #[doc(hidden)]
+    pub fn annexed_table<Q: Data, V: Data>(&mut self, host: &str) -> Table<(K, Q), V> {
+        self.annex(host, AnnexKind::Keyed)
+    }
+
+    pub(crate) fn annex<Q: Data, V: Data>(&mut self, host: &str, kind: AnnexKind) -> Table<Q, V> {
+        let mut table = Table::new();
+        let stores = [table.store(), self.add_overflow(&mut table)];
+        stores.into_iter().for_each(|it| self.graph.borrow_mut().host(host).add_annex(kind, it));
+        table
     }
 
     fn add_overflow<Q: Data, V: Data>(&mut self, table: &mut Table<Q, V>) -> SharedStore {

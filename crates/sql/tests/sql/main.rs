@@ -4,6 +4,7 @@ mod changes;
 mod expressions;
 mod generated;
 mod harness;
+mod hot_keys;
 mod keys;
 mod lookups;
 mod mutations;

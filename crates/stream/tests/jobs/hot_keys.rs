@@ -1,8 +1,10 @@
 //! Each operator gets one hot key at two sizes. What it costs may grow no faster than the job needs.
 
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tagline_stream::{
-    Budget, Job, Memory, Out, Process, ProgressCounter, Rehearsal, Scheduler, Sink, Sizes, Source,
-    Stream, Time, Timers,
+    Budget, Job, Memory, Out, Process, ProgressCounter, Rehearsal, Scheduler, Sink, Sizes,
+    SortedLists, Source, Stream, Time, Timers,
 };
 
 use crate::rehearse;
@@ -206,4 +208,43 @@ fn such_pairs_keep_their_order_and_are_on_time_for_a_window() {
         windows.count("counts").write(Sink::json("out"));
     };
     assert_eq!(assert_undisturbed(counts, send_all).len(), 4);
+}
+
+/// Does the same to a sorted list and to a vector. Each event has the percentage of changes that add a row.
+struct ListBesideModel(SortedLists<u32, u32>, Vec<u32>);
+
+impl Process for ListBesideModel {
+    type Key = u32;
+    type In = Event;
+    type Out = usize;
+
+    fn on_event(&mut self, key: &u32, (_, percent): Event, out: &mut Out<'_, usize>) {
+        let (Self(list, model), mut rng) = (self, SmallRng::seed_from_u64(percent as u64));
+        for _ in 0..50_000 {
+            let row = rng.random_range(0..600);
+            if rng.random_range(0..100) < percent {
+                list.insert(key, row, u32::le);
+                model.insert(model.partition_point(|&it| it <= row), row);
+            } else if row % 2 == 0 {
+                assert_eq!(list.pop(key), model.pop());
+            } else {
+                let expected = model.binary_search(&(row / 2)).ok().map(|at| model.remove(at));
+                assert_eq!(list.remove(key, |it| it.cmp(&(row / 2))), expected);
+            }
+        }
+        assert!(list.first(key, usize::MAX) == *model);
+        out.emit(model.len());
+    }
+}
+
+#[test]
+fn a_sorted_list_stays_in_order_as_it_grows_by_levels_and_is_emptied() {
+    let define = |job: &mut Job| {
+        let events = read(job, "in").key_by(|it| it.0).already_partitioned();
+        let sizes = events.process(|state| ListBesideModel(state.sorted_lists("list"), Vec::new()));
+        sizes.write(Sink::json("out"));
+    };
+    let mut job = rehearse(define, 1, 1);
+    send(&mut job, ("in", 0), [100, 20, 51, 0, 0, 90]);
+    assert!(matches!(job.take::<usize>("out")[..], [50_000, _, _, _, 0, 30_000..50_000]));
 }

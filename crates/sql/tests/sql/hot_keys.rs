@@ -1,0 +1,110 @@
+//! Each operator gets one hot key at two sizes. What it costs may grow no faster than the query needs.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tagline_stream::{ProgressCounter, Rehearsal, Scheduler};
+
+use crate::harness::{contents, cramped_job, job};
+
+/// A stream, and a row of it.
+type Record = (&'static str, Value);
+
+#[derive(Debug, Default)]
+struct Cost {
+    /// Rows, timers and stored items that were handled.
+    work: u64,
+    logged_bytes: u64,
+    /// Changes to state and rows of the result.
+    largest_commit_bytes: u64,
+}
+
+fn send(job: &mut Rehearsal, records: &[Record]) {
+    for batch in records.chunk_by(|one, other| one.0 == other.0) {
+        let values = Vec::from_iter(batch.iter().map(|(_, row)| row.to_string()));
+        job.send_batch(batch[0].0, 0, values.iter().map(|it| (None, Some(it.as_bytes()))));
+    }
+}
+
+/// Runs the query on these records, a hundred at a time.
+fn cost_of(sql: &str, records: &[Record]) -> Cost {
+    let (mut job, mut cost) = (job(sql), Cost::default());
+    cost.work = ProgressCounter::beats_during(|| {
+        for some in records.chunks(100) {
+            send(&mut job, some);
+            while job.step() {
+                let before =
+                    std::mem::replace(&mut cost.logged_bytes, job.changelog_bytes_written());
+                let slices = job.stored().map(|it| it.data.len() as u64);
+                cost.largest_commit_bytes = slices
+                    .chain([cost.logged_bytes - before])
+                    .fold(cost.largest_commit_bytes, u64::max);
+            }
+        }
+    });
+    cost
+}
+
+/// The result must be the same with the format of the last release, and if a job that has next to no memory goes from
+/// that to the next among crashes and rescales. Some of its later workers have yet to hear of the new format.
+fn assert_same_across_formats(sql: &str, records: &[Record]) -> Vec<String> {
+    let mut old = job(sql);
+    old.restart_with_format(20);
+    send(&mut old, records);
+    let expected = contents(old.take_records("result"));
+    let (mut cluster, rounds) = (Scheduler::new(cramped_job(sql), 1, 30), 20);
+    for (round, some) in records.chunks(records.len().div_ceil(rounds)).enumerate() {
+        match round {
+            0 | 12 => cluster.drained().restart_with_format(20),
+            7 | 15 => cluster.drained().restart_with_format(21),
+            3 | 10 | 17 if !cluster.job().is_rescaling() => _ = cluster.job().rescale(round as u32),
+            _ => {}
+        }
+        send(cluster.job(), some);
+        cluster.run(100);
+    }
+    assert!(contents(cluster.drained().take_records("result")) == expected, "the results differ");
+    expected
+}
+
+/// Ten times the size may cost twenty times as much, and no commit may be large. Gives the smaller result.
+fn assert_linear(sql: &str, size: usize, records: impl Fn(usize) -> Vec<Record>) -> Vec<String> {
+    let [small, large] = [size, 10 * size].map(|size| cost_of(sql, &records(size)));
+    assert!(large.largest_commit_bytes < 1 << 20, "{small:?} became {large:?}");
+    assert!(large.work <= 20 * small.work.max(size as u64), "{small:?} became {large:?}");
+    assert!(large.logged_bytes <= 20 * small.logged_bytes, "{small:?} became {large:?}");
+    assert_same_across_formats(sql, &records(size))
+}
+
+/// Products whose prices rise as they come. Then all become cheaper than any before, the dearest first.
+fn products(count: usize) -> Vec<Record> {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut product = |id: usize, price: i64| {
+        let price = price + rng.random_range(0..50);
+        ("products", json!({"id": id, "about": "x".repeat(200), "price": price}))
+    };
+    let mut all = Vec::from_iter((0..count).map(|id| product(id, id as i64)));
+    all.extend((0..count).rev().map(|id| product(id, id as i64 - 2 * count as i64)));
+    all
+}
+
+const PRODUCTS: &str = "CREATE TABLE products (id INT PRIMARY KEY, about STRING, price BIGINT);";
+
+#[test]
+fn the_top_rows_of_a_table_that_changes() {
+    let sql = format!(
+        "{PRODUCTS} CREATE TABLE result (n BIGINT PRIMARY KEY, id INT, about STRING);
+        INSERT INTO result SELECT n, id, about
+        FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY price DESC) AS n FROM products) WHERE n <= 3"
+    );
+    assert_eq!(assert_linear(&sql, 3_000, products).len(), 3);
+}
+
+#[test]
+fn the_maximum_of_a_table_that_changes() {
+    let sql = format!(
+        "{PRODUCTS} CREATE TABLE result (about STRING PRIMARY KEY, price BIGINT);
+        INSERT INTO result SELECT about, MAX(price) FROM products GROUP BY about"
+    );
+    assert_eq!(assert_linear(&sql, 3_000, products).len(), 1);
+}
