@@ -5,14 +5,12 @@
 //! ones that have arrived too are hidden from it. So neither side's backlog changes a result.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
-use tagline_state::{Data, Grace, Key, Queues, Time};
+use tagline_state::{Data, Grace, Key, Time};
 
 use super::delay_line::DelayLine;
-use super::late_events::first_free;
+use super::versions::{Version, Versions};
 use crate::api::{AgedTimers, Birth, Either, Keyed, Out, Process, Stream, VersionedTable};
 use crate::graph::{Downstream, InputGroup};
 use crate::watermark::Watermark;
@@ -99,7 +97,7 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
             let (entrance, timers) = (line.clone(), state.timers(&format!("{name} expiries")));
             events.outlet.attach_in_order(move |step, event| entrance.push(step, event));
             let expiries = state.aged_timers(&format!("{name} young expiries"), timers);
-            let (versions, graph) = (state.queues(name), &mut *graph.borrow_mut());
+            let (versions, graph) = (Versions::new(state, name), &mut *graph.borrow_mut());
             line.clone().add_to(graph, stage, place);
             AsOfJoin { versions, expiries, line, grace: graph.grace.clone(), has_untimed_deletions }
         })
@@ -109,32 +107,8 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
 /// An event with its horizon, or a key's new version.
 type Input<K, L, R> = Either<(L, Time), (K, Version<R>)>;
 
-#[derive(Clone, Serialize, Deserialize)]
-struct Version<R> {
-    /// From when it holds. As of the log's order, that is always.
-    time: Time,
-    position: Time,
-    /// Its partition and offset.
-    record: (u32, u64),
-    birth: Birth,
-    row: Option<R>,
-}
-
-type LogPlace = (Time, (u32, u64));
-
-impl<R> Version<R> {
-    fn log_place(&self) -> LogPlace {
-        (self.position, self.record)
-    }
-
-    fn rank(&self) -> (Time, LogPlace) {
-        (self.time, self.log_place())
-    }
-}
-
 struct AsOfJoin<K, L, R> {
-    /// Each key's, by rank.
-    versions: Queues<K, Version<R>>,
+    versions: Versions<K, R>,
     expiries: AgedTimers<K>,
     line: Rc<DelayLine<K, L>>,
     grace: Grace,
@@ -143,62 +117,32 @@ struct AsOfJoin<K, L, R> {
 }
 
 impl<K: Key, L: Data + Clone, R: Data + Clone> AsOfJoin<K, L, R> {
-    fn read<U>(&mut self, key: &K, number: u64, read: impl FnOnce(&Version<R>) -> U) -> U {
-        read(&self.versions.get(key, number).expect("the number is a version's"))
-    }
-
+    /// The row of the last version that is neither after this time nor beyond the horizon.
     fn find(&mut self, key: &K, time: Time, horizon: Time) -> Option<R> {
-        let (mut numbers, mut last_deletion) = (self.versions.numbers(key), None);
+        let end_of = |time| (time, (horizon, (0, 0)));
+        let (mut end, mut last_deletion) = (end_of(time), None);
         loop {
-            numbers.end = self.last_visible(key, numbers.clone(), time, horizon)?;
-            let (place, row) =
-                self.read(key, numbers.end, |it| (Some(it.log_place()), it.row.clone()));
+            let place = self.versions.last_of(key, |rank| *rank < end)?;
+            // This skips the versions of one time that are all beyond the horizon.
+            end = place.rank.min(end_of(place.rank.0));
+            let (_, logged @ (position, _)) = place.rank;
+            if position >= horizon {
+                continue;
+            }
+            let row = self.versions.read(key, place, |it| it.row.clone());
             if row.is_some() || !self.has_untimed_deletions {
-                return row.filter(|_| place > last_deletion);
+                return row.filter(|_| Some(logged) > last_deletion);
             }
-            last_deletion = last_deletion.max(place);
+            last_deletion = last_deletion.max(Some(logged));
         }
     }
 
-    /// The last of these versions that is neither after this time nor beyond the horizon.
-    fn last_visible(
-        &mut self,
-        key: &K,
-        numbers: Range<u64>,
-        time: Time,
-        horizon: Time,
-    ) -> Option<u64> {
-        let (mut end, mut time) = (numbers.end, time);
-        // Each pass skips the versions of one time that are all beyond the horizon.
-        while end > numbers.start {
-            let last = self.read(key, end - 1, |it| (it.time, it.position));
-            time = time.min(last.0);
-            if last < (time, horizon) {
-                return Some(end - 1);
-            }
-            end = first_free(numbers.start as usize..end as usize - 1, |number| {
-                self.read(key, number as u64, |it| (it.time, it.position) < (time, horizon))
-            }) as u64;
-        }
-        None
-    }
-
-    /// Versions nearly always come in order. One that does not moves all that rank after it.
     fn insert(&mut self, key: &K, version: Version<R>) {
-        let numbers = self.versions.numbers(key);
-        self.versions.push(key, version.clone());
-        let mut place = numbers.end;
-        while place > numbers.start && self.read(key, place - 1, Version::rank) > version.rank() {
-            let later = self.read(key, place - 1, Version::clone);
-            *self.versions.get_mut(key, place).expect("it is numbered") = later;
-            place -= 1;
-        }
-        if !numbers.is_empty() || version.row.is_none() {
-            let second = self.read(key, numbers.end.min(numbers.start + 1), |it| it.time);
-            self.expiries.set(key, self.expiry(version.time.max(second)));
-        }
-        if place < numbers.end {
-            *self.versions.get_mut(key, place).expect("it is numbered") = version;
+        let (time, is_deletion) = (version.time, version.row.is_none());
+        self.versions.insert(key, version);
+        let [_, second] = self.versions.first_two(key);
+        if second.is_some() || is_deletion {
+            self.expiries.set(key, self.expiry(second.map_or(time, |it| time.max(it.rank.0))));
         }
     }
 
@@ -225,22 +169,20 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for AsOfJoin<K, L, R> {
     /// Lets a key's first version go once no event can miss the second. A deletion needs no second.
     fn on_timer(&mut self, key: &K, _: &mut Out<'_, Self::Out>) {
         let old = self.expiries.grace_start().min(Birth(self.line.settled_age()));
-        while let Some(first) = self.versions.numbers(key).next() {
-            let decisive = first + self.read(key, first, |it| u64::from(it.row.is_some()));
-            let found = self.versions.get(key, decisive).map(|it| (it.time, it.birth));
-            let Some((time, birth)) = found else { return };
+        while let [Some(first), second] = self.versions.first_two(key) {
+            let has_row = self.versions.read(key, first, |it| it.row.is_some());
+            let Some(decisive) = (if has_row { second } else { Some(first) }) else { return };
+            let (time, birth, is_deletion) =
+                self.versions.read(key, decisive, |it| (it.time, it.birth, it.row.is_none()));
             if self.expiry(time) > self.expiries.watermark() {
                 return;
             } else if birth >= old {
                 return self.expiries.set(key, self.expiry(time));
             }
-            let gone = self.versions.pop_if(key, |_| true).expect("it is numbered");
-            // A row takes the place of a deletion that has spared it.
-            let spares = |it: &Version<R>| it.row.is_none() && it.log_place() < gone.log_place();
-            if self.has_untimed_deletions && gone.row.is_some() && self.read(key, decisive, spares)
-            {
-                *self.versions.get_mut(key, decisive).expect("it is numbered") = gone;
-            }
+            // A row outlasts a deletion that has spared it.
+            let is_spared =
+                self.has_untimed_deletions && is_deletion && decisive.rank.1 < first.rank.1;
+            self.versions.remove(key, if is_spared { decisive } else { first });
         }
     }
 }

@@ -10,4 +10,5 @@ mod row_watermarks;
 mod scan;
 pub(crate) mod session;
 mod top_n;
+mod versions;
 pub(crate) mod window;

@@ -108,3 +108,19 @@ fn the_maximum_of_a_table_that_changes() {
     );
     assert_eq!(assert_linear(&sql, 3_000, products).len(), 1);
 }
+
+#[test]
+fn a_lookup_in_a_history_that_comes_newest_first_or_in_no_order() {
+    let sql = "CREATE TABLE rates (currency STRING PRIMARY KEY, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts);
+        CREATE TABLE orders (currency STRING, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts);
+        CREATE TABLE result (age BIGINT);
+        INSERT INTO result SELECT o.ms - r.ms FROM orders o JOIN rates FOR SYSTEM_TIME AS OF o.ts AS r ON r.currency = o.currency";
+    for stride in [1, 7_919] {
+        let result = assert_linear(sql, 4_000, |count| {
+            let record = |stream, ms| (stream, json!({"currency": "EUR", "ms": ms}));
+            let rates = (0..count).rev().map(|it| record("rates", it * stride % count * 10));
+            rates.chain((0..count).map(|it| record("orders", it * 10 + 3))).collect()
+        });
+        assert!(result == vec![r#"{"age":3}"#; 4_000], "{:?}", (result.len(), result.last()));
+    }
+}
