@@ -117,7 +117,8 @@ impl<K: Key, T: Data + Clone> SortedLists<K, T> {
     }
 
     /// The last row that passes such a test.
-    pub(crate) fn last_of(&mut self, key: &K, precedes: impl Fn(&T) -> bool) -> Option<T> {
+    #[doc(hidden)]
+    pub fn last_of(&mut self, key: &K, precedes: impl Fn(&T) -> bool) -> Option<T> {
         let look = |page: &[T]| page[..page.partition_point(&precedes)].last().cloned();
         Some(self.search(key, &precedes, -1, look)?.1)
     }

@@ -33,6 +33,14 @@ impl Update {
         }
     }
 
+    /// How many rows it adds or retracts.
+    pub fn count(&self) -> u64 {
+        match self {
+            Self::Insert(_) => 1,
+            Self::Changes(changes) => changes.len() as u64,
+        }
+    }
+
     #[inline]
     pub fn for_each(self, mut visit: impl FnMut(Change<PackedRow>)) {
         match self {

@@ -1,15 +1,20 @@
 //! Joins by equal keys: within an interval of time, or of all rows that both sides have.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{AsOf, Either, Keyed, Out, Process, Queues, Stream, Time, VersionedTable};
+use tagline_stream::{AsOf, Either, Keyed, Out, Process, Stream, Time, Unfinished, VersionedTable};
 
 use super::flow::{Change, Changes, Flow};
 use super::input::{KeyedRows, KeyedUpdate};
+use super::kept_rows::{Kept, KeptRows};
 use super::rejects::Rejected;
 use crate::plan::{Join, Lookup};
 use crate::value::{GroupKey, PackedRow, Row, Value};
+
+/// An event that may make more pairs than this is handled in steps, between which the task can commit.
+const MAX_PAIRS_AT_ONCE: u64 = 1 << 10;
+const PAIRS_PER_STEP: u64 = 64;
 
 /// Its own rows have `width` columns.
 pub(super) fn within(
@@ -51,64 +56,64 @@ pub(super) fn look_up(
     })
 }
 
+/// Each side has a width, and may retract rows or not.
 pub(super) fn run(
     [left, right]: [Keyed<GroupKey, KeyedUpdate>; 2],
     join: Join,
-    widths: [usize; 2],
+    (widths, retracts): ([usize; 2], [bool; 2]),
     name: &str,
 ) -> Stream<Joined> {
     left.connect(right).process(|state| {
         state.divide_by_key();
-        Joining {
-            sides: ["left", "right"].map(|side| state.queues(&format!("{name} {side}"))),
-            join,
-            widths,
-        }
+        let names = ["left", "right"].map(|side| format!("{name} {side}"));
+        let sides = [0, 1].map(|side| KeptRows::new(state, &names[side], retracts[side]));
+        Joining { pairer: Pairer { join, sides, widths }, unfinished: state.unfinished(&names[0]) }
     })
-}
-
-#[derive(Serialize, Deserialize)]
-struct Kept {
-    row: PackedRow,
-    /// Counted only on an outer side.
-    partners: i64,
-}
-
-struct Joining {
-    join: Join,
-    sides: [Queues<GroupKey, Kept>; 2],
-    widths: [usize; 2],
 }
 
 type Joined = Either<Changes, Rejected>;
 
-impl Joining {
-    fn apply(
+/// A change of one side, and how many partners it has found so far.
+type Counted = (Change<PackedRow>, i64);
+
+struct Pairer {
+    join: Join,
+    sides: [KeptRows; 2],
+    widths: [usize; 2],
+}
+
+/// A row of the result, of which `own` is the part of this side.
+fn pair(
+    widths: [usize; 2],
+    side: usize,
+    own: Option<&PackedRow>,
+    other: Option<&PackedRow>,
+) -> Row {
+    let mut both = Row::with_capacity(widths[0] + widths[1]);
+    for (part, width) in if side == 0 { [own, other] } else { [other, own] }.into_iter().zip(widths)
+    {
+        match part {
+            Some(part) => part.unpack_into(&mut both),
+            None => both.resize(both.len() + width, Value::Null),
+        }
+    }
+    both
+}
+
+impl Pairer {
+    /// Pairs a change with the other side's rows that have these numbers.
+    fn meet(
         &mut self,
-        key: &GroupKey,
-        side: usize,
-        change: Change<PackedRow>,
-        changes: &mut Changes,
-        out: &mut Out<'_, Joined>,
+        (key, side): (&GroupKey, usize),
+        (Change { row, weight }, partners): &mut Counted,
+        numbers: Range<u64>,
+        (changes, out): (&mut Changes, &mut Out<'_, Joined>),
     ) {
-        let (Change { row, weight }, other_side) = (change, 1 - side);
-        let widths = self.widths;
-        let pair = |own: Option<&PackedRow>, other: Option<&PackedRow>| {
-            let mut both = Row::with_capacity(widths[0] + widths[1]);
-            for (part, width) in
-                if side == 0 { [own, other] } else { [other, own] }.into_iter().zip(widths)
-            {
-                match part {
-                    Some(part) => part.unpack_into(&mut both),
-                    None => both.resize(both.len() + width, Value::Null),
-                }
-            }
-            both
-        };
-        let (others, mut partners) = (&mut self.sides[other_side], 0);
-        for number in others.numbers(key) {
-            let both =
-                pair(Some(&row), Some(&others.get(key, number).expect("it is numbered").row));
+        let (others, weight) = (&mut self.sides[1 - side].rows, *weight);
+        for number in numbers {
+            let other = others.get(key, number).expect("it is numbered");
+            let both = pair(self.widths, side, Some(row), Some(&other.row));
+            drop(other);
             match self.join.condition.holds(&both) {
                 Ok(true) => changes.push(Change { row: both, weight }),
                 Err(reason) if weight > 0 => {
@@ -117,35 +122,55 @@ impl Joining {
                 }
                 _ => continue,
             }
-            partners += 1;
-            if self.join.is_outer[other_side] {
+            *partners += 1;
+            if self.join.is_outer[1 - side] {
                 let mut other = others.get_mut(key, number).expect("it is numbered");
                 other.partners += i64::from(weight);
                 if other.partners == i64::from(weight.max(0)) {
-                    changes.push(Change { row: pair(None, Some(&other.row)), weight: -weight });
+                    let row = pair(self.widths, side, None, Some(&other.row));
+                    changes.push(Change { row, weight: -weight });
                 }
             }
         }
+    }
+
+    /// Makes a change to its own side, once it has met all rows of the other.
+    fn finish(&mut self, (key, side): (&GroupKey, usize), counted: Counted, changes: &mut Changes) {
+        let (Change { row, weight }, partners) = counted;
         if self.join.is_outer[side] && partners == 0 {
-            changes.push(Change { row: pair(Some(&row), None), weight });
+            changes.push(Change { row: pair(self.widths, side, Some(&row), None), weight });
         }
         // A null equals nothing, so such a row is not kept. An inner side has none.
         if self.join.is_outer[side] && key.0.values().any(|it| it.is_null()) {
             return;
         }
-        let own = &mut self.sides[side];
-        if weight > 0 {
-            return own.push(key, Kept { row, partners });
+        match weight > 0 {
+            true => self.sides[side].add(key, Kept { row, partners }),
+            false => self.sides[side].retract(key, &row),
         }
-        let found =
-            own.numbers(key).find(|&it| own.get(key, it).is_some_and(|kept| kept.row == row));
-        let number = found.expect("a row is added before it is retracted");
-        // The first row takes its place, so that no other moves.
-        let first = own.pop_if(key, |_| true).expect("there is a row");
-        own.get_mut(key, number)
-            .into_iter()
-            .zip([first])
-            .for_each(|(mut place, first)| *place = first);
+    }
+}
+
+/// An event that is handled in steps. In each, all of its changes meet some of the other side's rows, so an
+/// update still replaces each pair at once.
+#[derive(Serialize, Deserialize)]
+struct Pairing {
+    key: GroupKey,
+    side: usize,
+    input: Vec<Counted>,
+    /// The numbers of the rows that they have yet to meet.
+    rest: Range<u64>,
+}
+
+struct Joining {
+    pairer: Pairer,
+    /// It has at most one, since events come straight from a shuffle, and its lane takes none meanwhile.
+    unfinished: Unfinished<Pairing>,
+}
+
+fn emit(changes: Changes, out: &mut Out<'_, Joined>) {
+    if !changes.is_empty() {
+        out.emit(Either::Left(changes));
     }
 }
 
@@ -155,14 +180,44 @@ impl Process for Joining {
     type Out = Joined;
 
     fn on_event(&mut self, key: &GroupKey, event: Self::In, out: &mut Out<'_, Joined>) {
-        let (side, (_, input)) = match event {
+        assert!(!self.unfinished.has_any(), "a lane is settled before each shuffled event");
+        let (side, (_, update)) = match event {
             Either::Left(changes) => (0, changes),
             Either::Right(changes) => (1, changes),
         };
-        let mut changes = Changes::new();
-        input.for_each(|change| self.apply(key, side, change, &mut changes, out));
-        if !changes.is_empty() {
-            out.emit(Either::Left(changes));
+        let rest = self.pairer.sides[1 - side].rows.numbers(key);
+        let others = rest.end - rest.start;
+        if self.unfinished.must_take(others > 1 && others * update.count() > MAX_PAIRS_AT_ONCE) {
+            let mut input = Vec::new();
+            update.for_each(|change| input.push((change, 0)));
+            return self.unfinished.push(Pairing { key: key.clone(), side, input, rest }, out);
         }
+        let mut changes = Changes::new();
+        update.for_each(|change| {
+            let mut counted = (change, 0);
+            self.pairer.meet((key, side), &mut counted, rest.clone(), (&mut changes, out));
+            self.pairer.finish((key, side), counted, &mut changes);
+        });
+        emit(changes, out);
+    }
+
+    fn has_unfinished(&mut self) -> bool {
+        self.unfinished.has_any()
+    }
+
+    fn go_on(&mut self, out: &mut Out<'_, Joined>) {
+        self.unfinished.go_on(out, |Pairing { key, side, input, rest }, out| {
+            let end = rest.end.min(rest.start + PAIRS_PER_STEP.div_ceil(input.len() as u64));
+            let (numbers, mut changes) =
+                (std::mem::replace(&mut rest.start, end)..end, Changes::new());
+            for counted in &mut *input {
+                self.pairer.meet((key, *side), counted, numbers.clone(), (&mut changes, out));
+            }
+            if end == rest.end {
+                input.drain(..).for_each(|it| self.pairer.finish((key, *side), it, &mut changes));
+            }
+            emit(changes, out);
+            end == rest.end
+        });
     }
 }

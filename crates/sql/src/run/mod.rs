@@ -9,13 +9,16 @@ mod arrival;
 mod calculation;
 mod first_logged;
 mod flow;
+mod hidden_rows;
 mod input;
 mod join;
+mod kept_rows;
 mod large_sum;
 mod pending;
 mod reader;
 mod rejects;
 mod rekey;
+mod row_index;
 mod scan;
 mod sink;
 mod top_n;
@@ -150,7 +153,13 @@ impl Builder {
             Operator::Join(join) => {
                 let widths = [0, 1].map(|side| node.inputs[side].width - keys);
                 let sides = [0, 1].map(|side| input(side).keyed(KeySplitter::new(keys)));
-                self.rejects.divert(join::run(sides, join, widths, &self.scans.next_name()))
+                let retracts = [0, 1].map(|side| node.inputs[side].is_updating());
+                self.rejects.divert(join::run(
+                    sides,
+                    join,
+                    (widths, retracts),
+                    &self.scans.next_name(),
+                ))
             }
             Operator::TopN(top) if top.waits_for_log => {
                 return first_logged::run(

@@ -9,6 +9,7 @@ use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
 use super::arrival::Arrival;
 use super::calculation::Calculation;
 use super::flow::{Change, Changes, Flow};
+use super::hidden_rows::HiddenRows;
 use super::input::{Input, by_key};
 use super::pending::Pending;
 use super::rejects::Rejected;
@@ -67,7 +68,7 @@ pub(super) fn write(result: Input, plan: &Plan) {
                 .process(|state| {
                     state.divide_by_key();
                     let shown = Shown(state.table(stream).on_demand());
-                    Newest { shown, hidden: state.table("rows that share a key").on_demand() }
+                    Newest { shown, hidden: HiddenRows::new(state) }
                 }),
         },
     };
@@ -274,8 +275,7 @@ impl Process for LastLogged {
 /// have several for a moment.
 struct Newest {
     shown: Shown,
-    /// The key's other rows, oldest first.
-    hidden: Table<SmolStr, Vec<String>>,
+    hidden: HiddenRows,
 }
 
 impl Process for Newest {
@@ -289,19 +289,7 @@ impl Process for Newest {
     }
 
     fn on_event(&mut self, key: &SmolStr, (_, changes): Self::In, out: &mut Out<'_, Upsert>) {
-        let mut rows = self.hidden.remove(key).unwrap_or_default();
-        rows.extend(self.shown.0.get(key).map(|it| it.clone()));
-        for Change { row, weight } in changes {
-            if weight > 0 {
-                rows.push(row);
-            } else {
-                let at = rows.iter().position(|it| *it == row);
-                rows.remove(at.expect("a row is added before it is retracted"));
-            }
-        }
-        self.shown.on_event(key, (key.clone(), rows.pop()), out);
-        if !rows.is_empty() {
-            self.hidden.insert(key, rows);
-        }
+        let shown = self.shown.0.get(key).map(|it| it.clone());
+        self.shown.on_event(key, (key.clone(), self.hidden.apply(key, shown, changes)), out);
     }
 }

@@ -43,6 +43,10 @@ impl PackedRow {
         row
     }
 
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     /// A row of one text.
     pub fn of_text(text: &str) -> Self {
         let mut row = Self::default();

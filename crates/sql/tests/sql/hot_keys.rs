@@ -124,3 +124,42 @@ fn a_lookup_in_a_history_that_comes_newest_first_or_in_no_order() {
         assert!(result == vec![r#"{"age":3}"#; 4_000], "{:?}", (result.len(), result.last()));
     }
 }
+
+const ORDERS: &str = "CREATE TABLE orders (id INT PRIMARY KEY, currency STRING, status INT);
+    CREATE TABLE currencies (currency STRING PRIMARY KEY, symbol STRING);";
+
+fn order(id: usize, currency: &str, status: usize) -> Record {
+    ("orders", json!({"id": id, "currency": currency, "status": status}))
+}
+
+fn currency(symbol: &str) -> Record {
+    ("currencies", json!({"currency": "EUR", "symbol": symbol.repeat(100)}))
+}
+
+#[test]
+fn updates_in_a_join_of_either_side() {
+    let sql = format!(
+        "{ORDERS} CREATE TABLE result (id INT PRIMARY KEY, status INT, symbol STRING);
+        INSERT INTO result SELECT id, status, symbol FROM orders o LEFT JOIN currencies c ON o.currency = c.currency"
+    );
+    let result = assert_linear(&sql, 1_500, |count| {
+        let orders = |status| (0..count).map(move |it| order(it * status % count, "EUR", status));
+        orders(1).chain([currency("a")]).chain(orders(7)).chain([currency("b")]).collect()
+    });
+    let is_current = |it: &&String| it.contains(r#""status":7,"symbol":"b"#);
+    assert_eq!(result.iter().filter(is_current).count(), 1_500);
+}
+
+#[test]
+fn rows_that_share_a_primary_key_and_are_mostly_alike() {
+    let sql = format!(
+        "{ORDERS} CREATE TABLE result (currency STRING PRIMARY KEY, status INT);
+        INSERT INTO result SELECT currency, status FROM orders"
+    );
+    let result = assert_linear(&sql, 2_000, |count| {
+        let placed = (0..count).map(|id| order(id, "EUR", if id == 5 { 9 } else { id % 3 }));
+        let moved = (0..count).map(|it| it * 7 % count).filter(|&id| id != 5);
+        placed.chain(moved.map(|id| order(id, "USD", 0))).collect()
+    });
+    assert_eq!(result, [r#"{"currency":"EUR","status":9}"#, r#"{"currency":"USD","status":0}"#]);
+}
