@@ -34,6 +34,7 @@ pub use graph::annex::AnnexGate;
 pub use json::{FlatObject, FlatValue};
 pub use message::{Decoded, LogClocks, Message};
 pub use operators::as_of_join::AsOf;
+pub use operators::distinct::DistinctSets;
 pub use operators::session::Sessions;
 pub use operators::window::{Window, Windowed};
 pub use plan::{JobSpec, RescaleSpec};

@@ -21,7 +21,7 @@ pub use tagline_dataflow::{
     Timers, Window, Windowed,
 };
 #[doc(hidden)]
-pub use tagline_dataflow::{AnnexGate, Unfinished};
+pub use tagline_dataflow::{AnnexGate, DistinctSets, Unfinished};
 pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replay, RescaleSpec};

@@ -2,6 +2,7 @@
 
 pub(crate) mod as_of_join;
 mod delay_line;
+pub(crate) mod distinct;
 mod join;
 mod late_events;
 mod pane_aggregator;

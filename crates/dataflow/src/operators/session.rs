@@ -4,12 +4,14 @@
 //! before the shuffle. Panes are then taken in the order of their partitions' watermarks, so which
 //! sessions a late event finds open does not depend on timing.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_state::{Data, Key, Table, Time};
 
-use super::window::{LateEvent, Window};
+use super::distinct::{DistinctSets, MAX_SET_BYTES, SessionValues};
+use super::window::{LateEvent, Shed, Window};
 use crate::api::{Keyed, Out, Process, Stream, Timers};
 use crate::watermark::{floor, millis};
 
@@ -44,6 +46,18 @@ impl<K: Key, T: 'static> Sessions<K, T> {
         add: impl Fn(&mut A, T) + 'static,
         merge: impl Fn(&mut A, &A) + 'static,
     ) -> Stream<Window<K, A>> {
+        self.aggregate_with_sets::<A, ()>(name, add, merge, None)
+    }
+
+    /// The same for an aggregate that may hold sets of distinct values.
+    #[doc(hidden)]
+    pub fn aggregate_with_sets<A: Data + Default, V: Data + Clone>(
+        self,
+        name: &str,
+        add: impl Fn(&mut A, T) + 'static,
+        merge: impl Fn(&mut A, &A) + 'static,
+        sets: Option<Rc<dyn DistinctSets<A, V>>>,
+    ) -> Stream<Window<K, A>> {
         let gap = self.gap;
         let width = {
             // Panes that are stored or on their way must keep their width when the gap changes.
@@ -61,10 +75,17 @@ impl<K: Key, T: 'static> Sessions<K, T> {
             width
         };
         let late = LateEvent::JoinsItsPane;
-        let panes = self.keyed.panes(name, width, late, move |run: &mut Run<A>, time, event| {
-            run.cover(time, time.saturating_add(gap));
-            add(&mut run.value, event);
+        let shed = sets.clone().map(|sets| -> Shed<Run<A>> {
+            Box::new(move |run| {
+                let is_large = sets.size_bytes(&run.value) > MAX_SET_BYTES;
+                is_large.then(|| Run { value: std::mem::take(&mut run.value), ..*run })
+            })
         });
+        let panes =
+            self.keyed.panes(name, width, late, shed, move |run: &mut Run<A>, time, event| {
+                run.cover(time, time.saturating_add(gap));
+                add(&mut run.value, event);
+            });
         let panes = panes.map(|(key, (run, _))| (key, run));
         let keyed = panes.key_by(|(key, _): &(K, _)| key.clone()).still_partitioned();
         keyed.process(|state| {
@@ -72,6 +93,7 @@ impl<K: Key, T: 'static> Sessions<K, T> {
             Sessionize {
                 open: state.table(name),
                 ends: state.timers(&format!("{name} ends")),
+                values: sets.map(|sets| SessionValues::new(state, name, sets)),
                 width,
                 merge: Box::new(merge),
             }
@@ -111,14 +133,15 @@ impl<A> Run<A> {
 
 type Merge<A> = Box<dyn Fn(&mut A, &A)>;
 
-struct Sessionize<K, A> {
+struct Sessionize<K, A, V> {
     open: Table<K, Vec<Run<A>>>,
     ends: Timers<K>,
+    values: Option<SessionValues<K, A, V>>,
     width: Time,
     merge: Merge<A>,
 }
 
-impl<K: Key, A: Data + Default> Process for Sessionize<K, A> {
+impl<K: Key, A: Data + Default, V: Data + Clone> Process for Sessionize<K, A, V> {
     type Key = K;
     type In = (K, Run<A>);
     type Out = Window<K, A>;
@@ -129,6 +152,9 @@ impl<K: Key, A: Data + Default> Process for Sessionize<K, A> {
             run.cover(other.start, other.end);
             (self.merge)(&mut run.value, &other.value);
         }
+        if let Some(values) = &mut self.values {
+            values.relieve(key, run.start..run.end, &mut run.value);
+        }
         self.ends.set(key, run.settled_at(self.width));
         open.push(run);
     }
@@ -136,6 +162,13 @@ impl<K: Key, A: Data + Default> Process for Sessionize<K, A> {
     fn on_timer(&mut self, key: &K, out: &mut Out<'_, Self::Out>) {
         let Some(mut open) = self.open.remove(key) else { return };
         let reached = out.time() + 1;
+        let mut settled = open.iter_mut().filter(|it| it.settled_at(self.width) <= reached);
+        if let Some(values) = &mut self.values
+            && settled.any(|run| values.count_some(key, run.start..run.end, &mut run.value))
+        {
+            self.ends.set(key, reached);
+            return self.open.insert(key, open);
+        }
         for Run { start, end, value } in
             open.extract_if(.., |it| it.settled_at(self.width) <= reached)
         {

@@ -14,6 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_state::{Data, Key, Time, TimeQueue};
 
+use super::distinct::{DistinctSets, EarlyPanes, MAX_SET_BYTES, WindowValues};
 use super::late_events::{LateEvents, first_free};
 use super::pane_aggregator::PaneAggregator;
 use super::pane_chunks::hash_of;
@@ -58,6 +59,9 @@ pub struct Windowed<K, T> {
 /// A partial aggregate. That of one late event has the watermark that its partition had then.
 type Pane<A> = (A, Option<Time>);
 
+/// Takes what a partial aggregate has so far, if that is too much to log again and again.
+pub(super) type Shed<A> = Box<dyn Fn(&mut A) -> Option<A>>;
+
 /// What becomes of an event whose pane has closed in its own partition.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum LateEvent {
@@ -87,6 +91,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         name: &str,
         width: Time,
         late_event: LateEvent,
+        shed: Option<Shed<A>>,
         add: impl Fn(&mut A, Time, T) + 'static,
     ) -> Stream<(K, Pane<A>)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
@@ -113,7 +118,22 @@ impl<K: Key, T: 'static> Keyed<K, T> {
 
         let (add, clocks) = (Rc::new(add), [input.clock.clone(), panes.clock.clone()]);
         let add_late = add.clone();
-        let add = move |partial: &mut A, time, event| add(partial, time, event);
+        let (parts, part_key) = (Rc::new(RefCell::new(Vec::new())), key_of.clone());
+        if shed.is_some() {
+            let early = EarlyPanes { parts: parts.clone(), outlet: panes.outlet.clone() };
+            let early = Rc::new(RefCell::new(early));
+            stream.graph.borrow_mut().operators.insert(place, (stream.stage, early));
+        }
+        let gate = stream.graph.borrow().annex_gate.clone();
+        let add = move |partial: &mut A, time, event| match &shed {
+            Some(shed) if gate.is_open() => {
+                let key = part_key(&event);
+                add(partial, time, event);
+                let part = shed(partial).map(|part| (end_of(time) - 1, (key, (part, None))));
+                parts.borrow_mut().extend(part);
+            }
+            _ => add(partial, time, event),
+        };
         let folder = PaneAggregator::new(agenda, width, key_of.clone(), add, is_prompt, clocks);
         let folder = Rc::new(RefCell::new(folder));
         stream.graph.borrow_mut().operators.insert(place, (stream.stage, folder.clone()));
@@ -172,16 +192,34 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         add: impl Fn(&mut A, T) + 'static,
         merge: impl Fn(&mut A, &A) + 'static,
     ) -> Stream<Window<K, A>> {
+        self.aggregate_with_sets::<A, ()>(name, add, merge, None)
+    }
+
+    /// The same for an aggregate that may hold sets of distinct values.
+    #[doc(hidden)]
+    pub fn aggregate_with_sets<A: Data + Default, V: Data + Clone + Ord>(
+        self,
+        name: &str,
+        add: impl Fn(&mut A, T) + 'static,
+        merge: impl Fn(&mut A, &A) + 'static,
+        sets: Option<Rc<dyn DistinctSets<A, V>>>,
+    ) -> Stream<Window<K, A>> {
         let Self { keyed, size, hop, merges_late_events } = self;
         let span = (format!("window {name:?}"), format!("{size} ms, every {hop} ms"));
         keyed.stream.graph.borrow_mut().constants.push(span);
         let width = gcd(size, hop);
         let late_event = if merges_late_events { LateEvent::Merges } else { LateEvent::GoesAlone };
         let add = move |partial: &mut A, _, event| add(partial, event);
-        let panes = keyed.panes(name, width, late_event, add);
+        let shed = sets.clone().map(|sets| -> Shed<A> {
+            Box::new(move |pane| {
+                (sets.size_bytes(pane) > MAX_SET_BYTES).then(|| std::mem::take(pane))
+            })
+        });
+        let panes = keyed.panes(name, width, late_event, shed, add);
         let agenda = Rc::new(RefCell::new(TimeQueue::new()));
         let mut windows =
             panes.emit_when_due::<K, _, _>(agenda.clone(), name, width, Owner::Rows, None);
+        let mut values = sets.map(|sets| WindowValues::new(&windows, name, hop, sets));
         let further = Rc::new(RefCell::new(LateFirings::new()));
         let stamps = RowWatermarks::new();
         if !merges_late_events {
@@ -201,13 +239,18 @@ impl<K: Key, T: 'static> Windowed<K, T> {
             stamps.keep_if_needed(&windows, name);
         }
         let clock = panes.clock.clone();
-        panes.outlet.attach_in_order(move |step, (key, (pane, closed_through))| {
+        panes.outlet.attach_in_order(move |step, (key, (mut pane, closed_through))| {
             let (mut agenda, time) = (agenda.borrow_mut(), step.time);
+            let values = values.as_mut().filter(|it| it.gate.is_open());
+            let mut open_ends = Vec::new();
             let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
             for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {
                 step.may_have_due |= end <= clock.get();
                 let Some(stamp) = closed_through.filter(|&stamp| end <= stamp) else {
-                    merge(agenda.entry(end, &key), &pane);
+                    match values {
+                        Some(_) => open_ends.push(end),
+                        None => merge(agenda.entry(end, &key), &pane),
+                    }
                     continue;
                 };
                 let mut further = further.borrow_mut();
@@ -215,6 +258,10 @@ impl<K: Key, T: 'static> Windowed<K, T> {
                 let (number, row) = new_row(&mut further, end, &key, first);
                 stamps.insert((end - 1, number, &key), stamp);
                 merge(row, &pane);
+            }
+            if let Some(values) = values {
+                values.count(&mut agenda, &open_ends, &key, &mut pane);
+                open_ends.iter().for_each(|&end| merge(agenda.entry(end, &key), &pane));
             }
         });
         windows.timed().map(move |(last, (key, value))| Window {

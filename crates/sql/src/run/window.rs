@@ -5,13 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tagline_stream::{Time, Window};
+use tagline_stream::{DistinctSets, Time, Window};
 
 use super::accumulator::Accumulator;
 use super::flow::Flow;
 use super::input::KeyedRows;
 use crate::plan::{Aggregate, Windows};
-use crate::value::{PackedRow, Value};
+use crate::value::{PackedRow, Value, text_bytes};
 
 type Accumulators = SmallVec<[Accumulator; 1]>;
 
@@ -19,6 +19,39 @@ type Accumulators = SmallVec<[Accumulator; 1]>;
 fn start(all: &mut Accumulators, aggregates: &[Aggregate]) {
     while all.len() < aggregates.len() {
         all.push(Accumulator::Empty);
+    }
+}
+
+/// The number of an aggregate, and one of its distinct values.
+type DistinctValue = (usize, Value);
+
+/// The sets of those of these aggregates that have `DISTINCT`.
+struct Sets(Rc<[Aggregate]>);
+
+impl DistinctSets<Accumulators, DistinctValue> for Sets {
+    fn size_bytes(&self, all: &Accumulators) -> usize {
+        let bytes_of = |value| size_of::<Value>() + text_bytes(std::slice::from_ref(value));
+        let sizes = all.iter().map(|it| match it {
+            Accumulator::Distinct(values) => values.iter().map(bytes_of).sum(),
+            _ => 0,
+        });
+        sizes.sum()
+    }
+
+    fn take(&self, all: &mut Accumulators) -> Vec<DistinctValue> {
+        let mut taken = Vec::new();
+        for (at, accumulator) in all.iter_mut().enumerate() {
+            if let Accumulator::Distinct(values) = accumulator {
+                taken.extend(std::mem::take(values).into_iter().map(|value| (at, value)));
+                *accumulator = Accumulator::Empty;
+            }
+        }
+        taken
+    }
+
+    fn count(&self, all: &mut Accumulators, (at, value): &DistinctValue) {
+        start(all, &self.0);
+        all[*at].add(self.0[*at].function, value.clone(), 1);
     }
 }
 
@@ -62,15 +95,18 @@ pub(super) fn aggregate(
             accumulator.merge(aggregate.function, other);
         }
     };
+    let has_sets = aggregates.iter().any(|it| it.is_distinct);
+    let sets = has_sets.then(|| Rc::new(Sets(aggregates.clone())) as Rc<dyn DistinctSets<_, _>>);
     let time = |ms: i64| Duration::from_millis(ms.unsigned_abs());
     let rows = match windows {
         Windows::Fixed { size_ms, slide_ms } => {
-            keyed.hopping(time(size_ms), time(slide_ms)).aggregate(name, add, merge)
+            keyed.hopping(time(size_ms), time(slide_ms)).aggregate_with_sets(name, add, merge, sets)
         }
         // As in Flink, and unlike in the engine, rows that are exactly one gap apart share a session.
         Windows::Sessions { gap_ms } => {
-            let sessions =
-                keyed.sessions(time(gap_ms.saturating_add(1))).aggregate(name, add, merge);
+            let sessions = keyed
+                .sessions(time(gap_ms.saturating_add(1)))
+                .aggregate_with_sets(name, add, merge, sets);
             sessions.map(|it| Window { end: it.end - 1, ..it })
         }
     };

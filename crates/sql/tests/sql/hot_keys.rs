@@ -163,3 +163,44 @@ fn rows_that_share_a_primary_key_and_are_mostly_alike() {
     });
     assert_eq!(result, [r#"{"currency":"EUR","status":9}"#, r#"{"currency":"USD","status":0}"#]);
 }
+
+/// Each visitor comes twice within a minute, and the last visit closes all windows.
+fn count_visitors(windows: &str) -> Vec<String> {
+    let sql = format!(
+        "CREATE TABLE visits (visitor STRING, n BIGINT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3),
+            WATERMARK FOR ts AS ts - INTERVAL '30' SECOND);
+        CREATE TABLE result (visitors BIGINT, total BIGINT, visits BIGINT);
+        INSERT INTO result SELECT COUNT(DISTINCT visitor), SUM(DISTINCT n), COUNT(*)
+        FROM TABLE({windows}) GROUP BY window_start, window_end"
+    );
+    let result = assert_linear(&sql, 3_000, |count| {
+        let visit =
+            |n: usize, ms| ("visits", json!({"visitor": format!("{n:036}"), "n": n, "ms": ms}));
+        // The second ten seconds come after the third, so two sessions grow large before they merge.
+        let swapped = |ms: usize| [0, 2, 1, 3, 4, 5][ms / 10_000] * 10_000 + ms % 10_000;
+        let visits = (0..2 * count).map(|it| visit(it % count, swapped(it * 30_000 / count)));
+        visits.chain([visit(0, 10_000_000)]).collect()
+    });
+    let all = r#"{"visitors":3000,"total":4498500,"visits":6000}"#;
+    assert!(result.iter().any(|it| it == all), "{result:?}");
+    result
+}
+
+#[test]
+fn distinct_values_of_tumbling_windows() {
+    assert_eq!(count_visitors("TUMBLE(TABLE visits, DESCRIPTOR(ts), INTERVAL '1' HOUR)").len(), 1);
+}
+
+#[test]
+fn distinct_values_of_hopping_windows() {
+    let windows = "HOP(TABLE visits, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '1' MINUTE)";
+    assert_eq!(count_visitors(windows).len(), 23);
+}
+
+#[test]
+fn distinct_values_of_sessions() {
+    assert_eq!(
+        count_visitors("SESSION(TABLE visits, DESCRIPTOR(ts), INTERVAL '8' SECOND)").len(),
+        1
+    );
+}

@@ -1,0 +1,81 @@
+//! The distinct values of large sessions. Sessions can merge, so their values are counted only when they close.
+
+use std::ops::Range;
+
+use tagline_state::{Data, Key, ProgressCounter, Table, Time};
+
+use super::{MAX_SET_BYTES, Sets};
+use crate::api::{SortedLists, State};
+use crate::graph::annex::AnnexGate;
+
+const CHUNK_VALUES: usize = 64;
+
+/// A time within a session, and a number among that time's chunks.
+type ChunkName = (Time, u64);
+
+pub(crate) struct SessionValues<K, A, V> {
+    /// For each value, the times of the chunks that have it.
+    times: Table<(K, V), Vec<Time>>,
+    chunks: Table<(K, ChunkName), Vec<V>>,
+    names: SortedLists<K, ChunkName>,
+    sets: Sets<A, V>,
+    gate: AnnexGate,
+}
+
+impl<K: Key, A, V: Data + Clone> SessionValues<K, A, V> {
+    pub fn new(state: &mut State<K>, host: &str, sets: Sets<A, V>) -> Self {
+        Self {
+            times: state.annexed_table(host),
+            chunks: state.annexed_table(host),
+            names: state.annexed_lists(host),
+            sets,
+            gate: state.annex_gate(),
+        }
+    }
+
+    /// Takes the values out of a session's aggregate, if they are many.
+    pub fn relieve(&mut self, key: &K, session: Range<Time>, aggregate: &mut A) {
+        if self.gate.is_open() && self.sets.size_bytes(aggregate) > MAX_SET_BYTES {
+            self.take_values(key, &session, aggregate);
+        }
+    }
+
+    fn take_values(&mut self, key: &K, session: &Range<Time>, aggregate: &mut A) {
+        let mut values = self.sets.take(aggregate);
+        values.retain(|value| {
+            ProgressCounter::beat();
+            let name = (key.clone(), value.clone());
+            let is_new =
+                self.times.get(&name).is_none_or(|all| !all.iter().any(|it| session.contains(it)));
+            if is_new {
+                self.times.entry(&name).push(session.start);
+            }
+            is_new
+        });
+        for chunk in values.chunks(CHUNK_VALUES) {
+            let last = self.names.last_of(key, |it| it.0 <= session.start);
+            let name = (session.start, last.map_or(0, |it| it.1 + 1));
+            self.names.insert(key, name, ChunkName::le);
+            self.chunks.insert(&(key.clone(), name), chunk.into());
+        }
+    }
+
+    /// Counts and forgets some values of a session that closes. Says no if it had none left.
+    pub fn count_some(&mut self, key: &K, session: Range<Time>, aggregate: &mut A) -> bool {
+        let first = self.names.first_after(key, |it| it.0 < session.start);
+        let Some(name) = first.filter(|it| it.0 < session.end) else { return false };
+        self.take_values(key, &session, aggregate);
+        self.names.remove(key, |it| it.cmp(&name));
+        for value in self.chunks.remove(&(key.clone(), name)).expect("the chunk is listed") {
+            let entry = (key.clone(), value);
+            let mut times = self.times.remove(&entry).unwrap_or_default();
+            if times.extract_if(.., |it| session.contains(it)).count() > 0 {
+                self.sets.count(aggregate, &entry.1);
+            }
+            if !times.is_empty() {
+                self.times.insert(&entry, times);
+            }
+        }
+        true
+    }
+}
