@@ -17,6 +17,9 @@ use crate::value::{Fault, GroupKey, PackedRow};
 /// In a query that runs in the client, a record with this header and no value ends its partition.
 pub(crate) const END_HEADER: &str = "tagline.end-of-input";
 
+/// A key and its row are shuffled before any [calculation](super::calculation) sees them, and must fit an event.
+const MAX_UPSERT_BYTES: usize = (4 << 20) - 1_000;
+
 type Decoder<T> = fn(&RowReader, &Message<'_>) -> Result<(T, Time), Fault>;
 
 pub(super) struct Scans {
@@ -145,11 +148,15 @@ fn timed<T: 'static>(
 type Upsert = (GroupKey, Option<PackedRow>);
 
 fn decode_upsert(reader: &RowReader, message: &Message<'_>) -> Result<(Upsert, Time), Fault> {
-    match message.value {
+    let ((key, row), time) = match message.value {
         Some(_) => reader
             .read(message)
             .map(|(row, time)| ((reader.key_of(&row), Some(PackedRow::new(&row))), time)),
         None => Ok(((reader.read_key(message)?, None), message.logged)),
+    }?;
+    match key.0.size_bytes() + row.as_ref().map_or(0, PackedRow::size_bytes) <= MAX_UPSERT_BYTES {
+        true => Ok(((key, row), time)),
+        false => Err("the row has over 1.5 MiB".into()),
     }
 }
 

@@ -204,3 +204,21 @@ fn distinct_values_of_sessions() {
         1
     );
 }
+
+#[test]
+fn a_row_of_a_keyed_table_that_is_too_large_to_shuffle_is_rejected() {
+    let lookup =
+        "SELECT p.* FROM views v JOIN pages FOR SYSTEM_TIME AS OF v.arrival AS p ON p.id = v.id";
+    for query in ["SELECT * FROM pages", lookup] {
+        let mut job = job(&format!(
+            "CREATE TABLE pages (id STRING PRIMARY KEY, body STRING); CREATE TABLE views (id STRING, arrival AS PROCTIME());
+            CREATE TABLE result (id STRING PRIMARY KEY, body STRING); INSERT INTO result {query}"
+        ));
+        for (id, body) in [(2, 4_300_000), (2, (4 << 20) - 1_100), (2_200_000, 1), (1, 1)] {
+            send(&mut job, &[("pages", json!({"id": "a".repeat(id), "body": "x".repeat(body)}))]);
+        }
+        job.send_batch("pages", 0, [(Some("a".repeat(4_300_000).as_bytes()), None)]);
+        send(&mut job, &[("views", json!({"id": "aa"})), ("views", json!({"id": "a"}))]);
+        assert_eq!(contents(job.take_records("result")), [r#"{"id":"a","body":"x"}"#]);
+    }
+}
