@@ -1,5 +1,7 @@
 # Fixes that await a full CI run
 
+All of these have since been brought in, and their bugs have pages in [bugs](bugs/README.md). The rest of this page is as it was written before that.
+
 These commits are in the history but not in the tree, because the full CI has not tested them. Bring them in with `git cherry-pick`, since a merge would do nothing.
 No independent test has attacked any of them. Below, "yes" and "no" say whether a test was seen to fail without its fix.
 

@@ -3,6 +3,8 @@
 **Decision.** A job's bulk input goes at its own recent rate, divided by how far one measured delay is above 60 ms. That delay covers both commits and the job's tasks.
 One worker thread that can take 1.2M events/s was offered 1.6M. It took every impression and click and half of the bids, with a p50 of 84 ms and a p99 of 182.
 
+Normal streams are [no longer held back](bugs/copy-of-billing-holds-impressions-past-the-grace.md), since that lost charges. What follows describes the design before that.
+
 **The target is missed.** It is a p99 under 150 ms at twice the highest rate. When workers are the limit, twice the impressions are too much for them with no bids at all.
 
 ## The problem
