@@ -14,7 +14,8 @@
 //! 4. [`BackupStep::Renew`] ends the wait.
 //!
 //! Whatever had to wait therefore happens either before any shard passes the cut, or after all have.
-//! The data path never waits.
+//! Appends never wait. A publish carries no stamp either, so its leader keeps it back from the first step
+//! to the third, and one that is applied in between makes the cut lapse.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -117,6 +117,12 @@ impl Backups {
         !goes_on && self.active.iter().any(|backup| backup.phase < Phase::Copying)
     }
 
+    /// Gives up the cuts that the shard has yet to pass, because a publish is about to lie below them. Its
+    /// producer may have read beyond such a cut on another shard.
+    pub(super) fn spoil_cuts_ahead(&mut self) {
+        self.active.retain(|backup| backup.phase >= Phase::CutPassed);
+    }
+
     /// How far a tag may be trimmed now, if there is a limit.
     fn trim_limit(&self, tag: Tag) -> Option<Stamp> {
         self.active.iter().filter_map(|backup| backup.pinned.get(&tag).copied()).min()

@@ -265,7 +265,9 @@ impl ShardState {
                     effects.appended.drain(&mut self.tags, &self.clock, &mut take);
                     self.pass_cuts(raised_to);
                 }
-                if self.backups.delays(&command) {
+                if matches!(command, Command::Publish(_)) && self.format >= 21 {
+                    self.backups.spoil_cuts_ahead();
+                } else if self.backups.delays(&command) {
                     outcomes.push(Err(Refusal::Busy));
                     continue;
                 }

@@ -13,6 +13,7 @@ use tagline_metadata::{Catalog, Change, Edit};
 use tagline_sim::{BackupClient, ClientId, RecordingClient, Shape, SharedHistory, Stop, World, ms};
 use tagline_store::{MemoryDisk, StoreConfig};
 
+use crate::full_disks::{bulk, pour};
 use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
 const NOTES: Tag = Tag::local(HOME, 102, 0);
@@ -159,6 +160,27 @@ fn a_backup_that_dies_at_any_step_of_its_cut_holds_up_fences_only_for_a_moment()
         let began = stage.now();
         stage.writer(ShardId(steps % 2));
         assert!(stage.now() < began + ms(500), "after {steps} steps");
+    }
+    stage.finish();
+}
+
+/// The second shard hears nothing from the backup after some step, so the first passes the cut alone.
+#[test]
+fn a_backup_has_no_published_record_without_one_that_was_acknowledged_before_it_was_sent() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 2, replicas: 3 }, None);
+    let (tags, user) = ([0, 1].map(bulk), stage.user());
+    for steps in (0..300).step_by(4) {
+        let (files, far) = (MemoryFiles::new(1), stage.leader(ShardId(1)).unwrap());
+        let client =
+            stage.launch(|it, seed| BackupClient::new(it, seed, &files, BackupClient::OPTIONS));
+        (0..steps).for_each(|_| stage.step());
+        stage.cut(client, far);
+        stage.run_for(ms(10));
+        pour(&mut stage, user, &tags, 1);
+        stage.heal();
+        let backup = stage.await_backup(client).unwrap();
+        assert!(backup.end_offset(tags[1]) <= backup.end_offset(tags[0]), "after {steps} steps");
+        stage.kill(client);
     }
     stage.finish();
 }

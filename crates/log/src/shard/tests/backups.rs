@@ -157,3 +157,15 @@ fn a_replica_that_has_restarted_since_the_cut_agrees_with_one_that_has_not() {
     let mut restarted = ShardState::decode(&checkpoint, HERE).unwrap();
     assert_eq!(restarted.next_digest(), shard.state.next_digest());
 }
+
+#[test]
+fn a_publish_that_would_lie_below_a_cut_spoils_it_from_format_21_on() {
+    for (format, is_spoiled) in [(20, false), (21, true)] {
+        let mut shard = Shard::new();
+        shard.state.format = format;
+        shard.set_cut();
+        shard.publish(0, 0, 1).unwrap();
+        shard.run(Command::Advance(CUT)).unwrap();
+        assert_eq!(shard.renew(&[]) == Err(Refusal::BackupLapsed), is_spoiled);
+    }
+}

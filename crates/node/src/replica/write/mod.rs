@@ -1,5 +1,6 @@
 //! The way of a write: from a proposal, through Raft's log, to its commit.
 
+mod cut_pause;
 pub(crate) mod deferred_sends;
 pub(crate) mod entry;
 mod expiry_check;

@@ -14,6 +14,7 @@ use tagline_log::{
 };
 use tagline_store::DiskSpace;
 
+use super::cut_pause::CutPause;
 use super::entry::{self, Payload};
 use super::expiry_check::{Holds, drop_held_trims};
 use super::round_pacer::RoundPacer;
@@ -37,6 +38,7 @@ pub(super) struct Proposer {
     proposed_format: u32,
     /// Each with its [`weight`].
     queue: VecDeque<(ClientRequest, Operation, usize, LeftOut)>,
+    pause: CutPause<(ClientRequest, Operation, usize, LeftOut)>,
     queued_bytes: usize,
     in_flight: VecDeque<InFlight>,
     pacer: RoundPacer,
@@ -69,6 +71,7 @@ impl Proposer {
             owes_cold_start,
             proposed_format: state.format,
             queue: VecDeque::new(),
+            pause: CutPause::new(),
             queued_bytes: 0,
             in_flight: VecDeque::new(),
             pacer: RoundPacer::default(),
@@ -154,7 +157,12 @@ impl Proposer {
         let left_out = self.admit(&mut operation, state, space, cx).ok_or(Refusal::DiskFull)?;
         let weight = weight(&operation, run_bytes, &cx.tuning);
         self.queued_bytes += weight;
-        self.queue.push_back((asker, operation, weight, left_out));
+        if self.pause.must_hold(&operation, cx.time()) {
+            self.pause.hold((asker, operation, weight, left_out));
+        } else {
+            self.queue.push_back((asker, operation, weight, left_out));
+            self.queue.extend(self.pause.release(cx.time()));
+        }
         Ok(())
     }
 
@@ -267,6 +275,7 @@ impl Proposer {
 
     pub fn handle_tick(&mut self, state: &ShardState, cx: &mut Context) {
         self.clock_reader.handle_tick(self.shard, &state.clock, cx);
+        self.queue.extend(self.pause.release(cx.time()));
     }
 
     /// All that it has yet to apply will be stamped above this.
@@ -284,7 +293,8 @@ impl Proposer {
     }
 
     /// Answers all who still wait, since the replica no longer leads.
-    pub fn close(self, next_leader: Option<NodeId>, cx: &mut Context) {
+    pub fn close(mut self, next_leader: Option<NodeId>, cx: &mut Context) {
+        self.queue.extend(self.pause.release(std::time::Duration::MAX));
         let not_leader = Err(Refusal::NotLeader(next_leader).into());
         for proposal in self.in_flight {
             proposal
