@@ -15,9 +15,12 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
 use super::deleted_topic_check::doubted_spaces;
+use super::list_offsets::describe;
 use super::{RequestContext, code_of};
+use crate::broker::tag_of;
 use crate::groups::{Committed, CoordinatorHandle, GroupStore, Partition};
 use crate::leader_epoch::NO_EPOCH;
+use crate::partitions::log_start;
 use crate::response_budget::COPY_PATIENCE;
 
 /// The partitions of each topic, in order and without repeats.
@@ -103,7 +106,35 @@ async fn offsets<'a>(
     if offsets.values().any(|committed| doubted.contains(&committed.space)) {
         return Err(CoordinatorLoadInProgress);
     }
+    if let Some(wanted) = wanted
+        && seat.hastily(|coordinator, _| coordinator.may_have_lost_offsets(group))?
+    {
+        add_starts(call, wanted, &mut offsets).await.ok_or(CoordinatorLoadInProgress)?;
+    }
     Ok((offsets, turn))
+}
+
+/// Gives each wanted partition that has no offset its first one. None if a shard does not answer.
+async fn add_starts(
+    call: &RequestContext<'_>,
+    wanted: &Wanted,
+    offsets: &mut Offsets,
+) -> Option<()> {
+    let mut lacking = BTreeMap::new();
+    for (topic, partitions) in wanted {
+        let stream = call.caller.visible_stream(topic);
+        let keys = partitions.iter().map(|&it| (topic.to_string(), it));
+        let keys = keys.filter(|key| !offsets.contains_key(key));
+        lacking.extend(keys.filter_map(|key| Some((tag_of(&stream, key.1).ok()?, key))));
+    }
+    let infos = describe(call.broker, lacking.keys().copied().collect()).await;
+    for (tag, key) in lacking {
+        let info = infos.get(&tag)?;
+        let offset = info.gaps.rewind(log_start(&call.broker.host.client, info).await.ok()?) as i64;
+        let (space, metadata) = (tag.space(), String::new());
+        offsets.insert(key, Committed { space, offset, unused_epoch: None, metadata });
+    }
+    Some(())
 }
 
 /// The spaces that the wanted offsets are in, or that a commit might put them in meanwhile.

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use super::group::Group;
 use super::group_store::offset_bytes;
 use super::member::answer;
+use super::outlived::Outlived;
 use super::quotas::{MAX_OFFSET_BYTES, Quotas, Resource};
 use super::{
     Admission, Change, Committed, GroupMetadata, GroupStore, GroupView, Identity, Join, Moment,
@@ -52,6 +53,7 @@ pub struct Coordinator {
     /// About how much memory `changes` takes.
     unsaved_bytes: usize,
     room: Quotas,
+    outlived: Outlived,
     /// When it was last told the shard's uptime, and what that was.
     last_uptime: Option<(Duration, Duration)>,
 }
@@ -62,9 +64,18 @@ impl Coordinator {
         let resume =
             |(name, it): (&String, &GroupMetadata)| (name.clone(), Group::resume(now, it.clone()));
         let groups = ledger.rosters().map(resume).collect();
-        let (changes, unsaved_bytes, room, last_uptime) = Default::default();
-        let mut this =
-            Self { instance, joins: 0, groups, ledger, changes, unsaved_bytes, room, last_uptime };
+        let (changes, unsaved_bytes, room, outlived, last_uptime) = Default::default();
+        let mut this = Self {
+            instance,
+            joins: 0,
+            groups,
+            ledger,
+            changes,
+            unsaved_bytes,
+            room,
+            outlived,
+            last_uptime,
+        };
         this.count_all();
         this
     }
@@ -75,10 +86,29 @@ impl Coordinator {
         self
     }
 
+    /// Tells it the offset to which a restore or a recovery has last made its shard jump.
+    pub fn above(mut self, offset_floor: u64) -> Self {
+        self.outlived = Outlived::above(offset_floor);
+        self
+    }
+
+    /// Whether the group has lately shown that it [outlived](super::outlived) such a jump.
+    pub fn may_have_lost_offsets(&self, name: &str) -> bool {
+        self.outlived.includes(name)
+    }
+
+    fn note_caller(&mut self, now: Duration, name: &str, member: &str) {
+        if name.len() <= MAX_NAME_BYTES && !self.groups.get(name).is_some_and(|it| it.has(member)) {
+            self.outlived.note_stranger(now, name, member);
+        }
+    }
+
     pub fn join(&mut self, now: Duration, name: &str, join: Join) -> Pending<Admission> {
+        self.note_caller(now, name, &join.member);
         let (reply, pending) = oneshot::channel();
         self.joins += 1;
-        let fresh_id = format!("{:.100}-{}-{}", join.profile.client_id, self.instance, self.joins);
+        let (client, mark) = (&join.profile.client_id, self.outlived.mark());
+        let fresh_id = format!("{client:.100}{mark}-{}-{}", self.instance, self.joins);
         let room_bytes = self.room_for(name, join.user, Resource::MemberBytes, 0);
         let group = if !SESSION_TIMEOUTS.contains(&join.profile.session_timeout) {
             Err(InvalidSessionTimeout)
@@ -125,6 +155,7 @@ impl Coordinator {
         name: &str,
         who: Identity<'_>,
     ) -> Result<(), ResponseError> {
+        self.note_caller(now, name, who.member);
         self.find(name)?.heartbeat(now, who)
     }
 
@@ -135,6 +166,7 @@ impl Coordinator {
         member: &str,
         instance: Option<&str>,
     ) -> Result<(), ResponseError> {
+        self.note_caller(now, name, member);
         self.find(name)?.leave(now, member, instance)?;
         self.collect_roster(name);
         Ok(())
@@ -148,6 +180,7 @@ impl Coordinator {
         who: Identity<'_>,
         offsets: Vec<(Partition, Committed)>,
     ) -> Result<(), ResponseError> {
+        self.note_caller(now, name, who.member);
         let growth = self.ledger.growth(name, &offsets);
         let is_small = self.ledger.offset_bytes_of(name) + growth <= SMALL_GROUP_BYTES;
         let reserved = if is_small { 0 } else { RESERVED_BYTES };
@@ -166,6 +199,7 @@ impl Coordinator {
 
     pub fn delete(&mut self, now: Duration, name: &str) -> Result<(), ResponseError> {
         self.groups.get(name).ok_or(GroupIdNotFound)?.unused_for(now).ok_or(NonEmptyGroup)?;
+        self.outlived.forget(name);
         self.remove(name.into());
         Ok(())
     }
@@ -224,6 +258,7 @@ impl Coordinator {
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
+        self.outlived.handle_tick(now);
         let (mut changed, mut expired) = (Vec::new(), Vec::new());
         for (name, group) in &mut self.groups {
             changed.extend(group.handle_tick(now).then(|| name.clone()));

@@ -113,8 +113,10 @@ impl Coordinators {
         let client = self.host.client.clone();
         let (mut journal, ledger) = GroupLog::take_over(client, shard, term).await?;
         let shards = self.host.catalog.borrow().first_shards().len();
-        let mut coordinator =
-            Coordinator::resume(Duration::ZERO, journal.instance(), ledger).among(shards);
+        let floor = journal.offset_floor().await?;
+        let mut coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger)
+            .among(shards)
+            .above(floor);
         coordinator.handle_moment(Duration::ZERO, journal.moment().await?);
         let seat = Arc::new(CoordinatorHandle {
             desk: Mutex::new(Some(CoordinatorState { coordinator, waiters: Vec::new() })),

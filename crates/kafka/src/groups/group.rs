@@ -333,6 +333,10 @@ impl Group {
         self.members.iter().map(|(id, member)| member.view(id, &self.protocol)).collect()
     }
 
+    pub fn has(&self, member: &str) -> bool {
+        self.members.contains_key(member)
+    }
+
     fn holder_of(&self, instance: Option<&str>) -> Option<&String> {
         let instance = Some(instance?);
         let mut members = self.members.iter();

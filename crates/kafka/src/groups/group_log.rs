@@ -88,6 +88,14 @@ impl GroupLog {
         Ok(futures::future::try_join_all(appends).await?[0])
     }
 
+    /// The offset to which a restore or a recovery has last made the shard jump. An unused tag begins there.
+    pub async fn offset_floor(&self) -> Result<u64, GroupLogError> {
+        let shard = self.tag.anchor();
+        let mut unused =
+            self.client.describe(shard, vec![Tag::local(shard, SPACE, Tag::MAX_INDEX)]).await?;
+        Ok(unused.pop().ok_or(Failure::Unknown)?.end_offset())
+    }
+
     /// What the shard's clocks read.
     pub async fn moment(&self) -> Result<Moment, GroupLogError> {
         let ask = |query| self.client.call(self.tag.anchor(), query);

@@ -11,6 +11,7 @@ mod group;
 mod group_log;
 mod group_store;
 mod member;
+mod outlived;
 mod quotas;
 #[cfg(test)]
 mod size_tests;

@@ -401,3 +401,22 @@ fn an_offset_is_deleted_unless_a_member_reads_its_topic() {
     scene.coordinator.leave(scene.now, GROUP, &joined(pending).member, None).unwrap();
     assert_eq!(delete(&mut scene), (0, None));
 }
+
+#[test]
+fn only_a_member_from_before_the_last_jump_in_offsets_shows_that_commits_may_be_lost() {
+    let above =
+        |floor| Scene { coordinator: Scene::new().coordinator.above(floor), ..Scene::new() };
+    for (before, after) in [(0, 0), (0, 1 << 40), (1 << 40, 1 << 40), (1 << 40, 1 << 41)] {
+        let mut old = above(before);
+        let pending = old.join("");
+        old.wait(GATHERING);
+        let mut new = above(after);
+        drop(new.join(""));
+        assert!(!new.coordinator.may_have_lost_offsets(GROUP), "a newcomer has lost nothing");
+        let mut new = above(after);
+        assert_eq!(new.heartbeat(&joined(pending)), Err(UnknownMemberId));
+        assert_eq!(new.coordinator.may_have_lost_offsets(GROUP), before != after);
+        new.wait(Duration::from_secs(3600));
+        assert!(!new.coordinator.may_have_lost_offsets(GROUP));
+    }
+}
