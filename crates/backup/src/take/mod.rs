@@ -265,7 +265,12 @@ impl BackupRun {
         };
         let draft = &self.output.draft;
         let manifest = Manifest {
-            log_format: session.topology().format(),
+            // The session may not have heard yet that the format was raised.
+            log_format: copy
+                .snapshots
+                .values()
+                .map(|it| it.format())
+                .fold(session.topology().format(), u32::max),
             cluster: self.cluster.clone(),
             is_secured: self.options.is_secured,
             cut: cut.stamp,

@@ -78,6 +78,11 @@ impl ShardSnapshot {
         self.0.clock.logged_ms()
     }
 
+    /// The format that the shard had switched to, or zero if it never had.
+    pub fn format(&self) -> u32 {
+        self.0.format
+    }
+
     /// No record of the shard is above this.
     pub fn last_stamp(&self) -> Stamp {
         self.0.last_stamp
