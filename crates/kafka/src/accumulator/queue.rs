@@ -40,7 +40,6 @@ const URGENT_MERGE_BATCHES: usize = 4;
 /// A stream is heavy if so many batches came in one period. Only then is a job's urgent input merged.
 const HEAVY_BATCHES: usize = 400;
 /// A job's input is not merged while a batch that has waited so long is left for the next command.
-/// While commits take so long, a normal input is merged no more than an urgent one.
 const BEHIND: Duration = Duration::from_millis(250);
 /// A queue that waits for an answer still looks this often for batches that have waited too long.
 const BLOCKED_PAUSE: Duration = Duration::from_millis(100);
@@ -113,8 +112,6 @@ pub struct Queue<R> {
     load: Load,
     lingers_until: Duration,
     throttled_until: Duration,
-    /// How long the last answer took.
-    last_commit: Duration,
     throttle: Throttle,
     merger: Merger,
 }
@@ -135,7 +132,6 @@ impl<R> Default for Queue<R> {
             load,
             lingers_until: Duration::ZERO,
             throttled_until: Duration::ZERO,
-            last_commit: Duration::ZERO,
             throttle,
             merger,
         }
@@ -308,11 +304,6 @@ impl<R> Queue<R> {
             // A backlog would get one command for each commit, and fall behind its partner in a join.
             Priority::Urgent | Priority::Normal if self.is_input && is_behind => usize::MAX,
             Priority::Urgent if self.is_input && now >= self.load.heavy_until => usize::MAX,
-            Priority::Normal
-                if self.is_input && self.last_commit >= BEHIND && now >= self.load.heavy_until =>
-            {
-                usize::MAX
-            }
             Priority::Urgent => URGENT_MERGE_BATCHES,
             Priority::Normal | Priority::Bulk => 2,
         };
@@ -341,7 +332,6 @@ impl<R> Queue<R> {
     ) -> Option<Duration> {
         let InFlight { sent, batches, item_lens, .. } =
             self.in_flight.pop_front().expect("only commands are answered");
-        self.last_commit = now - sent;
         if answer.is_ok() {
             self.throttle.note_commit(now, now - sent);
         }
