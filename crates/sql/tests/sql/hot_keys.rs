@@ -218,7 +218,9 @@ fn a_row_of_a_keyed_table_that_is_too_large_to_shuffle_is_rejected() {
             send(&mut job, &[("pages", json!({"id": "a".repeat(id), "body": "x".repeat(body)}))]);
         }
         job.send_batch("pages", 0, [(Some("a".repeat(4_300_000).as_bytes()), None)]);
-        send(&mut job, &[("views", json!({"id": "aa"})), ("views", json!({"id": "a"}))]);
+        if query == lookup {
+            send(&mut job, &[("views", json!({"id": "aa"})), ("views", json!({"id": "a"}))]);
+        }
         assert_eq!(contents(job.take_records("result")), [r#"{"id":"a","body":"x"}"#]);
     }
 }
