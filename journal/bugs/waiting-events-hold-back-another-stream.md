@@ -20,5 +20,6 @@ Without the sink, the window asks for both streams to be sorted, which makes the
 
 **What remains.** If one input feeds both a sorted and an unsorted shuffle of a group, and another input feeds only the unsorted one, all still wait, since that input's order must be kept.
 Windows behind that shape close when the sorted input's watermark next rises. No result is wrong.
+The expected failure is `known_issue_sessions_stay_open_if_one_input_feeds_both_a_sorted_and_an_unsorted_shuffle`. No fix was built for it, since each option above changes a running job's shape or lets timing decide results.
 
 **Tests.** `outages/partly_sorted.rs`.

@@ -37,6 +37,29 @@ fn sessions_close_once_both_watermarks_have_passed_although_later_events_wait_to
 }
 
 #[test]
+#[should_panic(expected = "the session is still open")]
+fn known_issue_sessions_stay_open_if_one_input_feeds_both_a_sorted_and_an_unsorted_shuffle() {
+    let define = |job: &mut Job| {
+        let (left, again) = read(job, "left").branch(Event::clone);
+        let timed = by_key(left).process(Witness::new).filter(|_| false);
+        let others = by_key(again.merge(read(job, "right"))).shuffled();
+        let (both, copy) = timed.merge(others).branch(Event::clone);
+        copy.write(Sink::json("copy"));
+        by_key(both).sessions(Duration::from_millis(40)).count("n").write(Sink::json("out"));
+    };
+    let mut job = rehearse(define, 2, 6);
+    let left = ["[1,100]", "[2,5000]", "[2,5000]"].map(|it| ("left", it));
+    for (stream, event) in left.into_iter().chain([("right", "[2,5100]")]) {
+        (0..2).for_each(|it| job.send_batch(stream, it, [(None, Some(event.as_bytes()))]));
+        job.run();
+    }
+    let prompt = job.take_records("out").len();
+    (0..2).for_each(|it| job.send_batch("left", it, [(None, Some(&b"[2,5001]"[..]))]));
+    assert_eq!(prompt + job.take_records("out").len(), 1);
+    assert_eq!(prompt, 1, "the session is still open");
+}
+
+#[test]
 fn their_sessions() {
     assert_timeless_in(&LAYOUTS, 150, sessions);
 }
