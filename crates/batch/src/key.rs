@@ -53,7 +53,7 @@ pub enum KeyError {
     /// It is not UTF-8, or may be a number of eight bytes.
     #[error("its key is not text")]
     NotText,
-    /// Its format is JSON, and it is not.
+    /// Its format is JSON, and it only starts as JSON does.
     #[error("its key is not JSON")]
     NotJson,
     /// Its format is JSON, and it is an object of other fields.
@@ -73,7 +73,11 @@ pub fn read_key<'a>(
     let text = str::from_utf8(key).map_err(|_| KeyError::NotText);
     let json = match (format, serde_json::from_slice::<&RawValue>(unframed)) {
         (Some(KeyFormat::Raw), _) | (None, Err(_)) => return text.map(KeyValue::Text),
-        (Some(KeyFormat::Json), Err(_)) => return Err(KeyError::NotJson),
+        // Jobs from before format 21 write plain keys whatever their tables declare.
+        (Some(KeyFormat::Json), Err(_)) => {
+            let plain = text.ok().filter(|it| !needs_raw_key_header(it));
+            return plain.map(KeyValue::Text).ok_or(KeyError::NotJson);
+        }
         (_, Ok(json)) => json.get(),
     };
     let is_object = json.starts_with('{');
@@ -144,7 +148,7 @@ mod tests {
 
     #[test]
     fn a_key_must_have_the_format_that_is_declared() {
-        assert_eq!(read(b"ann", Some(KeyFormat::Json)), Err(KeyError::NotJson));
+        assert_eq!(read(b"\"ann", Some(KeyFormat::Json)), Err(KeyError::NotJson));
         assert_eq!(read(b"{}", Some(KeyFormat::Json)), Err(KeyError::NoField));
         assert_eq!(read(b"\xff", Some(KeyFormat::Raw)), Err(KeyError::NotText));
     }

@@ -87,3 +87,9 @@ fn one_job_reads_any_key_that_another_has_deleted() {
     }
     assert_eq!(contents(second.take_records("r")), [r#"{"k":"x"}"#]);
 }
+
+#[test]
+fn a_key_that_cannot_be_json_is_the_plain_key_of_an_old_job() {
+    assert_eq!(delete("STRING", "json", &["north"], b"north"), (vec![], 0));
+    assert_eq!(delete("STRING", "json", &[], br#"{"k":"#), (vec![], 1));
+}
