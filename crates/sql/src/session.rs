@@ -55,6 +55,11 @@ impl Insert {
         })
     }
 
+    /// Whether a job with this plan gives the results that a new one would.
+    pub fn runs_like(&self, plan: &str) -> bool {
+        StoredPlan::are_alike(plan, &self.spec.params[PLAN_PARAM])
+    }
+
     /// The plan for a new job in a cluster of this format, or else the format that it needs.
     pub fn plan_for(&self, format: u32) -> std::result::Result<&String, u32> {
         match format {

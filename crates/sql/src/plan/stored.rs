@@ -1,6 +1,6 @@
 //! A plan as text. Its version says how it is laid out, and also how it runs.
 //!
-//! A plan is written in the first version if that means the same. Only clusters of format 21 can run the second.
+//! A job has the second version if its cluster had format 21 when it started, and otherwise the first.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -62,13 +62,9 @@ impl Additions {
 }
 
 impl Plan {
-    /// Its text in the oldest version that means the same.
+    /// Its text in the newest version.
     pub fn to_stored(&self) -> String {
-        let first = self.in_first_version();
-        match decode(&first).as_ref() == Some(self) {
-            true => first,
-            false => encode(2, &(self, Additions::of(self))),
-        }
+        encode(2, &(self, Additions::of(self)))
     }
 
     /// What a release that had only the first version stored for the same query.
@@ -87,6 +83,11 @@ impl Plan {
 }
 
 impl StoredPlan {
+    /// Whether two plans run alike, whatever their versions.
+    pub fn are_alike(one: &str, other: &str) -> bool {
+        decode(one) == decode(other)
+    }
+
     /// Whether two plans differ at most in whether some values are dates or timestamps.
     pub fn are_alike_but_for_dates(one: &str, other: &str) -> bool {
         let [one, other] = [one, other].map(|text| {
@@ -121,6 +122,9 @@ fn decode(text: &str) -> Option<Plan> {
     let (mut plan, rest) = postcard::take_from_bytes::<Plan>(&bytes).ok()?;
     match version {
         "1" => plan.root.visit_mut(&mut |node| {
+            if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {
+                table.has_lost_key_format = table.primary_key.len() == 1;
+            }
             keep_former_rounding(node);
             // These may make the keys of state and of records, so they stay even where nothing is retracted.
             exprs_of(node).for_each(Expr::keep_former_texts);

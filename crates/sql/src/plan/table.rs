@@ -18,6 +18,9 @@ pub(crate) struct Table {
     /// What is declared for a key of one column. Only the second version of plans stores it.
     #[serde(skip)]
     pub key_format: Option<KeyFormat>,
+    /// Whether one may have been declared, but the plan is of the first version.
+    #[serde(skip)]
+    pub has_lost_key_format: bool,
 }
 
 impl Table {

@@ -196,7 +196,7 @@ impl RowReader {
 
     /// The primary key that a deletion names.
     pub fn read_key(&self, message: &Message<'_>) -> Result<GroupKey, Fault> {
-        let Table { columns, primary_key, key_format, .. } = &self.table;
+        let Table { columns, primary_key, key_format, has_lost_key_format, .. } = &self.table;
         let key = message.key.ok_or("a deletion needs a key")?;
         let is_raw = KeyFormat::in_headers(message.headers).or(*key_format) == Some(KeyFormat::Raw);
         let plain = if is_raw {
@@ -209,12 +209,16 @@ impl RowReader {
         let mut row = self.empty_row();
         if let &[at] = &primary_key[..] {
             let format = KeyFormat::in_headers(message.headers).or(*key_format);
+            // An old job goes on taking eight bytes for a registry's framing, but no schema has the id zero.
+            let is_framed = matches!(key, [0, id @ .., _, _, _] if id.len() == 4 && id != [0; 4]);
+            let format = format.or((*has_lost_key_format && is_framed).then_some(KeyFormat::Json));
             let field = &columns[at].0;
             row[at] = match read_key(key, json, format, &field.name).map_err(|it| it.to_string())? {
                 KeyValue::Text(text) => cast::parse(text, field.ty)?,
-                KeyValue::TextOrJson(_) if field.ty == Type::Text => {
+                KeyValue::TextOrJson(_) if field.ty == Type::Text && !has_lost_key_format => {
                     return Err("its key may be JSON or plain text; the table's 'key.format' must say which".into());
                 }
+                KeyValue::TextOrJson(text) if field.ty == Type::Text => Value::text(text),
                 KeyValue::Json(json) | KeyValue::TextOrJson(json) => field.read(json)?,
             };
         } else {

@@ -54,3 +54,35 @@ fn an_old_job_is_resumed_by_its_statement_and_writes_what_it_did() {
         assert_eq!(contents(job.take_records("r")).concat(), row, "{sql}");
     }
 }
+
+#[test]
+fn an_old_job_takes_the_deletions_that_it_took_before() {
+    for (ty, id, key, left) in [
+        ("BIGINT", "123", "\0\0\0\0\u{1}123", 0),
+        ("BIGINT", "123", "\0\0\0\0\u{0}123", 1),
+        ("STRING", "\"a\"", "\"a\"", 0),
+    ] {
+        let mut spec = spec(&format!(
+            "CREATE TABLE t (k {ty} PRIMARY KEY); CREATE TABLE r (k {ty} PRIMARY KEY); INSERT INTO r SELECT k FROM t"
+        ));
+        spec.params.get_mut(PLAN_PARAM).unwrap().replace_range(..2, "1.");
+        let mut job = Rehearsal::with(SQL, &spec).unwrap();
+        job.send("t", key, &json!({"k": id}));
+        job.send_batch("t", 0, [(Some(key.as_bytes()), None)]);
+        assert_eq!(contents(job.take_records("r")).len(), left, "{key:?}");
+    }
+}
+
+#[test]
+fn a_new_job_is_not_resumed_with_another_key_format() {
+    let sql = |read: &str, written: &str| {
+        format!(
+            "CREATE TABLE t (k STRING PRIMARY KEY) {read}; CREATE TABLE r (k STRING PRIMARY KEY) {written}; INSERT INTO r SELECT k FROM t"
+        )
+    };
+    let (job, option) = (spec(&sql("", "")), "WITH ('key.format' = 'json')");
+    for changed in [sql(option, ""), sql("", option)] {
+        let actions = Session::default().prepare(&changed).unwrap();
+        assert!(matches!(&actions[..], [Action::Insert(it)] if !it.has_plan_of(&job.params)));
+    }
+}

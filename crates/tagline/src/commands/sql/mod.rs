@@ -127,7 +127,7 @@ async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
     let catalog = admin.catalog().await?;
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
     let args = start_args(&insert, &catalog)?;
-    if *plan_to_run(&insert, &catalog)? != insert.spec.params[PLAN_PARAM] {
+    if !insert.runs_like(plan_to_run(&insert, &catalog)?) {
         print_to_stderr(format_args!(
             "warning: this job runs its query as releases before format 21 did; docs/sql.md lists the differences"
         ));
