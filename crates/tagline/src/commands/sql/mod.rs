@@ -71,6 +71,8 @@ impl Executor {
             for action in &actions {
                 if let Action::Insert(insert) = action {
                     let name = insert.spec.name.as_deref().unwrap_or_default();
+                    plan_to_run(insert, &copy)
+                        .with_context(|| format!("the job {name} cannot start"))?;
                     let args = start_args(insert, &copy);
                     ensure!(
                         args.is_ok() || catalog.job(name).is_some(),
