@@ -8,13 +8,11 @@ use crate::bind::{self, Relation, Tables};
 use crate::error::{Result, SqlError, refuse};
 use crate::local::Select;
 use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
-use crate::plan::{Node, Operator, Plan, StoredPlan, Table, Windows};
+use crate::plan::{Node, Operator, Plan, SECOND_VERSION_FORMAT, StoredPlan, Table, Windows};
 use crate::run::{PLAN_PARAM, QUERY_PARAM};
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
 const STACK_BYTES: usize = 512 << 20;
-/// From this format on, every worker can run plans of the second version.
-const SECOND_VERSION_FORMAT: u32 = 21;
 /// A job keeps so much of its statement's text.
 const MAX_SHOWN_CHARS: usize = 10_000;
 

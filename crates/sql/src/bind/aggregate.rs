@@ -78,7 +78,11 @@ impl Binder<'_> {
         }
         let count = column(AggregateFunction::Count, call.is_distinct, Type::BIGINT);
         if is_whole {
-            return Ok(Typed::call(Function::WholeAverage, [sum.expr, count.expr], Type::BIGINT));
+            return Ok(Typed::call(
+                Function::WholeAverage(()),
+                [sum.expr, count.expr],
+                Type::BIGINT,
+            ));
         }
         let Type::Decimal(_, scale) = arg.ty else {
             return arithmetic(Arithmetic::Divide, sum, count);

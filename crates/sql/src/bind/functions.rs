@@ -37,7 +37,7 @@ pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
         ("LN", [_]) => math(Math::Ln),
         ("LOG10", [_]) => math(Math::Log10),
         ("TO_TIMESTAMP", [text]) if text.ty == Type::Text => {
-            Ok(Typed::call(Function::ParseTime, [text.expr.clone()], Type::Timestamp))
+            Ok(Typed::call(Function::ParseTime(()), [text.expr.clone()], Type::Timestamp))
         }
         ("TO_TIMESTAMP_LTZ", [count, precision]) if count.ty.is_number() => {
             let unit_ms = match constant_integer(precision)? {

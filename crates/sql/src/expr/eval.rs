@@ -107,10 +107,10 @@ impl Function {
                 Value::Text(time::format(*ms, pattern)?)
             }
             (Self::Text(function), _) => function.apply(values)?,
-            (Self::ParseTime, [Value::Text(text)]) => {
+            (Self::ParseTime(()), [Value::Text(text)]) => {
                 time::parse(text.trim_ascii()).map_or(Value::Null, Value::Integer)
             }
-            (Self::WholeAverage, [Value::Decimal(sum), Value::Integer(count)]) => {
+            (Self::WholeAverage(()), [Value::Decimal(sum), Value::Integer(count)]) => {
                 Value::Integer((sum / i128::from(*count)) as i64)
             }
             (Self::Former(function), _) => function.apply_as_formerly(values)?,

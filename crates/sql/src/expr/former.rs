@@ -45,9 +45,9 @@ impl Expr {
     /// Replaces the functions that the first version lacked with what it had in their place.
     pub fn use_former_functions(&mut self) {
         self.visit_mut(&mut |expr| {
-            if let Self::Call(function @ Function::ParseTime, _) = expr {
+            if let Self::Call(function @ Function::ParseTime(()), _) = expr {
                 *function = Function::Cast(Type::Text, Type::Timestamp);
-            } else if let Self::Call(function @ Function::WholeAverage, args) = expr {
+            } else if let Self::Call(function @ Function::WholeAverage(()), args) = expr {
                 *function = Function::Arithmetic(Arithmetic::Divide, 0);
                 args[0] = Function::Cast(Type::Decimal(38, 0), Type::BIGINT).of([args[0].clone()]);
             }

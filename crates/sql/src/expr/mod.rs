@@ -8,6 +8,7 @@ mod numbers;
 mod text;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::format::VariantSince;
 
 pub(crate) use numbers::{Arithmetic, Math, Rounding};
 pub(crate) use text::{Pattern, TextFunction};
@@ -51,11 +52,14 @@ pub(crate) enum Function {
     FormatTime(String),
     Text(TextFunction),
     /// A function as the first version of plans computed it.
+    #[serde(with = "VariantSince::<21>")]
     Former(Box<Function>),
     /// The timestamp that a text has, or else null.
-    ParseTime,
+    #[serde(with = "VariantSince::<21>")]
+    ParseTime(()),
     /// The average of integers, from their sum as a decimal and their count.
-    WholeAverage,
+    #[serde(with = "VariantSince::<21>")]
+    WholeAverage(()),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,14 +82,14 @@ impl TextFunction {
                     .filter(|_| !text(1).is_empty() && !first.is_empty());
                 index.and_then(|at| part(first, text(1), at)).map_or(Value::Null, Value::text)
             }
-            Self::Matches(pattern) => Value::Boolean(pattern.regex.is_match(first)),
+            Self::Matches(pattern) => Value::Boolean(pattern.0.is_match(first)),
             Self::Extract(pattern, group) => {
-                let found = pattern.regex.captures(first).and_then(|it| it.get(*group));
+                let found = pattern.0.captures(first).and_then(|it| it.get(*group));
                 found.map_or(Value::Null, |it| Value::text(it.as_str()))
             }
             Self::ReplaceMatches(pattern) => {
-                check_size(pattern.regex.find_iter(first).count() * text(1).len())?;
-                Value::text(pattern.regex.replace_all(first, NoExpand(text(1))))
+                check_size(pattern.0.find_iter(first).count() * text(1).len())?;
+                Value::text(pattern.0.replace_all(first, NoExpand(text(1))))
             }
             Self::JsonValue(path) => json::scalar_at(first, path).unwrap_or_default(),
         })
@@ -106,19 +106,16 @@ fn part<'a>(text: &'a str, separator: &str, index: usize) -> Option<&'a str> {
     Some(&text[start..end_of(start).unwrap_or(text.len())])
 }
 
-/// A regular expression, which is stored as its text.
+/// A regular expression, and the text that the query has for it. It is stored as that text.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub(crate) struct Pattern {
-    text: String,
-    regex: Regex,
-}
+pub(crate) struct Pattern(Regex, #[serde(skip)] String);
 
 impl Pattern {
     /// Makes its classes go by Unicode, as they did in the first version of plans.
     pub(super) fn keep_former_results(&mut self) {
-        if let Ok(regex) = Regex::new(&self.text) {
-            self.regex = regex;
+        if let Ok(regex) = Regex::new(&self.1) {
+            self.0 = regex;
         }
     }
 
@@ -140,7 +137,7 @@ impl Pattern {
 
     /// How many groups it has, with the whole match.
     pub fn groups(&self) -> usize {
-        self.regex.captures_len()
+        self.0.captures_len()
     }
 }
 
@@ -162,18 +159,18 @@ impl TryFrom<String> for Pattern {
                 escaped => rewritten.extend([next].into_iter().chain(escaped)),
             }
         }
-        Ok(Self { regex: Regex::new(&rewritten).map_err(|error| error.to_string())?, text })
+        Ok(Self(Regex::new(&rewritten).map_err(|error| error.to_string())?, text))
     }
 }
 
 impl From<Pattern> for String {
     fn from(pattern: Pattern) -> Self {
-        pattern.text
+        pattern.1
     }
 }
 
 impl PartialEq for Pattern {
     fn eq(&self, other: &Self) -> bool {
-        self.regex.as_str() == other.regex.as_str()
+        self.0.as_str() == other.0.as_str()
     }
 }

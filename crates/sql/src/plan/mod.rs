@@ -1,6 +1,6 @@
 //! A query's plan. A job keeps it as a parameter, so no later release plans a running job again.
 //!
-//! Everything in a plan is therefore a stored format: variants may be added at the end of an enum, and
+//! Everything in a plan is therefore a stored format: variants may be added at the end of an enum with their format, and
 //! any other change needs a new version of [`StoredPlan`].
 
 mod explain;
@@ -12,7 +12,7 @@ mod upsert;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use stored::StoredPlan;
+pub(crate) use stored::{SECOND_VERSION_FORMAT, StoredPlan};
 pub(crate) use table::{Origin, Table};
 pub(crate) use upsert::UpsertKey;
 

@@ -10,10 +10,14 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use tagline_batch::KeyFormat;
+use tagline_log::format::in_format;
 
 use super::{Join, Lookup, Node, Operator, Origin, Plan};
 use crate::expr::Expr;
 use crate::value::Type;
+
+/// From this format on, every worker can run plans of the second version.
+pub(crate) const SECOND_VERSION_FORMAT: u32 = 21;
 
 /// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
 #[derive(Default)]
@@ -112,14 +116,16 @@ impl StoredPlan {
 }
 
 fn encode(version: u8, parts: &impl Serialize) -> String {
-    let bytes = postcard::to_stdvec(parts).expect("a plan can be encoded");
+    let bytes = in_format(SECOND_VERSION_FORMAT, || postcard::to_stdvec(parts))
+        .expect("a plan can be encoded");
     format!("{version}.{}", URL_SAFE_NO_PAD.encode(bytes))
 }
 
 fn decode(text: &str) -> Option<Plan> {
     let (version, text) = text.split_once('.')?;
     let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
-    let (mut plan, rest) = postcard::take_from_bytes::<Plan>(&bytes).ok()?;
+    let (mut plan, rest) =
+        in_format(SECOND_VERSION_FORMAT, || postcard::take_from_bytes::<Plan>(&bytes)).ok()?;
     match version {
         "1" => plan.root.visit_mut(&mut |node| {
             if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tagline_batch::KeyFormat;
+use tagline_log::format::VariantSince;
 
 use crate::expr::Expr;
 use crate::value::json::Field;
@@ -46,5 +47,6 @@ pub(crate) enum Origin {
         base: i64,
     },
     /// The record's offset.
-    Offset,
+    #[serde(with = "VariantSince::<21>")]
+    Offset(()),
 }

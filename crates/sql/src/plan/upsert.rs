@@ -71,7 +71,7 @@ impl Node {
                 let field = Field { name: String::new(), ty: Type::BIGINT, is_required: false };
                 *scans += 1;
                 let partition = Origin::Partition { base: *scans << 32 };
-                let origins = [Origin::Offset, partition, Origin::Logged];
+                let origins = [Origin::Offset(()), partition, Origin::Logged];
                 table.columns.extend(origins.map(|it| (field.clone(), it)));
             }
             Operator::Project(exprs) => {

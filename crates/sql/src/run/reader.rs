@@ -172,7 +172,7 @@ impl RowReader {
             match &columns[at] {
                 (_, Origin::Computed(expr)) => row[at] = expr.eval(&row)?.into_owned(),
                 (_, Origin::Logged) => row[at] = Value::Integer(message.logged),
-                (_, Origin::Offset) => row[at] = Value::Integer(message.offset as i64),
+                (_, Origin::Offset(())) => row[at] = Value::Integer(message.offset as i64),
                 (_, Origin::Partition { base }) => {
                     row[at] = Value::Integer(base + i64::from(message.partition))
                 }
