@@ -15,6 +15,8 @@ use serde_json::value::{RawValue, to_raw_value};
 
 /// Converting a decimal takes time by the square of its length.
 const MAX_DECIMAL_BYTES: usize = 512;
+const PACKAGES: [&str; 3] =
+    ["org.apache.kafka.connect.data.", "io.debezium.time.", "io.debezium.data."];
 const DAY_NS: i64 = 86_400_000_000_000;
 
 /// What a field is read into.
@@ -82,9 +84,7 @@ fn decode_struct(
 
 fn decode(schema: &Value, json: &str, destination: Destination) -> Decoded {
     let name = schema["name"].as_str().unwrap_or_default();
-    let name = name
-        .strip_prefix("org.apache.kafka.connect.data.")
-        .or(name.strip_prefix("io.debezium.time."));
+    let name = PACKAGES.iter().find_map(|it| name.strip_prefix(it));
     let text = match (schema["type"].as_str().unwrap_or_default(), name.unwrap_or_default()) {
         _ if destination == Destination::Verbatim || json == "null" => return Ok(None),
         ("array", _) => {
@@ -97,7 +97,15 @@ fn decode(schema: &Value, json: &str, destination: Destination) -> Decoded {
         }
         // With `decimal.format=NUMERIC` it is a number already.
         (_, "Decimal") if !json.starts_with('"') => return Ok(None),
-        (_, "Decimal") => return decimal(schema, json).map(Some).ok_or(LogicalTypeError),
+        (_, "Decimal") => {
+            return decimal(&schema["parameters"]["scale"], json).map(Some).ok_or(LogicalTypeError);
+        }
+        (_, "VariableScaleDecimal") => {
+            let parts: Value = serde_json::from_str(json).or(Err(LogicalTypeError))?;
+            return decimal(&parts["scale"], &parts["value"].to_string())
+                .map(Some)
+                .ok_or(LogicalTypeError);
+        }
         ("bytes", _) if destination == Destination::Bytes => bytes(json).map(|bytes| {
             format!("\\x{}", String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))))
         }),
@@ -109,13 +117,9 @@ fn decode(schema: &Value, json: &str, destination: Destination) -> Decoded {
                 (_, Some(name)) => (name, 1),
                 _ => (name, 1_000_000),
             };
-            let time = after_1970(json, unit_ns);
             match name {
-                "Time" if json.parse() == Ok(DAY_NS / unit_ns) => Some("24:00:00".into()),
-                "Time" => {
-                    time.filter(|it| it.date() == date(1970, 1, 1)).map(|it| it.time().to_string())
-                }
-                "Timestamp" => time.map(|it| format!("{it}Z")),
+                "Time" | "Duration" => hours_and_minutes(json, unit_ns),
+                "Timestamp" => after_1970(json, unit_ns).map(|it| format!("{it}Z")),
                 _ => return Ok(None),
             }
         }
@@ -127,16 +131,31 @@ fn bytes(json: &str) -> Option<Vec<u8>> {
     STANDARD.decode(serde_json::from_str::<String>(json).ok()?).ok()
 }
 
+fn duration(count: &str, unit_ns: i64) -> Option<SignedDuration> {
+    let whole = || count.parse::<f64>().ok().filter(|it| it.fract() == 0.0).map(|it| it as i128);
+    SignedDuration::try_from_nanos_i128(
+        count.parse().ok().or_else(whole)?.checked_mul(unit_ns.into())?,
+    )
+}
+
 fn after_1970(count: &str, unit_ns: i64) -> Option<jiff::civil::DateTime> {
-    let ns = i128::from(count.parse::<i64>().ok()?) * i128::from(unit_ns);
-    let time =
-        date(1970, 1, 1).at(0, 0, 0, 0).checked_add(SignedDuration::try_from_nanos_i128(ns)?);
+    let time = date(1970, 1, 1).at(0, 0, 0, 0).checked_add(duration(count, unit_ns)?);
     time.ok().filter(|it| it.year() > 0)
 }
 
+/// A time of day, or an interval, which may be negative or over a day long.
+fn hours_and_minutes(count: &str, unit_ns: i64) -> Option<String> {
+    let signed = duration(count, unit_ns)?;
+    let (sign, length) = (if signed.is_negative() { "-" } else { "" }, signed.unsigned_abs());
+    let (minutes, seconds) = (length.as_secs() / 60, length.as_secs() % 60);
+    let fraction = format!(".{:09}", length.subsec_nanos());
+    let fraction = fraction.trim_end_matches(['0', '.']);
+    Some(format!("{sign}{:02}:{:02}:{seconds:02}{fraction}", minutes / 60, minutes % 60))
+}
+
 /// The bytes are the unscaled number, in two's complement and with the highest first.
-fn decimal(schema: &Value, json: &str) -> Option<Box<RawValue>> {
-    let scale: i16 = schema["parameters"]["scale"].to_string().trim_matches('"').parse().ok()?;
+fn decimal(scale: &Value, json: &str) -> Option<Box<RawValue>> {
+    let scale: i16 = scale.to_string().trim_matches('"').parse().ok()?;
     let mut bytes = bytes(json).filter(|it| it.len() <= MAX_DECIMAL_BYTES)?;
     let is_negative = *bytes.first()? >= 0x80;
     if is_negative {
@@ -204,6 +223,9 @@ mod tests {
             ("MicroTimestamp", "1500001", Destination::Other, r#""1970-01-01T00:00:01.500001Z""#),
             ("", r#""AQID""#, Destination::Bytes, r#""\\x010203""#),
             ("", r#""AQID""#, Destination::Other, r#""AQID""#),
+            ("MicroTime", "-90000500000", Destination::Other, r#""-25:00:00.5""#),
+            ("MicroDuration", "9.0E7", Destination::Other, r#""00:01:30""#),
+            ("VariableScaleDecimal", r#"{"scale":2,"value":"BOI="}"#, Destination::Number, "12.50"),
             ("Decimal", "12.5", Destination::Number, "12.5"),
             ("Decimal", r#""BOI=""#, Destination::Verbatim, r#""BOI=""#),
         ] {
