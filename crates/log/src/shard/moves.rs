@@ -289,11 +289,12 @@ impl ShardState {
         let &Move { from, to, ref writers, ref tags, .. } = what;
         let is_welcome =
             |stay: Option<MoveRecord>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
+        // If a recovery has lost an arrival, the task is fenced here again before that can be repeated.
+        let is_native =
+            |id| if self.format >= 21 { self.writers.has_saved(id) } else { self.writers.has(id) };
         let is_possible = to == self.shard
             && from != to
-            && writers
-                .iter()
-                .all(|&it| is_welcome(self.writers.stays.get(it), !self.writers.has(it)))
+            && writers.iter().all(|&it| is_welcome(self.writers.stays.get(it), !is_native(it)))
             && tags.iter().all(|&it| {
                 is_welcome(self.tags.stays.get(it), !it.is_shared() && it.anchor() != to)
             });

@@ -58,6 +58,10 @@ impl Writers {
         self.writers.contains_key(&id)
     }
 
+    pub fn has_saved(&self, id: WriterId) -> bool {
+        self.writers.get(&id).is_some_and(|writer| writer.last.is_some())
+    }
+
     pub fn is_retired(&self, id: WriterId) -> bool {
         self.retired.contains(id.space())
     }
@@ -181,8 +185,10 @@ impl Writers {
         Writer { recent, ..*writer }
     }
 
+    /// It replaces an instance that was fenced here before it arrived, but not that one's claim.
     pub fn unpack(&mut self, id: WriterId, writer: Writer) {
-        self.writers.insert(id, writer);
+        let claim = self.writers.get(&id).map_or(0, |early| early.claim).max(writer.claim);
+        self.writers.insert(id, Writer { claim, ..writer });
     }
 
     /// A writer with a claim is kept until it is retired: its successor relies on [`Fence::last`].

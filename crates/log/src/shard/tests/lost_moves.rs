@@ -170,3 +170,16 @@ fn offsets_that_a_later_home_has_survivors_for_become_no_gap() {
         );
     }
 }
+
+#[test]
+fn a_lost_move_is_made_again_although_its_writer_was_fenced_on_the_new_home_meanwhile() {
+    let (mut cluster, home) = (Cluster::after_two_moves(), SHARDS[2]);
+    cluster.recover([cluster.pasts[0].len() - 1, cluster.pasts[1].len() - 1, 0]);
+    cluster.shards[2].state.format = 21;
+    let fence = |claim, token| Command::Fence { writer: WRITER, claim, token };
+    cluster.run(home, fence(5, 1)).unwrap();
+    cluster.known_moves().unfinished(9).into_iter().for_each(|it| cluster.relocate(it));
+    assert!(cluster.publish(home));
+    assert_eq!(cluster.run(home, fence(4, 2)), Err(Refusal::StaleClaim(5)));
+    cluster.run(home, fence(5, 3)).unwrap();
+}
