@@ -66,6 +66,7 @@ These were ruled out by reasoning, and not built.
 ## Tests
 
 `simulate recovery` draws disasters, claims and crashes. `crates/sim/tests/simulator/recoveries.rs` has the scripted scenes, among them a crash at every event of a recovery.
+`simulate job-recovery` recovers shards under a job, with moves, new shards and backups. It has no compaction, and no real controller.
 `crates/tagline/tests/control/recoveries.rs` and `audit/test_recover.py` use real processes.
 
 ## What remains

@@ -64,6 +64,8 @@ pub enum Subject {
     Backup,
     /// The log, after the loss of any number of disks. Its operator recovers it, and may be wrong.
     Recovery,
+    /// A job that grows and is backed up, and whose shards are then recovered from a node that was off.
+    JobRecovery,
     /// The log or a growing job, while nodes change releases back and forth, and the format is raised.
     Upgrade,
 }
@@ -125,6 +127,11 @@ impl SeededRun {
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
         let mut world = match self.subject {
             Subject::Producers => World::forgetful(shape, seed, self.bug),
+            Subject::JobRecovery => {
+                let shape =
+                    Shape { nodes: rng.random_range(4..=8), shards: shards + 1, replicas: 3 };
+                World::with_bug(shape, seed, self.bug)
+            }
             Subject::Links => World::full_size(jobs::cut_links::shape(&mut rng), seed),
             _ => World::with_bug(shape, seed, self.bug),
         };
@@ -149,6 +156,7 @@ impl SeededRun {
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Backup => jobs::live_backup::play(&mut world, false),
             Subject::Recovery => recovery::play(&mut world, &history),
+            Subject::JobRecovery => jobs::recovery::play(&mut world),
             Subject::Room => full_disks::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job
             | Subject::Growth

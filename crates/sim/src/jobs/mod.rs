@@ -18,6 +18,7 @@ mod large_cluster;
 pub(crate) mod live_backup;
 mod packet_cost;
 mod producer;
+pub(crate) mod recovery;
 mod releases;
 mod rescale;
 pub(crate) mod tables;

@@ -41,6 +41,8 @@ struct Partition {
     /// The batch after those. It is sent unchanged until it is saved too.
     batch: Option<Batch>,
     is_sending: bool,
+    /// How many events an earlier producer has sent, under another id.
+    base: usize,
 }
 
 struct Batch {
@@ -57,7 +59,7 @@ impl Producer {
             partitions: tags
                 .iter()
                 .chain(&copies)
-                .map(|&tag| Partition { tag, saved: 0, batch: None, is_sending: false })
+                .map(|&tag| Partition { tag, saved: 0, batch: None, is_sending: false, base: 0 })
                 .collect(),
             publishes: BTreeMap::new(),
             is_closed: false,
@@ -93,6 +95,12 @@ impl Producer {
         self.partitions.iter_mut().for_each(|it| it.saved = count(it.tag) as usize);
     }
 
+    /// Goes on after these payments as a new producer, whichever of them the log has.
+    pub fn begin_after(&mut self, sent: Vec<Vec<Payment>>) {
+        self.resume(sent.clone(), |tag| sent[tag.index() as usize].len() as u64);
+        self.partitions.iter_mut().for_each(|it| it.base = it.saved);
+    }
+
     pub fn has_saved_all(&self) -> bool {
         self.partitions.iter().all(|it| it.saved >= self.sent[it.tag.index() as usize].len())
     }
@@ -108,7 +116,7 @@ impl Producer {
     }
 
     fn next_batch(&self, partition: usize) -> Option<Batch> {
-        let Partition { tag, saved, .. } = self.partitions[partition];
+        let Partition { tag, saved, base, .. } = self.partitions[partition];
         let (partition, sent) = (tag.index(), &self.sent[tag.index() as usize]);
         let last = Payment {
             partition,
@@ -130,7 +138,12 @@ impl Producer {
             if first % 2 == 1 {
                 data = as_columns(&data).unwrap_or(data);
             }
-            let serial = ProducerSequence { source: 1, epoch: 0, first: first as u32, owner: 0 };
+            let serial = ProducerSequence {
+                source: 1 + u64::from(base > 0),
+                epoch: 0,
+                first: (first - base) as u32,
+                owner: 0,
+            };
             PublishItem::new(tag, events.len() as u32, Some(serial), data.into())
         };
         (!events.is_empty()).then(|| {

@@ -100,6 +100,13 @@ fn a_recovery_loses_only_what_its_plan_warned_of_whatever_is_claimed_and_whateve
 }
 
 #[test]
+fn after_a_recovery_a_job_is_exact_or_says_why_it_has_stopped() {
+    let branches =
+        ["a lost move is made again", "the job has stopped", "the job is judged in full"];
+    passes_and_reaches(Subject::JobRecovery, 40, &branches);
+}
+
+#[test]
 fn trims_get_work_going_again_on_unequal_disks_that_have_filled() {
     let branches = ["so producers are refused", "even jobs must wait", "down while disks fill"];
     passes_and_reaches(Subject::Room, 20, &branches);
