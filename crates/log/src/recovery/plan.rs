@@ -38,6 +38,9 @@ pub struct Plan {
     /// What most of the nodes' clocks have reached.
     #[serde(skip)]
     wall_ms: u64,
+    /// What at least half of them have reached.
+    #[serde(skip)]
+    half_wall_ms: u64,
     /// Just after all that these shards and the control shard have logged, and all earlier recoveries.
     #[serde(skip)]
     after_history_ms: u64,
@@ -168,7 +171,8 @@ impl Plan {
             ShardPlan::new(shard, &answers, &silent, &outdated)
         };
         plan.shards = stopped.into_iter().map(plan_shard).collect();
-        (plan.wall_ms, plan.after_history_ms) = times_ms(surveys, &plan.shards);
+        ([plan.wall_ms, plan.half_wall_ms], plan.after_history_ms) =
+            times_ms(surveys, &plan.shards);
         plan
     }
 
@@ -195,6 +199,11 @@ impl Plan {
         self.shards.iter().any(ShardPlan::may_lose_records)
             || self.unplanned.iter().flat_map(|it| &it.silent).any(|node| banned.contains(node))
             || !self.lost_slices.is_empty()
+    }
+
+    /// Lets the operator's clock decide if the nodes' are evenly divided. By a slow one, offsets could jump too little.
+    pub fn consult_clock(&mut self, now_ms: u64) {
+        self.wall_ms = self.wall_ms.max(now_ms.min(self.half_wall_ms));
     }
 
     /// How far the nodes' clocks are ahead of the operator's and of their own logs, if that forbids the plan.
@@ -289,8 +298,8 @@ fn newest_topology(surveys: &[Survey]) -> Option<&Topology> {
     all.clone().max_by_key(|it| (backers(it), it.version))
 }
 
-/// The time that most clocks have reached, and one just after all that was logged or recovered.
-fn times_ms(surveys: &[Survey], stopped: &[ShardPlan]) -> (u64, u64) {
+/// The times that most clocks and half of them have reached, and one just after all that was logged or recovered.
+fn times_ms(surveys: &[Survey], stopped: &[ShardPlan]) -> ([u64; 2], u64) {
     let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.wall_ms));
     clocks.sort_unstable();
     let earlier = surveys.iter().flat_map(|it| &it.recoveries).map(|it| it.at_ms);
@@ -298,7 +307,8 @@ fn times_ms(surveys: &[Survey], stopped: &[ShardPlan]) -> (u64, u64) {
     let counts = |shard| shard == ShardId::CONTROL || stopped.iter().any(|it| it.shard == shard);
     let logs = surveys.iter().flat_map(|it| &it.logs).filter(|it| counts(it.shard));
     let logged = logs.map(|it| it.logged_ms);
-    (clocks[(clocks.len() - 1) / 2], earlier.chain(logged).max().unwrap_or(0).saturating_add(1))
+    let medians = [clocks.len() - 1, clocks.len()].map(|it| clocks[it / 2]);
+    (medians, earlier.chain(logged).max().unwrap_or(0).saturating_add(1))
 }
 
 fn lost_slices(answers: &[Answer]) -> Option<Vec<SliceRange>> {

@@ -43,7 +43,9 @@ impl World {
         let answers =
             |node: &NodeId| !unreachable.contains(node) && !self.paused.contains(&(*node).into());
         let nodes = self.nodes().filter(answers).filter_map(|node| self.node(node));
-        Plan::new(&Vec::from_iter(nodes.map(|node| node.survey())))
+        let mut plan = Plan::new(&Vec::from_iter(nodes.map(|node| node.survey())));
+        plan.consult_clock((super::EPOCH + self.now).as_millis() as u64);
+        plan
     }
 
     /// Confirms `plan`, and lets time pass until the command has ended. False if it has failed.

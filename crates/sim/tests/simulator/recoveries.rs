@@ -225,6 +225,18 @@ fn offsets_do_not_jump_by_a_clock_that_only_one_of_two_survivors_has_ahead() {
 }
 
 #[test]
+fn nor_do_they_jump_less_because_one_of_two_survivors_has_a_slow_clock() {
+    let mut stage = Stage::group(3);
+    save_once(&mut stage);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.set_clock(NODES[1], -8 * 3_600_000);
+    start(&mut stage, &NODES[..2]);
+    let now_ms = stage.node(KEEPER).unwrap().survey().wall_ms;
+    stage.recover();
+    assert!(stage.recoveries()[0].at_ms >= now_ms);
+}
+
+#[test]
 fn a_recovery_is_refused_while_most_survivors_clocks_are_ahead_of_the_operators() {
     let mut stage = Stage::group(3);
     save_once(&mut stage);

@@ -156,6 +156,7 @@ async fn examine(admin: &Admin) -> anyhow::Result<Findings> {
     let (surveyed, catalog) = tokio::join!(survey(&client), timeout(NODE_TIMEOUT, hasty.catalog()));
     let ((surveys, silent), catalog) = (surveyed?, catalog.ok().and_then(Result::ok));
     let mut plan = Plan::new(&surveys);
+    plan.consult_clock(UNIX_EPOCH.elapsed()?.as_millis() as u64);
     plan.moves.extend(catalog.iter().flat_map(Catalog::hops));
     // To go on without part of a job's state, or of the catalog, would give wrong answers.
     let is_of_stream = |space| catalog.as_ref().is_some_and(|it| it.stream_in(space).is_some());
