@@ -360,6 +360,10 @@ impl Controller {
                     && catalog.milestones.get(&shard) == checked.as_ref()
                 {
                     self.scribe.stage([Change::Milestone(shard, newer)]);
+                    let terms = newer.end.term.saturating_sub(checked.map_or(0, |it| it.end.term));
+                    if terms >= tagline_log::recovery::TERM_JUMP / 2 {
+                        self.enforcement.handle_recovery(shard);
+                    }
                 }
             }
             if self.sick_hosts.handle_beat(now, beat) {

@@ -47,6 +47,11 @@ impl PolicyRollout {
         Self { due, sent, failed, taken, edits }
     }
 
+    /// Sends the policy again to a shard whose term shows that it was recovered, and may have lost it.
+    pub fn handle_recovery(&mut self, shard: ShardId) {
+        self.due.insert(shard);
+    }
+
     pub fn handle_edit(&mut self, now: Duration, asker: Asker, subjects: Vec<Subject>) {
         if !subjects.is_empty() {
             self.edits.insert(asker, Pending { subjects, until: now + LONGEST_WAIT, reply: None });

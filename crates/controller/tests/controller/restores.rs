@@ -107,3 +107,35 @@ fn after_a_recovery_no_space_is_handed_out_that_a_lost_change_may_have_used() {
         assert_eq!(controller.catalog().is_dead_space(forgotten), skips);
     }
 }
+
+#[test]
+fn a_shard_that_was_recovered_under_the_same_controller_is_sent_the_policy_again() {
+    use tagline_log::{CommitPoint, LogEnd, NodeId, ShardId};
+    use tagline_metadata::protocol::NodeHeartbeat;
+    use tagline_metadata::{Catalog, Node};
+    let (now, shard) = (Default::default(), ShardId(1));
+    for (term, is_sent) in [(3, false), (1003, true)] {
+        let topology = tagline_controller::genesis(&["1=host:1".parse().unwrap()], 1, 1).unwrap();
+        let catalog = Catalog::founded("test", &topology, Default::default());
+        let mut controller = tagline_controller::Controller::new(now, catalog);
+        while let Some((shard, _)) = controller.poll_policy() {
+            controller.handle_enforced(shard, Ok(()));
+        }
+        let beat = NodeHeartbeat {
+            id: NodeId(1),
+            node: Node::at("host:1"),
+            topology_version: topology.version,
+            milestones: vec![(
+                shard,
+                None,
+                CommitPoint { end: LogEnd { term, index: 9 }, term_id: None },
+            )],
+            has_stalled_copy: false,
+            voters: Vec::new(),
+            symptom: None,
+            led: Vec::new(),
+        };
+        controller.handle_node(now, tagline_controller::Asker(1), &beat);
+        assert_eq!(controller.poll_policy().is_some_and(|it| it.0 == shard), is_sent);
+    }
+}

@@ -31,7 +31,7 @@ use crate::{DiskId, NodeId, ShardId};
 pub use known::KnownRecoveries;
 pub(crate) use moves::Departure;
 pub use moves::{Hop, KnownMoves, LostMoves, MovedItem};
-pub use plan::{Obstacle, Plan, ShardPlan, UnplannedShard};
+pub use plan::{Obstacle, Plan, ShardPlan, TERM_JUMP, UnplannedShard};
 pub use survey::{LogSurvey, Survey, is_stopped};
 
 /// A checksum of all that a [`Plan`] depends on and would give up.

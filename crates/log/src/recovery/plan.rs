@@ -17,7 +17,7 @@ use crate::{
 
 /// How far a recovery moves the term beyond every one that is known. The lost replicas may have held
 /// more elections, and Kafka clients ignore a leader whose term is below one that they have seen.
-const TERM_JUMP: u64 = 1000;
+pub const TERM_JUMP: u64 = 1000;
 /// The nodes' clocks may be this far ahead of the operator's.
 const MAX_CLOCK_LEAD_MS: u64 = 60_000;
 
