@@ -31,6 +31,8 @@ pub(super) struct ChangelogReader {
     last_only: Option<Option<Stamp>>,
     /// The same, while the read that starts there has given nothing.
     from_recent: Option<Option<Stamp>>,
+    /// The marker with which that read must begin, unless it begins with the oldest.
+    recent_start: Option<Stamp>,
 }
 
 /// Where a changelog ended when somebody began to follow it, which must be reached to count as caught up.
@@ -87,6 +89,7 @@ impl ChangelogReader {
             has_ended: false,
             last_only: None,
             from_recent: None,
+            recent_start: None,
         }
     }
 
@@ -167,7 +170,8 @@ impl ChangelogReader {
         while self.refill(link, task)? && bytes < TURN_BYTES {
             let slice = self.queue.pop_front().expect("just refilled");
             if let Some(through) = self.last_only.take() {
-                let from = task.recent_start(&slice)?.map_or(Start::Earliest, starting_at);
+                self.recent_start = task.recent_start(&slice)?;
+                let from = self.recent_start.map_or(Start::Earliest, starting_at);
                 let source = through.map_or(Source::Follower, |_| Source::AnyReplica);
                 self.read_from(link, from, through, source);
                 self.from_recent = Some(through);
@@ -183,11 +187,17 @@ impl ChangelogReader {
         let Some(read) = self.read.filter(|_| self.queue.is_empty()) else {
             return Ok(self.has_backlog());
         };
+        let is_late = |first: &Slice| self.recent_start.is_some_and(|it| it < first.mark.stamp);
         match (link.session.take(read), self.from_recent) {
             (Ok(None), _) => {}
+            // A recovery has lost that marker. Only a whole replay finds out what the state lacks.
+            (Ok(Some(batch)), Some(through)) if batch.slices.first().is_some_and(is_late) => {
+                task.start_at_oldest();
+                self.read(link, through, Source::Follower);
+            }
             (Ok(Some(batch)), _) => {
+                self.from_recent.take_if(|_| !batch.slices.is_empty());
                 (self.queue, self.has_ended) = (batch.slices.into(), batch.ended);
-                self.from_recent = None;
             }
             // Any instance may trim to anywhere before what is needed, which can be after that start.
             (Err(ReadError::Trimmed(_)), Some(through)) => {

@@ -275,3 +275,13 @@ fn a_founder_that_has_received_nothing_needs_no_operator_after_another_has_left(
     start(&mut stage, &[laggard]);
     assert_eq!(orders(&mut stage), [saved]);
 }
+
+/// In each, a task has moved, and its old shard has lost the marker at which a quick takeover would begin.
+#[test]
+fn a_task_does_not_go_on_with_the_part_of_its_state_that_a_recovery_has_left() {
+    use tagline_sim::{SeededRun, Subject};
+    for seed in [243, 250, 562, 652, 867, 1037, 1126, 1542, 1703, 1738, 1865] {
+        let outcome = SeededRun { subject: Subject::JobRecovery, ..SeededRun::new(seed) }.run();
+        assert!(outcome.breaches.is_empty(), "{seed}: {:?}", outcome.breaches);
+    }
+}
