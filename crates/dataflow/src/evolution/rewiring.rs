@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 
 use tagline_metadata::Release;
-use tagline_state::schema::facts::{escaped, states};
+use tagline_state::schema::facts::{escaped, states, values_of};
+use tagline_state::schema::shape::Shape;
 
 use super::topology::{inputs, outputs, shuffles};
 use super::wording::{given_names, target};
+use crate::api::Definition;
 use crate::graph::Graph;
 use crate::plan::PlannedJob;
 use crate::plan::wiring::{Node, Wiring};
+use crate::watermark::Watermark;
 
 const KEEP_THE_ORDER: &str =
     "keep the job's keyed operators, its sinks and the sides of its joins in their order";
@@ -18,14 +21,20 @@ const KEEP_THE_ORDER: &str =
 pub(super) struct Rewiring<'a> {
     planned: &'a PlannedJob,
     graph: &'a Graph,
-    /// None if the job's release is from before format 21.
+    /// None if the job's release is from before format 21, and the program lacks its code.
     old: Option<Wiring>,
     new: Wiring,
 }
 
 impl<'a> Rewiring<'a> {
-    pub fn new(planned: &'a PlannedJob, graph: &'a Graph) -> Self {
-        Self { planned, graph, old: planned.recorded.clone(), new: Wiring::new(graph) }
+    /// Without a record, the old wiring is derived from the job's present code, if that is among the `known`.
+    pub fn new(planned: &'a PlannedJob, graph: &'a Graph, known: &[Definition]) -> Self {
+        let Release { code, params, .. } = &planned.job.plan.release;
+        let old = planned.recorded.clone().or_else(|| {
+            let present = known.iter().find(|it| it.kind() == code.kind && it.code() == *code)?;
+            Some(Wiring::new(&present.build(params).ok()?))
+        });
+        Self { planned, graph, old, new: Wiring::new(graph) }
     }
 
     fn release(&self) -> &Release {
@@ -46,7 +55,7 @@ impl<'a> Rewiring<'a> {
         let rerouted = self.rerouted_groups().into_iter();
         let sources = match &self.old {
             Some(old) => old.sources.keys().find_map(|node| self.refuse_sources(old, node)),
-            None => self.refuse_order_of_states(),
+            None => self.refuse_order_of_states().or_else(|| self.refuse_guesses()),
         };
         (sources.into_iter().chain(self.graph.check_alignment(width).err()))
             .chain(rerouted.filter_map(|group| self.refuse_routing(group, is_recorded)))
@@ -121,6 +130,11 @@ impl<'a> Rewiring<'a> {
                 "{} would set event time back for {name}; give it an operator of its own",
                 self.describe(gained)
             )),
+            (Some(input @ Node::Input(_)), _) if self.follows_event_time(node) => Some(format!(
+                "{name} would no longer wait for {}, and a rollback would then set event time back; keep it \
+                 merged in, and filter out its events",
+                self.describe(input)
+            )),
             _ => lost.any(|it| !matches!(it, Node::Input(_))).then(|| {
                 format!(
                     "{name} would lose the events that are on their way to it; {KEEP_THE_ORDER}"
@@ -141,9 +155,8 @@ impl<'a> Rewiring<'a> {
     }
 
     /// Without a record, the order in which the job declared its states is all that shows the order of its shuffles.
-    /// Nor is it known behind which shuffle a dropped output was.
     fn refuse_order_of_states(&self) -> Option<String> {
-        let Self { graph, planned, new, .. } = self;
+        let Self { graph, new, .. } = self;
         let (old_states, mut earlier) = (states(&self.release().shape), Vec::new());
         for store in &graph.stores {
             let place = old_states.iter().position(|it| it.name == escaped(&store.name));
@@ -168,17 +181,46 @@ impl<'a> Rewiring<'a> {
             }
             earlier.push((store.stage, place, nearest));
         }
-        let is_in_doubt = |stage: &usize| {
-            let mut groups = graph.shuffles.iter().filter(|it| it.to == *stage).map(|it| it.group);
-            planned.layout.stages[*stage].tasks > planned.layout.stages[*stage].partitions()
-                && groups.any(|it| graph.is_partly_keyed(it) && !self.was_by_partition(it))
+        None
+    }
+
+    /// Nor does a shape show which side of a join is which if both have one type, or behind which shuffle an output
+    /// was, which decides where keys go in a stage with more tasks than partitions.
+    fn refuse_guesses(&self) -> Option<String> {
+        let (Self { graph, planned, .. }, Release { shape, code, .. }) = (self, self.release());
+        let is_symmetric = |name: &&str| {
+            let side = |side| Shape::of_subject(shape, &values_of(&format!("{name} {side}")));
+            side("left") == side("right")
         };
-        let (dropped, _) = outputs(self.release()).into_iter().find(|(stream, stages)| {
-            graph.outputs.iter().all(|it| it.stream != *stream) && stages.iter().any(is_in_doubt)
-        })?;
+        let old_states = states(shape);
+        let joins = old_states.iter().filter_map(|it| it.name.strip_suffix(" left"));
+        let sides = joins
+            .filter(is_symmetric)
+            .map(|it| format!("the sides of \"{it}\" have changed places"));
+        let routes_by_outputs = |&stage: &usize| {
+            let mut groups = graph.shuffles.iter().filter(|it| it.to == stage).map(|it| it.group);
+            planned.layout.stages[stage].tasks > planned.layout.stages[stage].partitions()
+                && groups.any(|it| graph.is_partly_keyed(it))
+        };
+        let outputs =
+            outputs(self.release()).into_iter().filter(|it| it.1.iter().any(routes_by_outputs));
+        let routes =
+            outputs.map(|it| format!("the keys before output {} stay with their state", it.0));
+        let event_of = |stage: usize, side: &Watermark| {
+            let mut kept = graph.shuffles.iter().take(shuffles(self.release()));
+            let number = kept.position(|it| it.to == stage && side.follows(&it.received))?;
+            Some(Shape::of_subject(shape, &format!("shuffle {number} event")))
+        };
+        let connected = graph.stores.iter().filter_map(|store| {
+            let [left, right] = &store.inputs[..] else { return None };
+            (event_of(store.stage, left)? == event_of(store.stage, right)?)
+                .then(|| format!("the inputs of {:?} have changed places", store.name))
+        });
+        let doubt = sides.chain(connected).chain(routes).next()?;
         Some(format!(
-            "without output {dropped}, keys might go to other tasks than have their state; run `tagline \
-             upgrade finish`, and upgrade to a version that still has the output before you drop it"
+            "the job is from before format 21, so only its present code can show whether {doubt}; list \
+             version {} in this program too",
+            code.version
         ))
     }
 

@@ -28,12 +28,14 @@ pub struct Rollout {
 }
 
 impl Rollout {
-    /// Has the job go on with this code and these parameters, in a cluster that uses this `format`.
+    /// Has the job go on with this code and these parameters, in a cluster that uses this `format`. `known` has
+    /// all the definitions of the program.
     pub fn upgrade(
         job: &Job,
         definition: &Definition,
         params: &Params,
         format: u32,
+        known: &[Definition],
     ) -> Result<Self, PlanError> {
         let now = &job.plan.release;
         let mut all_params = initial_values::to_keep(now, &definition.release(params)?);
@@ -44,7 +46,7 @@ impl Rollout {
             return Err(misfit("the times between which a job reads are set when it first starts"));
         }
         let planned = PlannedJob::new(job.clone().into()).map_err(misfit)?;
-        let rewiring = Rewiring::new(&planned, &graph);
+        let rewiring = Rewiring::new(&planned, &graph, known);
         // Asking for a release from before format 21 again changes nothing, or is a rollback.
         if release != *now && job.previous.as_ref() != Some(&release) {
             release.wiring = rewiring.wiring().to_bytes(format);

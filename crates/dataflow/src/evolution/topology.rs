@@ -57,7 +57,7 @@ impl Successor<'_> {
             }));
         }
         self.refusals.extend(old.difference(&new).map(|stream| {
-            format!("input {stream} would be gone; keep reading it, and leave its events unused")
+            format!("input {stream} would be gone; keep reading it, and filter out its events")
         }));
         let [old, new] = [self.old, self.new].map(outputs);
         let added = new.keys().filter(|&stream| !old.contains_key(stream));

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tagline_stream::{
-    AgedTimers, Definition, Job, JobSpec, Keyed, Out, Process, Rehearsal, Sink, Source, Stream,
-    Time,
+    AgedTimers, Definition, Job, JobSpec, Keyed, Out, Params, Process, Rehearsal, Rollout, Sink,
+    Source, Stream, Time,
 };
 
 use crate::rehearse;
@@ -244,4 +244,53 @@ fn the_first_aged_timers_of_an_old_job_wait_for_the_grace_of_events_that_were_on
     send(&mut job, "a", 0, (8, 0));
     assert_eq!(lost_after(&mut job, 30), [0; 0]);
     assert_eq!(lost_after(&mut job, 20), [8]);
+}
+
+#[test]
+fn a_window_cannot_lose_an_input_that_a_rollback_would_give_back() {
+    let merged: Define = |job| count(read(job, "a").merge(read(job, "b")).key_by(|it| it.0));
+    let apart: Define = |job| {
+        count(keyed(job, "a"));
+        _ = read(job, "b");
+    };
+    assert_refused(rehearse(merged, 2, 3), apart, "no longer wait for input b");
+    let filtered: Define =
+        |job| count(read(job, "a").merge(read(job, "b").filter(|_| false)).key_by(|it| it.0));
+    upgrade(&mut rehearse(merged, 2, 3), filtered).unwrap();
+}
+
+/// Why a job of format 20 cannot go on with `second`: in a program without its first version, and in one with it.
+fn refusals_without_a_record(first: Define, second: Define) -> [String; 2] {
+    let spec = JobSpec { partitions: Some(2), tasks: Some(8), ..JobSpec::default() };
+    let known = [Definition::new("test", second).version(2), Definition::new("test", first)];
+    let (job, _) = Rehearsal::in_format(20, &[], known[1], &spec).unwrap().into_tasks();
+    [&known[..1], &known].map(|known| {
+        let rollout = Rollout::upgrade(&job, &known[0], &Params::new(), 21, known);
+        rollout.err().map(|it| it.to_string()).unwrap_or_default()
+    })
+}
+
+#[test]
+fn a_job_without_a_record_is_judged_by_its_present_code_where_its_shape_leaves_doubt() {
+    fn join(job: &mut Job, streams: [&str; 2]) {
+        let [left, right] = streams.map(|it| keyed(job, it));
+        left.interval_join("pairs", right, -5..=5).write(Sink::json("pairs"));
+    }
+    fn mixed(job: &mut Job) -> Stream<Event> {
+        let (events, others) = read(job, "a").branch(Clone::clone);
+        events.key_by(|it| it.0).deduplicate("seen").merge(others)
+    }
+    let changes: [(Define, Define, &str); 2] = [
+        (|job| join(job, ["a", "b"]), |job| join(job, ["b", "a"]), "instead of input a"),
+        (
+            |job| mixed(job).write(Sink::json("out")),
+            |job| mixed(job).write_aside(Sink::json("out")),
+            "would lose the events",
+        ),
+    ];
+    for (first, second, reason) in changes {
+        let [alone, beside] = refusals_without_a_record(first, second);
+        assert!(alone.contains("list version 1") && beside.contains(reason), "{alone}\n{beside}");
+        assert_eq!(refusals_without_a_record(first, first)[1], "");
+    }
 }
