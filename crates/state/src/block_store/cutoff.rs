@@ -67,6 +67,12 @@ impl Clocks {
         }
     }
 
+    /// An entry that was born before this may have been let go, and be held again because the floor was reset.
+    #[inline]
+    pub fn revived_before(&self) -> Time {
+        if self.expire_by == ExpireBy::Floor { self.cutoff.born } else { Time::MIN }
+    }
+
     /// How long an entry is held after it was written, at the least.
     #[inline]
     pub fn least_age(&self) -> Time {

@@ -205,7 +205,10 @@ impl BlockStore {
     #[inline]
     pub fn write(&mut self, mut entry: Entry<'_>) {
         let lookup = self.look_up(entry.key);
-        let old = self.found(lookup).map(|it| (it.collides, it.bytes));
+        // A key with the same fingerprint may have come while the entry was gone, and left it unmarked.
+        let revived_before = self.clocks.revived_before();
+        let old =
+            self.found(lookup).map(|it| (it.collides || it.entry.born < revived_before, it.bytes));
         if entry.is_removal() || !self.clocks.cutoff.holds(entry.expiry, entry.born) {
             if old.is_none() {
                 // It may have expired since the last delta, which a successor must know.

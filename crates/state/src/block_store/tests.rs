@@ -268,3 +268,21 @@ fn a_copy_that_is_asked_for_one_key_again_and_again_shows_each_change() {
         assert_eq!(copy.get(b"acme").map(|it| it.value.to_vec()), value, "commit {number}");
     }
 }
+
+#[test]
+fn an_entry_that_a_reset_floor_brings_back_takes_no_colliding_key_with_it_when_it_goes() {
+    for key in 1..20 {
+        let sizes = Sizes { fingerprint_bits: 1, ..Sizes::TINY };
+        let arena = &mut Harness::new(sizes, 1_000, 1_000, ExpireBy::Floor).arena;
+        let (old, new) = ([0], [key]);
+        let entry = |key, time| Entry { expiry: time, born: time, ..Entry::removal(key) };
+        arena.write(entry(&old, 10));
+        arena.expire(9_000, 9_000);
+        arena.raise_floor(10);
+        arena.write(entry(&new, 9_000));
+        arena.close_block();
+        arena.reset_floor();
+        arena.write(Entry::removal(&old));
+        assert!(arena.get(&new).is_some());
+    }
+}
