@@ -1,6 +1,7 @@
 //! Odd but legal traffic gives just what the contract says, however it is cut into batches, in whatever
 //! order the tasks get their input, and wherever they fail.
 
+mod chains;
 mod contract;
 mod floors;
 mod hot_id;

@@ -30,7 +30,7 @@ impl Outputs {
         assert_eq!(self.rejects, model.rejects);
     }
 
-    fn read(&mut self, job: &mut Rehearsal) {
+    pub fn read(&mut self, job: &mut Rehearsal) {
         let charges = job.take::<Value>("charges");
         self.charges.extend(charges.iter().cloned());
         self.cutoffs.extend(job.take::<Value>("cutoffs"));

@@ -4,6 +4,7 @@
 mod end_of_time;
 mod generated;
 mod late_events;
+mod mutated;
 mod one_side;
 mod partly_sorted;
 mod side_by_side;

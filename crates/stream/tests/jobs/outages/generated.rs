@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use super::*;
 
 #[derive(Clone, Debug)]
-enum Tree {
+pub(super) enum Tree {
     /// The number of a stream.
     Read(usize),
     Shuffle(Box<Tree>),
@@ -20,7 +20,7 @@ enum Tree {
 }
 
 impl Tree {
-    fn draw(random: &mut SmallRng, depth: u32) -> Self {
+    pub(super) fn draw(random: &mut SmallRng, depth: u32) -> Self {
         let kind = if depth == 0 { 0 } else { random.random_range(0..12) };
         let mut child = || Box::new(Self::draw(random, depth.saturating_sub(1)));
         match kind {
