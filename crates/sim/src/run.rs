@@ -46,6 +46,8 @@ pub enum Subject {
     Releases,
     /// One of those jobs, which is given more or fewer tasks again and again.
     Rescale,
+    /// A job whose rescales also change its partitioner, so that its state moves between partitions.
+    Repartition,
     /// Idempotent producers, on shards that soon forget them.
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
@@ -115,6 +117,7 @@ impl SeededRun {
                     | Subject::State
                     | Subject::Releases
                     | Subject::Rescale
+                    | Subject::Repartition
                     | Subject::Forwarding
                     | Subject::Grace
                     | Subject::Age
@@ -164,6 +167,7 @@ impl SeededRun {
             | Subject::State
             | Subject::Releases
             | Subject::Rescale
+            | Subject::Repartition
             | Subject::Grace
             | Subject::Forwarding => jobs::play(&mut world, self.subject),
         }));

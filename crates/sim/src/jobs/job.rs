@@ -11,17 +11,24 @@
 //! both branches go through their accounts' own partitions, and timers there take the place of the windows.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    Definition, Expiring, Job, Out, Partitioner, Process, Sink, Source, Table, Time, Timers, Window,
+    Definition, Expiring, Job, Keys, Movable, Out, Partitioner, Process, Sink, Source, State,
+    Table, Time, Timers, Window,
 };
 
 use super::age::with_deadlines;
 use super::grace::{late_payments, paired};
 
-pub(super) const TALLY: Definition = Definition::new("tally", tally);
+pub(super) const TALLY: Definition = Definition::new("tally", |job| tally(job, None));
+/// The same, but its counts are kept in their accounts' own partitions, and move when the partitioner changes.
+pub(super) const MOVING: Definition = Definition::new("moving", |job| {
+    let partitioner = job.param("partitioner", Partitioner::Murmur2);
+    tally(job, Some(partitioner));
+});
 pub(super) const PAYMENTS: &str = "payments";
 pub(super) const COPIES: &str = "copies";
 pub(super) const ENTRIES: &str = "entries";
@@ -88,6 +95,7 @@ impl Process for Clerk {
     type Out = Noted;
 
     fn on_event(&mut self, partition: &u32, payment: Payment, out: &mut Out<'_, Noted>) {
+        assert!(payment.account != Some(u32::MAX), "the last account takes no payments");
         let seen = self.seen.get(partition).map_or(0, |seen| *seen);
         self.seen.insert(partition, seen + 1);
         self.amounts.insert(&payment.number, &payment.amount, payment.time + MEMORY_MS);
@@ -128,7 +136,56 @@ impl Process for Counter {
     }
 }
 
-fn tally(job: &mut Job) {
+impl Counter {
+    fn new(state: &mut State<u32>) -> Self {
+        Self { counts: state.table("counts"), ends: state.timers("ends") }
+    }
+}
+
+/// A [`Counter`] that keeps each account's counts together, by the ends of their windows.
+struct MovingCounter {
+    counts: Table<u32, BTreeMap<Time, u64>>,
+    ends: Timers<u32>,
+}
+
+impl Process for MovingCounter {
+    type Key = u32;
+    type In = u32;
+    type Out = Window<u32, u64>;
+
+    fn on_event(&mut self, _: &u32, account: u32, out: &mut Out<'_, Self::Out>) {
+        let end = (out.time() / WINDOW_MS + 1) * WINDOW_MS;
+        self.on_entry((account, [(end, 1)].into()), 0);
+    }
+
+    fn on_timer(&mut self, &key: &u32, out: &mut Out<'_, Self::Out>) {
+        let end = out.time() + 1;
+        if let Some(value) = self.counts.get_mut(&key).and_then(|mut it| it.remove(&end)) {
+            out.emit(Window { key, start: end - WINDOW_MS, end, value });
+        }
+    }
+}
+
+impl Movable for MovingCounter {
+    type Entry = (u32, BTreeMap<Time, u64>);
+
+    fn keys(&self) -> Keys<u32> {
+        self.counts.keys()
+    }
+
+    fn take_entry(&mut self, account: &u32) -> Option<Self::Entry> {
+        Some((*account, self.counts.remove(account)?))
+    }
+
+    fn on_entry(&mut self, (account, counts): Self::Entry, _: Time) {
+        for (end, count) in counts {
+            *self.counts.entry(&account).entry(end).or_default() += count;
+            self.ends.set(&account, end);
+        }
+    }
+}
+
+fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     let (is_ahead, ballast_bytes) = (job.param("ahead", false), job.param("ballast", 0));
     job.adjustable("ballast");
     job.grace(Duration::ZERO);
@@ -169,11 +226,12 @@ fn tally(job: &mut Job) {
     by_account.scan("accounts", post).write(Sink::json(ENTRIES).keyed_by(account_of));
 
     let accounts = accounts.key_by(|&it| it);
-    let windows = match forwards {
-        true => accounts
-            .partitioned_by(Partitioner::Crc32)
-            .process(|state| Counter { counts: state.table("counts"), ends: state.timers("ends") }),
-        false => accounts.tumbling(Duration::from_millis(WINDOW_MS as u64)).count("counts"),
+    let windows = match partitioner {
+        Some(partitioner) => accounts.partitioned_by(partitioner).process_movable(|state| {
+            MovingCounter { counts: state.table("counts"), ends: state.timers("ends") }
+        }),
+        None if forwards => accounts.partitioned_by(Partitioner::Crc32).process(Counter::new),
+        None => accounts.tumbling(Duration::from_millis(WINDOW_MS as u64)).count("counts"),
     };
     windows.write(Sink::json(WINDOWS));
 }

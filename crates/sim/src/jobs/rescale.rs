@@ -10,28 +10,32 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_log::{Answer, CallId, Command, Event, Query, Session, ShardId, Topology};
 use tagline_metadata::{AssignedTask, Catalog, Change, JobId};
-use tagline_stream::{Definition, RescaleSpec};
+use tagline_stream::{Definition, Partitioner, RescaleSpec};
 
 use super::Deployment;
 use super::evolving_job::RELEASES;
-use super::job::TALLY;
+use super::job::{MOVING, TALLY};
 use super::tables::TABLES;
 use crate::final_check::expect;
 use crate::{Breach, ClientId, Program, World};
 
 impl Deployment {
     /// Starts a rescale to so many tasks, unless the job cannot have those or must wait. The new tasks go to
-    /// any workers. Nobody is told yet.
+    /// any workers, and a job whose state can move gets any partitioner. Nobody is told yet.
     pub fn rescale(&mut self, world: &mut World, tasks: u32) -> bool {
         let code = &self.job.plan.release.code;
         let definition = Definition::find(
-            &[&[TALLY, TABLES], &RELEASES[..]].concat(),
+            &[&[TALLY, MOVING, TABLES], &RELEASES[..]].concat(),
             &code.kind,
             Some(code.version),
         );
+        let partitioner = (code.kind == MOVING.kind()).then(|| {
+            let next = Partitioner::ALL.choose(&mut world.rng).expect("there are some");
+            ("partitioner".into(), next.to_string())
+        });
         let rescaling = definition.expect("it is a simulated job").rescale(
             &self.job,
-            &RescaleSpec::tasks(tasks),
+            &RescaleSpec { partitioner, ..RescaleSpec::tasks(tasks) },
             &self.catalog,
         );
         let Some(changes) = rescaling.ok().and_then(|it| self.catalog.judge(&it.edit?).ok()) else {
@@ -65,6 +69,11 @@ impl Deployment {
     /// Whether the job has two generations of tasks.
     pub fn is_rescaling(&self) -> bool {
         self.job.lineage.rescale.is_some()
+    }
+
+    /// Whether a rescale keeps the job from being upgraded.
+    pub fn awaits_handover(&self) -> bool {
+        self.job.lineage.rescale.as_ref().is_some_and(|it| !it.is_handed_over)
     }
 
     fn change_generations(&mut self, changes: &[Change]) {

@@ -35,10 +35,13 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     let is_rescaled = subject == Subject::Rescale;
     let subject =
         if is_rescaled { RESCALED[world.rng.random_range(0..RESCALED.len())] } else { subject };
+    let is_rescaled = is_rescaled || subject == Subject::Repartition;
     let is_growing = match subject {
         Subject::Age => return super::age::play(world, is_rescaled),
         Subject::Backup => return super::live_backup::play(world, is_rescaled),
-        Subject::State | Subject::Forwarding | Subject::Releases => world.rng.random_ratio(1, 3),
+        Subject::State | Subject::Forwarding | Subject::Releases | Subject::Repartition => {
+            world.rng.random_ratio(1, 3)
+        }
         _ => !matches!(subject, Subject::Job | Subject::Grace),
     };
     let mut nemesis = Nemesis::new(world);
@@ -50,11 +53,15 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         Subject::Bulk => Deployment::with_bulk_input(world, setup),
         Subject::Forwarding => Deployment::with_forwarding(world, setup),
         Subject::Releases => Deployment::with_releases(world, setup),
+        Subject::Repartition => {
+            Deployment::planned_from(world, super::job::MOVING, setup, None, |_| {})
+        }
         Subject::Grace => Deployment::planned(world, setup, Some("late"), |_| {}),
         _ => Deployment::new(world, setup),
     };
     if matches!(subject, Subject::State | Subject::Grace)
-        || (matches!(subject, Subject::Forwarding | Subject::Releases) && world.rng.random())
+        || (matches!(subject, Subject::Forwarding | Subject::Releases | Subject::Repartition)
+            && world.rng.random())
     {
         deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
     }

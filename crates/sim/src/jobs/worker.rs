@@ -10,7 +10,7 @@ use tagline_stream::{Memory, Worker};
 use super::WorkerId;
 use super::cache::cramped_memory;
 use super::evolving_job::RELEASES;
-use super::job::{AUTHOR, PREFETCHES, TALLY};
+use super::job::{AUTHOR, MOVING, PREFETCHES, TALLY};
 use super::tables::TABLES;
 use super::threads::Threads;
 use crate::{Program, World};
@@ -49,7 +49,8 @@ impl WorkerProcess {
         let (session, worker) = (
             Session::new(topology, seed),
             Threads::new(move || {
-                Worker::new(&[&[TALLY, TABLES], &RELEASES[..]].concat()).with_memory(memory.clone())
+                Worker::new(&[&[TALLY, MOVING, TABLES], &RELEASES[..]].concat())
+                    .with_memory(memory.clone())
             }),
         );
         Self {

@@ -418,3 +418,18 @@ fn no_trim_overtakes_a_new_task_that_is_slow_to_copy_its_parents_state() {
     assert_eq!(scene.world.coverage().count("trimmed past"), 0);
     scene.finish();
 }
+
+#[test]
+fn a_rescale_hands_over_although_a_new_task_keeps_failing_at_a_record() {
+    let mut scene = Scene::new(Setup { partitions: 4, ..SETUP });
+    scene.job.allow_failures(&mut scene.world, scene.first);
+    scene.job.pay(&mut scene.world, 0, u32::MAX);
+    assert!(scene.job.rescale(&mut scene.world, 8));
+    scene.wait_until(|it| {
+        // A real controller does not hear of the moments between a restart and the next failure.
+        it.world.run_for(ms(500));
+        it.job.advance_rescale(&mut it.world);
+        it.job.brief(&mut it.world, it.first);
+        !it.job.awaits_handover()
+    });
+}
