@@ -9,11 +9,20 @@ use crate::value::{Double, Fault, Type, Value, cast};
 impl Expr {
     /// Makes it round as it did in the first version.
     pub fn keep_former_rounding(&mut self) {
+        self.keep_former_doubles();
         self.visit_mut(&mut |expr| {
-            if let Self::Call(function, args) = expr
-                && let (Function::Arithmetic(Arithmetic::Multiply, ..0), _)
-                | (Function::Round(Rounding::Nearest), [_, Self::Literal(Value::Double(_))]) =
-                    (&*function, &args[..])
+            if let Self::Call(function @ Function::Arithmetic(Arithmetic::Multiply, ..0), _) = expr
+            {
+                *function = Function::Former(Box::new(function.clone()));
+            }
+        });
+    }
+
+    /// The same for doubles alone.
+    pub fn keep_former_doubles(&mut self) {
+        self.visit_mut(&mut |expr| {
+            if let Self::Call(function @ Function::Round(Rounding::Nearest), args) = expr
+                && let Self::Literal(Value::Double(_)) = args[1]
             {
                 *function = Function::Former(Box::new(function.clone()));
             }

@@ -82,6 +82,7 @@ impl Plan {
     pub fn needs_second_version(&self) -> bool {
         let mut root = self.root.clone();
         root.visit_mut(&mut keep_former_rounding);
+        keep_former_keys(&mut root, self.sink.primary_key.clone());
         root != self.root || self.rekeys_in_order || !Additions::of(self).key_formats.is_empty()
     }
 }
@@ -138,14 +139,54 @@ fn decode(text: &str) -> Option<Plan> {
         "2" => postcard::from_bytes::<Additions>(rest).ok()?.add_to(&mut plan),
         _ => return None,
     }
+    if version == "1" {
+        keep_former_keys(&mut plan.root, plan.sink.primary_key.clone());
+    }
     Some(plan)
 }
 
-/// Rows that are never retracted are rounded correctly in any version.
+/// Rows that are never retracted are rounded correctly in any version, except [in keys](keep_former_keys).
 fn keep_former_rounding(node: &mut Node) {
     // A scan retracts the values that it has stored.
     if node.is_updating() && !node.inputs.is_empty() {
         exprs_of(node).for_each(Expr::keep_former_rounding);
+    }
+}
+
+/// Doubles keep their former rounding wherever they make a key of state or of records. These `columns` of the node do.
+fn keep_former_keys(node: &mut Node, mut columns: Vec<usize>) {
+    let keep = |expr: &mut Expr| {
+        expr.keep_former_doubles();
+        expr.columns()
+    };
+    columns.sort_unstable();
+    columns.dedup();
+    let needs_all = match &mut node.operator {
+        Operator::Scan(table) | Operator::Versions(table) => {
+            for (at, (_, origin)) in table.columns.iter_mut().enumerate().rev() {
+                if let Origin::Computed(expr) = origin
+                    && columns.contains(&at)
+                {
+                    columns.extend(keep(expr));
+                }
+            }
+            return;
+        }
+        Operator::Project(exprs) => {
+            let columns = columns.iter().flat_map(|&at| keep(&mut exprs[at])).collect();
+            return keep_former_keys(&mut node.inputs[0], columns);
+        }
+        Operator::Filter(_) | Operator::Union => {
+            return node.inputs.iter_mut().for_each(|it| keep_former_keys(it, columns.clone()));
+        }
+        Operator::Aggregate(_) | Operator::WindowAggregate(..) => {
+            columns.last() >= Some(&node.keys)
+        }
+        _ => !columns.is_empty(),
+    };
+    for input in &mut node.inputs {
+        let first = if needs_all { 0 } else { input.width - node.keys };
+        keep_former_keys(input, (first..input.width).collect());
     }
 }
 

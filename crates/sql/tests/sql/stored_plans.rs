@@ -86,3 +86,20 @@ fn a_new_job_is_not_resumed_with_another_key_format() {
         assert!(matches!(&actions[..], [Action::Insert(it)] if !it.has_plan_of(&job.params)));
     }
 }
+
+#[test]
+fn an_old_job_rounds_its_keys_as_it_always_has() {
+    for query in [
+        "SELECT ROUND(f, 2), ROUND(f, 2) FROM t",
+        "SELECT ROUND(f, 2), SUM(ROUND(f, 2)) FROM t GROUP BY ROUND(f, 2)",
+        "SELECT cents, SUM(ROUND(f, 2)) FROM t GROUP BY cents",
+    ] {
+        let mut spec = spec(&format!(
+            "CREATE TABLE t (f DOUBLE, cents AS ROUND(f, 2)); CREATE TABLE r (k DOUBLE PRIMARY KEY, v DOUBLE); INSERT INTO r {query}"
+        ));
+        spec.params.get_mut(PLAN_PARAM).unwrap().replace_range(..2, "1.");
+        let mut job = Rehearsal::with(SQL, &spec).unwrap();
+        job.send("t", "", &json!({"f": 0.285}));
+        assert_eq!(contents(job.take_records("r")), [r#"{"k":0.28,"v":0.29}"#], "{query}");
+    }
+}
