@@ -83,11 +83,12 @@ pub(crate) fn with_line_feeds(text: &str) -> String {
     Regex::new(parts).expect("the pattern is sound").replace_all(text, mended).into()
 }
 
-fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+fn tokenize(text: &str, skips_hints: bool) -> Result<Vec<TokenWithSpan>> {
     let mut tokens = (Tokenizer::new(&Flink, text).tokenize_with_location())
         .or_else(|error| refuse(Span::new(error.location, error.location), error.message))?;
     for TokenWithSpan { token, span } in &tokens {
-        if matches!(token, Token::Whitespace(Whitespace::MultiLineComment(it)) if it.starts_with('+'))
+        if !skips_hints
+            && matches!(token, Token::Whitespace(Whitespace::MultiLineComment(it)) if it.starts_with('+'))
         {
             return refuse(*span, "a hint is not supported; a table's options go in its WITH");
         }
@@ -98,15 +99,15 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
 
 /// Whether a shell has read whole statements, and need not ask for another line.
 pub fn is_complete(text: &str) -> bool {
-    match tokenize(&with_line_feeds(text)) {
+    match tokenize(&with_line_feeds(text), true) {
         Ok(tokens) => tokens.last().is_none_or(|it| it.token == Token::SemiColon),
         Err(_) => text.trim_end().ends_with(';'),
     }
 }
 
 /// Each statement, with its place.
-pub(crate) fn parse(text: &str) -> Result<Vec<(Statement, Span)>> {
-    let tokens = tokenize(text)?;
+pub(crate) fn parse(text: &str, skips_hints: bool) -> Result<Vec<(Statement, Span)>> {
+    let tokens = tokenize(text, skips_hints)?;
     let statements = tokens.split(|it| it.token == Token::SemiColon).filter(|it| !it.is_empty());
     let span_of = |tokens: &[TokenWithSpan]| tokens[0].span.union(&tokens[tokens.len() - 1].span);
     statements.map(|tokens| Ok((parse_tokens(tokens)?, span_of(tokens)))).collect()

@@ -53,6 +53,11 @@ impl Insert {
         })
     }
 
+    /// The same, if that job has its plan from before format 21.
+    pub fn has_former_plan_of(&self, params: &tagline_stream::Params) -> bool {
+        self.has_plan_of(params) && params[PLAN_PARAM].starts_with("1.")
+    }
+
     /// Whether a job with this plan gives the results that a new one would.
     pub fn runs_like(&self, plan: &str) -> bool {
         StoredPlan::are_alike(plan, &self.spec.params[PLAN_PARAM])
@@ -75,9 +80,15 @@ pub struct Session {
     spec: JobSpec,
     standbys: Option<u32>,
     is_batch: bool,
+    is_lenient: bool,
 }
 
 impl Session {
+    /// A session that passes over hints and options as releases before format 21 did. It is only for resuming their jobs.
+    pub fn lenient() -> Self {
+        Self { is_lenient: true, ..Self::default() }
+    }
+
     /// Plans statements. If any is refused, the session stays as it was, and there is nothing to do.
     pub fn prepare(&mut self, text: &str) -> std::result::Result<Vec<Action>, SqlError> {
         let text = &with_line_feeds(text.strip_prefix('\u{feff}').unwrap_or(text));
@@ -91,7 +102,7 @@ impl Session {
                 }
                 action.transpose()
             };
-            parse(text)?.into_iter().filter_map(prepare).collect::<Result<_>>()
+            parse(text, self.is_lenient)?.into_iter().filter_map(prepare).collect::<Result<_>>()
         };
         let actions = std::thread::scope(|scope| {
             let thread =
@@ -103,7 +114,10 @@ impl Session {
 
     fn statement(&mut self, statement: Statement, span: Span) -> Result<Option<Action>> {
         match statement {
-            Statement::CreateTable { name, if_not_exists, elements, options } => {
+            Statement::CreateTable { name, if_not_exists, elements, mut options } => {
+                if self.is_lenient {
+                    options.retain(|it| !["connector", "key.format"].contains(&it.name.as_str()));
+                }
                 let (relation, table) = bind::table(&name, &elements, &options)?;
                 self.create(&name, if_not_exists, (relation, Some(table)))?;
             }

@@ -73,3 +73,20 @@ fn a_script_whose_select_has_no_stream_starts_no_job() {
     assert!(!cluster.cli().run(&["job", "list"]).unwrap().contains("copies"));
     cluster.cli().run(&["sql", "-e", &script.replace("FROM missing", "FROM copies")]).unwrap();
 }
+
+#[test]
+fn a_script_with_a_hint_still_resumes_the_job_that_an_earlier_release_made_of_it() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let plain =
+        "CREATE TABLE a (n INT); CREATE TABLE kept (n INT); INSERT INTO kept SELECT n FROM a";
+    let hinted = format!("{plain} /*+ OPTIONS('topic' = 'b') */");
+    let run = |sql: &str| cluster.cli().run(&["sql", "-e", sql]);
+    assert!(run(&hinted).is_err());
+    let actions = tagline_sql::Session::default().prepare(plain).unwrap();
+    let [tagline_sql::Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
+    let plan = format!("plan={}", insert.plan_for(20).unwrap());
+    cluster.cli().run(&["job", "start", "sql", "--name", "kept", "--param", &plan]).unwrap();
+    run(&hinted).unwrap();
+    run(&plain.replace("kept", "fresh")).unwrap();
+    assert!(run(&hinted.replace("kept", "fresh")).is_err());
+}

@@ -5,7 +5,7 @@ mod select;
 mod shell;
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use tagline_metadata::{Admin, Catalog, Rejection};
@@ -43,24 +43,56 @@ struct Executor {
 }
 
 pub async fn run(Args { cluster, files, execute, interactive, json }: Args) -> anyhow::Result<()> {
-    let (mut session, mut actions) = (Session::default(), Vec::new());
+    let mut scripts = Vec::new();
     for file in &files {
         let text = std::fs::read_to_string(file)
             .with_context(|| format!("cannot read {}", file.display()))?;
-        actions.extend(session.prepare(&text).with_context(|| file.display().to_string())?);
+        scripts.push((Some(file.as_path()), text));
     }
     let has_no_text = files.is_empty() && execute.is_none();
     let opens_shell = interactive || has_no_text && io::stdin().is_terminal();
     let piped = (has_no_text && !opens_shell).then(|| io::read_to_string(io::stdin()));
     if let Some(text) = execute.or(piped.transpose().context("cannot read standard input")?) {
-        actions.extend(session.prepare(&text)?);
+        scripts.push((None, text));
     }
     let executor = Executor { cluster, admin: OnceCell::new(), json };
+    let mut session = Session::default();
+    let actions = match prepare(&mut session, &scripts) {
+        Ok(actions) => actions,
+        Err(error) => executor.resumptions(&scripts).await.ok_or(error)?,
+    };
     until_closed(executor.execute(actions).await)?;
     if opens_shell { shell::run(session, &executor).await } else { Ok(()) }
 }
 
+/// Statements, and the file that they are from.
+type Script<'a> = (Option<&'a Path>, String);
+
+fn prepare(session: &mut Session, scripts: &[Script<'_>]) -> anyhow::Result<Vec<Action>> {
+    let mut actions = Vec::new();
+    for (file, text) in scripts {
+        actions.extend(match file {
+            Some(file) => session.prepare(text).with_context(|| file.display().to_string())?,
+            None => session.prepare(text)?,
+        });
+    }
+    Ok(actions)
+}
+
 impl Executor {
+    /// The actions of scripts that would now be refused, if they only resume jobs that an earlier release made of them.
+    async fn resumptions(&self, scripts: &[Script<'_>]) -> Option<Vec<Action>> {
+        let actions = prepare(&mut Session::lenient(), scripts).ok().filter(|it| !it.is_empty())?;
+        for action in &actions {
+            let Action::Insert(insert) = action else { return None };
+            let admin = self.admin.get_or_try_init(|| self.cluster.connect()).await.ok()?;
+            let catalog = admin.catalog().await.ok()?;
+            let job = catalog.job(insert.spec.name.as_deref()?)?;
+            insert.has_former_plan_of(&job.plan.release.params).then_some(())?;
+        }
+        Some(actions)
+    }
+
     async fn execute(&self, actions: Vec<Action>) -> anyhow::Result<()> {
         let admin = || self.admin.get_or_try_init(|| self.cluster.connect());
         // Every statement is judged, after those before it, before any job starts.
