@@ -303,6 +303,12 @@ impl Coordinator {
         self.groups.values_mut().for_each(|group| group.reassign(now, topic));
     }
 
+    /// Takes each topic's number of partitions after a takeover. A topic may have been resized while
+    /// there was no coordinator, or the rebalance for it may have ended with the last one.
+    pub fn check_assignments(&mut self, now: Duration, partitions: impl Fn(&str) -> Option<u32>) {
+        self.groups.values_mut().for_each(|group| group.check_assignments(now, &partitions));
+    }
+
     pub fn take_changes(&mut self) -> Vec<Change> {
         self.unsaved_bytes = 0;
         std::mem::take(&mut self.changes)

@@ -118,14 +118,15 @@ impl Coordinators {
             .among(shards)
             .above(floor);
         coordinator.handle_moment(Duration::ZERO, journal.moment().await?);
+        let mut seen = self.host.catalog.borrow().clone();
+        coordinator.check_assignments(Duration::ZERO, |it| Some(seen.stream(it)?.partitions()));
         let seat = Arc::new(CoordinatorHandle {
             desk: Mutex::new(Some(CoordinatorState { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
             epoch: Instant::now(),
         });
         self.coordinators.lock().insert(shard, seat.clone());
-        let (mut next_tick, mut seen) = (Duration::ZERO, self.host.catalog.borrow().clone());
-        let mut next_ageing = AGEING_INTERVAL;
+        let (mut next_tick, mut next_ageing) = (Duration::ZERO, AGEING_INTERVAL);
         // The catalog's version when the offsets in deleted streams were last forgotten.
         let mut swept_version = 0;
         loop {

@@ -290,6 +290,18 @@ impl Group {
         }
     }
 
+    /// Has the partitions dealt again, unless the members hold as many as each of their topics has.
+    pub fn check_assignments(&mut self, now: Duration, partitions: impl Fn(&str) -> Option<u32>) {
+        let held = assigned_partitions(self.members.values().map(|it| &it.assignment));
+        let differs = |topic: &Bytes| {
+            let count = str::from_utf8(topic).ok().and_then(&partitions);
+            count.is_some_and(|it| it as usize != held.get(topic).map_or(0, BTreeSet::len))
+        };
+        if self.subscribed_topics().iter().flatten().any(differs) {
+            self.rebalance(now);
+        }
+    }
+
     /// The topics that its members read, unless some are no consumers.
     pub fn subscribed_topics(&self) -> Option<BTreeSet<Bytes>> {
         let mut topics = BTreeSet::new();

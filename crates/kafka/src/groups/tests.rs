@@ -420,3 +420,21 @@ fn only_a_member_from_before_the_last_jump_in_offsets_shows_that_commits_may_be_
         assert!(!new.coordinator.may_have_lost_offsets(GROUP));
     }
 }
+
+#[test]
+fn a_new_coordinator_rebalances_a_group_only_if_its_topic_was_resized() {
+    let rebalanced = Err(RebalanceInProgress);
+    for (partitions, heard) in [(Some(1), Ok(())), (None, Ok(())), (Some(2), rebalanced)] {
+        let (mut scene, mut join) = (Scene::new(), request("", None, &["range"]));
+        join.profile.protocols[0].1 = Bytes::from_static(b"\0\0\0\0\0\x01\0\x06clicks");
+        let pending = scene.send(join);
+        scene.wait(GATHERING);
+        let leader = joined(pending);
+        let first_partition = Bytes::from_static(b"\0\0\0\0\0\x01\0\x06clicks\0\0\0\x01\0\0\0\0");
+        let shares = [(leader.member.clone(), first_partition)].into();
+        scene.coordinator.sync(scene.now, GROUP, who(&leader), shares);
+        scene.fail_over();
+        scene.coordinator.check_assignments(scene.now, |_| partitions);
+        assert_eq!(scene.heartbeat(&leader), heard);
+    }
+}
