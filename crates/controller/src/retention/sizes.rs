@@ -4,8 +4,11 @@
 //! told its budgets in return. That node is the first of the control shard's replicas to answer, so
 //! the control shard needs no majority for it. A shard that has not reported lately counts as
 //! empty. So a failure can leave a stream above its limit for a while, and never far below it.
+//!
+//! The latest reports are of different moments, so their sum may be a size that the stream never had. A shard
+//! is therefore cut only by what was too much at one recent moment, around which every shard has reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tagline_log::{ShardId, SliceMeta, Tag};
@@ -16,6 +19,9 @@ use super::Cluster;
 
 /// How long a report counts.
 const REPORT_LIFE: Duration = Duration::from_secs(5);
+/// How long a silent shard's reports are kept in case it goes on, and how many of any shard's.
+const HISTORY_LIFE: Duration = Duration::from_secs(60);
+const HISTORY_REPORTS: usize = 12;
 /// How many nodes are tried with one report.
 const MAX_COLLECTORS: usize = 8;
 /// A report must fit in a request. Each shard may keep the whole limit of any further streams.
@@ -25,34 +31,62 @@ const MAX_GROUPS: usize = 20_000;
 /// The partitions of a group differ in size by at most one part in this many.
 const GROUP_PRECISION: u64 = 32;
 
-/// The latest reports that a node has been sent, each with the time at which it came.
+/// Each shard's recent reports to this node, oldest first, each with the time at which it came.
 #[derive(Default)]
-pub struct Sizes(BTreeMap<ShardId, (Duration, SizeReport)>);
+pub struct Sizes(BTreeMap<ShardId, Reports>);
+
+type Reports = VecDeque<(Duration, SizeReport)>;
 
 impl Sizes {
     /// Gives the shard's budget for each stream in its report. It is no lower than what the shard
-    /// keeps unless the stream is over its limit.
+    /// keeps unless the stream has been over its limit.
     pub fn handle_report(&mut self, now: Duration, report: SizeReport) -> Vec<u64> {
-        self.0.retain(|_, (at, _)| now < *at + REPORT_LIFE);
-        let others = self.0.values().map(|it| &it.1).filter(|it| it.shard != report.shard);
-        let budget = |mine: &StreamSize| {
-            let theirs =
-                others.clone().filter_map(|it| Some(&it.streams[find(&it.streams, mine.space)?]));
-            let theirs = theirs.filter(|it| it.homes == mine.homes);
-            let level = level(theirs.chain([mine]).flat_map(groups_of).collect(), mine.limit);
+        let is_within = |life, it: &Reports| it.back().is_some_and(|(at, _)| now < *at + life);
+        self.0.retain(|_, it| is_within(HISTORY_LIFE, it));
+        let own = self.0.entry(report.shard).or_default();
+        if is_within(REPORT_LIFE, own) && own.back().is_some_and(|it| it.1.term > report.term) {
+            return report.streams.iter().map(|it| it.limit).collect();
+        }
+        own.push_back((now, report.clone()));
+        own.drain(..own.len().saturating_sub(HISTORY_REPORTS));
+        let budget = |latest: &StreamSize| {
+            let shards = self.0.values().filter(|&it| {
+                is_within(REPORT_LIFE, it) && size_in(&it[it.len() - 1].1, latest).is_some()
+            });
+            // A shard takes its sizes only after its previous report has been answered.
+            let moment = shards.clone().filter_map(|it| Some(it.iter().nth_back(1)?.0)).min()?;
+            let sizes = shards.filter_map(|it| least_since(it, moment, latest));
+            let level = level(sizes.flat_map(groups_of).collect(), latest.limit);
+            let mine = least_since(&self.0[&report.shard], moment, latest)?;
             let groups = groups_of(mine);
             // Only the largest get more than they keep, so a budget falls as soon as the level does.
             let shares = groups.iter().rev().enumerate().map(|(rank, &(bytes, partitions))| {
                 level.saturating_mul(partitions).min(if rank == 0 { u64::MAX } else { bytes })
             });
-            shares.fold(0, u64::saturating_add).min(mine.limit)
+            Some(shares.fold(latest.bytes - mine.bytes, u64::saturating_add).min(latest.limit))
         };
-        let budgets = report.streams.iter().map(budget).collect();
-        if self.0.get(&report.shard).is_none_or(|(_, known)| known.term <= report.term) {
-            self.0.insert(report.shard, (now, report));
-        }
-        budgets
+        report.streams.iter().map(|it| budget(it).unwrap_or(it.limit)).collect()
     }
+}
+
+/// What a report has for the same stream, if they agree on its homes.
+fn size_in<'a>(report: &'a SizeReport, stream: &StreamSize) -> Option<&'a StreamSize> {
+    Some(&report.streams[find(&report.streams, stream.space)?])
+        .filter(|it| it.homes == stream.homes)
+}
+
+/// The least that a shard has had of a stream, from its last report before `moment` on. None if that is nothing.
+fn least_since<'a>(
+    reports: &'a Reports,
+    moment: Duration,
+    stream: &StreamSize,
+) -> Option<&'a StreamSize> {
+    let last_before = reports.partition_point(|it| it.0 <= moment).checked_sub(1);
+    let first = last_before.or((reports.len() == HISTORY_REPORTS).then_some(0))?;
+    reports
+        .range(first..)
+        .map(|it| size_in(&it.1, stream))
+        .min_by_key(|it| it.map(|it| it.bytes))?
 }
 
 /// A leader's side of it.
@@ -180,7 +214,13 @@ mod tests {
         assert_eq!(level([5, 90, 5], 100), u64::MAX);
     }
 
-    fn budget(sizes: &mut Sizes, seconds: u64, (shard, term): (u16, u64), bytes: u64) -> u64 {
+    /// The budget of a shard that has had this size for some rounds.
+    fn budget(sizes: &mut Sizes, seconds: u64, leader: (u16, u64), bytes: u64) -> u64 {
+        report(sizes, seconds, leader, bytes);
+        report(sizes, seconds, leader, bytes)
+    }
+
+    fn report(sizes: &mut Sizes, seconds: u64, (shard, term): (u16, u64), bytes: u64) -> u64 {
         let streams = vec![StreamSize {
             space: 64,
             limit: 100,
@@ -198,8 +238,30 @@ mod tests {
         let sizes = &mut Sizes::default();
         assert_eq!(budget(sizes, 0, (1, 1), 90), 100);
         assert_eq!(budget(sizes, 0, (2, 1), 10), 100);
+        assert_eq!(budget(sizes, 1, (1, 1), 90), 100);
         assert_eq!(budget(sizes, 1, (2, 1), 30), 70);
         assert_eq!(budget(sizes, 1, (1, 1), 90), 70);
+    }
+
+    #[test]
+    fn what_one_shard_has_just_deleted_does_not_count_against_what_another_has_got_since() {
+        let sizes = &mut Sizes::default();
+        let reports = [(1, 80), (2, 0), (1, 80), (2, 0), (1, 80), (2, 80), (1, 0), (2, 80), (1, 0)];
+        for (second, (shard, bytes)) in (0..).zip(reports) {
+            assert!(report(sizes, second, (shard, 1), bytes) >= bytes, "at {second} s");
+        }
+    }
+
+    #[test]
+    fn a_stream_that_keeps_growing_is_cut_to_its_limit_in_each_round() {
+        let (sizes, mut kept) = (&mut Sizes::default(), [0; 2]);
+        for second in 0..40 {
+            let shard = second as usize % 2;
+            let bytes = kept[shard] + 7;
+            kept[shard] = bytes.min(report(sizes, second, (shard as u16, 1), bytes));
+            assert!(kept[shard] >= bytes.min(50) && kept[shard] <= 50 + 2 * 7, "{kept:?}");
+        }
+        assert_eq!(kept, [50, 50]);
     }
 
     #[test]
@@ -215,6 +277,7 @@ mod tests {
             )[0]
         };
         budget(1, [80; 4]);
+        budget(2, [1, 190, 1, 1]);
         assert_eq!([budget(2, [1, 190, 1, 1]), budget(1, [80; 4])], [83, 320]);
     }
 
