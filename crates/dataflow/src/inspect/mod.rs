@@ -45,8 +45,8 @@ pub enum InspectError {
     /// Only a program that has the job's code can answer it.
     #[error("{0}; ask with `PROGRAM state JOB --key KEY`, in a program that has the job")]
     NeedsCode(String),
-    /// Some of the state is on its way to new tasks.
-    #[error("the job is being rescaled; ask again when that is over")]
+    /// Some of the state is on its way to other tasks.
+    #[error("the job is being rescaled, or is moving its state; ask again when that is over")]
     Rescaling,
     /// A shard did not answer.
     #[error(transparent)]

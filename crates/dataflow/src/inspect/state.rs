@@ -192,7 +192,7 @@ async fn read_task(
     }
     if task.is_inheriting() {
         return Err(not_retained());
-    } else if task.is_closed() {
+    } else if task.is_closed() || stage == 0 && task.was_moving_state() {
         return Err(InspectError::Rescaling);
     }
     task.fetch_indexes();

@@ -6,6 +6,9 @@
 //!
 //! During a rescale it follows both generations. A key is with an old task until that closes, and then with a
 //! new one as soon as that has taken over.
+//!
+//! While a job [moves its state](crate::api::Movable), an entry may be in no task, or only in part. So nothing
+//! is answered for a task until it has finished that.
 
 use std::sync::Arc;
 
@@ -21,7 +24,7 @@ use tagline_state::schema::untyped::UntypedValue;
 use super::InspectError;
 use crate::evolution::TablePlaces;
 use crate::plan::PlannedJob;
-use crate::task::{HandoverStore, StoreReader};
+use crate::task::{ForwardingStore, HandoverStore, StoreReader};
 
 const LIKELY_OWNERS: usize = 1 << 16;
 
@@ -52,12 +55,17 @@ pub struct TableReplica {
     needed_bytes: u64,
     memory_bytes: usize,
     handovers: Vec<TaskHandover>,
+    /// Whether a task of the latest generation has been seen to move state.
+    has_moved_state: bool,
 }
 
 struct TaskHandover {
     store: HandoverStore,
     /// The new tasks that an old one hands over to.
     children: Vec<u32>,
+    forwarding: ForwardingStore,
+    /// What that store says.
+    is_moving_state: Option<bool>,
 }
 
 impl TableReplica {
@@ -95,12 +103,13 @@ impl TableReplica {
             likely_owners,
             needed_bytes: 0,
             memory_bytes: 0,
+            has_moved_state: false,
         };
         let old = planned.ancestry.iter().map(|it| (&*it.old, &it.children[state.stage][..]));
         for (generation, children) in [(&planned, &[][..])].into_iter().chain(old) {
             for (number, index) in generation.layout.stages[state.stage].indexes().enumerate() {
-                let ((changelog, tables), tag) =
-                    (places.of_task(generation, index), generation.changelog(index));
+                let (forwarding, tag) = (ForwardingStore::new(), generation.changelog(index));
+                let (changelog, tables) = places.of_task(generation, index, forwarding.store());
                 let store = HandoverStore::new(&generation.job);
                 replica.numbers.insert(tag, replica.tasks.len());
                 replica.memory_bytes += memory_of(&tables);
@@ -109,7 +118,12 @@ impl TableReplica {
                     tables,
                 ));
                 let children = children.get(number).cloned().unwrap_or_default();
-                replica.handovers.push(TaskHandover { store, children });
+                replica.handovers.push(TaskHandover {
+                    store,
+                    children,
+                    forwarding,
+                    is_moving_state: None,
+                });
             }
         }
         Ok(replica)
@@ -129,6 +143,13 @@ impl TableReplica {
         !(store.is_inheriting() || store.is_closed() || self.takeovers(task).any(|it| it))
     }
 
+    /// Whether entries may be on their way from or to a task. The copy may be so far behind in its
+    /// changelog that only those of others show the move.
+    pub fn is_moving_state(&self, task: usize) -> bool {
+        let TaskHandover { children, is_moving_state, .. } = &self.handovers[task];
+        is_moving_state.unwrap_or(self.has_moved_state && children.is_empty())
+    }
+
     /// Each task's changelog. It needs all that is retained of them.
     pub fn changelogs(&self) -> Vec<Tag> {
         self.tasks.iter().map(|(reader, _)| reader.tag()).collect()
@@ -143,7 +164,10 @@ impl TableReplica {
         reader.apply(slice)?;
         self.needed_bytes += reader.needed_bytes();
         self.memory_bytes += memory_of(tables);
-        let TaskHandover { store, children } = &self.handovers[task];
+        let TaskHandover { store, children, forwarding, is_moving_state } =
+            &mut self.handovers[task];
+        *is_moving_state = forwarding.is_moving_state();
+        self.has_moved_state |= children.is_empty() && *is_moving_state == Some(true);
         if children.is_empty() && store.is_closed() { Err(InspectError::Rescaling) } else { Ok(()) }
     }
 
@@ -153,7 +177,9 @@ impl TableReplica {
         let (reader, is_old) = (&self.tasks[task].0, !self.handovers[task].children.is_empty());
         match is_old && !self.is_current(task) {
             true => self.takeovers(task).all(|it| it),
-            false => reader.position.stamp >= stamp && reader.is_whole(),
+            false => {
+                reader.position.stamp >= stamp && reader.is_whole() && !self.is_moving_state(task)
+            }
         }
     }
 

@@ -71,6 +71,7 @@ use watermarks::{WatermarkMerger, WatermarkSender, stagger};
 pub use crate::error::TaskError;
 pub use crate::graph::Origin;
 pub(crate) use crate::graph::outbox::Part;
+pub(crate) use forwarding::ForwardingStore;
 pub(crate) use handover::HandoverStore;
 pub use holds::HoldsAndTrims;
 pub use offset_reader::OffsetReader;
@@ -194,6 +195,7 @@ impl Task {
         let [jobs, added] = binding.stores(&states, |shuffle| receivers.of(shuffle));
         let received = Table::new();
         let sorted = receivers.first_sorters();
+        // `TablePlaces` arrives at the same numbers without the job's code.
         let stores =
             own.chain(jobs).chain([inputs.backlogs.store(), received.store()]).chain(sorted);
         let pinning = HoldTracker::default();

@@ -17,7 +17,12 @@ impl Rehearsal {
             changelog.slices.iter().try_for_each(|slice| replica.apply(slice))?;
         }
         let key = replica.encode_key(key)?;
-        let Some(task) = replica.owner(&key) else { return Ok(None) };
+        let owner = replica.owner(&key);
+        let mut tasks = owner.map_or(0..replica.changelogs().len(), |task| task..task + 1);
+        if tasks.any(|task| replica.is_moving_state(task)) {
+            return Err(InspectError::Rescaling);
+        }
+        let Some(task) = owner else { return Ok(None) };
         let found = replica.get(task, &key)?;
         Ok(found.map(|it| serde_json::from_str(&it.json).expect("the value is a T")))
     }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tagline_dataflow::inspect::InspectError;
 use tagline_stream::{
     Budget, Definition, Job, Keys, Memory, Movable, Out, Partitioner, Process, Queues, Rehearsal,
-    Scheduler, Sink, Sizes, Source, State, Table, Time,
+    RescaleSpec, Scheduler, Sink, Sizes, Source, State, Table, Time,
 };
 
 use crate::rehearse;
@@ -176,4 +177,41 @@ fn an_upgrade_that_would_leave_state_behind_is_refused() {
     let mut job = rehearse(collect::<false>, PARTITIONS, 2);
     let refusal = job.upgrade(Definition::new("test", define).version(2)).unwrap_err();
     assert!(refusal.to_string().contains("state that cannot move"), "{refusal}");
+}
+
+/// Looks up each of 20 keys after every step, and says how often that was refused.
+fn refused_lookups(job: &mut Rehearsal, count: u32) -> usize {
+    let mut refusals = 0;
+    while job.step() {
+        for key in 0..20 {
+            match job.look_up("counts", &key.to_string()) {
+                Err(InspectError::Rescaling) => refusals += 1,
+                found => assert_eq!(found, Ok(Some(count)), "key {key}"),
+            }
+        }
+    }
+    refusals
+}
+
+#[test]
+fn a_lookup_gives_a_keys_value_or_is_refused_at_every_step_of_a_move() {
+    fn with_a_sorter(job: &mut Job) {
+        let source = Source::json("in").timed_by(|_: &Event| 0);
+        let events = job.read(source).key_by(|event: &Event| event.0);
+        let answers = events.partitioned_by(Partitioner::Murmur2).process_movable(Collector::new);
+        let windows = answers.key_by(|it| it.1).tumbling(std::time::Duration::from_secs(1));
+        windows.count("windows").write(Sink::json("out"));
+    }
+    for (define, tasks) in [(collect::<true> as fn(&mut Job), 2), (with_a_sorter, 1)] {
+        let mut job = rehearse(define, PARTITIONS, tasks);
+        add(&mut job, 20, 0..20);
+        job.run();
+        job.rescale_with(&RescaleSpec { input_partitions: Some(7), ..RescaleSpec::tasks(tasks) })
+            .unwrap();
+        assert!(refused_lookups(&mut job, PARTITIONS) > 0);
+        assert_eq!(
+            ["3", "20"].map(|key| job.look_up("counts", key)),
+            [Ok(Some(PARTITIONS)), Ok(None)]
+        );
+    }
 }

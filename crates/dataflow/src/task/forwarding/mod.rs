@@ -63,6 +63,34 @@ enum Subject {
     LastSummary,
 }
 
+/// The store in which a task notes how far it is with moving state, for those who only read its changelog.
+pub(crate) struct ForwardingStore(Table<Subject, Progress>);
+
+impl ForwardingStore {
+    pub fn new() -> Self {
+        Self(Table::new())
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.0.store()
+    }
+
+    /// None until the task has committed as one that forwards.
+    pub fn is_moving_state(&self) -> Option<bool> {
+        saved_phase(&self.0).map(|it| it < Phase::Running)
+    }
+}
+
+fn saved_phase(known: &Table<Subject, Progress>) -> Option<Phase> {
+    let mut phase = None;
+    known.for_each(|subject, progress| {
+        if matches!(subject, Subject::Own) {
+            phase = Some(progress.phase);
+        }
+    });
+    phase
+}
+
 pub(super) struct Forwarding {
     /// The task's number in the first stage, and how many tasks that has.
     number: u32,
@@ -334,6 +362,12 @@ impl Task {
 
     pub(super) fn is_moving_state(&self) -> bool {
         self.forwarding.as_ref().is_some_and(|it| it.phase < Phase::Running)
+    }
+
+    /// Whether the markers that it has replayed end in the middle of a move.
+    pub(crate) fn was_moving_state(&self) -> bool {
+        let phase = self.forwarding.as_ref().and_then(|it| saved_phase(&it.known));
+        phase.is_some_and(|it| it < Phase::Running)
     }
 
     /// The tag whose slices must not overtake anything else in this feed, if there is one.
