@@ -83,9 +83,13 @@ fn survivors_keep_their_offsets_and_times_and_tombstones_go_when_theirs_is_up() 
 
     set(&mut wire, "retention.ms", 1);
     set(&mut wire, "delete.retention.ms", 1);
-    write(&mut wire, &["d=1"]);
+    // The tombstone keeps the greatest timestamp until it goes.
+    let (mut builder, mut older) = (BatchBuilder::default(), Vec::new());
+    builder.push(20, Some(b"d"), Some(b"1"));
+    builder.finish(None, &mut older);
+    wire.produce(older).unwrap();
     until(|| Ok(consume(&mut wire, 0)? == ["1:b=1", "4:a=3", "6:d=1"]));
-    assert_eq!([50, MAX_TIMESTAMP].map(|it| wire.list_offset(it)), [Ok(6), Ok(6)]);
+    assert_eq!([50, MAX_TIMESTAMP].map(|it| wire.list_offset(it)), [Ok(-1), Ok(4)]);
     let read = |options: &[&str]| {
         cluster.cli().run(&[&["stream", "read", TOPIC, "-K", ":"], options].concat()).unwrap()
     };
