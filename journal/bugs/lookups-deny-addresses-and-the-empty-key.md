@@ -10,4 +10,7 @@
 
 **Test.** `crates/stream/tests/jobs/lookups.rs` checks the refusal, and the case checks the rest.
 
-**Not fixed.** By reading, the text of a key that is stored as bytes, such as a `Uuid`, is taken for those bytes and still gets a 404.
+**The same mistake elsewhere.** The text of a key that is stored as bytes, such as a `Uuid`, was taken for those bytes, and still got a 404. A table with such keys now gives a 501 for any that it does not find.
+
+**A regression.** After the first fix, one table's 501 made `tagline job state --key` drop what other tables had, so it failed for a job whose tables have different types of key. It now passes over
+such a table if another has the key. `crates/stream/src/cli/lookup.rs` has the test.

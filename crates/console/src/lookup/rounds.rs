@@ -89,7 +89,8 @@ impl Rounds {
         });
         for lookup in Vec::from_iter(reached.flat_map(|(round, _)| round.lookups)) {
             let owner = lookup.owner.or_else(|| self.replica.owner(&lookup.key));
-            match owner.map_or(Ok(None), |task| self.replica.get(task, &lookup.key)) {
+            let found = owner.map(|task| self.replica.get(task, &lookup.key));
+            match found.unwrap_or_else(|| self.replica.not_found()) {
                 Ok(None) if lookup.owner.is_some() => self.queue(Lookup { owner: None, ..lookup }),
                 found => drop(lookup.reply.send(found.map_err(Into::into))),
             }

@@ -201,6 +201,12 @@ impl TableReplica {
         self.keys.encode_key(text).ok_or_else(|| InspectError::NeedsCode(refusal()))
     }
 
+    /// The answer for a key that no task has.
+    pub fn not_found(&self) -> Result<Option<Found>, InspectError> {
+        let why = "that is not how this table stores any of its keys, which are bytes that only the job can make of text";
+        if self.keys.has_bytes() { Err(InspectError::NeedsCode(why.into())) } else { Ok(None) }
+    }
+
     /// A task that has an entry for the key, so far.
     pub fn owner(&mut self, key: &[u8]) -> Option<usize> {
         let place = partition_hash(key) as usize % LIKELY_OWNERS;

@@ -22,8 +22,8 @@ impl Rehearsal {
         if tasks.any(|task| replica.is_moving_state(task)) {
             return Err(InspectError::Rescaling);
         }
-        let Some(task) = owner else { return Ok(None) };
-        let found = replica.get(task, &key)?;
+        let found =
+            owner.map(|task| replica.get(task, &key)).unwrap_or_else(|| replica.not_found())?;
         Ok(found.map(|it| serde_json::from_str(&it.json).expect("the value is a T")))
     }
 }

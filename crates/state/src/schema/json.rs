@@ -43,6 +43,14 @@ impl Shape {
         }
     }
 
+    /// Whether a part is stored as bytes, which need not be those of its text. A `Uuid`'s are not.
+    pub fn has_bytes(&self) -> bool {
+        match self {
+            Self::Parts(_, parts) => parts.iter().any(|(_, part)| part.has_bytes()),
+            other => matches!(other, Self::Leaf(Leaf::Bytes)),
+        }
+    }
+
     /// The stored bytes of a key: a string, number or variant as it is, or a tuple or struct as JSON. None if
     /// no key can be written so.
     pub fn encode_key(&self, text: &str) -> Option<Vec<u8>> {

@@ -1,5 +1,7 @@
 //! Reading a job's tables from its changelogs without its code, as a node does.
 
+use std::ffi::CString;
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -121,4 +123,27 @@ fn what_only_the_jobs_code_can_read_is_refused_and_never_guessed() {
     assert!(matches!(refusal("windows", "0"), InspectError::NeedsCode(_)));
     assert!(matches!(refusal("unseen", "0"), InspectError::Unknown(_)));
     assert!(matches!(refusal("local", "one"), InspectError::NeedsCode(_)));
+}
+
+/// Like a `Uuid`, it is stored as bytes and shown otherwise.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Id(CString);
+
+impl fmt::Display for Id {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:?}", self.0.as_bytes())
+    }
+}
+
+#[test]
+fn a_key_that_is_stored_as_bytes_is_not_denied() {
+    let define = |job: &mut Job| {
+        let numbers = job.read(Source::<u8>::json("numbers"));
+        let keyed = numbers.key_by(|&it| Id(CString::new([it]).unwrap()));
+        let _: Stream<()> = keyed.scan("counts", |count: &mut u8, _, _| *count += 1);
+    };
+    let mut job = rehearse(define, 1, 1);
+    send(&mut job, 65..66);
+    assert_eq!(get(&job, "counts", "A"), Some(json!(1)));
+    assert!(matches!(job.look_up::<u8>("counts", "[65]"), Err(InspectError::NeedsCode(_))));
 }
