@@ -82,7 +82,7 @@ pub async fn explain(
         let changelog = wiring.changelog(index);
         let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
         if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
-            let explanation = retrace(client, &wiring, index, mark, position).await;
+            let explanation = retrace(client, &wiring, index, mark, position).await?;
             let mut explanation =
                 explanation.ok_or(InspectError::NotRetained { position, task: name(index) })?;
             doubt_beginnings(client, job, &mut explanation.inputs).await?;
@@ -127,7 +127,7 @@ async fn retrace(
     index: u32,
     mark: SliceMeta,
     position: Position,
-) -> Option<Explanation> {
+) -> Result<Option<Explanation>, TaskError> {
     let changelog = wiring.changelog(index);
     let begin = || Ok((OffsetReader::new(changelog), None));
     let follow = replay(client, changelog, mark.stamp, begin, |(trail, marker), slice| {
@@ -137,13 +137,16 @@ async fn retrace(
         }
         Ok::<_, TaskError>(())
     });
-    let (trail, marker) = follow.await.ok()?;
-    let (instance, stride) = trail.finish(&marker?).ok()?;
+    let commit = match follow.await {
+        Err(error @ TaskError::Read(_)) => return Err(error),
+        followed => followed.ok().and_then(|(trail, marker)| trail.finish(&marker?).ok()),
+    };
+    let Some((instance, stride)) = commit else { return Ok(None) };
     let range = |((tag, shard), from, to)| {
         let (input, partition) = name_input(wiring, tag);
         InputRange { input, partition, shard, from, to }
     };
-    Some(Explanation {
+    Ok(Some(Explanation {
         position,
         logged_ms: mark.logged_ms,
         job: wiring.job.plan.name.clone(),
@@ -152,7 +155,7 @@ async fn retrace(
         output: [mark.offset, mark.end_offset()],
         inputs: stride.moves.into_iter().map(range).collect(),
         complete: stride.is_whole,
-    })
+    }))
 }
 
 fn name_input(wiring: &PlannedJob, tag: Tag) -> (String, Option<u32>) {

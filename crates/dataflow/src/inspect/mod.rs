@@ -9,7 +9,7 @@ mod table_replica;
 #[cfg(test)]
 mod tests;
 
-use tagline_log::{Client, Failure, Position, ReadSpec, Slice, Stamp, Tag};
+use tagline_log::{Client, Failure, Position, ReadError, ReadSpec, Slice, Stamp, Tag};
 use tagline_state::encoding::DecodeError;
 
 use crate::task::TaskError;
@@ -78,12 +78,19 @@ async fn replay<T>(
     for _ in 0..READS {
         let spec = ReadSpec { through: Some(through), ..ReadSpec::new([changelog]) };
         let (mut folded, mut reader) = (begin()?, client.reader(spec));
-        while let Ok(batch) = reader.next().await {
-            let Some(batch) = batch else { return Ok(folded) };
-            batch.slices.iter().try_for_each(|slice| take(&mut folded, slice))?;
+        loop {
+            match reader.next().await {
+                Ok(Some(batch)) => {
+                    batch.slices.iter().try_for_each(|slice| take(&mut folded, slice))?
+                }
+                Ok(None) => return Ok(folded),
+                Err(ReadError::Trimmed(_)) => break,
+                Err(error) => return Err(TaskError::Read(error)),
+            }
         }
     }
-    Err(TaskError::Lost(changelog))
+    // That does not show that what is wanted has gone.
+    Err(TaskError::Read(ReadError::Trimmed(changelog)))
 }
 
 /// A position in the form that the command line takes.

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
-use super::replay;
+use super::{READS, TaskError, replay};
 
 const NODE: NodeId = NodeId(1);
 const SHARD: ShardId = ShardId(1);
@@ -64,4 +64,25 @@ async fn a_replay_that_a_trim_overtakes_gives_what_is_still_retained() {
     };
     let offsets = replay(&client, TAG, last, || Ok(Vec::new()), take).await;
     assert_eq!(offsets.ok(), Some(vec![SLICES - 1]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_that_trims_keep_overtaking_does_not_call_its_position_lost() {
+    let dir = TempDir::new().unwrap();
+    let (_server, client) = start_log(&dir).await;
+    let spec = WriterSpec { id: WriterId(1000), home: SHARD, claim: 1, reserved: false };
+    let (writer, mut stamps) = (client.writer(spec).await.unwrap(), Vec::new());
+    for _ in 0..=READS as u64 * SLICES {
+        let record = Record::new().with(TAG, vec![0; SLICE_BYTES]);
+        stamps.push(writer.append(record).await.unwrap().await.unwrap().stamp);
+    }
+    let take = |has_trimmed: &mut bool, slice: &Slice| {
+        if !std::mem::replace(has_trimmed, true) {
+            let trim = client.trim(TAG, stamps[(slice.mark.offset + SLICES - 1) as usize]);
+            block_in_place(|| Handle::current().block_on(trim)).unwrap();
+        }
+        Ok(())
+    };
+    let outcome = replay(&client, TAG, *stamps.last().unwrap(), || Ok(false), take).await;
+    assert!(matches!(outcome, Err(TaskError::Read(_))), "{outcome:?}");
 }
