@@ -69,6 +69,16 @@ impl Fingerprint {
         }
     }
 
+    /// KafkaJS gives each try new timestamps and never takes a new epoch, so its first batch too must be known by its
+    /// keys and values. Those that give sequence 0 to other records are told from it: franz-go by its
+    /// leader epoch, and Sarama because it does so only in later epochs.
+    pub fn allow_for_kafkajs(&mut self, batch: Batch) {
+        if self.is_by_first_record && !self.begins_epoch && batch.leader_epoch() == 0 {
+            // From zero, a batch of one record would get the same checksum twice.
+            self.payloads = Some(u32::MAX);
+        }
+    }
+
     #[inline]
     pub fn add(&mut self, record: &Record) {
         let time_ms = plausible(record.timestamp_ms);
@@ -84,7 +94,12 @@ impl Fingerprint {
         if let Some(payloads) = &mut self.payloads {
             *payloads =
                 payloads.wrapping_mul(0x9e37_79b1).rotate_left(15) ^ record.payload_checksum();
-            self.checksum = Some(non_zero(*payloads));
+            let checksum = if self.is_by_first_record {
+                &mut self.second_checksum
+            } else {
+                &mut self.checksum
+            };
+            *checksum = Some(non_zero(*payloads));
         }
         if let Some(opening) = self.opening.as_mut().filter(|_| record.index < MAX_LISTED) {
             if record.index == 0 {

@@ -70,8 +70,13 @@ impl<'a, 'f> Packer<'a, 'f> {
             *library = library.having_sent(batch);
         }
         let via = library.overtakes_unanswered_batches().then(|| caller.settled.lock().pipeline());
-        let validator =
-            Validator { library: *library, owner: caller.user(), via, ..Validator::default() };
+        let validator = Validator {
+            library: *library,
+            owner: caller.user(),
+            via,
+            is_like_kafkajs: request.is_like_kafkajs(),
+            ..Validator::default()
+        };
         let topics =
             request.topics.iter().map(|it| (frame.slice_ref(it.name.as_bytes()), it.width));
         let batches = Vec::with_capacity(request.topics.iter().map(|it| it.width).sum());

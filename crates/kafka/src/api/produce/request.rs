@@ -15,6 +15,7 @@ pub const FLEXIBLE_VERSION: i16 = 9;
 pub struct Request<'a> {
     pub version: i16,
     pub correlation_id: i32,
+    pub client_id: &'a [u8],
     pub is_transactional: bool,
     pub acks: i16,
     pub timeout_ms: i32,
@@ -36,10 +37,17 @@ impl<'a> Request<'a> {
         request.ok_or_else(|| undecodable("it is no produce request of version 3 to 10"))
     }
 
+    /// Whether it is sent as KafkaJS sends one, with the default client id or the default timeout.
+    pub fn is_like_kafkajs(&self) -> bool {
+        self.version == 7
+            && self.client_id != b"sarama"
+            && (self.client_id == b"kafkajs" || self.timeout_ms == 30_000)
+    }
+
     /// It counts topics and partitions in `things`, and stops at too many.
     fn read(mut reader: Reader<'a>, things: &mut usize) -> Option<Self> {
         let (_key, version) = (reader.i16()?, reader.i16().filter(|it| VERSIONS.contains(it))?);
-        let (correlation_id, _client_id) = (reader.i32()?, reader.string()?);
+        let (correlation_id, client_id) = (reader.i32()?, reader.string()?);
         reader.is_flexible = version >= FLEXIBLE_VERSION;
         reader.skip_tagged_fields()?;
         let is_transactional = !reader.string()?.is_empty();
@@ -53,7 +61,15 @@ impl<'a> Request<'a> {
             check_width(*things).ok()?;
         }
         reader.skip_tagged_fields()?;
-        Some(Self { version, correlation_id, is_transactional, acks, timeout_ms, topics })
+        Some(Self {
+            version,
+            correlation_id,
+            client_id,
+            is_transactional,
+            acks,
+            timeout_ms,
+            topics,
+        })
     }
 }
 

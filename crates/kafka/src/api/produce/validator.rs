@@ -26,6 +26,7 @@ thread_local! {
 #[derive(Clone, Copy, Default)]
 pub struct Validator {
     pub library: Library,
+    pub is_like_kafkajs: bool,
     pub owner: u64,
     pub via: Option<ProducerConnection>,
     pub is_input: bool,
@@ -49,6 +50,9 @@ impl Validator {
         let batch = Batch::parse(&data)?;
         let (mut fingerprint, mut lacks_key) =
             (Fingerprint::new(batch, self.library, has_objection), false);
+        if self.is_like_kafkajs {
+            fingerprint.allow_for_kafkajs(batch);
+        }
         let mut validate = |mut columns: Option<&mut ColumnBuilder>| {
             UNPACKER.with_borrow_mut(|unpacker| {
                 unpacker.validate_with(batch, |record| {
@@ -143,6 +147,31 @@ mod tests {
         assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
         [item.opening.unwrap().first_ms, item.plausible_ms.unwrap_or(item.time_ms)]
             .map(|it| it as i64)
+    }
+
+    #[test]
+    fn only_the_first_batch_of_kafkajs_is_known_by_its_keys_and_values_whatever_its_times() {
+        let checksums = |is_like_kafkajs, (epoch, leader_epoch), time_ms, last: &[u8]| {
+            let (mut builder, mut data) = (BatchBuilder::new(Compression::None), Vec::new());
+            [b"a", last].into_iter().for_each(|it| builder.push(time_ms, None, Some(it)));
+            builder.finish(Some(Producer { id: 1, epoch, sequence: 0 }), &mut data);
+            tagline_batch::set_leader_epoch(&mut data, leader_epoch);
+            let (validator, mut valid) =
+                (Validator { is_like_kafkajs, ..Validator::default() }, Vec::new());
+            validator
+                .validate(Tag::local(ShardId(1), 100, 0), data.into(), false, &mut valid)
+                .unwrap();
+            (valid[0].checksum, valid[0].second_checksum)
+        };
+        let is_retry = |is_like, epochs, last| {
+            checksums(is_like, epochs, NOW_MS, b"b") == checksums(is_like, epochs, NOW_MS + 1, last)
+        };
+        assert!(is_retry(true, (0, 0), b"b") && !is_retry(true, (0, 0), b"c"));
+        assert!(
+            !is_retry(false, (0, 0), b"b")
+                && !is_retry(true, (1, 0), b"b")
+                && !is_retry(true, (0, -1), b"b")
+        );
     }
 
     #[test]
