@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use tagline_log::backup::ShardSnapshot;
 use tagline_log::{ClusterIdentity, ShardId, Slice, Stamp, Tag};
-use tagline_metadata::protocol::decode;
 use tagline_metadata::{CATALOG_TAG, Catalog};
 
 use crate::BackupError;
@@ -53,7 +52,9 @@ pub trait RestoreSource: Sync {
         let mut follow = |slices: Vec<Slice>| {
             for slice in slices {
                 // Only a later snapshot can make up for an entry that cannot be read.
-                is_current = decode(&slice.data).is_some_and(|it| catalog.follow(it) || is_current);
+                is_current = catalog
+                    .decode_next(&slice.data)
+                    .is_some_and(|it| catalog.follow(it) || is_current);
             }
             Ok(())
         };

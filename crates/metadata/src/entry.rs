@@ -22,6 +22,15 @@ pub enum Entry {
 }
 
 impl Catalog {
+    /// Decodes the entry that comes after those that this has followed. None if it is damaged, as is a
+    /// run of changes to another version: the log has no entry twice, and lacks none.
+    pub fn decode_next(&self, entry: &[u8]) -> Option<Entry> {
+        crate::protocol::decode(entry).filter(|entry| match *entry {
+            Entry::Changes { base, .. } => self.version == 0 || base == self.version,
+            Entry::Snapshot(_) => true,
+        })
+    }
+
     /// Moves on by `entry` if it is news that follows from here, and says whether it was.
     pub fn follow(&mut self, entry: Entry) -> bool {
         let before = self.version;

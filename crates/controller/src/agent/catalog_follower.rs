@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tagline_log::{Client, NodeId, ReadSpec, ShardId, Stamp, Topology};
-use tagline_metadata::protocol::{Reply, Request, decode};
+use tagline_metadata::protocol::{Reply, Request};
 use tagline_metadata::{Admin, CATALOG_TAG, Catalog, Entry};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -70,8 +70,10 @@ impl Replay {
 
     fn follow(&mut self, stamp: Stamp, entry: &[u8]) {
         self.read = stamp;
-        let Some(entry) = decode(entry) else {
-            self.gap.get_or_insert(stamp);
+        let Some(entry) = self.catalog.decode_next(entry) else {
+            if *self.gap.get_or_insert(stamp) != stamp {
+                return;
+            }
             return tracing::error!(
                 %stamp,
                 "a record of the catalog cannot be decoded; until the next snapshot, this node \
@@ -165,6 +167,18 @@ mod tests {
             replay.current().map(|catalog| catalog.version)
         });
         assert_eq!(Vec::from_iter(shown), [None, None, None, Some(3), Some(4)]);
+    }
+
+    #[test]
+    fn changes_that_name_a_wrong_version_leave_a_gap() {
+        for wrong_base in [0, 5] {
+            let mut replay = Replay::new(Stamp::ZERO);
+            for base in [0, wrong_base] {
+                let entry = Entry::Changes { base, changes: vec![Change::Served(base)] };
+                replay.follow(replay.read.plus(1), &encode(&entry));
+            }
+            assert_eq!((replay.gap, replay.current()), (Some(Stamp(2)), None));
+        }
     }
 
     #[test]

@@ -11,7 +11,6 @@ use tagline_log::{
     Appended, Client, Command, Failure, NodeId, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
     WriterSpec,
 };
-use tagline_metadata::protocol::decode;
 use tagline_metadata::{CATALOG_TAG, Catalog, Entry, Settings};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -158,7 +157,7 @@ async fn inherit(
     while let Some(batch) = reader.next().await.ok()? {
         for slice in batch.slices {
             // Only a later snapshot can make up for an entry that cannot be read.
-            let Some(entry) = decode(&slice.data) else {
+            let Some(entry) = catalog.decode_next(&slice.data) else {
                 (run, undecodable) = (None, Some(slice.mark.offset));
                 continue;
             };
