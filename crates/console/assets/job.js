@@ -57,9 +57,12 @@ function tile(label, value, note, mood = "") {
     html("span", {}, label), html("strong", {}, value), html("span", {}, note));
 }
 
-function lagTile({ lag, tasks_stalled, waiting_ms }) {
+function lagTile({ lag, tasks_stalled, tasks_unconfirmed, waiting_ms }) {
   if (tasks_stalled > 0) {
     return tile("Lag", count(lag), `stalled: no commit for ${duration(waiting_ms)}`, "warn");
+  }
+  if (tasks_unconfirmed > 0) {
+    return tile("Lag", count(lag), "unconfirmed: it may be more", "warn");
   }
   return tile("Lag", count(lag), "records yet to be processed");
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_compaction::CompactedReader;
 use tagline_dataflow::inspect::{self, Explanation};
-use tagline_log::{Client, Failure, ReadSpec, Seek, Slice, Tag};
+use tagline_log::{Client, Failure, ReadSpec, Seek, Slice, Tag, TagInfo};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -41,7 +41,7 @@ pub struct Place {
     offset: Option<u64>,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Page {
     /// The oldest offset that is retained.
     start: u64,
@@ -100,14 +100,43 @@ async fn patiently<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<
 }
 
 async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Page, Problem> {
-    let shard = tag.anchor();
     let info = client.survey(&[tag]).await?.pop().ok_or(Failure::Unknown)?;
     let (oldest, end) = (client.first(&info).await?, info.end_offset());
     let start = info.start_offset(oldest);
     let page_before =
         |offset| info.gaps.nth(info.gaps.count(0..offset).saturating_sub(PAGE_RECORDS));
     let from = offset.unwrap_or(page_before(end)).max(start);
-    let mut page = Page { start, end, older: page_before(from).max(start), records: Vec::new() };
+    let mut older_end = from;
+    if info.live_survivors().is_some() {
+        let first_from = |offset| {
+            let page = fill(client, &info, offset, Page::default());
+            page.map_ok(|page| page.records.first().map(|it| it.offset))
+        };
+        older_end = end_of_older(start, from.min(end), first_from).await?;
+    }
+    let older = page_before(older_end).max(start);
+    fill(client, &info, from, Page { start, end, older, records: Vec::new() }).await
+}
+
+/// The offset after the last record below `from`, or else `start`. Compaction leaves offsets without records.
+async fn end_of_older<F: Future<Output = Result<Option<u64>, Problem>>>(
+    mut start: u64,
+    mut from: u64,
+    first_from: impl Fn(u64) -> F,
+) -> Result<u64, Problem> {
+    let mut offset = from.saturating_sub(1);
+    while start < from {
+        match first_from(offset).await?.filter(|&it| it < from) {
+            Some(found) => start = found + 1,
+            None => from = offset,
+        }
+        offset = start.midpoint(from);
+    }
+    Ok(start)
+}
+
+async fn fill(client: &Client, info: &TagInfo, from: u64, mut page: Page) -> Result<Page, Problem> {
+    let (tag, shard) = (info.tag, info.tag.anchor());
     let (tag_starts, through) = match info.live_survivors().filter(|it| from < it.offsets.end) {
         Some(_) => Default::default(),
         None => {
@@ -168,7 +197,18 @@ fn text(bytes: &[u8]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn the_older_page_ends_with_the_previous_record_however_far_back_that_is() {
+        let survivors = [3, 4, 900, 5000];
+        let first_from =
+            |offset| std::future::ready(Ok(survivors.into_iter().find(|&it| it >= offset)));
+        let end = |from| end_of_older(0, from, first_from).now_or_never().unwrap().ok();
+        assert_eq!([3, 4, 900, 5000, 5001].map(end), [0, 4, 5, 901, 5001].map(Some));
+    }
 
     #[test]
     fn a_preview_shows_no_character_that_was_not_stored() {
