@@ -207,6 +207,17 @@ fn a_backup_gives_way_even_if_only_one_follower_is_short_of_room() {
 }
 
 #[test]
+fn a_backup_goes_on_beside_a_follower_that_was_short_of_room_before_it() {
+    let ((mut stage, writer, _), files) = (Stage::with_orders(200), MemoryFiles::new(1));
+    stage.disk(NODES[2]).set_capacity(stage.disk(NODES[2]).used_bytes() + (60 << 10));
+    stage.run_for(ms(1000));
+    stage.save(writer, ORDERS);
+    let client = stage.begin_slow_backup(&files);
+    stage.order(Command::Trim(vec![(ORDERS, Stamp::MAX)]));
+    stage.await_backup(client).unwrap();
+}
+
+#[test]
 fn a_deletion_in_the_middle_leads_to_a_new_cut_which_goes_on_from_what_was_copied() {
     let ((mut stage, writer, orders), files) = (Stage::with_orders(100), MemoryFiles::new(1));
     stage.save_many(writer, NOTES, 300);

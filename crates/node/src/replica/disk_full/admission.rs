@@ -12,7 +12,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb;
-use tagline_log::{Command, NodeId, ShardId, WriterId};
+use tagline_log::backup::BackupStep;
+use tagline_log::{Command, NodeId, Operation, ShardId, WriterId};
 use tagline_store::DiskSpace;
 
 use crate::context::Context;
@@ -38,6 +39,8 @@ pub(crate) struct DiskAdmission {
     pub(super) left_behind: BTreeSet<NodeId>,
     /// Until this tick, the leader's commits wait for this follower.
     needed_until_tick: u64,
+    /// The followers that were short of room when a backup last began.
+    short_before_backup: Vec<NodeId>,
 }
 
 /// For how many ticks a leader has been sending heartbeats to each voter since its last answer. After
@@ -160,11 +163,20 @@ impl Replica {
         self.counted_on(cx).into_iter().map(|node| cx.space_of(node)).fold(own, DiskSpace::max)
     }
 
-    /// Whether this replica or one that it hears from is short of room, even if no commit needs that one.
-    pub(crate) fn is_any_replica_short(&self, cx: &Context) -> bool {
-        let is_short =
-            |node| cx.space_of(node) >= DiskSpace::Low && cx.silence_ticks(node) <= ABSENCE_TICKS;
-        self.group_space(cx) >= DiskSpace::Low || self.peers(cx).into_iter().any(is_short)
+    /// Whether `operation` renews a backup that holds back trims which a replica needs. One that no commit
+    /// needs counts too, unless it was short of room before the backup began.
+    pub(crate) fn keeps_disk_full(&mut self, operation: &Operation, cx: &Context) -> bool {
+        let Operation::Command(Command::Backup((_, step))) = operation else { return false };
+        let mut short = self.peers(cx);
+        short.retain(|&it| {
+            cx.space_of(it) >= DiskSpace::Low && cx.silence_ticks(it) <= ABSENCE_TICKS
+        });
+        if matches!(step, BackupStep::Prepare { .. }) && self.state.backups.is_empty() {
+            self.room.short_before_backup.clone_from(&short);
+        }
+        let has_filled_one = short.iter().any(|it| !self.room.short_before_backup.contains(it));
+        self.state.backups.prolongs_deferral(operation)
+            && (has_filled_one || self.group_space(cx) >= DiskSpace::Low)
     }
 
     /// Cuts an append short at the first entry for which its receiver has no room. What is left still

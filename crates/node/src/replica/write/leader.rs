@@ -63,8 +63,7 @@ impl Replica {
         let leader = self.leader().filter(|&leader| leader != cx.me);
         let (lacks_commit_point, space) = (self.lacks_commit_point(), self.group_space(cx));
         let is_unproven = self.is_unproven_loss(&operation, cx);
-        let keeps_disk_full =
-            self.state.backups.prolongs_deferral(&operation) && self.is_any_replica_short(cx);
+        let keeps_disk_full = self.keeps_disk_full(&operation, cx);
         let queued = match self.leadership.as_mut().filter(|_| !lacks_commit_point) {
             None => Err(Refusal::NotLeader(leader)),
             Some(_) if is_unproven => Err(Refusal::Busy),
