@@ -79,6 +79,7 @@ impl<'a> Restore<'a> {
         let (mut catalog, old) = (source.catalog()?, source.snapshots());
         let describe = |it: &InitialNode| Node { rack: it.rack.clone(), ..Node::at(&it.address) };
         catalog.nodes = founders.iter().map(|it| (it.id, Arc::new(describe(it)))).collect();
+        catalog.settings.replicas = None;
         let first = genesis(&founders, (old.len() as u16).saturating_sub(1).max(1), replicas)?;
         // The way back to the last release stays open, unless the source's cluster had closed it.
         let formats = old.values().map(ShardSnapshot::format).chain([catalog.format()]);
@@ -147,6 +148,11 @@ fn disk_id(cluster: ClusterId, node: NodeId) -> DiskId {
 }
 
 impl Bootstrap {
+    /// Has the new cluster's controller give each shard so many replicas, as `tagline settings` would.
+    pub fn grow_to_replicas(&mut self, count: u8) {
+        self.catalog.settings.replicas = Some(count);
+    }
+
     /// Its bytes, with a checksum.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = format::encode(self);

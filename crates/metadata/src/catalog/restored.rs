@@ -35,6 +35,7 @@ impl Catalog {
         let first_cluster = Some(self.first_cluster(old));
         let origin = Origin { first_cluster, epoch_base, epochs_of_moves: OrdMap::new() };
         let new = Self::founded(cluster, topology, Default::default());
+        let may_grow = new.data_replicas() == 3 && new.nodes.len() >= 5;
         let with_rack = |(id, node): (&NodeId, &Arc<Node>)| {
             let rack = self.nodes.get(id).map(|it| it.rack.clone()).unwrap_or_default();
             (*id, Arc::new(Node { rack, ..Node::clone(node) }))
@@ -52,7 +53,10 @@ impl Catalog {
             draining: new.draining,
             milestones: new.milestones,
             removed_nodes: new.removed_nodes,
-            settings: Settings { replicas: None, ..self.settings },
+            settings: Settings {
+                replicas: self.settings.replicas.filter(|_| may_grow),
+                ..self.settings
+            },
             origin,
             ..self
         }

@@ -4,6 +4,7 @@ mod rendezvous;
 mod source;
 mod target;
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -75,17 +76,20 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let (source, name) = (&*contents, name.as_ref().unwrap_or(&contents.cluster().name));
     let shards = (source.snapshots().len() as u16).saturating_sub(1);
     let mut shape = Shape::restored(&args.shape, name, shards, is_secured)?;
-    let nodes = if create.is_empty() { shape.founders.into() } else { create.len() };
-    let former = source.catalog()?.data_replicas();
-    let replicas = args.shape.replicas.unwrap_or(default_replicas(former, nodes));
-    shape.replicas = replicas;
     let founders = if create.is_empty() { shape.checked_founders()? } else { create.clone() };
+    let catalog = source.catalog()?;
+    let former = catalog.data_replicas();
+    let wanted = args.shape.replicas.unwrap_or(default_replicas(former, &founders));
+    // If the old cluster grew to five, so does the new one. Its nodes' own options then still fit.
+    let grows = args.shape.replicas.is_none() && wanted == 5 && catalog.settings.replicas.is_some();
+    let replicas = if grows { 3 } else { wanted };
+    shape.replicas = replicas;
     let target = Target::new(&args.dir, &founders, *node)?;
     // What can be refused is refused before other machines count on this one.
     target.check_empty()?;
     args.time_ms(source)?;
     let draw = || Ok(Birth { id: rand::random(), time_ms: args.time_ms(source)? });
-    let plan = hash_plan(source, &founders, (name, replicas));
+    let plan = hash_plan(source, &founders, (name, replicas, wanted));
     let Birth { id, time_ms } = match node {
         Some(node) => rendezvous::agree(NodeId(*node), &founders, plan, draw)?,
         None => draw()?,
@@ -97,7 +101,10 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let identity = ClusterIdentity::new(name, id);
     let cluster =
         NewCluster { identity: identity.clone(), founders, replicas: replicas.into(), time_ms };
-    let restore = Restore::new(source, cluster)?;
+    let mut restore = Restore::new(source, cluster)?;
+    if grows {
+        restore.bootstrap.grow_to_replicas(5);
+    }
     let next_offset = restore.bootstrap.next_offset;
     let report = Report {
         new_cluster_id: Some(identity.id.to_string()),
@@ -119,8 +126,8 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let outcome = format!(
         "restored it as the new cluster {identity}, whose partitions go on at offset {next_offset}"
     );
-    if usize::from(replicas) < former {
-        eprintln!("each shard had {former} replicas, and has {replicas} in the new cluster");
+    if usize::from(wanted) < former {
+        eprintln!("each shard had {former} replicas, and has {wanted} on these nodes and racks");
     }
     report.print(&args.report, format_args!("{outcome}\n{next}"))
 }
@@ -137,9 +144,16 @@ impl Args {
     }
 }
 
-/// As many as the old cluster had and at least three, as far as there are nodes for them.
-fn default_replicas(former: usize, nodes: usize) -> u16 {
-    [5, 3].into_iter().find(|&count| usize::from(count) <= former.max(3).min(nodes)).unwrap_or(1)
+/// As many as the old cluster had and at least three, as far as there are nodes and racks for them.
+fn default_replicas(former: usize, founders: &[InitialNode]) -> u16 {
+    let mut racks = BTreeMap::<_, usize>::new();
+    founders.iter().for_each(|it| *racks.entry(&it.rack).or_default() += 1);
+    let most_on_one = 5_usize.div_ceil(racks.len()).max(2);
+    match racks.values().map(|&size| size.min(most_on_one)).sum() {
+        5_usize.. if former == 5 => 5,
+        3.. => 3,
+        _ => 1,
+    }
 }
 
 /// All that the machines of one restore must agree on.
@@ -165,8 +179,12 @@ mod tests {
 
     #[test]
     fn a_restored_cluster_has_fewer_replicas_than_the_old_one_only_for_lack_of_nodes() {
-        let on_nodes = |former| [1, 2, 3, 4, 5, 9].map(|nodes| default_replicas(former, nodes));
-        assert_eq!(on_nodes(5), [1, 1, 3, 3, 5, 5]);
-        assert_eq!([on_nodes(1), on_nodes(3)], [[1, 1, 3, 3, 3, 3]; 2]);
+        let node = |rack| format!("1=host:1@{rack}").parse().unwrap();
+        let layouts = ["a", "ab", "abc", "abca", "aaaaa", "aabbc", "aaabc"];
+        let on_racks = |former| {
+            layouts.map(|it| default_replicas(former, &Vec::from_iter(it.chars().map(node))))
+        };
+        assert_eq!(on_racks(5), [1, 1, 3, 3, 5, 5, 3]);
+        assert_eq!([on_racks(1), on_racks(3)], [[1, 1, 3, 3, 3, 3, 3]; 2]);
     }
 }
