@@ -5,6 +5,7 @@
 //! interrupted, the next run makes a plan for whatever is still stopped.
 
 mod explanation;
+mod lost_guests;
 mod lost_moves;
 mod lost_survivors;
 
@@ -81,6 +82,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             humantime::format_duration(Duration::from_secs(lead_ms / 1000))
         );
     }
+    lost_guests::check(plan, findings.catalog.as_ref())?;
     let is_repeat = findings.past.iter().any(|it| Some(it.plan) == args.confirm);
     match args.confirm {
         Some(confirmed) if is_repeat => {
@@ -101,7 +103,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ),
     }
     carry_out(admin.client(), plan, args.timeout).await?;
-    if plan.moves != KnownMoves::default() || findings.catalog.is_none() {
+    if plan.moves != KnownMoves::default()
+        || findings.catalog.as_ref().is_none_or(|it| it.format() < 21)
+    {
         finish(&admin, &examine(&admin).await?).await?;
     }
     Ok(line(explanation::next_steps(plan))?)
@@ -111,7 +115,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn finish(admin: &Admin, findings: &Findings) -> anyhow::Result<()> {
     let Findings { plan, past, catalog, .. } = findings;
     match catalog.as_ref().filter(|_| !past.is_empty() && plan.unplanned.is_empty()) {
-        Some(catalog) => lost_moves::repeat(admin, &plan.moves, catalog).await,
+        Some(catalog) => {
+            if catalog.format() < 21 {
+                lost_guests::admit(
+                    admin.client(),
+                    &past.iter().map(|it| it.shard).collect(),
+                    catalog,
+                )
+                .await?;
+            }
+            lost_moves::repeat(admin, &plan.moves, catalog).await
+        }
         None => Ok(()),
     }
 }
