@@ -264,8 +264,8 @@ pub async fn start<'a>(
         }
         ApiKey::Fetch => {
             let request = call.decode(frame)?;
-            // It drops what was decoded before it waits, and keeps far less for each partition.
-            caller.request_bytes.fetch_min(10 * len, Ordering::Relaxed);
+            // It drops what was decoded before it waits.
+            caller.request_bytes.store(4 * len + fetch::memory_bytes(&request), Ordering::Relaxed);
             Ok(async move { fetch::serve(&call, request).await }.boxed())
         }
         _ => start_plain(call, frame),

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse, TopicName};
-use tagline_log::Tag;
+use tagline_log::{Tag, TagInfo};
 use tagline_metadata::Right;
 use uuid::Uuid;
 
@@ -53,6 +53,13 @@ struct Want {
     records: Rope,
     /// The start and the end that the session's last answer gave.
     told: Option<(Option<u64>, u64)>,
+}
+
+/// About how much memory the partitions that a request names take until it is answered. Each may be
+/// asked about in the log, whose answer is in memory twice, and may be queued for a read of its history.
+pub fn memory_bytes(request: &FetchRequest) -> usize {
+    let partitions: usize = request.topics.iter().map(|it| it.partitions.len()).sum();
+    partitions * (size_of::<Want>() + 2 * size_of::<TagInfo>() + size_of::<OffsetStatus>())
 }
 
 pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<Rope, CloseReason> {
@@ -136,5 +143,19 @@ impl Want {
             .with_high_watermark(end)
             .with_last_stable_offset(end);
         Some(news.with_records(Some(Default::default())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+
+    use super::*;
+
+    #[test]
+    fn each_partition_counts_with_its_state_and_the_logs_answer_about_it() {
+        let topic = FetchTopic::default().with_partitions(vec![FetchPartition::default(); 5000]);
+        let request = FetchRequest::default().with_topics(vec![topic; 2]);
+        assert!(memory_bytes(&request) >= 10_000 * size_of::<(Want, TagInfo)>());
     }
 }
