@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use serde::Serialize;
 use tagline_log::{Client, ShardId, Tag, TagInfo};
-use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit, Retention, Stream};
+use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit, Retention, Stream, Subject};
 
 use crate::output::{self, line};
 
@@ -141,6 +141,8 @@ struct Summary<'a> {
     partitions: u32,
     retention: Retention,
     cleanup: &'static str,
+    /// False while one of its shards may still act on earlier settings.
+    is_confirmed: bool,
     /// The job whose output it is.
     written_by: Option<&'a str>,
 }
@@ -155,6 +157,7 @@ impl<'a> Summary<'a> {
             partitions: stream.partitions(),
             retention: stream.retention,
             cleanup: stream.cleanup.policy.name(),
+            is_confirmed: catalog.unaware_of(&Subject::Stream(stream.name.clone())).is_none(),
             written_by: owner.map(|job| job.plan.name.as_str()),
         }
     }
@@ -174,7 +177,8 @@ impl<'a> Summary<'a> {
             _ => retention,
         };
         let writer = self.written_by.map_or("clients".into(), |job| format!("job {job}"));
-        [self.name.into(), self.partitions.to_string(), retention, writer]
+        let doubt = if self.is_confirmed { "" } else { " (unconfirmed)" };
+        [self.name.into(), self.partitions.to_string(), retention + doubt, writer]
     }
 }
 
@@ -234,4 +238,35 @@ async fn describe(
             .map(|it| it.to_string())
     };
     Ok(output::table(["PARTITION", "SHARD", "START", "END", "SIZE"], extents.into_iter().map(row))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
+    use tagline_metadata::Change;
+
+    use super::*;
+
+    #[test]
+    fn a_raised_limit_is_marked_while_a_shard_may_still_delete_by_the_old_one() {
+        let mut catalog = Catalog::default();
+        let shown = [1000, 2000].map(|ms| {
+            let stream = Stream {
+                name: "orders".into(),
+                space: 100,
+                homes: vec![ShardId(1)],
+                retention: Retention { ms: Some(ms), partition_bytes: None, stream_bytes: None },
+                cleanup: Default::default(),
+                has_append_time: false,
+                inert_settings: Default::default(),
+                max_batch_bytes: None,
+                owner: None,
+                former_owner: None,
+                is_size_asked_for: false,
+            };
+            catalog.apply(&Change::Stream(stream.clone().into()));
+            Summary::of(&catalog, &stream).row()[2].clone()
+        });
+        assert_eq!(shown, ["1s", "2s (unconfirmed)"]);
+    }
 }
