@@ -103,8 +103,8 @@ fn the_top_rows_of_a_table_that_changes() {
 #[test]
 fn the_maximum_of_a_table_that_changes() {
     let sql = format!(
-        "{PRODUCTS} CREATE TABLE result (about STRING PRIMARY KEY, price BIGINT);
-        INSERT INTO result SELECT about, MAX(price) FROM products GROUP BY about"
+        "{PRODUCTS} CREATE TABLE result (about STRING PRIMARY KEY, label STRING);
+        INSERT INTO result SELECT about, MAX(CAST(price AS STRING) || about) FROM products GROUP BY about"
     );
     assert_eq!(assert_linear(&sql, 3_000, products).len(), 1);
 }
