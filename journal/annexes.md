@@ -9,5 +9,5 @@
 | **Stores that are numbered after an existing one, and are no part of the shape** | Chosen. |
 
 An annex follows its host through upgrades and rescales (`dataflow/src/graph/annex.rs`). It logs nothing until the cluster uses format 21, so the last release can read all state until `upgrade finish`.
-Until then the operators work as they did, with their old costs. `tagline job state` does not show annexes.
+Until then the operators work as they did, with their old costs. `tagline job state` shows the rows and versions in annexes, but not indexes or distinct values.
 `tests/cases/hot-keys-go-on-from-the-last-release` takes jobs through that upgrade and back. Workers learn of the format from their duties, so they need no restart after the finish.

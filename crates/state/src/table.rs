@@ -336,3 +336,12 @@ impl<K: Data, V: Data> Table<K, V> {
         }
     }
 }
+
+impl<K: Data, Q: Data, V: Data> Table<(K, Q), V> {
+    /// What shows each entry under the first part of its key.
+    #[doc(hidden)]
+    pub fn view_by_first_part(&self) -> View {
+        let table = self.share();
+        Box::new(move |viewer| table.for_each(|(key, _), value| viewer.show(&key, None, value)))
+    }
+}

@@ -389,6 +389,18 @@ impl<K: Key> State<K> {
         self.annex(host, AnnexKind::Keyed)
     }
 
+    /// Has inspections show the entries of such a table as further entries of its host.
+    #[doc(hidden)]
+    pub fn show_with_host<Q: Data, V: Data>(&mut self, host: &str, table: &Table<(K, Q), V>) {
+        let (mut graph, annexed) = (self.graph.borrow_mut(), table.view_by_first_part());
+        let view = &mut graph.host(host).view;
+        let own = std::mem::replace(view, Box::new(|_| {}));
+        *view = Box::new(move |viewer| {
+            own(viewer);
+            annexed(viewer);
+        });
+    }
+
     pub(crate) fn annex<Q: Data, V: Data>(&mut self, host: &str, kind: AnnexKind) -> Table<Q, V> {
         let mut table = Table::new();
         let stores = [table.store(), self.add_overflow(&mut table)];

@@ -50,12 +50,9 @@ pub(super) struct Versions<K, R> {
 
 impl<K: Key, R: Data + Clone> Versions<K, R> {
     pub fn new(state: &mut State<K>, name: &str) -> Self {
-        Self {
-            queued: state.queues(name),
-            strays: state.annex(name, AnnexKind::LikeHost),
-            stray_ranks: state.annexed_lists(name),
-            gate: state.annex_gate(),
-        }
+        let (queued, strays) = (state.queues(name), state.annex(name, AnnexKind::LikeHost));
+        state.show_with_host(name, &strays);
+        Self { queued, strays, stray_ranks: state.annexed_lists(name), gate: state.annex_gate() }
     }
 
     fn queued_at(&mut self, key: &K, number: u64) -> Option<Place> {

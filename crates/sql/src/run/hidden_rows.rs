@@ -23,9 +23,11 @@ pub(super) struct HiddenRows {
 
 impl HiddenRows {
     pub fn new(state: &mut State<SmolStr>) -> Self {
+        let (recent, older) = (state.table(NAME).on_demand(), state.annexed_table(NAME));
+        state.show_with_host(NAME, &older);
         Self {
-            recent: state.table(NAME).on_demand(),
-            older: state.annexed_table(NAME),
+            recent,
+            older,
             numbers: state.annexed_lists(NAME),
             index: RowIndex::new(state, NAME),
             gate: state.annex_gate(),

@@ -84,6 +84,22 @@ fn a_row_that_is_written_again_outlives_a_deletion_that_was_logged_after_its_tim
 }
 
 #[test]
+fn versions_that_came_far_out_of_order_are_shown_and_let_go_like_any_others() {
+    for (hours, expected) in [(0, 100), (2, 1)] {
+        let mut job = rehearse(by_time, 1, 2);
+        (0..100).rev().for_each(|time| job.send("rows", "7", &(time, time)));
+        for time in [9_000_000, 9_000_001] {
+            job.send("events", "", &(7, time, 0));
+            assert_eq!(job.take::<Joined>("out"), [(0, Some(99))]);
+            job.pass_age(Duration::from_hours(hours));
+            job.run();
+        }
+        let entries = job.into_tasks().1.into_iter().flat_map(|task| task.view(1, None));
+        assert_eq!(entries.filter(|(state, _)| state == "rows").count(), expected);
+    }
+}
+
+#[test]
 fn a_deletion_with_a_time_of_its_own_also_ends_an_older_row_that_is_logged_after_it() {
     fn define(job: &mut Job) {
         let table = job.read_table(TableSource::new("rows", |message| {
