@@ -127,10 +127,13 @@ fn decode(text: &str) -> Option<Plan> {
     let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
     let (mut plan, rest) =
         in_format(SECOND_VERSION_FORMAT, || postcard::take_from_bytes::<Plan>(&bytes)).ok()?;
+    let mut has_keys = !plan.sink.primary_key.is_empty();
+    plan.root.visit_mut(&mut |node| has_keys |= node.keys > 0 || node.is_updating());
     match version {
         "1" => plan.root.visit_mut(&mut |node| {
             if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {
                 table.has_lost_key_format = table.primary_key.len() == 1;
+                table.ignores_schema = has_keys;
             }
             keep_former_rounding(node);
             // These may make the keys of state and of records, so they stay even where nothing is retracted.

@@ -22,6 +22,9 @@ pub(crate) struct Table {
     /// Whether one may have been declared, but the plan is of the first version.
     #[serde(skip)]
     pub has_lost_key_format: bool,
+    /// Whether Connect's schema is ignored, because the plan is of the first version and has made keys without it.
+    #[serde(skip)]
+    pub ignores_schema: bool,
 }
 
 impl Table {

@@ -132,7 +132,7 @@ impl RowReader {
     fn decode_envelope(&self, message: &Message<'_>) -> Result<Option<String>, Fault> {
         let ([0, _, _, _, _, whole @ ..] | whole) = message.value.unwrap_or_default();
         let whole = whole.strip_prefix("\u{feff}".as_bytes()).unwrap_or(whole);
-        if message.json().is_none_or(|it| it.len() == whole.len()) {
+        if self.table.ignores_schema || message.json().is_none_or(|it| it.len() == whole.len()) {
             return Ok(None);
         }
         let Table { columns, primary_key, .. } = &self.table;

@@ -103,3 +103,18 @@ fn an_old_job_rounds_its_keys_as_it_always_has() {
         assert_eq!(contents(job.take_records("r")), [r#"{"k":0.28,"v":0.29}"#], "{query}");
     }
 }
+
+#[test]
+fn an_old_job_makes_the_keys_that_it_did_of_connects_dates() {
+    for (version, day) in [("1.", "20822"), ("2.", "2027-01-04")] {
+        let mut spec = spec(
+            "CREATE TABLE t (k STRING); CREATE TABLE r (k STRING PRIMARY KEY, n BIGINT); INSERT INTO r SELECT k, COUNT(*) FROM t GROUP BY k",
+        );
+        spec.params.get_mut(PLAN_PARAM).unwrap().replace_range(..2, version);
+        let mut job = Rehearsal::with(SQL, &spec).unwrap();
+        let field = json!({"field": "k", "type": "int32", "name": "io.debezium.time.Date"});
+        job.send("t", "", &json!({"schema": {"fields": [field]}, "payload": {"k": 20822}}));
+        let rows = contents(job.take_records("r")).concat();
+        assert!(rows.contains(day), "{rows}");
+    }
+}
