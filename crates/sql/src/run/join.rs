@@ -10,11 +10,13 @@ use super::input::{KeyedRows, KeyedUpdate};
 use super::kept_rows::{Kept, KeptRows};
 use super::rejects::Rejected;
 use crate::plan::{Join, Lookup};
-use crate::value::{GroupKey, PackedRow, Row, Value};
+use crate::value::{GroupKey, PackedRow, Row, Value, text_bytes};
 
 /// An event that may make more pairs than this is handled in steps, between which the task can commit.
-const MAX_PAIRS_AT_ONCE: u64 = 1 << 10;
-const PAIRS_PER_STEP: u64 = 64;
+const MAX_PAIRS_AT_ONCE: u64 = 32;
+/// A step ends only once its changes are so large. So an event with few partners takes effect at once, however many
+/// rows it has to try.
+const STEP_BYTES: usize = 256 << 10;
 
 /// Its own rows have `width` columns.
 pub(super) fn within(
@@ -207,17 +209,28 @@ impl Process for Joining {
 
     fn go_on(&mut self, out: &mut Out<'_, Joined>) {
         self.unfinished.go_on(out, |Pairing { key, side, input, rest }, out| {
-            let end = rest.end.min(rest.start + PAIRS_PER_STEP.div_ceil(input.len() as u64));
-            let (numbers, mut changes) =
-                (std::mem::replace(&mut rest.start, end)..end, Changes::new());
-            for counted in &mut *input {
-                self.pairer.meet((key, *side), counted, numbers.clone(), (&mut changes, out));
+            let (mut changes, mut bytes) = (Changes::new(), 0);
+            while bytes < STEP_BYTES
+                && let Some(number) = rest.next()
+            {
+                let before = changes.len();
+                for counted in &mut *input {
+                    self.pairer.meet(
+                        (key, *side),
+                        counted,
+                        number..number + 1,
+                        (&mut changes, out),
+                    );
+                }
+                let bytes_of = |it: &Change| size_of_val(&it.row[..]) + text_bytes(&it.row);
+                bytes += changes[before..].iter().map(bytes_of).sum::<usize>();
             }
-            if end == rest.end {
+            let is_finished = rest.start == rest.end;
+            if is_finished {
                 input.drain(..).for_each(|it| self.pairer.finish((key, *side), it, &mut changes));
             }
             emit(changes, out);
-            end == rest.end
+            is_finished
         });
     }
 }

@@ -224,3 +224,34 @@ fn a_row_of_a_keyed_table_that_is_too_large_to_shuffle_is_rejected() {
         assert_eq!(contents(job.take_records("result")), [r#"{"id":"a","body":"x"}"#]);
     }
 }
+
+#[test]
+fn an_update_with_one_partner_among_many_rows_deletes_nothing() {
+    let mut job = job(&format!(
+        "{ORDERS} CREATE TABLE bands (currency STRING, low INT); CREATE TABLE result (id INT PRIMARY KEY, low INT);
+        INSERT INTO result SELECT id, low FROM orders o JOIN bands b ON o.currency = b.currency AND status BETWEEN low AND low + 9"
+    ));
+    send(
+        &mut job,
+        &Vec::from_iter((0..2_000).map(|it| ("bands", json!({"currency": "EUR", "low": 10 * it})))),
+    );
+    job.run();
+    for status in [5, 19_000] {
+        send(&mut job, &[order(1, "EUR", status)]);
+        assert_eq!(
+            Vec::from_iter(job.take_records("result").iter().map(|it| it.is_deletion)),
+            [false]
+        );
+    }
+}
+
+#[test]
+fn a_wide_row_with_some_partners_is_joined_in_small_commits() {
+    let sql = format!(
+        "{ORDERS} CREATE TABLE result (id INT PRIMARY KEY, symbol STRING);
+        INSERT INTO result SELECT id, symbol FROM orders o JOIN currencies c ON o.currency = c.currency"
+    );
+    let orders = (0..200).map(|id| order(id, "EUR", 0));
+    let cost = cost_of(&sql, &Vec::from_iter(orders.chain([currency(&"x".repeat(300))])));
+    assert!(cost.largest_commit_bytes < 1 << 20, "{cost:?}");
+}
