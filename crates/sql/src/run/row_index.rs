@@ -6,9 +6,9 @@ use tagline_stream::{Key, SortedLists, State};
 /// For each key, the hash and the number of each row.
 pub(super) struct RowIndex<K>(SortedLists<K, (u64, u64)>);
 
-/// This is a stored format.
+/// This is a stored format. Its 35 bits take five bytes, and each change logs a page of them.
 fn hash(row: &[u8]) -> u64 {
-    SipHasher13::new().hash(row)
+    SipHasher13::new().hash(row) >> 29
 }
 
 impl<K: Key> RowIndex<K> {
