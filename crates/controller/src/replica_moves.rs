@@ -162,7 +162,7 @@ impl<'a> Planner<'a> {
 
     /// A move whose newcomer has run out of room would never end.
     fn roomier_newcomer(&self, _: ShardId, place: &Placement) -> Option<Placement> {
-        let old = *place.replicas.last().filter(|id| self.full.contains(id))?;
+        let old = *place.replicas.iter().rfind(|id| self.full.contains(id))?;
         let is_moving =
             !place.leaving.is_empty() && place.replicas.iter().all(|id| self.fresh.contains(id));
         let new = self.spare(place, old).filter(|id| is_moving && !self.full.contains(id))?;

@@ -75,9 +75,9 @@ impl ReplicaPlacer {
     pub fn handle_beat(&mut self, catalog: &Catalog, beat: &NodeHeartbeat) -> Vec<Change> {
         self.silent.insert(beat.id, 0);
         self.led.insert(beat.id, beat.led.clone());
-        let is_newcomer =
-            |it: &Placement| !it.leaving.is_empty() && it.replicas.last() == Some(&beat.id);
-        if beat.has_stalled_copy && catalog.shards.values().any(is_newcomer) {
+        let is_moving_there =
+            |it: &Placement| !it.leaving.is_empty() && it.replicas.contains(&beat.id);
+        if beat.has_stalled_copy && catalog.shards.values().any(is_moving_there) {
             self.stalled.insert(beat.id, self.next_round);
         }
         if self.heard.insert(beat.id) {

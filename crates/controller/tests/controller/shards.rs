@@ -84,6 +84,24 @@ fn a_spare_that_runs_out_of_room_gives_way_to_another_and_is_not_tried_again_at_
     assert_eq!(world.catalog.topology_version(), version);
 }
 
+#[test]
+fn a_full_spare_gives_way_although_its_shard_has_got_another_newcomer_since() {
+    let mut world = World::new(0);
+    world.edit(Edit::Configure(vec![Setting::Replicas(5)])).unwrap();
+    world.run(millis(60_000));
+    let dead = [1, 2].map(|id| world.live_nodes.remove(&NodeId(id)).unwrap());
+    world.is_copying = true;
+    for (id, like) in [(7, 0), (8, 1), (9, 0)] {
+        let node = Node { address: format!("spare:{id}"), ..dead[like].clone() };
+        world.edit(Edit::AddNode(NodeId(id), node.clone())).unwrap();
+        world.live_nodes.insert(NodeId(id), node);
+    }
+    world.run(millis(40_000));
+    (world.is_copying, world.small_node) = (false, Some(NodeId(7)));
+    world.run(millis(30_000));
+    assert_eq!(replicas_per_node(&world.catalog)[6], 0);
+}
+
 /// The lost rack may return at any moment. If another dies just then, only that one is down.
 #[test]
 fn healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {

@@ -176,7 +176,7 @@ pub struct Due {
     /// The event time for which it was set.
     pub time: Time,
     /// Whether it was set for a time that its operator's own watermark had passed. A commit may come before it
-    /// only if that watermark can be [saved](super::annex::SavedWatermark).
+    /// only if that watermark can be saved.
     pub is_overdue: bool,
 }
 

@@ -35,7 +35,12 @@ impl<const N: u32> FieldSince<N> {
         S: Serializer,
     {
         if !is_current(N, serializer.is_human_readable()) && *field == T::default() {
-            return serializer.serialize_unit_struct("Absent");
+            // Released builds take such a field of their own formats into a shard's digest.
+            return serializer.serialize_unit_struct(if N <= 20 {
+                "Placeholder"
+            } else {
+                "Absent"
+            });
         }
         VariantSince::<N>::serialize(field, serializer)
     }

@@ -152,7 +152,6 @@ impl<'a> ser::Serializer for &'a mut Hasher {
         serialize_f64(value: f64) => value.to_bits();
         serialize_none() => 0;
         serialize_unit() => 0;
-        serialize_unit_struct(_: Name) => 0;
         serialize_unit_variant(_: Name, variant: u32, _: Name) => variant.into();
     }
 
@@ -163,6 +162,11 @@ impl<'a> ser::Serializer for &'a mut Hasher {
         serialize_struct(_: Name, _: usize) => 0;
         serialize_tuple_variant(_: Name, variant: u32, _: Name, _: usize) => variant.into();
         serialize_struct_variant(_: Name, variant: u32, _: Name, _: usize) => variant.into();
+    }
+
+    /// An unused [later field](crate::FieldSince) adds nothing, or an older build would get another digest.
+    fn serialize_unit_struct(self, name: Name) -> Result<(), Error> {
+        if name == "Absent" { Ok(()) } else { self.add(0) }
     }
 
     fn serialize_u128(self, value: u128) -> Result<(), Error> {
@@ -241,6 +245,20 @@ mod tests {
             let differs = |&round: &u64| digest(&changed, round) != digest(&whole, round);
             assert_eq!((100..164).filter(differs).count(), 1);
         }
+    }
+
+    #[test]
+    fn a_field_that_format_20_lacks_changes_no_digest_until_it_is_used() {
+        #[derive(serde::Serialize)]
+        struct Released(u64, ());
+        #[derive(serde::Serialize)]
+        struct Grown(
+            u64,
+            #[serde(with = "crate::FieldSince::<20>")] u64,
+            #[serde(with = "crate::FieldSince::<21>")] u64,
+        );
+        assert_eq!(digest(&Grown(7, 0, 0), 0), digest(&Released(7, ()), 0));
+        assert_ne!(digest(&Grown(7, 0, 1), 0), digest(&Grown(7, 0, 0), 0));
     }
 
     #[test]
