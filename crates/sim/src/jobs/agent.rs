@@ -7,8 +7,8 @@ use std::time::Duration;
 use tagline_controller::{Asker, Controller};
 use tagline_log::protocol::{self as log, RequestId, Response};
 use tagline_log::{
-    CallId, Event, NodeId, ReadKey, ReadSpec, Record, Session, ShardId, Topology, WriterId,
-    WriterKey, WriterSpec,
+    CallId, Command, Event, NodeId, ReadKey, ReadSpec, Record, Session, ShardId, Topology,
+    WriterId, WriterKey, WriterSpec,
 };
 use tagline_metadata::protocol::{NodeHeartbeat, Reply, Request, decode, encode};
 use tagline_metadata::ticker::{self, Ticker};
@@ -44,6 +44,7 @@ struct Office {
     next_tick: Duration,
     ticker: Ticker,
     ticker_calls: BTreeMap<CallId, ticker::Call>,
+    policy_calls: BTreeMap<CallId, ShardId>,
     next_round: Duration,
 }
 
@@ -67,6 +68,7 @@ impl Agent {
                 next_tick: now,
                 ticker: Ticker::default(),
                 ticker_calls: BTreeMap::new(),
+                policy_calls: BTreeMap::new(),
                 next_round: now,
             }
         });
@@ -125,7 +127,12 @@ impl Program for Agent {
                     numbers.for_each(|_| office.controller.handle_saved())
                 }
                 Event::Answered { call, result } => {
-                    let call = office.ticker_calls.remove(&call).expect("only the ticker calls");
+                    if let Some(shard) = office.policy_calls.remove(&call) {
+                        office.controller.handle_enforced(shard, result.map(drop));
+                        continue;
+                    }
+                    let call =
+                        office.ticker_calls.remove(&call).expect("the ticker makes all others");
                     office.ticker.handle_answer(call, result);
                 }
                 _ => {}
@@ -146,6 +153,11 @@ impl Program for Agent {
         }
         while let Some((call, command)) = office.ticker.poll_call() {
             office.ticker_calls.insert(self.session.call(call.shard, command), call);
+        }
+        while let Some((shard, policy)) = office.controller.poll_policy() {
+            office
+                .policy_calls
+                .insert(self.session.call(shard, Command::Enforce(policy.into())), shard);
         }
         let Office { controller, writer, next_tick, .. } = office;
         if now >= *next_tick {
