@@ -16,10 +16,16 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [`job upgrade --wait 500000000000y` panicked](a-very-long-wait-panics.md)
 - [`clock accept` took clocks that had gone back since the operator saw them](accept-takes-clocks-that-went-back.md)
 - [The simulator took a step of time that its operator had accepted for a broken promise](acceptance-at-a-new-leader.md)
+- [An added input broke a job of one partition](added-input-breaks-a-job-of-one-partition.md)
+- [An added input did not hold windows open](added-input-does-not-hold-windows-open.md)
+- [An added output reset totals](added-output-resets-totals.md)
+- [An added window skipped input that read ahead](added-window-skips-input-that-reads-ahead.md)
 - [An administrator who had logged in could vouch for a node, but not give up its lost records](administrator-cannot-give-up-lost-records.md)
+- [Aged timers fired early after an upgrade](aged-timers-fire-early-after-an-upgrade.md)
 - [An idle worker lost its cluster when all the nodes were replaced](an-idle-worker-follows-the-cluster.md)
 - [A disk of a history that a restore had undone could hand on its slices, and keep its trims](an-undone-disk-leaked-slices-and-trims.md)
 - [A key that is an array was not found by its slice](array-key-is-not-found-by-its-slice.md)
+- [An as-of join once gave an older version than expected](as-of-join-once-missed-a-version.md)
 - [A default limit on size deleted input that the user had asked to keep](asked-retention-is-cut-short.md)
 - [An attached partition rejected a good record](attached-partition-rejects-a-good-record.md)
 - [The audit demanded records of a shard whose disks it kept full](audit-demands-records-of-full-disks.md)
@@ -27,6 +33,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A backlog never fitted a statement timeout](backlog-never-fits-a-statement-timeout.md)
 - [The backlogs of several shards, arriving together, filled a follower's disk, and trims could not commit](backlogs-of-many-shards-fill-a-follower.md)
 - [A backup gave an administrator password hashes](backup-gives-an-administrator-secrets.md)
+- [A backup had an effect without its cause](backup-has-an-effect-without-its-cause.md)
 - [A backup kept one follower's disk full](backup-keeps-a-followers-disk-full.md)
 - [Backups kept failing after a recovery of many shards](backups-keep-failing-after-a-recovery.md)
 - [A bad record stopped a sink that had rejects](bad-record-stops-a-sink-with-rejects.md)
@@ -36,6 +43,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A batch SELECT chased a compacted table](batch-select-chases-a-compacted-table.md)
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
 - [What went wrong](cancelled-rescale-undoes-the-standbys.md)
+- [A catalog record that named a wrong version was skipped in silence](catalog-record-with-a-wrong-base-is-skipped.md)
 - [Nothing warned before certificates expired](certificates-expire-without-warning.md)
 - [A user could undo the change that was to lock that user out](changed-user-undoes-the-change.md)
 - [`tagline chaos` failed a node that had made room](chaos-fills-a-disk-in-vain.md)
@@ -55,6 +63,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Compaction changed the timestamps that Sarama reads](compaction-changes-the-timestamps-that-sarama-reads.md)
 - [A key's events from one partition changed order when they took different ways through a job.](connect-reorders-one-partitions-events.md)
 - [Connect's logical types were stored as other values](connects-logical-types-are-stored-as-other-values.md)
+- [The console hid an unconfirmed lag, and repeated a compacted topic's page](console-hides-doubt-and-repeats-a-page.md)
 - [A consumer was sent back to the end of the partition, and not to the cut, if an outage followed a restore](consumer-skips-after-restore-and-outage.md)
 - [A consumer skipped records after a restore, if it woke before a controller had started](consumer-skips-after-restore-without-controller.md)
 - [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)
@@ -66,9 +75,11 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A leader kept the lead although the only majority that it reached had a hung disk](cut-off-leader-beside-a-hung-disk.md)
 - [A node that was cut off answered 404 for a new job](cut-off-node-answers-404-for-a-new-job.md)
 - [After a power cut, all three replicas waited for a dead node that had never had a vote](dead-newcomer-stops-the-old-replicas.md)
+- [Debezium's interval was a million times too long](debeziums-interval-is-a-million-times-too-long.md)
 - [A full follower that put off its copy let one failure lose records or stop a shard for good](deferred-copy-loses-records.md)
 - [Timers behind an event that waited for its state all fired in one commit.](deferred-timers-make-a-huge-commit.md)
 - [A deleted ACL stayed in force](deleted-acl-stays-in-force.md)
+- [Deleted records were served after two moves](deleted-records-are-served-after-two-moves.md)
 - [A deleted topic kept its room in the producer table, and could have a producer forgotten early](deleted-topics-crowd-the-producer-table.md)
 - [Deleting other topics starved compaction](deleting-other-topics-starves-compaction.md)
 - [A deletion removed another key's row](deletion-removes-another-keys-row.md)
@@ -84,13 +95,16 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Dropping an idle timeout gave one table another's entries](dropping-an-idle-timeout-mixes-up-state.md)
 - [Each upsert logged all earlier rows of its key again](each-upsert-rewrites-all-earlier-rows-of-its-key.md)
 - [A controller went on confirming edits behind a record that nobody could decode](edits-after-an-undecodable-record.md)
+- [An empty node was refused after a restore of five replicas](empty-node-is-refused-after-a-restore-of-five-replicas.md)
 - [An empty stream counted as written after a restore](empty-stream-counts-as-written-after-a-restore.md)
 - [A producer whose batches are all equal is refused from its next epoch on](equal-batches-are-refused-after-a-new-epoch.md)
 - [Events that followed a watermark of `Time::MAX` were taken in an order that depended on timing](events-after-the-end-of-time.md)
 - [A consumer at an expired offset got no error while records that were given up followed the trim](expired-offset-before-a-loss-gives-no-error.md)
 - [An expired last tombstone made consumers loop or stick](expired-tombstone-loops-and-sticks-consumers.md)
 - [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
+- [Failed reads were reported as "no longer retained"](failed-reads-are-called-no-longer-retained.md)
 - [A failed sink marked a stream as its results](failed-sink-marks-a-stream-as-its-results.md)
+- [A failing task locked a rescale, and the upgrade that would cure it](failing-task-locks-a-rescale-and-its-cure.md)
 - [After a failover, librdkafka was told that the log had been truncated, although nothing was restored](false-truncation.md)
 - [Clocks that all run fast age records early (open)](fast-clocks-age-records-early.md)
 - [A field in another case beat the column's own](field-in-another-case-beats-the-columns-own.md)
@@ -116,6 +130,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Seven expressions differed from Flink](functions-differ-from-flink-unlisted.md)
 - [Once one producer with timestamps in the future was forgotten, older producers of its user were refused for good](future-timestamps-shut-producers-out.md)
 - [The greatest timestamp was that of a deleted record](greatest-timestamp-is-not-found-after-delete-records.md)
+- [A group missed partitions that were added during a failover](group-misses-partitions-added-during-a-failover.md)
 - [A node never started the group coordinator of a shard that its catalog did not have yet](groups-cannot-be-listed-after-a-restart.md)
 - [One user's groups could take 512 MiB on every shard, all of it on one node](groups-fill-every-shard.md)
 - [A login that was begun before a user's removal could be finished after it](half-done-login-outlives-removal.md)
@@ -134,15 +149,22 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [An interrupted `restore --node` waited for ever when it was run again](interrupted-node-restore-waits-for-ever.md)
 - [When a Java producer's batch expired, the unanswered batches behind it were stored twice](java-doubles-behind-an-expired-batch.md)
 - [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
+- [A job keeps a quiet input's last batch for ever](job-keeps-its-last-batch-for-ever.md)
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
+- [A new job stops for good at survivors that were given up](job-stops-for-good-at-given-up-survivors.md)
+- [A join of format 20 could swap its sides](join-from-the-last-release-swaps-its-sides.md)
 - [A join of a hot key stalled after a takeover](join-of-a-hot-key-stalls-after-a-takeover.md)
 - [The key format json was ignored](json-key-format-is-ignored.md)
+- [A KafkaJS producer is refused for good by a topic that was created again](kafkajs-producer-is-refused-for-good-by-a-new-topic.md)
+- [A KafkaJS producer never recovered from the retry of its first batch](kafkajs-producer-never-recovers-from-a-retry.md)
+- [A key format that was added to a job was ignored](key-format-added-to-a-job-is-ignored.md)
 - [`status` listed a hung or far-behind replica as in sync](lagging-replica-is-listed-as-in-sync.md)
 - [On a backlog of large batches, tables stayed in memory whatever the worker's budget](large-batches-starve-eviction.md)
 - [A large row of a keyed table stopped its job for good](large-row-of-a-keyed-table-stops-its-job.md)
 - [The last reading of a chaos run could lose a race with retention](last-reading-races-retention.md)
 - [What went wrong](lasting-push-back-loses-clicks.md)
 - [A late request from a disk that had gone superseded the one in its place](late-enrolment-supersedes-a-living-disk.md)
+- [Late events were lost in a rollout](late-events-are-lost-in-a-rollout.md)
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
 - [A leader counts on a follower that cannot write, although another could serve](leader-counts-on-a-follower-that-cannot-write.md)
 - [A leader counted on a follower whose disk hung, although a full one could serve](leader-counts-on-a-follower-whose-disk-hangs.md)
@@ -154,7 +176,9 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
 - [A lookup was stale after a rescale that its node had missed](lookup-is-stale-after-a-missed-rescale.md)
 - [Lookups denied IP addresses and the empty key](lookups-deny-addresses-and-the-empty-key.md)
+- [Lookups missed keys whose state was moving](lookups-miss-keys-whose-state-moves.md)
 - [Consumers could not pass a partition's first or last record after it was given up](lost-first-record-loops-consumers.md)
+- [A task's lost move could not be made again](lost-move-of-a-task-cannot-be-made-again.md)
 - [A record that every replica had lost stopped its shard's retention, with no warning and no way out](lost-record-stops-retention-in-silence.md)
 - [A virtual machine that was restored with its memory was not noticed](machine-restored-with-its-memory.md)
 - [A record is lost with the majority of disks that had it](majority-of-disks-destroyed.md)
@@ -166,24 +190,30 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The metrics could show a stalled job as well, with no sign of doubt](metrics-hide-an-unconfirmed-lag.md)
 - [A migration called a sound join damaged](migrate-calls-a-sound-join-damaged.md)
 - [A migration multiplied producers by users](migrate-multiplies-producers-by-users.md)
+- [A migration parted keys from their state](migrate-parts-keys-from-their-state.md)
 - [`min.insync.replicas` was not reported](min-insync-replicas-is-not-reported.md)
 - [The MirrorMaker settings in the guide were not safe](mirrored-aborted-clicks-are-charged.md)
 - [What went wrong](more-partitions-hold-back-rows-of-closed-windows.md)
 - [A move deleted records of a stream that was below its limit](move-deletes-records-below-the-stream-limit.md)
+- [A move of state lost an impression whose fingerprint collided](move-loses-a-colliding-impression.md)
 - [A moved partition forgot its first offset](moved-partition-forgets-its-first-offset.md)
 - [One user's seeks queued in a node's store without limit](native-calls-queue-without-limit.md)
 - [Searches that came faster than the disk answered them took all of a node's memory](native-queries-take-all-memory.md)
 - [A copy that commits needed waited half a minute for peers that were gone](needed-copy-is-slow.md)
 - [A node with a new disk waited for ever beside two whole peers](new-disk-beside-drained-nodes.md)
+- [A node on a new disk waits across a cut link](new-disk-waits-across-a-cut-link.md)
 - [When the rest of a stored batch no longer fitted in one, librdkafka's new epoch stored it twice](new-epoch-cuts-a-stored-batch.md)
 - [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
 - [A node that was off while all its peers were replaced ran on alone](node-outlives-all-its-peers.md)
 - [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
 - [Unused consumer groups never lapsed if their coordinator changed within a week, until no new group fitted](old-groups-never-lapse.md)
+- [An old job's deletions were rejected by its own table](old-jobs-deletions-are-rejected-by-its-own-table.md)
+- [An old job's statement no longer resumed it](old-jobs-statement-no-longer-resumes-it.md)
 - [A group was given its offset in a deleted topic for the new topic of that name](old-offset-in-a-topic-made-again.md)
 - [An older database doubled the rejects](older-database-doubles-rejects.md)
 - [An older database kept deleted rows](older-database-keeps-deleted-rows.md)
 - [One click stopped the invoices](one-click-stops-the-invoices.md)
+- [One full follower made every backup fail](one-full-follower-fails-every-backup.md)
 - [The waiting clicks of one impression id were all released in one commit, which killed each worker in turn.](one-hot-impression-id-kills-every-worker.md)
 - [One large record stopped a partition's compaction](one-large-record-stops-compaction.md)
 - [One late event with a repeating timer killed each worker in turn](one-late-event-with-a-repeating-timer-kills-each-worker.md)
@@ -191,6 +221,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [One reader could take all of a node's memory, by subscriptions or by slow fetches](one-reader-takes-all-memory.md)
 - [A group of three stops if one replica is gone and another crashes](one-replica-gone-and-another-crashed.md)
 - [One ListGroups could hold a node's Kafka thread for minutes](one-request-freezes-the-kafka-door.md)
+- [One slow clock sets a new shard's time](one-slow-clock-sets-a-new-shards-time.md)
 - [All pairs of one event of an interval join make one commit of any size, which a worker must hold in memory.](one-step-makes-a-huge-commit.md)
 - [A shard stopped if one follower was full and the other could not hear the leader](one-way-cut-beside-a-full-follower.md)
 - [One user could fill a shard's producer table, and shut all other new producers out](one-writer-fills-the-producer-table.md)
@@ -219,7 +250,10 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The README's SQL example never ended](readme-sql-example-never-ends.md)
 - [A record could command the operator's terminal](record-commands-the-operators-terminal.md)
 - [Records that were deleted during a backup stayed for good](records-deleted-during-a-backup-stay-for-good.md)
+- [A recovered shard kept an old policy](recovered-shard-keeps-an-old-policy.md)
 - [A recovery banned running nodes that it had never asked](recovery-bans-running-nodes-that-it-never-asked.md)
+- [A recovery before `upgrade finish` hid a task's output](recovery-before-upgrade-finish-hides-a-tasks-output.md)
+- [A recovery beside a silent shard hid its tasks' output](recovery-beside-a-silent-shard-hides-its-tasks-output.md)
 - [A recovery forgot newer nodes and their shard](recovery-forgets-newer-nodes-and-their-shard.md)
 - [A recovery from a half-copied replica left holes](recovery-from-a-half-copied-replica-leaves-holes.md)
 - [A recovery hid a moved task's output](recovery-hides-a-moved-tasks-output.md)
@@ -227,16 +261,20 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A recovery made a compacted topic unreadable for jobs](recovery-makes-a-compacted-topic-unreadable-for-jobs.md)
 - [A recovery made a voter of a node that was about to delete its replica](recovery-makes-a-departed-node-a-voter.md)
 - [A recovery could give a forgotten stream's space to a new one](recovery-reuses-a-forgotten-streams-space.md)
+- [A recovery trusted the slower of two clocks](recovery-trusts-the-slower-of-two-clocks.md)
 - [A refused command added partitions for good](refused-command-adds-partitions-for-good.md)
 - [A refused script started its first job](refused-script-starts-its-first-job.md)
 - [Nodes refused producers before they freed their waste, and logged nothing](refuses-producers-before-it-reclaims.md)
 - [Rejected rows raised no warning](rejected-rows-raise-no-warning.md)
 - [A table with another key settled on an older row](rekeyed-table-settles-on-an-older-row.md)
+- [The rolling upgrade from 41a63c04 must go on holding](release-is-upgraded-while-it-runs.md)
 - [A job's tasks could commit after its removal had been confirmed](removed-job-commits.md)
 - [A removed node that was switched on enrolled itself again](removed-node-enrols-again.md)
+- [A removed user keeps access at a node that is cut off](removed-user-keeps-access-at-a-cut-off-node.md)
 - [A librdkafka producer with a software name of its own got a fatal error for an ordinary retry](renamed-librdkafka-dies-at-a-retry.md)
 - [Any broken connection made a failing task forget its failure, which is all that halts a rollout](renewed-claim-lifts-a-halt.md)
 - [A stored batch that came again under a new epoch was called refused, if its topic had closed meanwhile](renumbered-retry-is-called-refused.md)
+- [Reordered operators got each other's events](reordered-operators-get-each-others-events.md)
 - [Repairs after failed reads filled a node's disk, and producers were then refused](repairs-fill-the-disk.md)
 - [What went wrong](repartition-restarts-the-grace-of-waiting-clicks.md)
 - [A repeated lookup gave an old value](repeated-lookup-gives-an-old-value.md)
@@ -254,6 +292,8 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A follower that was restarted on a disk with no room never made room](restarted-full-node-stays-full.md)
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
 - [A job that restarted more often than its `history` never trimmed its changelog](restarts-keep-history-for-ever.md)
+- [A restore finished the upgrade unasked](restore-finishes-the-upgrade-unasked.md)
+- [A restore put three of five replicas on one rack](restore-puts-three-of-five-replicas-on-one-rack.md)
 - [A restore turned five replicas into three](restore-turns-five-replicas-into-three.md)
 - [Consumers skipped records after a restore that took less than a second](restore-within-a-second.md)
 - [A restored cluster forgot its racks](restored-cluster-forgets-its-racks.md)
@@ -261,14 +301,18 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Retention stalled on a partition with records that were given up](retention-stalls-at-a-loss.md)
 - [A stored batch was called out of order where its producer's numbers had wrapped to zero](retry-at-the-wrap-is-refused.md)
 - [Whether a reused impression id was billed depended on pacing, and so on memory.](reused-impression-id-depends-on-pacing.md)
+- [A rollback dropped late events](rollback-drops-late-events.md)
+- [A rollback gave a window an input that held nothing open](rollback-gives-a-window-an-input-that-holds-nothing-open.md)
 - [Taking away a job's only state on demand stopped its tasks](rollback-of-state-on-demand-stops-every-task.md)
 - [A run of `simulate room` could end without a last trim, and then demanded that a full follower catch up](room-run-ends-before-its-last-trim.md)
 - [A run of `simulate room` could demand a record of disks that kept records fill](room-run-ends-on-full-disks.md)
 - [ROUND of a double lost a cent](round-of-a-double-loses-a-cent.md)
 - [A job's rows depended on its number of tasks](rows-depend-on-the-number-of-tasks.md)
+- [A running group skipped records after a restore](running-group-skips-records-after-a-restore.md)
 - [After Sarama had read for a group, its successor read the same records again](sarama-commits-an-inherited-epoch.md)
 - [A gap in offsets misled consumers](sarama-skips-new-records-after-a-restore.md)
 - [A script with a refused SELECT started its job](script-with-a-refused-select-starts-its-job.md)
+- [A second newcomer hid a full spare](second-newcomer-hides-a-full-spare.md)
 - [A second call of `rejects` silenced the first](second-rejects-call-silences-the-first.md)
 - [What went wrong](second-repartition-charges-old-input-again.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
@@ -282,7 +326,9 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [What went wrong](shortened-grace-frees-nothing-after-a-long-one.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
 - [A sink missed rows after a second restore](sink-misses-rows-after-a-second-restore.md)
+- [A sink that was moved aside reset the totals of a job of format 20](sink-moved-aside-resets-totals-of-an-old-job.md)
 - [A sink never left a frozen primary](sink-never-leaves-a-frozen-primary.md)
+- [A sink stopped for good at survivors that were given up](sink-stops-for-good-at-given-up-survivors.md)
 - [A sink that went back held no records](sink-that-went-back-holds-no-records.md)
 - [A sink's error showed a record's values to any user](sinks-error-shows-a-records-values.md)
 - [Two sinks swapped rows behind a pooler](sinks-swap-rows-behind-a-pooler.md)
@@ -311,6 +357,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [On a full disk, a session could report a batch as refused although it was stored](stored-batch-is-called-refused.md)
 - [A batch was stored that Java and franz-go could never get past](stored-batch-stops-consumers.md)
 - [A stream's size limit counted deleted records](stream-limit-counts-deleted-records.md)
+- [A stream's limit counted records that another shard had just deleted](stream-limit-counts-records-just-deleted-on-another-shard.md)
 - [A limit on a whole stream deleted records while the stream was far below it](stream-limit-deletes-far-below-it.md)
 - [A stream's size limit trimmed its small partitions first](stream-limit-trims-small-partitions-first.md)
 - [`stream read --follow` missed partitions that were added later](stream-read-misses-new-partitions.md)
@@ -320,6 +367,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A takeover waited for ever on a follower whose disk hung](takeover-reads-from-a-hung-disk.md)
 - [A takeover replayed all of the changelog that had not been trimmed yet](takeover-replays-what-was-not-trimmed.md)
 - [A thread that was given a task stalled its other tasks for a quarter of a second](taking-a-task-stalled-its-thread.md)
+- [A task went on with part of its state after a recovery](task-goes-on-with-part-of-its-state-after-a-recovery.md)
 - [A task that was stuck while it restored its state was never replaced.](task-stuck-in-restoring.md)
 - [Ten thousand dead workers kept new ones out of the catalog for good](ten-thousand-dead-workers-keep-new-ones-out.md)
 - [A test of a move set its scene only if the newcomer caught up at the right moment](test-of-a-move-depended-on-its-timing.md)
@@ -347,9 +395,16 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
 - [`tagline up` never got ready, and started no workers, if a full follower had been left behind](up-waits-for-a-full-follower.md)
 - [An update in a SQL join scanned all rows of its key](update-in-a-join-scans-all-rows-of-its-key.md)
+- [The steps of a SQL join counted the rows that they tried](update-in-a-range-join-deletes-its-row-first.md)
 - [An update slipped past a trigger's refusal](update-slips-past-a-triggers-refusal.md)
 - [The probe of stored types missed parts of them, and could crash](upgrade-accepts-a-changed-type.md)
 - [The upgrade that adds `Job::rejects` was refused.](upgrade-cannot-add-rejects.md)
+- [An upgrade joined streams of unequal widths](upgrade-joins-streams-of-unequal-widths.md)
+- [An upgrade of the cluster skipped input beside a source that read ahead](upgrade-skips-input-beside-an-ahead-source.md)
+- [An upgrade split a group of rounded doubles](upgrade-splits-a-group-of-rounded-doubles.md)
+- [An upgraded job counted Connect's rows twice](upgraded-job-counts-connects-rows-twice.md)
+- [An upgraded job rejected deletions that it took before](upgraded-job-rejects-deletions-that-it-took-before.md)
+- [An upgraded replica's digest differed from its old peers'](upgraded-replica-differs-from-its-old-peers.md)
 - [An upgraded sink overwrote another hour's row](upgraded-sink-overwrites-another-hours-row.md)
 - [An upserted table was left uncompacted, and expired](upserted-table-is-left-uncompacted-and-expires.md)
 - [Upserts kept a column's old type](upserts-keep-a-columns-old-type.md)
@@ -368,6 +423,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Sessions stayed open although every watermark had passed them](waiting-events-hold-back-another-stream.md)
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
+- [Wide fetches killed a small node](wide-fetches-kill-a-small-node.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
 - [Workers did not learn that an upgrade was finished](window-is-written-twice-after-a-finished-upgrade.md)
 - [What went wrong](window-is-written-twice-after-more-partitions.md)
@@ -381,3 +437,4 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A user who may only write a stream could not describe it](writer-cannot-describe-its-stream.md)
 - [A writer with a large backlog never followed its move](writer-with-a-backlog-never-follows-its-move.md)
 - [Writes were acknowledged into a topic that had been deleted](writes-go-to-the-deleted-topic.md)
+- [Disks that fill with young state stop billing until an operator acts](young-state-fills-the-disk-for-good.md)

@@ -6,6 +6,6 @@
 
 **Cause.** A node had to be 30 times slower than a peer that was slow itself.
 
-**Fix.** A sync that has run for 2 s counts as soon as it has taken twice as long as the peers' do. Disks that hang together stay level, so none of those gives way.
+**Fix.** A sync that has run for 2 s counts as soon as it has taken twice as long as the peers' do. Disks that hang together stay level, so none of those gives way. If no peer is fast, the hang must last 10 s: without that, `nothing_moves_when_all_disks_are_slow_or_two_of_three` found a node sick for 2.2 s against its peers' 0.8.
 
 **Test.** `a_node_whose_syncs_hang_gives_way_beside_a_slow_disk_but_not_beside_one_that_hangs_too`.

@@ -42,6 +42,8 @@ const TIMES_WORSE: u32 = 3;
 const TIMES_WORSE_AMONG_BAD: u32 = 30;
 /// The same for a sync that may never end, beside peers whose syncs are slow but do end.
 const TIMES_WORSE_IF_HUNG: u16 = 2;
+/// If every disk is slow, each may go for seconds without ending a sync, so a hang must last this long.
+const HUNG_AMONG_SLOW_MS: u16 = 10_000;
 const SLOW_SYNC_MS: u16 = 8;
 /// The floor on a machine that is short of CPU while its peers' are not. A sync's time includes the
 /// waits for a core, and on small machines it is the lead that fills them, wherever it goes.
@@ -202,7 +204,10 @@ impl Health {
         };
         let is_busier =
             self.vitals.is_cpu_bound && median(peers, |peer| peer.is_cpu_bound.into()) == 0;
+        let fastest_ms = peers.iter().map(|peer| peer.sync_ms).min().unwrap_or(u16::MAX);
         let hangs_alone = !is_excused
+            && (is_far_worse(self.vitals.sync_ms, fastest_ms, SLOW_SYNC_MS)
+                || self.vitals.sync_ms >= HUNG_AMONG_SLOW_MS)
             && self.sync_time.is_hung()
             && self.vitals.sync_ms / TIMES_WORSE_IF_HUNG >= median(peers, |peer| peer.sync_ms);
         let is_slow = sync_ms
