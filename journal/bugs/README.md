@@ -350,6 +350,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [What went wrong](standby-misses-cold-entries.md)
 - [A standby that had caught up could seem to be restoring for ever](standby-seems-to-restore-for-ever.md)
 - [A standby that began just before a restore never caught up](standby-waits-for-an-undone-marker.md)
+- [Starved workers made the controller doubt itself](starved-workers-make-the-controller-doubt-itself.md)
 - [A restarted static consumer kept an assignment that no longer suited it](static-consumer-keeps-its-old-topics.md)
 - [A static member was fenced although no other process had its instance id](static-member-fenced-by-nobody.md)
 - [The status showed a rejected record to any user](status-shows-records-to-any-user.md)

@@ -112,7 +112,9 @@ impl Liveness {
     /// Notes a beat, whose successor should come in `interval`. Says whether the worker is back.
     pub fn heard(&mut self, now: Duration, id: WorkerId, interval: Duration) -> bool {
         self.doubt_self(now);
-        (self.heard_at, self.deaf_at) = (now, now + interval + WITNESS);
+        // Workers that are all known to be late can also all be silent for longer, by chance.
+        let silence = (self.patience() / 4).clamp(WITNESS, 2 * WITNESS);
+        (self.heard_at, self.deaf_at) = (now, now + interval + silence);
         let watch = self.workers.entry(id).or_insert(Watch::awaited(now));
         match watch.standing {
             WorkerState::Down(at) => self.patience.note_return(now, at, watch.given_up_under),
