@@ -236,6 +236,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Reads that failed for two seconds destroyed intact records](passing-read-errors-destroy-intact-records.md)
 - [A stranger could test guesses at a password offline](password-is-guessed-offline.md)
 - [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
+- [A payment waits too long beside a cut link](payment-waits-beside-a-cut-link.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [A product of wide decimals rejected small amounts](product-of-wide-decimals-rejects-small-amounts.md)
 - [The first event after a pause saw expired entries](punctual-event-sees-an-expired-entry.md)
