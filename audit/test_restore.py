@@ -134,10 +134,10 @@ class Restore(Billing):
         self.enterContext(patch.dict(os.environ, TAGLINE_TLS=str(self.cluster.folder / "tls/localhost")))
         self.cluster.add_user("keeper", "--admin", "*")
         self.cluster.add_user("reader", "--read", "*")
-        with patch.dict(os.environ, TAGLINE_USER="reader", TAGLINE_PASSWORD=PASSWORD):
-            self.assertIn("--admin", self.cluster.command("backup", "--to", self.path("backups")).stderr)
-            os.environ["TAGLINE_USER"] = "keeper"
-            self.back_up(self.cluster)
+        for user in ("reader", "keeper"):
+            with patch.dict(os.environ, TAGLINE_USER=user, TAGLINE_PASSWORD=PASSWORD):
+                self.assertIn("member's certificate", self.cluster.command("backup", "--to", self.path("backups")).stderr)
+        self.back_up(self.cluster)
 
         restored = self.run_restored(self.path("backups"), "restored")
         login = {"security.protocol": "SASL_SSL", "sasl.mechanism": "SCRAM-SHA-512", "sasl.username": "keeper", "sasl.password": PASSWORD,
