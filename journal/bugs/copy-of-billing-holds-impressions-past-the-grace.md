@@ -22,4 +22,4 @@ If impressions and clicks alone are more than the log or the job can take, nothi
 
 ## Options that were rejected
 
-Putting each job's grace in the catalog would have cured this case, but not [lasting push-back](lasting-push-back-loses-clicks.md). Stopping age during push-back would have let state grow for as long as an overload lasted.
+Putting each job's grace in the catalog would have cured this case, but not [lasting push-back](lasting-push-back-loses-clicks.md). Stopping age during push-back would have let state grow for as long as an overload lasted. It [stops now](merged-impressions-wait-past-the-grace.md) only if the log itself is too slow.

@@ -7,6 +7,8 @@ use std::time::Instant;
 
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
+use tagline_log::net::local::{LocalReceiver, LocalSender};
+use tagline_log::protocol::{Request, Response};
 use tagline_log::{ShardId, Tag};
 use tagline_metadata::{Catalog, Stream};
 
@@ -40,6 +42,8 @@ pub struct Broker {
     pub(crate) time_search: TimeSearch,
     pub(crate) coordinators: Coordinators,
     pub(crate) producer_ids: ProducerIds,
+    /// A connection to the node for [`Request::PauseAge`], which must not wait behind any records.
+    age_link: Mutex<(LocalSender<Request>, LocalReceiver<Response>)>,
 }
 
 impl Broker {
@@ -61,6 +65,7 @@ impl Broker {
             time_search: TimeSearch::default(),
             coordinators: Coordinators::start(host.clone()),
             producer_ids: ProducerIds::default(),
+            age_link: host.local.connect().into(),
             host,
         }
     }
@@ -83,6 +88,18 @@ impl Broker {
             if !wait.is_zero() {
                 tokio::time::sleep(wait).await;
             }
+        }
+    }
+
+    /// Tells the node that producers of the streams with these spaces are kept waiting.
+    pub(crate) fn pause_age(&self, spaces: &[u32]) {
+        let catalog = self.catalog();
+        let jobs = catalog.jobs.values().filter(|job| spaces.iter().any(|&it| job.may_join(it)));
+        let clocks = Vec::from_iter(jobs.map(|job| job.ticks().space()));
+        if !clocks.is_empty() {
+            let (link, _) = &mut *self.age_link.lock();
+            link.push(Request::PauseAge(clocks));
+            link.flush();
         }
     }
 

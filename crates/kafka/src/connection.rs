@@ -108,12 +108,28 @@ async fn take_turn(
     Ok(())
 }
 
+/// Stops the age of the jobs whose input the connection keeps waiting. Gives the time to look again.
+fn note_backlog(
+    caller: &ClientContext<'_>,
+    broker: &Broker,
+    open: usize,
+    is_unread: bool,
+) -> Option<Instant> {
+    let mut backlog = caller.backlog.lock();
+    let waiting = backlog.update(Instant::now(), open, is_unread);
+    if !waiting.is_empty() {
+        broker.pause_age(&waiting);
+    }
+    backlog.due()
+}
+
 pub async fn serve(
     mut stream: Socket,
     slot: ConnectionPermit,
     caller: &ClientContext<'_>,
-    Broker { answers, answer_pacer, requests, host, .. }: &Broker,
+    broker: &Broker,
 ) -> Result<std::convert::Infallible, CloseReason> {
+    let Broker { answers, answer_pacer, requests, host, .. } = broker;
     let (mut share, mut seat) = (requests.share(), Seat::new());
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
@@ -122,6 +138,7 @@ pub async fn serve(
     let mut held_bytes = 0;
     let mut idle_check = interval_at(Instant::now() + IDLE, IDLE);
     let (mut was_active, mut pace, mut next_answer) = (false, Pace::default(), None);
+    let mut backlog_check = std::pin::pin!(sleep_until(Instant::now()));
     loop {
         // A request that could not start is not read on, so it never waits with a reservation.
         let is_backed_up = loop {
@@ -152,6 +169,11 @@ pub async fn serve(
             }
             was_active = true;
         };
+        let open = if only_produces { in_flight.len() } else { 0 };
+        let due = note_backlog(caller, broker, open, is_backed_up && only_produces);
+        if let Some(due) = due.filter(|&due| due != backlog_check.deadline()) {
+            backlog_check.as_mut().reset(due);
+        }
         tokio::select! {
             biased;
             () = share.evicted() => return Err(CloseReason::Largest),
@@ -171,6 +193,7 @@ pub async fn serve(
                 }
                 if only_produces {
                     share.set_producing(in_flight.len(), bytes_in_flight);
+                    note_backlog(caller, broker, in_flight.len(), is_backed_up);
                 } else {
                     held_bytes = caller.session_bytes();
                 }
@@ -189,6 +212,7 @@ pub async fn serve(
             is_open = inbox.fill(&mut stream), if !is_backed_up => if !is_open? {
                 return Err(CloseReason::Closed);
             },
+            () = &mut backlog_check, if due.is_some() => {}
             _ = idle_check.tick() => if !std::mem::take(&mut was_active) && in_flight.is_empty() {
                 return Err(CloseReason::Idle);
             },

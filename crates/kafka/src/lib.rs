@@ -24,6 +24,7 @@ mod leader_cache;
 mod leader_epoch;
 mod pace;
 mod partitions;
+mod producer_backlog;
 mod producer_ids;
 mod request_budget;
 mod request_times;

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::packed_slices::PackedSlices;
 use crate::recovery::{Order, Progress, Survey};
-use crate::{Answer, Failure, Moved, NodeId, NodeStatus, Operation, ShardId, Stamp, Tag, Topology};
+use crate::{
+    Answer, Failure, Moved, NodeId, NodeStatus, Operation, ShardId, Stamp, Tag, Topology,
+    VariantSince,
+};
 
 /// The most that a subscription may have on its way or unread, in [weight](crate::Slice::weight).
 pub const MAX_WINDOW_BYTES: usize = 8 << 20;
@@ -39,6 +42,11 @@ pub enum Request {
     /// Comes just before this call. If that succeeds, its answer may wait for the connection's next
     /// response, or for the next tick.
     DeferAnswer(RequestId),
+    /// Says that producers are kept waiting in front of the log. For a few seconds, the node answers the
+    /// [ticks](crate::Tick) of these spaces as if it refused them. Only the node's own process sends it,
+    /// so it is never encoded, and works in any format.
+    #[serde(with = "VariantSince::<21>")]
+    PauseAge(Vec<u32>),
 }
 
 /// From a node to a client.

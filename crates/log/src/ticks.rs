@@ -38,7 +38,8 @@ pub struct Ticked {
 /// The uptime at which each of these last happened under the shard's present leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intake {
-    /// It was refusing producers, because its disks were full or its clocks in doubt.
+    /// It was refusing producers, because its disks were full or its clocks in doubt, or its node
+    /// kept those of the tick's job waiting.
     pub closed_ms: Option<u64>,
     /// It refused one as [ahead of the log](crate::Refusal::AheadOfLog).
     pub refused_ahead_ms: Option<u64>,

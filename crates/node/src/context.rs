@@ -16,6 +16,7 @@ use super::deferred_apply::ApplyJob;
 use super::push_limit::PushLimiter;
 use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport, PERIOD_TICKS};
 use crate::interface::{ClientRequest, ConnectionId, Now, Output, ReadPurpose};
+use crate::paused_ages::PausedAges;
 use crate::peer::envelope::{Contents, Envelope};
 use crate::peer::message::PeerMessage;
 use crate::tuning::Tuning;
@@ -47,6 +48,7 @@ pub(crate) struct Context {
     pub shuns_lead_until: u64,
     /// What may still be served of history in this tick. Reads are charged when they end.
     pub replay_allowance_bytes: i64,
+    pub paused_ages: PausedAges,
     pub copy_pacer: CatchUpThrottle,
     /// The entries that followers have taken since the last flush, of which the store knows nothing.
     pub unflushed_entry_bytes: u64,

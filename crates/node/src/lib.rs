@@ -15,6 +15,7 @@ pub mod health;
 mod interface;
 mod introductions;
 mod link_probes;
+mod paused_ages;
 mod peer;
 mod peer_input;
 mod push_limit;
@@ -146,6 +147,7 @@ impl Node {
             now,
             running_time: Duration::ZERO,
             latest_logged_ms: 0,
+            paused_ages: Default::default(),
             outputs: Default::default(),
             errands: Default::default(),
             queries: Default::default(),

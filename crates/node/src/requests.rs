@@ -44,6 +44,7 @@ impl Node {
                 }
             }
             Request::DeferAnswer(id) => self.context.deferred_answers.defer(connection, id),
+            Request::PauseAge(spaces) => self.context.paused_ages.pause(spaces, self.context.ticks),
             Request::Inquire(id, inquiry) => self.inquire(connection, id, inquiry),
             Request::Subscribe(id, wish) => self.subscribe(asker(id), wish)?,
             Request::Credit(id, bytes) => {

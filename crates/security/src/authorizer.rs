@@ -59,6 +59,7 @@ impl Authorizer {
             Request::Inquire(id, NodeQuery::Owner(question)) => {
                 return self.question(*id, question);
             }
+            Request::PauseAge(_) => return Authorization::Passed(Request::PauseAge(Vec::new())),
             Request::Nudge(id, stamp) => {
                 return Authorization::Passed(Request::Nudge(*id, self.horizon().min(*stamp)));
             }

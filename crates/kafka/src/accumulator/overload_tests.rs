@@ -92,6 +92,38 @@ fn a_job_that_is_too_slow_for_a_normal_stream_leaves_its_lag_in_the_log() {
 }
 
 #[test]
+fn a_normal_stream_that_alone_is_too_much_gets_the_whole_log_and_delays_urgent_input_by_its_window()
+{
+    let outcome = run(Scene { log: 10.0, ..OVERLOAD });
+    // Eight commands of 2 MiB take 1,678 ms.
+    assert!(matches!(outcome, ([0, 10], ..1_700)), "{outcome:?}");
+}
+
+#[test]
+fn two_minutes_of_slow_commits_never_hold_back_a_normal_stream_whatever_its_job_reports() {
+    for (job_latency, bytes) in [(0, BATCH_BYTES), (300, BATCH_BYTES), (300, 3_000)] {
+        let (mut queue, mut in_flight) = (Queue::default(), VecDeque::new());
+        let input = ProducedBatch { serial: None, is_input: true, ..batch(0, 0, bytes) };
+        let mut answered = 0;
+        queue.set_job_latency(ms(job_latency));
+        for now_ms in 0..120_000 {
+            queue.push(ms(now_ms), submission(Normal, [input.clone()]), ());
+            while let Some((_, count)) = in_flight.pop_front_if(|(at, _)| *at <= now_ms) {
+                queue.handle_answer(ms(now_ms), Ok(vec![stored(0); count]));
+            }
+            while let Some(items) = queue.poll_command(ms(now_ms)) {
+                in_flight.push_back((now_ms + if now_ms < 1_000 { 2 } else { 150 }, items.len()));
+            }
+            while let Some(((), fates)) = queue.poll_finished() {
+                answered += u64::from(fates[0].is_ok());
+            }
+            // A batch may wait for the commit before its own, and linger.
+            assert!(now_ms <= answered + 310, "{answered} are answered after {now_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn a_slow_log_is_sent_as_much_of_a_normal_stream_as_of_an_urgent_one() {
     let sent = [Urgent, Normal].map(|priority| {
         let mut queue = Queue::default();

@@ -220,6 +220,14 @@ impl Job {
         Tag::ticks(self.lineage.clock_space.unwrap_or(self.first_space))
     }
 
+    /// Whether its other records may wait for those of the stream with this space, but only for its grace.
+    pub fn may_join(&self, space: u32) -> bool {
+        let mut uses = self.plan.streams.iter().zip(&self.stream_spaces);
+        uses.any(|(used, &its_space)| {
+            (its_space, used.access) == (space, Access::Read) && used.priority != Priority::Bulk
+        })
+    }
+
     /// The partitions that one of its tasks reads, or those that it writes.
     pub fn partitions(&self, task: TaskId, access: Access) -> impl Iterator<Item = Tag> {
         let used = self.plan.partitions(&self.plan.tasks[task.index as usize], access);

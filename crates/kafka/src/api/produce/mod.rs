@@ -77,7 +77,7 @@ pub async fn start<'a>(
         // The least urgent batches are stored last, so waiting for those first takes one wake-up.
         for (places, fates) in sent.into_iter().rev() {
             let fates = timeout_at(deadline, fates).await.unwrap_or(Err(Failure::Unknown));
-            report(&mut answers, places, fates);
+            report(caller, &mut answers, places, fates);
         }
         drop(producing);
         let mut errors = match from_last {
@@ -140,6 +140,11 @@ async fn submit(
         if let Some(turns) = &mut turns {
             turns.wait(&broker.headroom, batches.iter().map(|it| it.data.len()).sum()).await;
         }
+        let (now, first) = (Instant::now(), &batches[0]);
+        if first.is_input {
+            let times = batches.iter().map(|it| it.plausible_ms.unwrap_or(it.max_timestamp_ms));
+            caller.backlog.lock().note_batch(now, first.tag.space(), times.fold(0, u64::max));
+        }
         let is_mixed = caller.most_urgent.load(Relaxed) < priority as u8;
         let submission = Submission {
             batches,
@@ -150,12 +155,12 @@ async fn submit(
             is_mixed,
             connection,
         };
-        sent.push((places, broker.accumulator.submit(Instant::now(), shard, submission)));
+        sent.push((places, broker.accumulator.submit(now, shard, submission)));
     }
     sent
 }
 
-fn report(answers: &mut Answers, places: Places, fates: Fates) {
+fn report(caller: &ClientContext<'_>, answers: &mut Answers, places: Places, fates: Fates) {
     for (index, place) in places.into_iter().flatten().enumerate() {
         let answer = &mut answers.batches[place as usize];
         match fates.as_ref().map_or_else(|failure| Err(*failure), |fates| fates[index]) {
@@ -163,6 +168,9 @@ fn report(answers: &mut Answers, places: Places, fates: Fates) {
             // It is no retry, so its topic's objection stands.
             Err(Failure::Refused(Refusal::Forbidden)) if answer.error_code != 0 => {}
             Err(failure) => {
+                if matches!(failure, Failure::Unknown | Failure::Refused(Refusal::Busy)) {
+                    caller.backlog.lock().note_refusal();
+                }
                 let ApiError(error, message) = errors::explain(failure);
                 answer.fail(error, message);
             }

@@ -25,13 +25,22 @@ pub(crate) fn note_call(
     }
 }
 
-/// Adds to the answer to a tick what only the leader knows.
-pub(crate) fn complete(intake: &mut Intake, mut answer: Answer, clock: &Clock) -> Answer {
+/// Adds to the answer to a tick what only the leader knows. `is_paused` says whether the producers of
+/// that tick's job are kept waiting.
+pub(crate) fn complete(
+    intake: &mut Intake,
+    mut answer: Answer,
+    clock: &Clock,
+    is_paused: bool,
+) -> Answer {
     if let Answer::Ticked(ticked) = &mut answer {
         if clock.skew().is_some() {
             intake.closed_ms = Some(ticked.uptime_ms);
         }
         ticked.intake = *intake;
+        if is_paused {
+            ticked.intake.closed_ms = Some(ticked.uptime_ms);
+        }
     }
     answer
 }

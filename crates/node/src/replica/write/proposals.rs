@@ -58,8 +58,8 @@ struct InFlight {
     floor: Stamp,
     bytes: usize,
     is_in_value_log: bool,
-    /// One for each command.
-    askers: Vec<(ClientRequest, LeftOut)>,
+    /// One for each command, with its space if it is a tick.
+    askers: Vec<(ClientRequest, LeftOut, Option<u32>)>,
     queries: Vec<(ClientRequest, Query)>,
     holds: Holds,
 }
@@ -207,7 +207,9 @@ impl Proposer {
             match operation {
                 Operation::Query(query) => queries.push((asker, query)),
                 Operation::Command(command) => {
-                    askers.push((asker, left_out));
+                    let space =
+                        if let Command::Tick(it) = &command { Some(it.space) } else { None };
+                    askers.push((asker, left_out, space));
                     commands.push(command);
                 }
             }
@@ -265,9 +267,10 @@ impl Proposer {
         let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
         cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);
         self.clock_reader.handle_applied(self.shard, &state.clock);
-        for ((asker, left_out), outcome) in done.askers.into_iter().zip(outcomes) {
-            let outcome =
-                outcome.map(|it| tick_answers::complete(&mut self.intake, it, &state.clock));
+        for ((asker, left_out, space), outcome) in done.askers.into_iter().zip(outcomes) {
+            let is_paused = space.is_some_and(|it| cx.paused_ages.has(it, cx.ticks));
+            let outcome = outcome
+                .map(|it| tick_answers::complete(&mut self.intake, it, &state.clock, is_paused));
             cx.answer(asker, outcome.map(|it| left_out.complete(it)).map_err(Failure::from));
         }
         done.queries
@@ -300,7 +303,7 @@ impl Proposer {
             proposal
                 .askers
                 .into_iter()
-                .for_each(|(asker, _)| cx.answer(asker, Err(Failure::Unknown)));
+                .for_each(|(asker, ..)| cx.answer(asker, Err(Failure::Unknown)));
             proposal
                 .queries
                 .into_iter()
