@@ -4,8 +4,8 @@
 
 **How it showed.** It had not started after 40 s, since too few other nodes answered.
 
-**Cause.** A node that knows no cluster asks its peers directly, and uses no relay.
+**Cause.** A node that knows no cluster asked its peers directly, and used no relay.
 
-**Fix.** None has been tried. `--cluster-id` lets it start.
+**Fix.** If the direct answers leave it waiting, it asks up to eight silent nodes through a running node that has answered. The relay only copies bytes, so each answer is still the silent node's own, and one node on a stray folder cannot speak for the others. The last release relays in the same way.
 
-**Test.** The case is expected to fail.
+**Test.** CI runs the case, which failed before the fix.

@@ -12,7 +12,7 @@ use tagline_log::{
 };
 
 /// A node that needs only a second opinion asks this many others, however large the cluster.
-pub(crate) const SAMPLE: usize = 8;
+pub const SAMPLE: usize = 8;
 
 /// The answers of other nodes, by the address that was asked.
 pub type Answers = BTreeMap<String, NodeInfo>;

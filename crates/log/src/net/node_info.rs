@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use super::connection::{FramedConnection, Hello, HelloReply};
 use super::connection_limit::ADMISSION_TIME;
+use super::relay::open_tunnel;
 use crate::cluster::DataDirState;
 use crate::{ClusterId, ConnectError, Credentials, DiskId, NodeId, Topology, WireError};
 
@@ -79,6 +80,19 @@ impl NodeInfo {
         match FramedConnection::dial(&address, &Hello::default(), &credentials).await?.1 {
             HelloReply::Introduction(introduction) => Ok(introduction),
             _ => Err(ConnectError::Unreachable(address, WireError::Malformed)),
+        }
+    }
+
+    /// Asks `target` through this node, in case only the caller's link to it is cut. The answer comes
+    /// from `target` itself, whichever cluster that is of.
+    pub async fn ask_peer(&self, target: NodeId, credentials: &Credentials) -> Option<Self> {
+        let DataDirState::Used(owner, topology) = &self.folder else { return None };
+        let listed = |node| Some((node, topology.nodes.get(&node)?.clone()));
+        let (cluster, relay) = (owner.cluster.clone(), listed(self.node)?);
+        let tunnel = open_tunnel(cluster, &relay, listed(target)?, credentials).await?;
+        match FramedConnection::open(tunnel.into_stream(), &Hello::default(), credentials).await {
+            Ok((_, HelloReply::Introduction(introduction))) => Some(introduction),
+            _ => None,
         }
     }
 }

@@ -25,7 +25,7 @@ use super::connection::{FramedConnection, GREETING_TIME, Hello, HelloReply, Purp
 use super::relay_choice::{RELAY_STAGGER, RelayChoice};
 use super::socket::tune;
 use super::traffic::Relaying;
-use crate::{ConnectError, Credentials, NodeId, Topology, WireError};
+use crate::{ClusterIdentity, ConnectError, Credentials, NodeId, Topology, WireError};
 
 /// The wait for the first relay if the target's machine has answered. The node is then most likely
 /// only busy, but the cut may be behind a proxy.
@@ -210,13 +210,9 @@ impl Path {
     }
 
     async fn dial(&self, hello: &Hello) -> Option<Greeted> {
-        let (Self { relay: (relay, relay_address), credentials, .. }, (target, address)) =
-            (self, self.target.clone());
+        let (credentials, (target, address)) = (&self.credentials, self.target.clone());
         let (cluster, _) = hello.to.clone()?;
-        let purpose = Purpose::Relay(target, address.clone());
-        let request = Hello { to: Some((cluster, *relay)), purpose, login: None };
-        let (tunnel, _) =
-            FramedConnection::dial(relay_address, &request, credentials).await.ok()?;
+        let tunnel = open_tunnel(cluster, &self.relay, self.target.clone(), credentials).await?;
         let (near, mut far) = tokio::io::duplex(BUFFER_BYTES);
         let mended = direct_answer(address, self.probe.clone(), credentials.clone());
         tokio::spawn(async move {
@@ -231,6 +227,18 @@ impl Path {
         let greeting = timeout(GREETING_TIME, FramedConnection::open(near, hello, credentials));
         greeting.await.ok()?.ok().filter(|it| !matches!(it.1, HelloReply::Refused(_)))
     }
+}
+
+/// A connection to `relay`, whose further bytes go to `target` and come from there.
+pub(super) async fn open_tunnel(
+    cluster: ClusterIdentity,
+    (relay, relay_address): &(NodeId, String),
+    (target, address): (NodeId, String),
+    credentials: &Credentials,
+) -> Option<FramedConnection> {
+    let purpose = Purpose::Relay(target, address);
+    let request = Hello { to: Some((cluster, *relay)), purpose, login: None };
+    Some(FramedConnection::dial(relay_address, &request, credentials).await.ok()?.0)
 }
 
 /// Ends when the node at `address` answers so soon that a new call would need no relay.

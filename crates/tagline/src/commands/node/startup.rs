@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::{anyhow, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tagline_controller::startup::{Answers, Startup, Step};
+use rand::seq::IteratorRandom;
+use tagline_controller::startup::{Answers, SAMPLE, Startup, Step};
 use tagline_log::{
     ClusterIdentity, ConnectError, Credentials, DataDirState, DiskId, Identity, InitCall,
     Membership, NodeInfo, Topology,
@@ -135,7 +136,11 @@ async fn take_steps(
         // All the nodes that its command line names may have been replaced by now.
         let callers =
             callers.borrow().iter().filter(|_| folder.owner().is_none()).cloned().collect();
-        let (answers, failure) = ask_around(startup, &folder, callers, credentials, deadline).await;
+        let (mut answers, failure) =
+            ask_around(startup, &folder, callers, credentials, deadline).await;
+        if folder.owner().is_none() && matches!(startup.decide(&folder, &answers), Step::Wait(_)) {
+            answers.extend(ask_through_a_relay(startup, &answers, credentials).await);
+        }
         let mut step = startup.decide(&folder, &answers);
         if let Some((request, reply)) = init_call.take().filter(|(_, reply)| !reply.is_closed()) {
             let outcome = startup.handle_init(&request, &folder, &answers);
@@ -219,4 +224,23 @@ async fn ask_around(
         }
     }
     (answers, failure)
+}
+
+/// The answers of a few silent nodes, which are asked through one that has answered.
+async fn ask_through_a_relay(
+    startup: &Startup,
+    answers: &Answers,
+    credentials: &Credentials,
+) -> Answers {
+    let relay = answers.values().filter(|it| it.is_running).choose(&mut rand::rng());
+    let Some(relay @ NodeInfo { folder: DataDirState::Used(_, topology), .. }) = relay else {
+        return Answers::new();
+    };
+    let others = topology.nodes.iter().filter(|&(&node, _)| node != startup.node);
+    let silent = others.filter(|(_, address)| !answers.contains_key(*address));
+    let asks = silent.sample(&mut rand::rng(), SAMPLE).into_iter().map(async |(&node, address)| {
+        let answer = timeout(FIRST_ROUND, relay.ask_peer(node, credentials)).await.ok()??;
+        Some((address.clone(), answer))
+    });
+    futures::future::join_all(asks).await.into_iter().flatten().collect()
 }
