@@ -196,7 +196,7 @@ impl NodeKeepalive {
         self.suspect_ticks = self.suspect_ticks.saturating_add(self.is_suspect.into());
         let patience = self.patience();
         if let Some(age) = &mut self.ping_ticks {
-            *age = MAX_PATIENCE_TICKS.min(*age + 1);
+            *age = (DEAF_FACTOR * MAX_PATIENCE_TICKS).min(*age + 1);
             let is_deaf = self.close_keepalive_ticks.is_some() && *age >= DEAF_FACTOR * patience;
             return (is_deaf || self.silent_ticks >= PING_TICKS + patience).then(|| {
                 self.slowness_ticks = 2 * self.slowness_ticks.clamp(PATIENCE_TICKS, patience);
@@ -327,6 +327,21 @@ mod tests {
             matches!(keepalive.tick(), Some(Step::HangUp))
         });
         assert_eq!(hung_up_at, Some(160));
+    }
+
+    #[test]
+    fn nor_do_they_on_a_link_with_long_round_trips() {
+        let mut keepalive = quiet_feed();
+        keepalive.watch_closely(1);
+        let next_step = |keepalive: &mut NodeKeepalive, ticks| {
+            (0..ticks).find_map(|_| (keepalive.heard(false), keepalive.tick()).1)
+        };
+        assert!(matches!(next_step(&mut keepalive, 100), Some(Step::Ping)));
+        assert!(next_step(&mut keepalive, 30).is_none());
+        keepalive.heard(true);
+        assert!(matches!(next_step(&mut keepalive, 100), Some(Step::Ping)));
+        assert!(next_step(&mut keepalive, 359).is_none(), "twelve round trips are allowed");
+        assert!(matches!(next_step(&mut keepalive, 1), Some(Step::HangUp)));
     }
 
     #[test]
