@@ -250,7 +250,7 @@ impl Replica {
             StateRole::Leader => Role::Leader,
             _ if self.is_stranded() => Role::Stranded,
             _ if self.is_behind() && !self.is_disk_hung(cx) => Role::CatchingUp,
-            _ if self.is_caught_up() => Role::Follower,
+            _ if self.is_caught_up() && !self.copier.is_catching_up() => Role::Follower,
             _ => Role::CatchingUp,
         };
         ReplicaStatus {

@@ -118,3 +118,22 @@ fn a_warning_saves_neither_a_leader_that_stays_silent_nor_one_that_dies() {
     stage.run_for(ms(150));
     assert!(stage.leader(HOME).is_some());
 }
+
+/// Raft takes one message out of a full window for each heartbeat that is answered.
+#[test]
+fn a_follower_whose_acknowledgements_were_lost_gets_entries_again_at_its_next_heartbeat() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    let leader = stage.leader(HOME).unwrap();
+    let follower = NODES.into_iter().find(|&node| node != leader).unwrap();
+    stage.cut(follower, leader);
+    for _ in 0..100 {
+        stage.save(writer, ORDERS);
+    }
+    stage.heal();
+    stage.run_for(ms(300));
+    let applied = |node| stage.replica(node, HOME).unwrap().applied;
+    assert_eq!(applied(follower), applied(leader));
+    stage.finish();
+}

@@ -88,6 +88,11 @@ impl DeferredSends {
 pub(crate) fn fit_windows(tracker: &mut ProgressTracker, committed: u64) {
     for (_, progress) in tracker.iter_mut() {
         let is_far = progress.matched + (WINDOW_MESSAGES as u64) < committed;
-        progress.ins.set_cap(if is_far { NARROW_WINDOW_MESSAGES } else { WINDOW_MESSAGES });
+        let window = if is_far { NARROW_WINDOW_MESSAGES } else { WINDOW_MESSAGES };
+        progress.ins.set_cap(window);
+        // If messages were lost, Raft frees one place for each heartbeat, and that must be enough.
+        while progress.ins.count() > window {
+            progress.ins.free_first_one();
+        }
     }
 }
