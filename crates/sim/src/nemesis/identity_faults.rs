@@ -33,7 +33,7 @@ impl Nemesis {
         }
         world.move_address(node);
         world.slow_disk(node, Duration::ZERO);
-        world.disk(node).set_capacity(ROOMY_BYTES);
+        world.disk(node).set_capacity(*self.capacities.get(&node).unwrap_or(&ROOMY_BYTES));
         world.disk(node).wipe();
         if let Some(backup) = self.backups.get(&node).filter(|_| world.rng.random()) {
             world.disk(node).restore(backup);
