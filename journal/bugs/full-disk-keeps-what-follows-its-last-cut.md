@@ -15,3 +15,5 @@ With real sizes the simulator came nowhere near the end of the reserve, but anot
 A cure would be a cut at the last synced batch, which needs the shards' state as of that batch. It has not been tried.
 
 **Test.** `known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left` in `store/tests/store/space.rs`.
+
+**On 2027-01-09,** [a ballast file](../ballast.md) cured this, unless the disk is filled before the node has made that file, or the file is used up. The expected failure shows the first of those.

@@ -10,5 +10,5 @@
 
 **Cost.** That of the fix above.
 
-**What remains.** If another program takes the disk's last byte, only files that are wholly dead can be freed, and the node stays out of sync until it is given room. It loses nothing.
-`known_issue_a_node_whose_last_byte_another_program_took_cannot_free_a_partial_trim`, in the same file, shows that. Keeping the reserve in a preallocated file has not been tried.
+**Another program.** If one took the disk's last byte, only files that were wholly dead could be freed (N59). [A ballast file](../ballast.md) cures that.
+The test is `a_node_whose_last_byte_another_program_took_frees_a_partial_trim`, in the same file.

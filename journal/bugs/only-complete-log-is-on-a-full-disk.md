@@ -20,3 +20,5 @@ A fix would let a replica fetch committed entries from a peer that does not lead
 
 **Test.** `known_issue_no_leader_is_elected_while_the_only_complete_log_is_on_a_disk_with_no_byte_left`, in `crates/sim/tests/simulator/slow_majorities.rs`.
 It first checks that the same faults are survived if that disk has room, and that the audit passes once it is given room.
+
+**On 2027-01-09,** [a ballast file](../ballast.md) cured this, unless the disk is filled before the node has made that file, or the file is used up. The expected failure shows the first of those.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tagline_log::{Identity, LogEnd, ShardId, Slice, Spaces, Stamp, StoredSnapshot, Tag};
 
 use super::checkpoint::Checkpointer;
+use super::disk::BallastedDisk;
 use super::file_reuse::FilePool;
 use super::io_job::{IoFailure, Outcome, Work};
 use super::maintenance::Maintenance;
@@ -75,6 +76,7 @@ impl Store {
         identity: &Identity,
         config: StoreConfig,
     ) -> Result<(Self, Recovered), OpenError> {
+        let disk = Arc::new(BallastedDisk::new(disk));
         let Opened {
             pages,
             manifest,

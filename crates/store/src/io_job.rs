@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustix::io::Errno;
 
+use super::disk::{is_full, tend_ballast};
 use super::manifest::Manifest;
 use super::page::{Pages, Unreadable};
 use super::query::QueryError;
@@ -83,6 +84,7 @@ pub(super) struct SpaceScan {
     pub trims_version: u64,
     /// What is live in each, or `None` if it is damaged.
     pub tables: Vec<(Arc<Table>, Option<Weights>)>,
+    pub low_space_bytes: u64,
     pub free_bytes: u64,
 }
 
@@ -111,10 +113,8 @@ impl From<io::Error> for IoFailure {
             Ok(unreadable) => return Self::Unreadable(unreadable),
             Err(error) => error,
         };
-        let is_full =
-            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let is_crowded = matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE));
-        if is_full || is_crowded { Self::NoRoom(error) } else { Self::Fatal(error) }
+        if is_full(&error) || is_crowded { Self::NoRoom(error) } else { Self::Fatal(error) }
     }
 }
 
@@ -170,6 +170,7 @@ impl MaintenanceJob {
                     *live = table_set::survey(pages, table, &survey.trims)?;
                 }
                 survey.free_bytes = pages.disk.free_bytes()?;
+                tend_ballast(&*pages.disk, survey.free_bytes, survey.low_space_bytes);
             }
             Self::Scrub { stretch, is_intact } => *is_intact = stretch.is_intact(pages)?,
         }

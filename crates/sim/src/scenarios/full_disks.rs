@@ -166,7 +166,7 @@ impl Flood<'_> {
         });
         let kept_bytes: usize = kept.flat_map(|it| &it.slices).map(|it| it.2.len()).sum();
         let disk = world.disk(node);
-        disk.free_bytes().is_ok_and(|free| free < limit_bytes)
+        disk.free_bytes().is_ok_and(|free| free + disk.ballast_bytes() < limit_bytes)
             && 2 * kept_bytes as u64 > disk.used_bytes()
     }
 

@@ -132,7 +132,7 @@ fn a_repair_of_a_deferred_copy_leaves_the_room_for_markers_after_a_restart() {
     stage.run_for(ms(1000));
     stage.restart(SMALL, |_| {});
     stage.run_for(ms(10_000));
-    let free_bytes = stage.disk(SMALL).free_bytes().unwrap();
+    let free_bytes = stage.disk(SMALL).free_bytes().unwrap() + stage.disk(SMALL).ballast_bytes();
     assert!(free_bytes >= 48 << 10, "only {free_bytes} bytes are left");
 
     trim(&mut stage, user, bulk(1));

@@ -62,8 +62,7 @@ fn a_follower_that_no_commit_needs_keeps_its_reserve_and_catches_up_after_a_part
 }
 
 #[test]
-#[should_panic(expected = "it stays full and out of sync")]
-fn known_issue_a_node_whose_last_byte_another_program_took_cannot_free_a_partial_trim() {
+fn a_node_whose_last_byte_another_program_took_frees_a_partial_trim() {
     let (mut stage, small) = (cluster(), NODES[3]);
     stage.disk(small).set_capacity(SMALL_BYTES);
     let (user, tags) = (stage.user(), [0, 1, 2, 3].map(|it| Tag::local(ShardId(1), 100, it)));

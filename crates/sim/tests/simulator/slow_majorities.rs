@@ -26,13 +26,14 @@ fn a_leader_keeps_the_lead_while_two_of_five_are_dead_and_a_third_is_slow_but_st
 }
 
 /// Whether a group of three has a leader, a minute after one of the two replicas that had its latest
-/// entries was wiped and the other's disk was given this capacity.
-fn does_recover(capacity_bytes: u64) -> bool {
+/// entries was wiped and the other's disk, of this size, was left with so much free.
+fn does_recover(size_bytes: u64, free_bytes: u64) -> bool {
     let mut stage = Stage::group(3);
+    stage.disk(NODES[0]).set_capacity(size_bytes);
     let user = stage.user();
     stage.isolate(NODES[1]);
     pour(&mut stage, user, &[bulk(0)], 100);
-    stage.disk(NODES[0]).set_capacity(capacity_bytes);
+    stage.disk(NODES[0]).set_capacity(stage.disk(NODES[0]).used_bytes() + free_bytes);
     // This entry is larger than what is left of the segment that is being filled.
     stage.client(user).call(HOME, Command::Trim(vec![(bulk(0), Stamp::ZERO); 1000]));
     stage.run_for(ms(1000));
@@ -48,8 +49,17 @@ fn does_recover(capacity_bytes: u64) -> bool {
 }
 
 #[test]
+fn the_ballast_lets_the_only_complete_log_lead_on_a_disk_with_no_byte_left() {
+    assert!(does_recover(2 * SMALL_BYTES, 0));
+}
+
+/// The disk is filled at one stroke, from so much free space that the node has made no ballast.
+#[test]
 #[should_panic(expected = "the only replica that may lead cannot write")]
 fn known_issue_no_leader_is_elected_while_the_only_complete_log_is_on_a_disk_with_no_byte_left() {
-    assert!(does_recover(100 * SMALL_BYTES), "a replica with room brings the others up to date");
-    assert!(does_recover(0), "the only replica that may lead cannot write");
+    assert!(
+        does_recover(1 << 40, 100 * SMALL_BYTES),
+        "a replica with room brings the others up to date"
+    );
+    assert!(does_recover(1 << 40, 0), "the only replica that may lead cannot write");
 }

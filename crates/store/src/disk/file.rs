@@ -5,7 +5,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -22,6 +22,7 @@ use crate::interface::OpenError;
 use crate::value_log::LogId;
 
 const MAX_OPEN_FILES: usize = 128;
+const BALLAST: &str = "ballast";
 
 /// A folder of the file system. Files that are not the store's are left alone.
 #[derive(Debug)]
@@ -320,6 +321,23 @@ impl Disk for FileDisk {
         let stats = rustix::fs::fstatvfs(&self.folder)?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
+
+    fn ballast_bytes(&self) -> u64 {
+        // A copy of the folder may have made it sparse.
+        fs::metadata(self.path.join(BALLAST)).map_or(0, |it| it.len().min(it.blocks() * 512))
+    }
+
+    fn resize_ballast(&self, len: u64) -> io::Result<()> {
+        let path = self.path.join(BALLAST);
+        if len == 0 {
+            return fs::remove_file(path);
+        }
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        match len < self.ballast_bytes() {
+            true => file.set_len(len),
+            false => Ok(rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, len)?),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -333,6 +351,18 @@ mod tests {
         let disk = FileDisk::open(folder.path()).unwrap().read_only();
         assert_eq!(disk.read(name, 0, &mut [0; 8]).unwrap(), 4);
         assert!(disk.write(name, 0, b"lost").is_err());
+    }
+
+    #[test]
+    fn the_ballast_takes_real_blocks_and_is_not_listed() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap();
+        File::create(folder.path().join(BALLAST)).unwrap().set_len(1 << 20).unwrap();
+        assert_eq!(disk.ballast_bytes(), 0, "a sparse file holds no room");
+        for len in [1 << 20, 1 << 16, 0] {
+            disk.resize_ballast(len).unwrap();
+            assert_eq!((disk.ballast_bytes(), disk.list().unwrap().len()), (len, 0));
+        }
     }
 
     #[test]

@@ -24,6 +24,7 @@ pub struct DiskSnapshot {
     synced_names: BTreeMap<FileName, Inode>,
     unsynced_names: Vec<NameChange>,
     files: BTreeMap<Inode, Contents>,
+    ballast_bytes: u64,
 }
 
 type Inode = u64;
@@ -159,7 +160,7 @@ impl DiskSnapshot {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.lengths().map(|(_, len)| len).sum()
+        self.ballast_bytes + self.lengths().map(|(_, len)| len).sum::<u64>()
     }
 
     fn contents(&mut self, name: FileName) -> io::Result<&mut Contents> {
@@ -286,5 +287,17 @@ impl Disk for MemoryDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let state = self.operate()?;
         Ok(state.capacity_bytes.saturating_sub(state.now.used_bytes()))
+    }
+
+    fn ballast_bytes(&self) -> u64 {
+        self.0.lock().now.ballast_bytes
+    }
+
+    fn resize_ballast(&self, len: u64) -> io::Result<()> {
+        if len > self.ballast_bytes() + self.free_bytes()? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.0.lock().now.ballast_bytes = len;
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! One data folder, reduced to the few operations that the store needs.
 
 mod aligned;
+mod ballast;
 mod direct;
 mod file;
 mod memory;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 pub(crate) use aligned::AlignedBuffer;
+pub(crate) use ballast::{BallastedDisk, is_full, tend_ballast};
 pub use file::FileDisk;
 pub use memory::{DiskSnapshot, MemoryDisk};
 
@@ -147,4 +149,14 @@ pub trait Disk: Send + Sync {
 
     /// How much more the disk can take.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// The length of the ballast: a file that only takes up room, and is not listed.
+    fn ballast_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Makes the ballast this long. A failure may have lengthened it in part.
+    fn resize_ballast(&self, _len: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 }

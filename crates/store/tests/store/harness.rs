@@ -71,6 +71,12 @@ impl Disk for Metered {
     fn sync_names(&self) -> io::Result<()> {
         self.disk.sync_names()
     }
+    fn ballast_bytes(&self) -> u64 {
+        self.disk.ballast_bytes()
+    }
+    fn resize_ballast(&self, len: u64) -> io::Result<()> {
+        self.disk.resize_ballast(len)
+    }
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
     }

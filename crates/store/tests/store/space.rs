@@ -365,9 +365,24 @@ fn writes_that_wait_for_a_sync_count_against_the_room_however_many_syncs_came_be
 }
 
 #[test]
-#[should_panic(expected = "the trim has freed nothing")]
-fn known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left() {
+fn the_ballast_is_kept_while_room_is_short_and_refilled_after_use() {
     let disk = MemoryDisk::new(0);
+    let mut rig = Harness::on(&disk);
+    let mut ballast_at = |capacity_bytes| {
+        disk.set_capacity(capacity_bytes);
+        rig.write(&[(tag(0), 5000)]);
+        rig.settle();
+        disk.ballast_bytes()
+    };
+    assert_eq!([1000, 700, 1000].map(|kib| ballast_at(kib << 10)), [0, 12 << 10, 12 << 10]);
+    assert!(ballast_at(disk.used_bytes()) < 12 << 10);
+    assert_eq!([700, 2000].map(|kib| ballast_at(kib << 10)), [12 << 10, 0]);
+}
+
+/// Has another program fill a disk of this size, and expects a trim to free it.
+fn trim_what_came_after_the_last_cut(size_bytes: u64) {
+    let disk = MemoryDisk::new(0);
+    disk.set_capacity(size_bytes);
     let config = StoreConfig { cut_bytes: 1 << 20, ..StoreConfig::tiny() };
     let mut rig = Harness::with(Arc::new(disk.clone()), config);
     for _ in 0..20 {
@@ -380,6 +395,18 @@ fn known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_
     rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
     rig.settle();
     assert!(!rig.store.is_stuck(), "the trim has freed nothing");
+}
+
+#[test]
+fn the_ballast_lets_a_trim_free_what_came_after_the_last_cut() {
+    trim_what_came_after_the_last_cut(700 << 10);
+}
+
+/// The disk is filled at one stroke, from so much free space that the store has made no ballast.
+#[test]
+#[should_panic(expected = "the trim has freed nothing")]
+fn known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left() {
+    trim_what_came_after_the_last_cut(1 << 40);
 }
 
 #[test]
