@@ -391,7 +391,7 @@ fn trim_what_came_after_the_last_cut(size_bytes: u64) {
     disk.set_capacity(disk.used_bytes());
     rig.store.append(SHARD, vec![entry(1, rig.applied + 1, &"x".repeat(5000))]);
     rig.drain();
-    assert!(rig.store.is_stuck());
+    assert_eq!(rig.store.is_stuck(), disk.ballast_bytes() == 0);
     rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
     rig.settle();
     assert!(!rig.store.is_stuck(), "the trim has freed nothing");
