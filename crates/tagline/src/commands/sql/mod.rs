@@ -8,7 +8,7 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use tagline_metadata::{Admin, Catalog, Rejection};
+use tagline_metadata::{Admin, AdminError, Catalog, Edit, Rejection};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
 use tagline_sql::{Action, Insert, PLAN_PARAM, QUERY_PARAM, SQL, Session};
@@ -100,6 +100,7 @@ impl Executor {
             let admin = admin().await?;
             let catalog = admin.catalog().await?;
             let mut copy = catalog.clone();
+            check_right_to_jobs(admin).await?;
             for action in &actions {
                 if let Action::Insert(insert) = action {
                     let name = insert.spec.name.as_deref().unwrap_or_default();
@@ -130,6 +131,15 @@ impl Executor {
             }
         }
         Ok(())
+    }
+}
+
+/// Fails unless the user may start jobs. The controller judges an edit's rights first, so it is asked
+/// to stop a job that cannot exist.
+async fn check_right_to_jobs(admin: &Admin) -> Result<(), AdminError> {
+    match admin.edit(Edit::StopJob(String::new())).await {
+        Err(AdminError::Rejected(Rejection::UnknownJob(_))) => Ok(()),
+        outcome => outcome.map(drop),
     }
 }
 
