@@ -3,6 +3,7 @@
 mod arrivals;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -34,8 +35,8 @@ const REMEMBERED_ROUNDS: u32 = 64;
 pub(super) type Delays = BTreeMap<Tag, SliceMeta>;
 
 /// For each tag, the first slice that a policy keeps. It only moves forward, so most rounds can
-/// tell from it that there is nothing to search for. With it go the [`Partition::ends`].
-pub(super) type Floors = BTreeMap<Tag, (Retention, SliceMeta, VecDeque<SliceMeta>)>;
+/// tell from it that there is nothing to search for. With it go the [`Partition::ends`] and [`Partition::vacant`].
+pub(super) type Floors = BTreeMap<Tag, (Retention, SliceMeta, VecDeque<SliceMeta>, Range<Stamp>)>;
 
 pub(super) struct Round<'a, C> {
     pub cluster: &'a C,
@@ -60,6 +61,8 @@ struct Partition<'a> {
     /// Its last slice in each recent round, oldest first. One of them soon marks what has grown too
     /// old, to within a round, which spares a search on disk for every partition in every round.
     ends: VecDeque<SliceMeta>,
+    /// Stamps just before a floor at which a search has found no slice.
+    vacant: Range<Stamp>,
 }
 
 impl Partition<'_> {
@@ -134,7 +137,7 @@ impl<C: Cluster> Round<'_, C> {
         usage.note_trimmed(self.sizes(&self.kept(&partitions, &arrivals)));
         *floors = partitions
             .into_iter()
-            .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends)))
+            .map(|it| (it.info.tag, (it.stream.retention, it.floor, it.ends, it.vacant)))
             .collect();
         let mut unnamed = Vec::from_iter(trims.iter_mut().filter(|(.., offset)| *offset == 0));
         let mut failed = Delays::new();
@@ -267,8 +270,8 @@ impl<C: Cluster> Round<'_, C> {
             None => self.first_floor(info).await?,
             floor => floor,
         };
-        let ends = known.map(|it| it.2.clone()).unwrap_or_default();
-        Ok(floor.map(|floor| Partition { stream, info, last, floor, ends }))
+        let (ends, vacant) = known.map(|it| (it.2.clone(), it.3.clone())).unwrap_or_default();
+        Ok(floor.map(|floor| Partition { stream, info, last, floor, ends, vacant }))
     }
 
     /// The first slice here that has not been deleted.
@@ -344,7 +347,8 @@ impl<C: Cluster> Round<'_, C> {
         cap: u64,
     ) -> Result<Option<Trim>, Failure> {
         let due = self.raise_floor(partition, cap).await?;
-        let Partition { stream, info, last, floor, ends } = &*partition;
+        let due = self.stop_at_last_deleted(partition, due).await?;
+        let Partition { stream, info, last, floor, ends, .. } = &*partition;
         let Some(end) = self.allowed_end(stream, info, due) else { return Ok(None) };
         let offset = match [last].into_iter().chain(ends.front()).find(|it| it.stamp == end) {
             Some(mark) => mark.end_offset(),
@@ -352,6 +356,28 @@ impl<C: Cluster> Round<'_, C> {
             None => 0,
         };
         Ok(Some((info.tag, end, offset)))
+    }
+
+    /// Shortens a trim that would only remove what is deleted already, so that it ends with the last such
+    /// slice. A replay takes the trim point for the time of the last record that has gone.
+    async fn stop_at_last_deleted(
+        &self,
+        Partition { info, floor, vacant, .. }: &mut Partition<'_>,
+        due: Stamp,
+    ) -> Result<Stamp, Failure> {
+        let is_deleted = floor.offset <= info.gaps.skip(info.expired_below);
+        if !is_deleted
+            || due.plus(1) != floor.stamp
+            || due <= info.trimmed
+            || info.first_lost.is_some()
+        {
+            return Ok(due);
+        }
+        if vacant.end != floor.stamp {
+            let last = self.find(self.shard, Query::LastThrough(info.tag, due)).await?;
+            *vacant = last.map_or(info.trimmed, |it| it.stamp).plus(1)..floor.stamp;
+        }
+        Ok(vacant.start.previous())
     }
 
     /// Gives a trim the offset after the last slice that it removes. Damage beyond that is no hindrance.

@@ -199,7 +199,10 @@ struct Lossy {
 impl Lossy {
     fn new(partition_bytes: Option<u64>) -> Self {
         let retention = Retention { partition_bytes, ..Retention::DEFAULT };
-        let floor = (orders(retention).0[0].tag, (retention, mark(Stamp(10)), VecDeque::new()));
+        let floor = (
+            orders(retention).0[0].tag,
+            (retention, mark(Stamp(10)), VecDeque::new(), Range::default()),
+        );
         Self { retention, floors: [floor].into(), trimmed: Stamp(10), lost: vec![11..=19] }
     }
 
@@ -320,5 +323,24 @@ fn records_that_were_deleted_on_request_do_not_count_towards_a_streams_limit() {
         (tags[0].expired_below, tags[0].trimmed) = (deleted, Stamp(trimmed));
         grow(&mut tags[1], 50 + deleted);
         assert_eq!(round(&tags).iter().find(|it| it.0 == tags[1].tag || it.2 > deleted), None);
+    }
+}
+
+/// A replay takes the trim point for the time of the last record that has gone.
+#[test]
+fn a_trim_of_deleted_records_does_not_reach_into_the_quiet_spell_after_them() {
+    for (trimmed, expected) in [(10, vec![]), (4, vec![10; 2])] {
+        let (mut tags, catalog) = orders(Retention::DEFAULT);
+        (tags[0].trimmed, tags[0].expired_below) = (Stamp(trimmed), 89);
+        let missing = vec![1..=trimmed, 11..=89];
+        let cluster = DamagedShard { sound: Some(Stamp::MAX), missing, trims: RefCell::default() };
+        let (mut floors, mut usage, mut delays) = Default::default();
+        for _ in 0..2 {
+            let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(2))].into();
+            let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
+            let outcome = round.run(&tags[..1], &mut floors, &mut usage, &mut delays);
+            assert_eq!(outcome.now_or_never(), Some(Ok(())));
+        }
+        assert_eq!(Vec::from_iter(cluster.trims.take().iter().map(|it| it.1.0)), expected);
     }
 }
