@@ -4,6 +4,7 @@ from decimal import Decimal
 
 from fixture import SinkFixture
 from local_cluster import wait_for
+from servers import PASSWORD
 
 
 class ChangeTest(SinkFixture):
@@ -48,6 +49,31 @@ class ChangeTest(SinkFixture):
             self.cluster.run("sink", "remove", "nomad")
             self.postgres.sql(f"ALTER TABLE {table} SET SCHEMA {schema}")
             self.cluster.run(*self.command(table=f"{schema}.nomad"))
+
+    def test_a_moved_table_is_not_filled_again_by_a_user_who_may_not_read_its_offsets(self) -> None:
+        self.postgres.administer(f"CREATE USER tenant PASSWORD '{PASSWORD}' NOINHERIT IN ROLE sink")
+        url = self.postgres.url().replace("//sink:", "//tenant:")
+        self.prepare("exile", "n int")
+        self.cluster.run(*self.command())
+        self.send((None, {"n": 1}))
+        self.expect([(1,)])
+        self.cluster.run("sink", "remove", "exile")
+        self.postgres.sql("CREATE TABLE blank (n int); CREATE SCHEMA abroad; CREATE TABLE abroad.native (n smallint)")
+        self.cluster.run(*self.command(table="abroad.native"))
+        self.postgres.sql("CREATE TABLE abroad.born (n smallint)")
+        self.postgres.sql("""ALTER TABLE exile SET SCHEMA abroad; ALTER TABLE blank SET SCHEMA abroad;
+                             ALTER TABLE abroad.born ALTER n TYPE int; ALTER TABLE abroad.born RENAME TO altered;
+                             GRANT USAGE ON SCHEMA abroad TO tenant; GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA abroad TO tenant""")
+        self.send((None, {"n": 2}))
+        for table, was_moved in (("abroad.altered", False), ("abroad.exile", True), ("abroad.blank", True)):
+            self.cluster.run("sink", "remove", "exile")
+            command = self.command(url=url, table=table)
+            if was_moved:
+                refusal = self.cluster.attempt(*command).stderr
+                self.assertIn("may not read them", refusal)
+                self.postgres.sql(refusal.rpartition("Run: ")[2])
+            self.cluster.run(*command)
+            self.expect([(1,), (2,)], table)
 
     def test_a_copy_that_replaces_the_table_gets_its_list_of_rejects_too(self) -> None:
         self.prepare("rebuilt", "n int")

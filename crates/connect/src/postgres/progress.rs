@@ -27,6 +27,22 @@ const END_SESSIONS: &str = "
             AND (current_setting('is_superuser')::bool OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
         THEN pg_terminate_backend(pid) IS NULL ELSE backend_xid IS NOT NULL END";
 
+/// Gives each other schema that has a table of progress, that table, and whether the user sees all of it.
+const LIST_OTHERS: &str = "
+    SELECT nspname::text, c.oid::bigint, has_schema_privilege(n.oid, 'USAGE')
+        AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid)
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relname = $1::name AND relkind = 'r' AND relpersistence <> 't' AND nspname <> $2
+    ORDER BY 3 DESC, 1";
+
+/// Gives the transaction that last changed the table's schema, if any has. That rewrites the table's
+/// dependency on its schema, and leaves the one of its row type as it was created.
+const FIND_LAST_MOVE: &str = "
+    SELECT place.xmin::text::bigint FROM pg_depend place, pg_depend birth
+    WHERE (place.classid, place.objid, place.refclassid) = ('pg_class'::regclass, $1::oid, 'pg_namespace'::regclass)
+    AND (birth.classid, birth.refclassid, birth.refobjid) = ('pg_type'::regclass, 'pg_class'::regclass, $1::oid)
+    AND birth.deptype = 'i' AND birth.xmin <> place.xmin";
+
 /// The rows of one task.
 pub struct ProgressTable {
     /// Quoted, and with its schema.
@@ -85,15 +101,10 @@ impl ProgressTable {
     /// Fetches the rows that the target has left behind in any schema that it was moved from.
     async fn follow_target(&self, session: &Session) -> Result<(), Stop> {
         let Self { name, rejected, target, stream, .. } = self;
-        let others = "SELECT nspname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                      WHERE relname = $1::name AND relkind = 'r' AND nspname <> $2
-                      AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')";
-        for row in session.query(others, &[&NAME, &target.schema]).await? {
-            let schema = quote(row.get(0));
-            let find = format!("SELECT FROM {schema}.{NAME} p WHERE {OWN}");
-            if session.execute(&find, &[&target.oid, stream]).await? == 0 {
-                continue;
-            }
+        let own = format!("target = {} AND stream = {}", target.oid, literal(stream));
+        for row in session.query(LIST_OTHERS, &[&NAME, &target.schema]).await? {
+            let (schema, other, is_readable) =
+                (quote(row.get(0)), row.get(1), row.get::<_, bool>(2));
             let fetch = |own: &str| {
                 format!(
                     "WITH cursors AS (DELETE FROM {schema}.{NAME} p WHERE {own} RETURNING *), \
@@ -104,9 +115,20 @@ impl ProgressTable {
                      WHERE p.next_offset < excluded.next_offset"
                 )
             };
+            if !is_readable {
+                let Some(note) = self.missing_search(session, other).await? else { continue };
+                return Err(Stop::Failed(format!(
+                    "the table was moved, and its offsets may be in {schema}, where this user may not read \
+                     them. Run: {}; {note};",
+                    fetch(&own)
+                )));
+            }
+            let find = format!("SELECT FROM {schema}.{NAME} p WHERE {OWN}");
+            if session.execute(&find, &[&target.oid, stream]).await? == 0 {
+                continue;
+            }
             match session.execute(&fetch(OWN), &[&target.oid, stream]).await {
                 Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
-                    let own = format!("target = {} AND stream = {}", target.oid, literal(stream));
                     return Err(Stop::Failed(format!(
                         "the table's offsets are in its earlier schema, and this user may not move them. Run: {};",
                         fetch(&own)
@@ -116,6 +138,24 @@ impl ProgressTable {
             };
         }
         Ok(())
+    }
+
+    /// If the target may have left its rows in `other`, gives the statement by which an operator notes
+    /// that they were fetched. The note holds until the target is moved again.
+    async fn missing_search(&self, session: &Session, other: i64) -> Result<Option<String>, Error> {
+        let Self { name, rejected, target: Target { oid, .. }, stream, .. } = self;
+        let Some(moved) = session.query(FIND_LAST_MOVE, &[oid]).await?.pop() else {
+            return Ok(None);
+        };
+        let (offset, stamp) = (-other, moved.get::<_, i64>(0));
+        let find = format!(
+            "SELECT FROM {name} p WHERE {OWN} UNION ALL
+             SELECT FROM {rejected} p WHERE {OWN} AND partition = -2 AND record_offset = $3 AND stamp = $4"
+        );
+        let found = session.execute(&find, &[oid, stream, &offset, &stamp]).await?;
+        let note = format!("{oid}, {}, -2, {offset}, {stamp}", literal(stream));
+        Ok((found == 0)
+            .then(|| format!("INSERT INTO {rejected} VALUES ({note}) ON CONFLICT DO NOTHING")))
     }
 
     /// A new table under the old name may be empty, or a copy. Only its maker knows which.
