@@ -3,8 +3,10 @@
 import datetime
 import json
 import os
+import random
 import re
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 
@@ -14,7 +16,7 @@ from servers import PASSWORD
 
 
 class SinkTest(SinkFixture):
-    def test_the_guide_prints_what_it_says(self) -> None:
+    def test_the_guide_prints_what_it_says_and_its_table_takes_any_charge(self) -> None:
         guide = (ROOT / "docs/charges-into-postgres.md").read_text()
         script = "".join(re.findall(r"```sh\n(.*?)```", guide, re.DOTALL))
         path = f"{Path(TAGLINE).parent}:{self.cluster.environment['PATH']}"
@@ -22,6 +24,15 @@ class SinkTest(SinkFixture):
         output = subprocess.check_output(["bash", "-euc", script], env=environment, text=True, timeout=90)
         (expected,) = re.findall(r"```text\n(.*?)```", guide, re.DOTALL)
         self.assertIn(" ".join(expected.split()), " ".join(output.split()))
+
+        ids = ["a\0", r"a\u0000", "a", r"\x61", r"\xZZ", '"\t\n', "é\U0001f600", "".join(map(chr, random.Random(1).choices(range(32), k=500)))]
+        for is_escaped in (False, True):
+            events = [{"click_id": it, "impression_id": f"{it}{is_escaped}", "advertiser": it, "cpc": 10**9, "ts": int(time.time() * 1000)} for it in ids]
+            for stream in ("impressions", "clicks"):
+                self.cluster.run("stream", "write", stream, *(json.dumps(it, ensure_ascii=is_escaped) for it in events))
+        self.expect([(2, len(ids) + 1)], "(SELECT n, count(*) FROM (SELECT count(*) n FROM charges GROUP BY account) t GROUP BY 1) t")
+        stored = self.postgres.sql("SELECT advertiser, click_id FROM charges WHERE account <> 'acme'")
+        self.assertCountEqual(stored, [(it, it) for it in ids] * 2)
 
     def test_fields_go_to_columns_of_any_type(self) -> None:
         self.prepare("kinds", "id serial, t text, n numeric, ok boolean, at timestamptz, doc jsonb, tags text[], d int DEFAULT 5, "
