@@ -44,7 +44,8 @@ class Partitioned(Site):
         return ",".join(self.address(node) for node in self.nodes if node != LONER or not self.is_cut)
 
     def spawn(self, name: Any, *args: Any, stderr: Any = None) -> None:
-        command = [*(self.enter if name == LONER else []), TAGLINE, *map(str, args), *(["--insecure"] if name in self.nodes else [])]
+        is_open = name in self.nodes and "TAGLINE_TLS" not in self.env
+        command = [*(self.enter if name == LONER else []), TAGLINE, *map(str, args), *(["--insecure"] if is_open else [])]
         with open(self.folder / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=self.env)
 
@@ -57,3 +58,9 @@ class Partitioned(Site):
     def mend(self) -> None:
         self.is_cut = False
         self.at_loner("nft delete table inet cut")
+
+    def ask_loner(self, *args: Any, seconds: float = 25, **env: str) -> tuple[bool, str]:
+        """Runs a command on that node's side of the cut. Gives whether it succeeded in time, and all that it printed."""
+        line = [*self.enter, "timeout", str(seconds), TAGLINE, *map(str, args), "--cluster", self.address(LONER)]
+        done = subprocess.run(line, env=self.env | env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+        return done.returncode == 0, done.stdout

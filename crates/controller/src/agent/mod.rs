@@ -13,6 +13,7 @@ mod recovered_catalog;
 mod redial;
 mod requests;
 mod retention;
+mod revocations;
 mod rollback_check;
 mod saved_catalog;
 mod ticks;

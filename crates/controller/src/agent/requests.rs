@@ -22,7 +22,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use super::catalog_follower::Gap;
 use super::catalog_log::CatalogLog;
-use super::{Leading, offer, redial};
+use super::{Leading, offer, redial, revocations};
 use crate::retention::Sizes;
 use crate::{Asker, TICK};
 
@@ -72,6 +72,8 @@ pub(super) struct RequestHandler {
     office: Option<CatalogLog>,
     /// Questions that are parked, or that the controller has yet to answer.
     open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
+    /// Those of them that take a user's access away.
+    revoking: BTreeSet<Asker>,
     /// Beats that wait for this node to become the controller, oldest first.
     parked: VecDeque<(Instant, Asker, WorkerHeartbeat)>,
     /// The controller's last question on each connection, whether or not it has been answered.
@@ -107,6 +109,7 @@ impl RequestHandler {
             was_heard,
             office: None,
             open: BTreeMap::new(),
+            revoking: BTreeSet::new(),
             parked: VecDeque::new(),
             lines: BTreeMap::new(),
             reached: BTreeMap::new(),
@@ -219,6 +222,10 @@ impl RequestHandler {
             && !self.reached.contains_key(&connection)
         {
             return self.call_back(beat.id, Question { connection, presence, body, reply });
+        }
+        if self.office.is_some() && request.as_ref().is_some_and(revocations::is_revocation) {
+            self.revoking.retain(|it| self.open.contains_key(it));
+            self.revoking.insert(asker);
         }
         match self.answer(asker, request) {
             Some(answer) => drop(reply.send(encode(&answer))),
@@ -352,9 +359,13 @@ impl RequestHandler {
     }
 
     fn reply(&mut self, asker: Asker, answer: &Reply) {
-        if let Some(reply) = self.open.remove(&asker) {
-            drop(reply.send(encode(answer)));
-        }
+        let Some(reply) = self.open.remove(&asker) else { return };
+        let (true, &Reply::Edited(Ok(version))) = (self.revoking.remove(&asker), answer) else {
+            return drop(reply.send(encode(answer)));
+        };
+        let topology = self.catalogs.live.borrow().topology();
+        let confirmed = revocations::confirm(self.client.clone(), self.id, topology, version);
+        tokio::spawn(async move { drop(reply.send(encode(&confirmed.await))) });
     }
 }
 

@@ -8,3 +8,4 @@ mod kafka;
 mod native;
 mod options;
 mod reports;
+mod revocations;
