@@ -60,13 +60,17 @@ struct Row {
     value: Option<String>,
 }
 
-pub async fn streams(visitor: Principal) -> Json<Vec<Listing>> {
+pub async fn streams(
+    mut visitor: Principal,
+    State(console): State<Shared>,
+) -> Result<Json<Vec<Listing>>, Problem> {
+    visitor.confirm_catalog(&console).await?;
     let listings = visitor.streams().map(|stream| Listing {
         name: stream.name.clone(),
         partitions: stream.partitions(),
         is_output: stream.owner.is_some(),
     });
-    Json(listings.collect())
+    Ok(Json(listings.collect()))
 }
 
 pub async fn records(

@@ -113,17 +113,40 @@ impl Admin {
     /// The error for a job that was not found. It says that there is none only if the controller
     /// agrees, since any other catalog may be old.
     pub async fn job_not_found(&self, name: &str) -> AdminError {
-        let ask = async {
-            let controller = self.client.leader(ShardId::CONTROL).await.ok()?;
-            self.ask(controller, &Request::Catalog).await
-        };
-        match timeout(CONFIRM_PATIENCE, ask).await {
-            Ok(Some(Reply::Catalog { catalog, controller: true }))
-                if catalog.job(name).is_none() =>
-            {
+        match timeout(CONFIRM_PATIENCE, self.confirmed_catalog()).await {
+            Ok(Ok(catalog)) if catalog.job(name).is_none() => {
                 Rejection::UnknownJob(name.into()).into()
             }
             _ => AdminError::Unavailable,
+        }
+    }
+
+    /// The controller's catalog. No other shows that something is absent, or that there is nothing to do.
+    pub async fn confirmed_catalog(&self) -> Result<Catalog, AdminError> {
+        persist(|| async {
+            let controller = self.client.leader(ShardId::CONTROL).await.ok()?;
+            let reply = self.ask(controller, &Request::Catalog).await?;
+            let Reply::Catalog { catalog, controller: true } = reply else { return None };
+            self.client.learn(catalog.topology());
+            (catalog.version > 0).then_some(*catalog)
+        })
+        .await
+    }
+
+    /// The controller's catalog or, if that is slow to come, another that `is_enough`. Says whether it
+    /// is the controller's.
+    pub async fn catalog_that(
+        &self,
+        is_enough: impl Fn(&Catalog) -> bool,
+    ) -> Result<(Catalog, bool), AdminError> {
+        let other = async {
+            sleep(CONFIRM_PATIENCE).await;
+            self.catalog().await.ok().filter(is_enough)
+        };
+        tokio::select! {
+            biased;
+            confirmed = self.confirmed_catalog() => Ok((confirmed?, true)),
+            Some(catalog) = other => Ok((catalog, false)),
         }
     }
 

@@ -35,5 +35,5 @@ async fn alter(
         limits.extend(topic_settings::limit(&config.name, config.value.as_deref())?);
     }
     let edit = Edit::LimitStream(resource.resource_name.to_string(), limits);
-    topics::edit(call.caller, edit, only_judge).await
+    topics::edit_or_judge(call, edit, only_judge).await
 }

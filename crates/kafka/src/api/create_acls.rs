@@ -28,8 +28,7 @@ async fn create(call: &RequestContext<'_>, acl: &AclCreation) -> Result<(), ApiE
     let allows = acl.permission_type == ALLOW && &*acl.host == WILDCARD;
     match (acl.principal.strip_prefix(USER).filter(|_| allows), grant(acl)) {
         (Some(user), Some(grant)) => {
-            topics::edit(call.caller, Edit::User(user.into(), UserEdit::Grant(vec![grant])), false)
-                .await
+            topics::edit(call.caller, Edit::User(user.into(), UserEdit::Grant(vec![grant]))).await
         }
         (Some(user), None)
             if acls::catalog_for(call.caller)

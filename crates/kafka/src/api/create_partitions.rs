@@ -17,7 +17,7 @@ pub async fn serve(
         } else {
             let (name, partitions) = (topic.name.to_string(), topic.count.max(0) as u32);
             let edit = Edit::GrowStream { name, partitions };
-            topics::edit(call.caller, edit, request.validate_only).await
+            topics::edit_or_judge(call, edit, request.validate_only).await
         };
         let (code, message) = ApiError::of(&grown);
         let result = CreatePartitionsTopicResult::default().with_name(topic.name);

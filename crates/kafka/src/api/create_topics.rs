@@ -41,5 +41,5 @@ async fn create(
         limits.extend(topic_settings::limit(&config.name, config.value.as_deref())?);
     }
     let edit = Edit::CreateStream { name: topic.name.to_string(), partitions, limits };
-    topics::edit(call.caller, edit, only_judge).await
+    topics::edit_or_judge(call, edit, only_judge).await
 }

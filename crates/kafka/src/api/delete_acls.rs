@@ -48,7 +48,7 @@ async fn delete(
         let (resource_type, pattern_type, name, operation) = acls::binding(&grant);
         let revoke = Edit::User(user.clone(), UserEdit::Revoke(vec![grant.clone()]));
         let changes = catalog.judge(&revoke).unwrap_or_default();
-        let outcome = topics::edit(call.caller, revoke, false).await;
+        let outcome = topics::edit(call.caller, revoke).await;
         if outcome.is_ok() {
             changes.iter().for_each(|change| catalog.apply(change));
         }

@@ -12,7 +12,7 @@ pub async fn serve(
 ) -> DeleteTopicsResponse {
     let mut results = Vec::new();
     for name in request.topic_names {
-        let deleted = topics::edit(call.caller, Edit::DeleteStream(name.to_string()), false).await;
+        let deleted = topics::edit(call.caller, Edit::DeleteStream(name.to_string())).await;
         let (code, message) = ApiError::of(&deleted);
         let result = DeletableTopicResult::default().with_name(Some(name));
         results.push(result.with_error_code(code).with_error_message(message));

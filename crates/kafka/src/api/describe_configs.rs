@@ -25,8 +25,9 @@ pub async fn serve(
     let mut seen = BTreeSet::new();
     let mut resources = request.resources;
     resources.retain(|it| seen.insert((it.resource_type, it.resource_name.clone())));
-    let results = resources.into_iter().map(|resource| {
-        let settings = settings(call, &resource);
+    let mut results = Vec::new();
+    for resource in resources {
+        let settings = settings(call, &resource).await;
         let (code, message) = ApiError::of(&settings);
         let keys = resource.configuration_keys.unwrap_or_default();
         let is_wanted = |it: &Setting| keys.is_empty() || keys.iter().any(|key| key == it.name);
@@ -37,17 +38,17 @@ pub async fn serve(
                 .with_read_only(setting.is_fixed)
                 .with_config_source(if setting.is_default { DEFAULT } else { SET_ON_TOPIC })
         });
-        DescribeConfigsResult::default()
+        let result = DescribeConfigsResult::default()
             .with_error_code(code)
             .with_error_message(message)
             .with_resource_type(resource.resource_type)
-            .with_resource_name(resource.resource_name)
-            .with_configs(configs.collect())
-    });
-    DescribeConfigsResponse::default().with_results(results.collect())
+            .with_resource_name(resource.resource_name);
+        results.push(result.with_configs(configs.collect()));
+    }
+    DescribeConfigsResponse::default().with_results(results)
 }
 
-fn settings(
+async fn settings(
     call: &RequestContext<'_>,
     resource: &DescribeConfigsResource,
 ) -> Result<Vec<Setting>, ApiError> {
@@ -58,6 +59,6 @@ fn settings(
         return Ok(Vec::new());
     }
     let name = &resource.resource_name;
-    let stream = call.caller.visible_stream(name)?;
-    Ok(topic_settings::settings(&stream, &call.broker.catalog()))
+    let stream = topics::confirmed_stream(call, name).await?;
+    Ok(topic_settings::settings(&stream, topics::confirmed_catalog(call).await?))
 }

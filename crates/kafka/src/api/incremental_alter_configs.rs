@@ -41,7 +41,7 @@ async fn alter(
             SET => config.value.as_deref().map(str::to_owned),
             DELETE => None,
             operation @ (APPEND | SUBTRACT) if &*config.name == topic_settings::CLEANUP_POLICY => {
-                let stream = call.caller.visible_stream(&resource.resource_name)?;
+                let stream = topics::confirmed_stream(call, &resource.resource_name).await?;
                 let given = config.value.as_deref().unwrap_or_default().split(',').map(str::trim);
                 let others = stream
                     .cleanup
@@ -59,5 +59,5 @@ async fn alter(
         limits.extend(topic_settings::limit(&config.name, value.as_deref())?);
     }
     let edit = Edit::LimitStream(resource.resource_name.to_string(), limits);
-    topics::edit(call.caller, edit, only_judge).await
+    topics::edit_or_judge(call, edit, only_judge).await
 }

@@ -148,7 +148,7 @@ pub async fn serve(
 
 async fn create(caller: &ClientContext<'_>, name: &str) -> Found {
     let edit = Edit::CreateStream { name: name.into(), partitions: None, limits: Vec::new() };
-    match topics::edit(caller, edit, false).await {
+    match topics::edit(caller, edit).await {
         Err(ApiError(error @ (InvalidTopicException | PolicyViolation), _)) => Err(error),
         _ => caller.visible_stream(name).or(Err(LeaderNotAvailable)),
     }

@@ -56,8 +56,9 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tagline_metadata::{AdminError, ConfirmedCatalog};
 use tagline_security::Login;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OnceCell, oneshot};
 
 use crate::Broker;
 use crate::compat::Library;
@@ -177,6 +178,8 @@ struct RequestContext<'a> {
     broker: &'a Broker,
     caller: &'a ClientContext<'a>,
     header: RequestHeader,
+    /// See [`topics::confirmed_catalog`].
+    confirmed: OnceCell<Box<Result<ConfirmedCatalog, AdminError>>>,
 }
 
 /// A framed answer, which is empty if the client wants none.
@@ -259,7 +262,7 @@ pub async fn start<'a>(
     // A request keeps the buffer that it came in, and copies of its strings.
     caller.request_bytes.store(4 * len, Ordering::Relaxed);
     let header = caller.decode(&mut frame, api.request_header_version(version))?;
-    let call = RequestContext { broker: caller.broker, caller, header };
+    let call = RequestContext { broker: caller.broker, caller, header, confirmed: OnceCell::new() };
     match api {
         ApiKey::Metadata => {
             let request = call.decode(frame)?;

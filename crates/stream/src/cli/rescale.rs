@@ -46,7 +46,7 @@ impl RescaleArgs {
         admin: &Admin,
         definitions: &[Definition],
     ) -> anyhow::Result<String> {
-        let (name, catalog) = (&self.name, admin.catalog().await?);
+        let (name, catalog) = (&self.name, admin.confirmed_catalog().await?);
         let Some(job) = catalog.job(name) else {
             return Err(admin.job_not_found(name).await.into());
         };

@@ -104,7 +104,7 @@ impl UpgradeArgs {
 }
 
 async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
-    let catalog = admin.catalog().await?;
+    let catalog = admin.confirmed_catalog().await?;
     match catalog.job(name) {
         Some(job) => Ok(Job::clone(job)),
         None => Err(admin.job_not_found(name).await.into()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::join_all;
 use tagline_log::Command;
-use tagline_metadata::status::JobStatus;
+use tagline_metadata::status::{JobStatus, Status};
 use tagline_metadata::{Admin, AdminError, Edit};
 use tagline_sql::{PLAN_PARAM, QUERY_PARAM};
 use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
@@ -71,7 +71,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Rollback(job) => line(job.roll_back(&admin).await?)?,
         Action::Finalize(job) => line(job.finalize(&admin).await?)?,
         Action::Rescale(job) => line(job.rescale(&admin, JOBS).await?)?,
-        Action::List { json } => match admin.status().await {
+        Action::List { json } => match status(&admin).await {
             status if !status.has_catalog => return Err(AdminError::Unavailable.into()),
             status if json => output::json(&status.jobs)?,
             status => print_jobs(&status.jobs)?,
@@ -163,8 +163,14 @@ fn query_of(job: &JobStatus) -> Option<&String> {
     job.params.get(QUERY_PARAM).filter(|_| job.params.contains_key(PLAN_PARAM))
 }
 
+async fn status(admin: &Admin) -> Status {
+    let status = admin.status().await;
+    super::catalog::warn_unless(status.controller.is_some() || !status.has_catalog);
+    status
+}
+
 async fn show(admin: &Admin, name: &str, json: bool) -> anyhow::Result<()> {
-    let mut status = admin.status().await;
+    let mut status = status(admin).await;
     let Some(job) = status.jobs.iter().find(|job| job.name == name) else {
         return Err(admin.job_not_found(name).await.into());
     };

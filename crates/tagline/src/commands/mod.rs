@@ -3,6 +3,7 @@
 mod arguments;
 mod backup;
 mod bench;
+mod catalog;
 mod certs;
 mod clock;
 mod drain;

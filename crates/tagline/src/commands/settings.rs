@@ -60,7 +60,7 @@ impl Changes {
 
 async fn configure(admin: &Admin, changes: Vec<Setting>) -> anyhow::Result<Settings> {
     let catalog = match changes.is_empty() {
-        true => admin.catalog().await?,
+        true => super::catalog::to_show(admin, |_| true).await?,
         false => admin.catalog_with(admin.edit(Edit::Configure(changes)).await?).await?,
     };
     Ok(Settings { replicas: Some(catalog.data_replicas() as u8), ..catalog.settings })

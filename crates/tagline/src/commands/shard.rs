@@ -79,7 +79,7 @@ pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
     if let Action::Skip(args) = action {
         return super::skip::run(admin.client(), args).await;
     }
-    let catalog = admin.catalog().await?;
+    let catalog = super::catalog::to_show(&admin, |_| matches!(action, Action::List)).await?;
     let (steps, is_dry) = match action {
         Action::Skip(_) => unreachable!("it needs no catalog, and was run above"),
         Action::List => return print_shards(&catalog, json),

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use tagline_connect::{Address, SinkSpec};
 use tagline_metadata::status::{Status, TaskStatus};
-use tagline_metadata::{Admin, AdminError, Edit, Job, Phase};
+use tagline_metadata::{Admin, AdminError, Catalog, Edit, Job, Phase};
 
 use crate::output::{self, line, list, table};
 
@@ -90,8 +90,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
     match args.action {
         Action::Create(args) => create(&admin, args).await?,
-        Action::List { json: true } => output::json(&survey(&admin).await?)?,
-        Action::List { json: false } => print_sinks(&survey(&admin).await?)?,
+        Action::List { json: true } => output::json(&survey(&admin, None).await?)?,
+        Action::List { json: false } => print_sinks(&survey(&admin, None).await?)?,
         Action::Show { name, json: true } => output::json(&find(&admin, &name).await?)?,
         Action::Show { name, json: false } => show(&find(&admin, &name).await?)?,
         Action::Remove { name } => {
@@ -107,7 +107,7 @@ async fn create(admin: &Admin, args: CreateArgs) -> anyhow::Result<()> {
     let (postgres, password) = Address::parse(&postgres)?;
     let password = password.or_else(|| Some(std::env::var_os("PGPASSWORD")?.into_vec()));
     let spec = SinkSpec { stream, postgres, table, key, rejects, rewind };
-    let (catalog, cluster) = (admin.catalog().await?, admin.client().cluster().id);
+    let (catalog, cluster) = (admin.confirmed_catalog().await?, admin.client().cluster().id);
     let plan = spec.plan(&name, tasks, password.unwrap_or_default(), (&catalog, cluster))?;
     ensure!(
         catalog.workers.values().any(|worker| worker.codes.contains(&plan.release.code)),
@@ -169,11 +169,12 @@ async fn delete_if_empty(admin: &Admin, stream: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn survey(admin: &Admin) -> anyhow::Result<Vec<SinkStatus>> {
+/// Every sink. That of `name` is missing only if the controller has none.
+async fn survey(admin: &Admin, name: Option<&str>) -> anyhow::Result<Vec<SinkStatus>> {
     let status = admin.status().await;
     ensure!(status.has_catalog, AdminError::Unavailable);
-    Ok(admin
-        .catalog()
+    let has_name = |catalog: &Catalog| name.is_none_or(|it| catalog.job(it).is_some());
+    Ok(super::catalog::to_show(admin, has_name)
         .await?
         .jobs
         .values()
@@ -182,7 +183,7 @@ async fn survey(admin: &Admin) -> anyhow::Result<Vec<SinkStatus>> {
 }
 
 async fn find(admin: &Admin, name: &str) -> anyhow::Result<SinkStatus> {
-    let found = survey(admin).await?.into_iter().find(|sink| sink.name == name);
+    let found = survey(admin, Some(name)).await?.into_iter().find(|sink| sink.name == name);
     found.with_context(|| format!("there is no sink named {name}; see `tagline sink list`"))
 }
 

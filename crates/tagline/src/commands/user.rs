@@ -69,7 +69,9 @@ impl Rights {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
     let edit = match args.action {
-        Action::List { json } => return Ok(list(&admin.catalog().await?, json)?),
+        Action::List { json } => {
+            return Ok(list(&super::catalog::to_show(&admin, |_| true).await?, json)?);
+        }
         Action::Add(rights) => {
             let secret = new_secret()?;
             rights.edit(|grants| UserEdit::Add(secret, grants))

@@ -8,8 +8,8 @@ use crate::output::{self, line, list, table, time};
 #[derive(clap::Args)]
 pub struct Args {
     /// A stream that a job writes
-    stream: String,
-    partition: u32,
+    pub stream: String,
+    pub partition: u32,
     offset: u64,
 }
 

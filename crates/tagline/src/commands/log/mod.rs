@@ -74,7 +74,15 @@ pub struct Read {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
-    let catalog = admin.catalog().await?;
+    let has_names = |catalog: &Catalog| match &args.action {
+        Action::Append(_) | Action::Tags => true,
+        Action::Read(it) => it.tags.iter().all(|tag| catalog.tags.contains_key(tag)),
+        Action::Last { tag } | Action::Trim { tag, .. } => catalog.tags.contains_key(tag),
+        Action::Explain(it) => {
+            catalog.stream(&it.stream).is_some_and(|stream| it.partition < stream.partitions())
+        }
+    };
+    let catalog = super::catalog::to_show(&admin, has_names).await?;
     match args.action {
         Action::Append(it) => append(&admin, catalog, it).await,
         Action::Read(it) => output::until_closed(read(&admin, catalog, it, args.json).await),

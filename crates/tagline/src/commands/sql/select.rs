@@ -28,7 +28,9 @@ pub(super) fn streams_of(select: &Select, catalog: &Catalog) -> anyhow::Result<V
 }
 
 pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::Result<()> {
-    let (client, catalog) = (admin.client(), admin.catalog().await?);
+    let has_streams = |catalog: &Catalog| streams_of(select, catalog).is_ok();
+    let (client, catalog) =
+        (admin.client(), crate::commands::catalog::to_show(admin, has_streams).await?);
     let streams = streams_of(select, &catalog)?;
     let mut spec = ReadSpec::new(streams.iter().flat_map(|it| it.tags()));
     let infos = client.survey(&spec.tags).await?;

@@ -95,7 +95,18 @@ impl Limits {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
-    let (catalog, client) = (admin.catalog().await?, admin.client());
+    let named = match &args.action {
+        Action::List | Action::Create { .. } | Action::Delete { .. } => None,
+        Action::Alter { name, .. } | Action::Describe { name } => Some((name, None)),
+        Action::Write(it) => Some((&it.name, it.partition)),
+        Action::Read(it) => Some((&it.name, it.partition)),
+    };
+    let has_names = |catalog: &Catalog| {
+        named.is_none_or(|(name, partition)| {
+            catalog.stream(name).is_some_and(|it| partition.unwrap_or(0) < it.partitions())
+        })
+    };
+    let (catalog, client) = (super::catalog::to_show(&admin, has_names).await?, admin.client());
     match args.action {
         Action::List => list(&catalog, args.json),
         Action::Create { name, partitions, limits } => {

@@ -24,7 +24,7 @@ pub struct Args {
     pub name: String,
     /// Only this partition
     #[arg(long, short, value_name = "N")]
-    partition: Option<u32>,
+    pub partition: Option<u32>,
     /// Start at this offset of the partition [default: the oldest that is kept]
     #[arg(long, short, requires = "partition", value_name = "N")]
     offset: Option<u64>,

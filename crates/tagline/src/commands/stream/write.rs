@@ -34,7 +34,7 @@ pub struct Args {
     tombstones: bool,
     /// Where the records go [default: by key, as the Java client chooses; else any one]
     #[arg(long, short, value_name = "N")]
-    partition: Option<u32>,
+    pub partition: Option<u32>,
 }
 
 pub async fn run(
