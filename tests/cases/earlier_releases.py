@@ -45,7 +45,7 @@ def released(format: int) -> str:
         if not program.exists():
             tree = sources(commit)
             profile = [f"--config=profile.release.{it}" for it in ("opt-level=1", 'lto="off"', "debug=false")]
-            line = ["cargo", "build", "-q", "-j", "6", "--release", "--bin", "tagline", "--target-dir", "target", *profile]
+            line = ["cargo", "build", "-q", "--release", "--bin", "tagline", "--target-dir", "target", *profile]
             if subprocess.run(line, cwd=tree, check=False).returncode:
                 no_scene(f"{commit} cannot be built")
             program.parent.mkdir(parents=True, exist_ok=True)
