@@ -15,6 +15,8 @@ use crate::run::{PLAN_PARAM, QUERY_PARAM};
 const STACK_BYTES: usize = 512 << 20;
 /// A job keeps so much of its statement's text.
 const MAX_SHOWN_CHARS: usize = 10_000;
+const UNKNOWN_FIRST_ROWS: &str = "the first rows by PROCTIME() cannot be told if the query also goes by their table's \
+     WATERMARK, or behind the top-N of a window. Add a second column to ORDER BY, which makes it a result that changes";
 
 /// What the caller of [`Session::prepare`] is to do.
 pub enum Action {
@@ -84,7 +86,7 @@ pub struct Session {
 }
 
 impl Session {
-    /// A session that passes over hints and options as releases before format 21 did. It is only for resuming their jobs.
+    /// A session that accepts the hints, options and queries that releases before format 21 did. It is only for resuming their jobs.
     pub fn lenient() -> Self {
         Self { is_lenient: true, ..Self::default() }
     }
@@ -207,11 +209,18 @@ impl Session {
     ) -> Result<Action> {
         let limit = if into.is_none() { take_limit(&mut query) } else { None };
         let result = self.tables.query(&query)?;
+        let plan = |root, sink, job: &str| {
+            let plan = plan(root, sink, job, span)?;
+            match plan.root.guesses_first_rows() && !self.is_lenient {
+                true => refuse(span, UNKNOWN_FIRST_ROWS),
+                false => Ok(plan),
+            }
+        };
         let explained = |plan: &Plan| {
             Action::Print([vec![plan.explain()], plan.unbounded_state()].concat().join("\n"))
         };
         let Some((name, columns)) = into else {
-            let plan = plan(result.node, Table::default(), "select", span)?;
+            let plan = plan(result.node, Table::default(), "select")?;
             if limit.is_some() && plan.root.is_updating() && !self.is_batch {
                 return refuse(
                     span,
@@ -231,7 +240,7 @@ impl Session {
         };
         let (root, sink) = bind::fit(result, table, &name, &columns)?;
         let job = self.spec.name.clone().unwrap_or_else(|| sink.stream.clone());
-        let plan = plan(root, sink, &job, span)?;
+        let plan = plan(root, sink, &job)?;
         if is_explained {
             return Ok(explained(&plan));
         } else if self.is_batch {

@@ -18,7 +18,9 @@ impl Node {
             let keeps_logged_time = |node: &Self| match &node.operator {
                 Operator::Scan(table) => !by_event_time.contains(&table.stream),
                 Operator::Filter(_) | Operator::Project(_) | Operator::Union => true,
-                Operator::Lookup(_) | Operator::Versions(_) => true,
+                Operator::Lookup(_) | Operator::Versions(_) | Operator::AssignWindows { .. } => {
+                    true
+                }
                 Operator::TopN(top) => top.waits_for_log,
                 _ => false,
             };
@@ -27,6 +29,13 @@ impl Node {
                     top.order.is_empty() && node.inputs[0].all().into_iter().all(keeps_logged_time);
             }
         });
+    }
+
+    /// Whether it has such a top-N that does not wait, and so gives whichever rows come first.
+    pub fn guesses_first_rows(&self) -> bool {
+        self.all().iter().any(
+            |it| matches!(&it.operator, Operator::TopN(top) if top.order.is_empty() && !top.waits_for_log),
+        )
     }
 
     /// The streams whose rows are timed by the log for such a top-N, whatever their tables say.

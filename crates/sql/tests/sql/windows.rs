@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
+use tagline_sql::Session;
 use tagline_stream::Scheduler;
 
 use crate::harness::{contents, job, pass_log_time, select, select_with_rejects};
@@ -157,7 +158,7 @@ fn a_bare_select_keeps_rows_for_the_grace_that_is_set_and_in_a_batch_for_ever() 
             "{} SET {setting}; SELECT a.k FROM a JOIN b ON a.k = b.k AND a.ts = b.ts",
             tables.concat()
         );
-        let mut actions = tagline_sql::Session::default().prepare(&sql).unwrap();
+        let mut actions = Session::default().prepare(&sql).unwrap();
         let Some(tagline_sql::Action::Select(select)) = actions.pop() else {
             panic!("it is a SELECT")
         };
@@ -202,18 +203,40 @@ fn the_first_rows_by_proctime_do_not_depend_on_event_time_crashes_or_rescales() 
 }
 
 #[test]
-#[should_panic(expected = "a later row came first")]
-fn known_issue_the_first_row_by_proctime_cannot_wait_if_event_time_is_used_too() {
+fn first_rows_by_proctime_that_cannot_wait_for_the_log_are_refused_but_for_old_jobs() {
+    let tables = "CREATE TABLE d (v INT PRIMARY KEY); CREATE TABLE kept (v INT PRIMARY KEY);
+        CREATE TABLE t (v INT, ts AS TO_TIMESTAMP_LTZ(v, 0), arrival AS PROCTIME(), WATERMARK FOR ts AS ts);";
+    let windows = "TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY)";
+    let beside =
+        format!("UNION ALL SELECT MAX(v) FROM {windows} GROUP BY window_start, window_end");
+    let joined = "(SELECT t.* FROM t JOIN d FOR SYSTEM_TIME AS OF t.ts ON d.v = t.v)";
+    for (from, rest) in [(windows, ""), ("t", &beside), (joined, "")] {
+        for start in ["", "INSERT INTO kept"] {
+            let sql = |order| {
+                format!(
+                    "{tables} {start} SELECT v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY {order}) AS n FROM {from}) WHERE n = 1 {rest}"
+                )
+            };
+            let error = Session::default().prepare(&sql("arrival")).err().expect("it is refused");
+            assert!(error.to_string().contains("a second column"), "{error}");
+            assert!(Session::default().prepare(&sql("arrival, v")).is_ok());
+            assert!(Session::lenient().prepare(&sql("arrival")).is_ok());
+        }
+    }
+}
+
+#[test]
+fn the_first_row_by_proctime_is_exact_behind_windows_of_proctime() {
     for seed in 0..20 {
         let mut job = job("SET 'partitions' = '3'; SET 'tasks' = '9'; CREATE TABLE kept (v INT);
-            CREATE TABLE t (v INT, ts AS TO_TIMESTAMP_LTZ(v, 0), arrival AS PROCTIME(), WATERMARK FOR ts AS ts);
+            CREATE TABLE t (v INT, arrival AS PROCTIME());
             INSERT INTO kept SELECT v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY arrival) AS n
-            FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY)) WHERE n = 1");
+            FROM TUMBLE(TABLE t, DESCRIPTOR(arrival), INTERVAL '1' DAY)) WHERE n = 1");
         for v in 0..3 {
             pass_log_time(&mut job, v.into());
             job.send_batch("t", v, [(None, Some(json!({"v": v}).to_string().as_bytes()))]);
         }
-        pass_log_time(&mut job, 3);
+        (3..6).for_each(|time| pass_log_time(&mut job, time));
         let mut scheduler = Scheduler::new(job, seed, 0);
         scheduler.run(200);
         assert_eq!(
