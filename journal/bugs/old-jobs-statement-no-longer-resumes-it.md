@@ -9,3 +9,6 @@
 **Fix.** A refused script is planned again without those, and runs if all that it does is to resume jobs of the first version.
 
 **Test.** `a_script_with_a_hint_still_resumes_the_job_that_an_earlier_release_made_of_it`.
+
+**Constants** did the same if their function had been corrected, as in `ROUND(0.285e0, 2)`, because the planner computed them at once. It now leaves such a call in the plan,
+and computes it in the former way only to compare with a stored plan. `first-version-plans.txt` has a plan of the last release with five such calls.

@@ -40,8 +40,10 @@ pub struct Insert {
     pub standbys: Option<u32>,
     /// What its author should be told.
     pub warnings: Vec<String>,
-    /// The plan that releases before format 21 made of the same query.
+    /// Its plan in the first version.
     former_plan: String,
+    /// The plan that releases before format 21 made of the same query.
+    released_plan: String,
     needs_second_version: bool,
 }
 
@@ -50,8 +52,8 @@ impl Insert {
     pub fn has_plan_of(&self, params: &tagline_stream::Params) -> bool {
         let is_same_text = params.get(QUERY_PARAM) == self.spec.params.get(QUERY_PARAM);
         params.get(PLAN_PARAM).is_some_and(|it| {
-            [&self.spec.params[PLAN_PARAM], &self.former_plan].contains(&it)
-                || is_same_text && StoredPlan::are_alike_but_for_dates(it, &self.former_plan)
+            [&self.spec.params[PLAN_PARAM], &self.former_plan, &self.released_plan].contains(&it)
+                || is_same_text && StoredPlan::are_alike_but_for_dates(it, &self.released_plan)
         })
     }
 
@@ -240,7 +242,7 @@ impl Session {
         };
         let (root, sink) = bind::fit(result, table, &name, &columns)?;
         let job = self.spec.name.clone().unwrap_or_else(|| sink.stream.clone());
-        let plan = plan(root, sink, &job)?;
+        let plan = plan(root.clone(), sink, &job)?;
         if is_explained {
             return Ok(explained(&plan));
         } else if self.is_batch {
@@ -253,6 +255,7 @@ impl Session {
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
         let former_plan = plan.in_first_version();
+        let released_plan = Plan { root, ..plan.clone() }.into_released();
         let needs_second_version = plan.needs_second_version();
         spec.params.insert(PLAN_PARAM.into(), plan.to_stored());
         Ok(Action::Insert(Insert {
@@ -262,6 +265,7 @@ impl Session {
             standbys,
             warnings,
             former_plan,
+            released_plan,
             needs_second_version,
         }))
     }
@@ -293,7 +297,7 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
     } else if tables.iter().any(|it| it.stream == sink.stream) {
         return refuse(span, "a query cannot write a stream that it reads");
     }
-    root.prune();
+    root.prune(false);
     root.wait_for_first_rows();
     let is_session =
         |it: &&Node| matches!(it.operator, Operator::WindowAggregate(Windows::Sessions { .. }, _));

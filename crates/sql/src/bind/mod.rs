@@ -39,12 +39,14 @@ impl Typed {
         Self { expr, ty }
     }
 
-    /// A call, which is made now if its arguments are constants.
+    /// A call, which is made now if its arguments are constants. One whose result has been corrected is left
+    /// to run, so that the plan of an old job can still be derived.
     fn call(function: Function, args: impl Into<Vec<Expr>>, ty: Type) -> Self {
         let args = args.into();
         let is_constant = args.iter().all(|it| matches!(it, Expr::Literal(_)));
         let call = function.of(args);
         let value = is_constant.then(|| call.eval(&[]).ok().map(|it| it.into_owned())).flatten();
+        let value = value.filter(|it| call.former_constant().as_ref() == Some(it));
         Self::new(value.map_or(call, Expr::Literal), ty)
     }
 

@@ -63,6 +63,28 @@ impl Expr {
         });
     }
 
+    /// The value that releases before format 21 gave a call with constant arguments, unless it failed.
+    pub fn former_constant(&self) -> Option<Value> {
+        let mut former = self.clone();
+        former.use_former_functions();
+        former.keep_former_rounding();
+        former.keep_former_texts();
+        former.eval(&[]).ok().map(|it| it.into_owned())
+    }
+
+    /// Gives it the functions and the constants that those releases did.
+    pub fn fold_as_formerly(&mut self) {
+        self.use_former_functions();
+        self.visit_mut(&mut |expr| {
+            if let Self::Call(_, args) = expr
+                && args.iter().all(|it| matches!(it, Self::Literal(_)))
+                && let Some(value) = expr.former_constant()
+            {
+                *expr = Self::Literal(value);
+            }
+        });
+    }
+
     /// Drops all that tells a date from a timestamp. The first version took a date plus some days for a timestamp.
     pub fn treat_dates_as_timestamps(&mut self) {
         self.visit_mut(&mut |expr| match expr {

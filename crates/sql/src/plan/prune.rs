@@ -8,14 +8,20 @@ use crate::expr::Expr;
 type Columns = BTreeSet<usize>;
 
 impl Node {
-    pub fn prune(&mut self) {
+    /// Releases before format 21 kept the arguments of all aggregates.
+    pub fn prune(&mut self, keeps_aggregates: bool) {
         // All scans of a stream share one reader.
         let mut by_stream = BTreeMap::new();
-        self.keep_only((0..self.width).collect(), &mut by_stream);
+        self.keep_only((0..self.width).collect(), keeps_aggregates, &mut by_stream);
         self.prune_scans(&by_stream);
     }
 
-    fn keep_only(&mut self, mut used: Columns, by_stream: &mut BTreeMap<String, Columns>) {
+    fn keep_only(
+        &mut self,
+        mut used: Columns,
+        keeps_aggregates: bool,
+        by_stream: &mut BTreeMap<String, Columns>,
+    ) {
         match &mut self.operator {
             Operator::Scan(table) | Operator::Versions(table) => {
                 used.extend(
@@ -36,7 +42,8 @@ impl Node {
                 used = exprs.iter().flat_map(Expr::columns).collect();
             }
             Operator::WindowAggregate(_, aggregates) | Operator::Aggregate(aggregates) => {
-                used = (0..aggregates.len()).collect();
+                let is_read = |at: &usize| keeps_aggregates || used.contains(&(self.keys + at));
+                used = (0..aggregates.len()).filter(is_read).collect();
             }
             Operator::Join(join) => used.extend(join.condition.columns()),
             Operator::Lookup(lookup) => used.extend(lookup.condition.columns()),
@@ -50,7 +57,7 @@ impl Node {
         for input in &mut self.inputs {
             let width = input.width - self.keys;
             let own = used.range(start..start + width).map(|at| at - start);
-            input.keep_only(own.chain(width..input.width).collect(), by_stream);
+            input.keep_only(own.chain(width..input.width).collect(), keeps_aggregates, by_stream);
             start += if self.operator == Operator::Union { 0 } else { width };
         }
     }

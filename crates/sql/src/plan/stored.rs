@@ -71,7 +71,14 @@ impl Plan {
         encode(2, &(self, Additions::of(self)))
     }
 
-    /// What a release that had only the first version stored for the same query.
+    /// What a release that had only the first version stored for the same query. It must not have been pruned.
+    pub fn into_released(mut self) -> String {
+        self.root.visit_mut(&mut |node| exprs_of(node).for_each(Expr::fold_as_formerly));
+        self.root.prune(true);
+        encode(1, &self)
+    }
+
+    /// Its text in the first version.
     pub fn in_first_version(&self) -> String {
         let mut former = self.clone();
         former.root.visit_mut(&mut |node| exprs_of(node).for_each(Expr::use_former_functions));

@@ -185,3 +185,16 @@ fn a_sum_is_rejected_only_while_it_does_not_fit() {
         }
     }
 }
+
+#[test]
+fn an_aggregate_that_nothing_reads_rejects_no_row() {
+    let records = [("t", 0, r#"{"n": 0}"#), ("t", 1, r#"{"n": "x"}"#), ("t", 2, r#"{"n": 1}"#)];
+    let windows =
+        "TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY) GROUP BY k, window_start, window_end";
+    for from in ["t", "t GROUP BY k", windows] {
+        let sql = format!(
+            "CREATE TABLE t (k INT, n INT, ts AS PROCTIME()); SELECT c FROM (SELECT SUM(1 / n) s, COUNT(*) c, MAX(n) m FROM {from})"
+        );
+        assert_eq!(crate::harness::select(&sql, &records), ["3"]);
+    }
+}
