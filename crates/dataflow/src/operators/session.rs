@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_state::{Data, Key, Table, Time};
 
-use super::distinct::{DistinctSets, MAX_SET_BYTES, SessionValues};
+use super::distinct::{DistinctSets, SessionValues, is_large};
 use super::window::{LateEvent, Shed, Window};
 use crate::api::{Keyed, Out, Process, Stream, Timers};
 use crate::watermark::{floor, millis};
@@ -75,10 +75,10 @@ impl<K: Key, T: 'static> Sessions<K, T> {
             width
         };
         let late = LateEvent::JoinsItsPane;
-        let shed = sets.clone().map(|sets| -> Shed<Run<A>> {
-            Box::new(move |run| {
-                let is_large = sets.size_bytes(&run.value) > MAX_SET_BYTES;
-                is_large.then(|| Run { value: std::mem::take(&mut run.value), ..*run })
+        let shed = sets.clone().map(|sets| -> Shed<K, Run<A>> {
+            Box::new(move |key, run| {
+                is_large(&sets, key, &run.value)
+                    .then(|| Run { value: std::mem::take(&mut run.value), ..*run })
             })
         });
         let panes =

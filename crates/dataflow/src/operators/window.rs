@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_state::{Data, Key, Time, TimeQueue};
 
-use super::distinct::{DistinctSets, EarlyPanes, MAX_SET_BYTES, WindowValues};
+use super::distinct::{DistinctSets, EarlyPanes, WindowValues, is_large};
 use super::late_events::{LateEvents, first_free};
 use super::pane_aggregator::PaneAggregator;
 use super::pane_chunks::hash_of;
@@ -60,7 +60,7 @@ pub struct Windowed<K, T> {
 type Pane<A> = (A, Option<Time>);
 
 /// Takes what a partial aggregate has so far, if that is too much to log again and again.
-pub(super) type Shed<A> = Box<dyn Fn(&mut A) -> Option<A>>;
+pub(super) type Shed<K, A> = Box<dyn Fn(&K, &mut A) -> Option<A>>;
 
 /// What becomes of an event whose pane has closed in its own partition.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,7 +91,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         name: &str,
         width: Time,
         late_event: LateEvent,
-        shed: Option<Shed<A>>,
+        shed: Option<Shed<K, A>>,
         add: impl Fn(&mut A, Time, T) + 'static,
     ) -> Stream<(K, Pane<A>)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
@@ -129,7 +129,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
             Some(shed) if gate.is_open() => {
                 let key = part_key(&event);
                 add(partial, time, event);
-                let part = shed(partial).map(|part| (end_of(time) - 1, (key, (part, None))));
+                let part = shed(&key, partial).map(|part| (end_of(time) - 1, (key, (part, None))));
                 parts.borrow_mut().extend(part);
             }
             _ => add(partial, time, event),
@@ -210,10 +210,8 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         let width = gcd(size, hop);
         let late_event = if merges_late_events { LateEvent::Merges } else { LateEvent::GoesAlone };
         let add = move |partial: &mut A, _, event| add(partial, event);
-        let shed = sets.clone().map(|sets| -> Shed<A> {
-            Box::new(move |pane| {
-                (sets.size_bytes(pane) > MAX_SET_BYTES).then(|| std::mem::take(pane))
-            })
+        let shed = sets.clone().map(|sets| -> Shed<K, A> {
+            Box::new(move |key, pane| is_large(&sets, key, pane).then(|| std::mem::take(pane)))
         });
         let panes = keyed.panes(name, width, late_event, shed, add);
         let agenda = Rc::new(RefCell::new(TimeQueue::new()));

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_stream::{ProgressCounter, Rehearsal, Scheduler};
 
-use crate::harness::{contents, cramped_job, job};
+use crate::harness::{contents, cramped_job, job, pass_log_time};
 
 /// A stream, and a row of it.
 type Record = (&'static str, Value);
@@ -20,7 +20,9 @@ struct Cost {
 }
 
 fn send(job: &mut Rehearsal, records: &[Record]) {
-    for batch in records.chunk_by(|one, other| one.0 == other.0) {
+    // A large batch of input would pass for a large commit.
+    let is_wide = |it: &Record| it.1.to_string().len() > 10_000;
+    for batch in records.chunk_by(|one, other| one.0 == other.0 && !is_wide(one)) {
         let values = Vec::from_iter(batch.iter().map(|(_, row)| row.to_string()));
         job.send_batch(batch[0].0, 0, values.iter().map(|it| (None, Some(it.as_bytes()))));
     }
@@ -30,7 +32,8 @@ fn send(job: &mut Rehearsal, records: &[Record]) {
 fn cost_of(sql: &str, records: &[Record]) -> Cost {
     let (mut job, mut cost) = (job(sql), Cost::default());
     cost.work = ProgressCounter::beats_during(|| {
-        for some in records.chunks(100) {
+        for (time, some) in (0..).zip(records.chunks(100)) {
+            job.set_log_time(time);
             send(&mut job, some);
             while job.step() {
                 let before =
@@ -254,4 +257,79 @@ fn a_wide_row_with_some_partners_is_joined_in_small_commits() {
     let orders = (0..200).map(|id| order(id, "EUR", 0));
     let cost = cost_of(&sql, &Vec::from_iter(orders.chain([currency(&"x".repeat(300))])));
     assert!(cost.largest_commit_bytes < 1 << 20, "{cost:?}");
+}
+
+#[test]
+fn every_other_operator() {
+    let windows = |call: &str| {
+        format!(
+            "SELECT k, SUM(n) FROM {call}, INTERVAL '2' SECOND) GROUP BY k, window_start, window_end"
+        )
+    };
+    let top = |over: &str, from: &str| {
+        format!(
+            "SELECT k, n FROM (SELECT *, ROW_NUMBER() OVER ({over}) AS r FROM {from}) WHERE r <= 3"
+        )
+    };
+    let queries = [
+        "SELECT k, n FROM a UNION SELECT k, n FROM b".into(),
+        "SELECT k, SUM(n) + MIN(n) + COUNT(DISTINCT n) FROM a GROUP BY k".into(),
+        "SELECT 1, COUNT(DISTINCT c) FROM (SELECT MAX(n) c FROM a GROUP BY n / 2)".into(),
+        "SELECT a.k, a.n FROM a JOIN b ON a.k = b.k AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '5' SECOND".into(),
+        "SELECT a.k, d.n FROM a JOIN d FOR SYSTEM_TIME AS OF a.arrival ON d.k = a.k".into(),
+        windows("TUMBLE(TABLE a, DESCRIPTOR(ts)"),
+        windows("HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND"),
+        windows("SESSION(TABLE a PARTITION BY k, DESCRIPTOR(ts)"),
+        top("PARTITION BY k ORDER BY n DESC", "a"),
+        top("PARTITION BY k ORDER BY arrival DESC", "a"),
+        top("PARTITION BY window_end ORDER BY n DESC", "TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '10' MINUTE)"),
+    ];
+    let columns = "(k INT, n BIGINT, ts AS TO_TIMESTAMP_LTZ(3 * n, 0), arrival AS PROCTIME(), WATERMARK FOR ts AS ts)";
+    for query in queries {
+        let sql = format!(
+            "CREATE TABLE a {columns}; CREATE TABLE b {columns}; CREATE TABLE d (k INT PRIMARY KEY, n BIGINT);
+            CREATE TABLE result (k INT, n BIGINT PRIMARY KEY); INSERT INTO result {query}"
+        );
+        let streams = ["d", "b", "a"]
+            .into_iter()
+            .filter(|&it| query.split([' ', ',', ')']).any(|word| word == it));
+        println!("{query}");
+        let result = assert_linear(&sql, 1_000, |count| {
+            let rows = |n| streams.clone().map(move |it| (it, json!({"k": 7, "n": n})));
+            (0..count).flat_map(rows).collect()
+        });
+        assert!(!result.is_empty());
+    }
+}
+
+#[test]
+fn distinct_values_of_a_large_key_are_stored_in_small_commits() {
+    for from in [
+        "t GROUP BY k",
+        "TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' HOUR) GROUP BY k, window_start, window_end",
+        "SESSION(TABLE t PARTITION BY k, DESCRIPTOR(ts), INTERVAL '1' HOUR) GROUP BY k, window_start, window_end",
+    ] {
+        let sql = format!(
+            "CREATE TABLE t (k STRING, n BIGINT, ts AS TO_TIMESTAMP_LTZ(n, 3), WATERMARK FOR ts AS ts);
+            CREATE TABLE result (n BIGINT PRIMARY KEY); INSERT INTO result SELECT COUNT(DISTINCT n % 1000) FROM {from}"
+        );
+        let result = assert_linear(&sql, 40, |count| {
+            let times = (0..count).chain([100_000_000]);
+            times.map(|n| ("t", json!({"k": "k".repeat(20_000), "n": n}))).collect()
+        });
+        assert_eq!(result, [r#"{"n":40}"#], "{from}");
+    }
+}
+
+#[test]
+fn the_first_rows_by_proctime() {
+    let sql = "CREATE TABLE t (n INT, arrival AS PROCTIME()); CREATE TABLE result (n INT);
+        INSERT INTO result SELECT n FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY arrival) AS r FROM t) WHERE r <= 9000";
+    let records = |count| Vec::from_iter((0..count).map(|n| ("t", json!({"n": n}))));
+    assert_linear(sql, 1_000, records);
+    let mut job = job(sql);
+    job.set_log_time(0);
+    send(&mut job, &records(10_000));
+    (1..4).for_each(|time| pass_log_time(&mut job, time));
+    assert_eq!(job.take_records("result").len(), 9_000);
 }

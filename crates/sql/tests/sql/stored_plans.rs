@@ -48,7 +48,10 @@ fn an_old_job_is_resumed_by_its_statement_and_writes_what_it_did() {
         assert_eq!(release.fixed[PLAN_PARAM], plan);
         let mut accumulators = release.shape.iter().filter(|it| it.0.ends_with("accumulators[]"));
         let variants = "one of Empty | Count | Exact | Float | Extreme | Distinct";
-        assert_eq!(accumulators.any(|it| it.1 == variants), sql.contains("AVG"));
+        assert_eq!(
+            accumulators.any(|it| it.1 == variants),
+            sql.contains("AVG") || sql.contains("SUM")
+        );
         let mut job = Rehearsal::with(SQL, &old).unwrap();
         job.send("t", "", &json!({"s": "ñ 1", "d": "2027-01-03", "f": 1e7, "n": 3}));
         assert_eq!(contents(job.take_records("r")).concat(), row, "{sql}");

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tagline_state::{Data, Key, ProgressCounter, Table, Time};
 
-use super::{MAX_SET_BYTES, Sets};
+use super::{Sets, is_large};
 use crate::api::{SortedLists, State};
 use crate::graph::annex::AnnexGate;
 
@@ -35,7 +35,7 @@ impl<K: Key, A, V: Data + Clone> SessionValues<K, A, V> {
 
     /// Takes the values out of a session's aggregate, if they are many.
     pub fn relieve(&mut self, key: &K, session: Range<Time>, aggregate: &mut A) {
-        if self.gate.is_open() && self.sets.size_bytes(aggregate) > MAX_SET_BYTES {
+        if self.gate.is_open() && is_large(&self.sets, key, aggregate) {
             self.take_values(key, &session, aggregate);
         }
     }
