@@ -19,7 +19,9 @@ const BUCKETS_PER_INTERVAL: Time = 4;
 /// An event with more candidates than this is paired in steps, between which the task can commit.
 const MAX_CANDIDATES_AT_ONCE: u64 = 256;
 const CANDIDATES_PER_STEP: u64 = 16;
-/// If one of those is only in the log, so many are fetched together.
+/// So is the rest of an event's candidates, once its pairs take this much.
+const MAX_BYTES_AT_ONCE: usize = 256 << 10;
+/// If a candidate is only in the log, so many are fetched together.
 const CANDIDATES_PER_FETCH: u64 = 8 << 10;
 
 impl<K: Key, L: Data + Clone> Keyed<K, L> {
@@ -125,14 +127,21 @@ impl<K> Pairing<K> {
         first.map(|(start, it)| (*start, it.start..it.end.min(it.start + most))).collect()
     }
 
-    /// Takes the candidates of the next step.
-    fn take_step(&mut self) -> Candidates {
-        let next = self.next(CANDIDATES_PER_STEP);
-        self.rest.iter_mut().zip(&next).for_each(|(rest, taken)| rest.1.start = taken.1.end);
+    /// Notes that a step was given these first candidates, and has left some of them.
+    fn note_step(&mut self, given: &Candidates, left: &Candidates) {
+        for (rest, given) in self.rest.iter_mut().zip(given) {
+            rest.1.start = left.first().map_or(given.1.end, |it| it.1.start);
+        }
         self.rest.retain(|(_, numbers)| !numbers.is_empty());
-        next
     }
 }
+
+fn size_bytes(event: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(event).unwrap_or(0)
+}
+
+/// A key, some of its candidates, and after how many bytes of pairs the rest are to be left.
+type Portion<'a, K> = (&'a K, Candidates, usize);
 
 /// One side's events, in a list for each key and stretch of time. So however many events a key
 /// has, each is logged once, and is looked at by few others than those that it pairs with.
@@ -190,21 +199,30 @@ impl<K: Key, T: Data> Buckets<K, T> {
     ///
     /// With no grace, those are only the ones for which neither of the two could have been let go before
     /// the other came. So even then the order in which they came does not matter.
+    ///
+    /// `visit` gives each pair's size. This gives the candidates that are left.
     fn visit(
         &mut self,
-        (key, candidates): (&K, Candidates),
+        (key, mut candidates, most_bytes): Portion<'_, K>,
         times: RangeInclusive<Time>,
         (stamp, expiry): (Time, Time),
-        mut visit: impl FnMut(Time, &T, Time),
-    ) {
-        let has_grace = self.grace.get() > 0;
-        for (start, numbers) in candidates {
-            self.events.for_each(&(key.clone(), start), numbers, |(time, (event, its_stamp))| {
-                if times.contains(time) && (has_grace || *its_stamp < expiry) {
-                    visit(*time, event, stamp.max(*its_stamp));
-                }
-            });
-        }
+        mut visit: impl FnMut(Time, &T, Time) -> usize,
+    ) -> Candidates {
+        let (has_grace, mut bytes) = (self.grace.get() > 0, 0);
+        candidates.retain(|(start, numbers)| {
+            let list = (key.clone(), *start);
+            while bytes < most_bytes
+                && let Some(number) = numbers.next()
+            {
+                self.events.for_each(&list, number..number + 1, |(time, (event, its_stamp))| {
+                    if times.contains(time) && (has_grace || *its_stamp < expiry) {
+                        bytes += visit(*time, event, stamp.max(*its_stamp));
+                    }
+                });
+            }
+            numbers.start < numbers.end
+        });
+        candidates
     }
 
     fn encode(&self, event: &(Time, Stamped<T>)) -> (Form, Bytes) {
@@ -262,25 +280,32 @@ struct Sides<K, L, R> {
 }
 
 impl<K: Key, L: Data + Clone, R: Data + Clone> Sides<K, L, R> {
-    fn pair_left(&mut self, with: (&K, Candidates), left: &Stamped<L>, out: &mut Out<'_, (L, R)>) {
+    fn pair_left(
+        &mut self,
+        with: Portion<'_, K>,
+        left: &Stamped<L>,
+        out: &mut Out<'_, (L, R)>,
+    ) -> Candidates {
         let time = out.time();
         let (times, expiry) = (self.right_times(time), self.lefts.expiry(time));
         self.rights.visit(with, times, (left.1, expiry), |at, right, stamp| {
             out.emit_stamped(time.max(at), stamp, (left.0.clone(), right.clone()));
-        });
+            size_bytes(&(&left.0, right))
+        })
     }
 
     fn pair_right(
         &mut self,
-        with: (&K, Candidates),
+        with: Portion<'_, K>,
         right: &Stamped<R>,
         out: &mut Out<'_, (L, R)>,
-    ) {
+    ) -> Candidates {
         let time = out.time();
         let (times, expiry) = (self.left_times(time), self.rights.expiry(time));
         self.lefts.visit(with, times, (right.1, expiry), |at, left, stamp| {
             out.emit_stamped(time.max(at), stamp, (left.clone(), right.0.clone()));
-        });
+            size_bytes(&(left, &right.0))
+        })
     }
 
     /// The times of the partners of a left event.
@@ -300,26 +325,32 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
 
     fn on_event(&mut self, key: &K, event: Self::In, out: &mut Out<'_, Self::Out>) {
         let time = out.time();
+        let most_bytes =
+            if self.unfinished.must_take(true) { MAX_BYTES_AT_ONCE } else { usize::MAX };
         match event {
             Either::Left(left) => {
-                let rest = self.sides.rights.candidates(key, &self.sides.right_times(time), left.1);
-                if self.unfinished.must_take(are_many(&rest)) {
+                let mut rest =
+                    self.sides.rights.candidates(key, &self.sides.right_times(time), left.1);
+                if !self.unfinished.must_take(are_many(&rest)) {
+                    rest = self.sides.pair_left((key, rest, most_bytes), &left, out);
+                }
+                if !rest.is_empty() {
                     let event = self.sides.lefts.encode(&(time, left.clone()));
                     self.unfinished
                         .push(Pairing { key: key.clone(), is_left: true, event, rest }, out);
-                } else {
-                    self.sides.pair_left((key, rest), &left, out);
                 }
                 self.sides.lefts.keep(key, time, left);
             }
             Either::Right(right) => {
-                let rest = self.sides.lefts.candidates(key, &self.sides.left_times(time), right.1);
-                if self.unfinished.must_take(are_many(&rest)) {
+                let mut rest =
+                    self.sides.lefts.candidates(key, &self.sides.left_times(time), right.1);
+                if !self.unfinished.must_take(are_many(&rest)) {
+                    rest = self.sides.pair_right((key, rest, most_bytes), &right, out);
+                }
+                if !rest.is_empty() {
                     let event = self.sides.rights.encode(&(time, right.clone()));
                     self.unfinished
                         .push(Pairing { key: key.clone(), is_left: false, event, rest }, out);
-                } else {
-                    self.sides.pair_right((key, rest), &right, out);
                 }
                 self.sides.rights.keep(key, time, right);
             }
@@ -367,12 +398,14 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
 
     fn go_on(&mut self, out: &mut Out<'_, Self::Out>) {
         self.unfinished.go_on(out, |pairing, out| {
-            let next = pairing.take_step();
+            let next = pairing.next(CANDIDATES_PER_STEP);
             let (sides, Pairing { key, event, .. }) = (&mut self.sides, &*pairing);
-            match pairing.is_left {
-                true => sides.pair_left((key, next), &sides.lefts.decode(event), out),
-                false => sides.pair_right((key, next), &sides.rights.decode(event), out),
-            }
+            let portion = (key, next.clone(), MAX_BYTES_AT_ONCE);
+            let left = match pairing.is_left {
+                true => sides.pair_left(portion, &sides.lefts.decode(event), out),
+                false => sides.pair_right(portion, &sides.rights.decode(event), out),
+            };
+            pairing.note_step(&next, &left);
             pairing.rest.is_empty()
         });
     }

@@ -1,5 +1,7 @@
 //! Each operator gets one hot key at two sizes. What it costs may grow no faster than the job needs.
 
+mod operators;
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{

@@ -1,0 +1,121 @@
+//! The same for the operators that need no scene of their own.
+
+use std::time::Duration;
+
+use tagline_stream::{AsOf, Keyed, Partitioner, TableSource};
+
+use super::*;
+
+const SPAN: Duration = Duration::from_millis(10);
+
+fn keyed(job: &mut Job, stream: &str) -> Keyed<u32, Event> {
+    read(job, stream).key_by(|it| it.0)
+}
+
+fn write<T: serde::Serialize + 'static>(rows: Stream<T>) {
+    rows.write(Sink::json("out"));
+}
+
+/// The events have one time, are close, are far apart or come newest first. A second partition is quiet meanwhile.
+fn assert_linear_in(streams: &[&str], define: fn(&mut Job)) {
+    for stride in [0, 1, 50, -50] {
+        assert_linear(2_000, |events| {
+            let mut job = rehearse(define, 2, 2);
+            for first in (0..events).step_by(100) {
+                for stream in streams {
+                    let times = (first..first + 100).map(|it| 10_000_000 + it * stride);
+                    send(&mut job, (stream, 0), times);
+                }
+            }
+            for stream in streams {
+                (0..2).for_each(|it| send(&mut job, (stream, it), [20_000_000, 30_000_000]));
+            }
+            let cost = cost_of(&mut job);
+            assert!(!job.take_records("out").is_empty());
+            // A small backlog may pass within one commit, and so log no state at all.
+            Cost { logged_bytes: cost.logged_bytes.max(4 * events as u64), ..cost }
+        });
+    }
+}
+
+#[test]
+fn a_scan_behind_a_shuffle_or_forwarding() {
+    fn count(events: Keyed<u32, Event>) {
+        write(events.scan("n", |count: &mut u32, _, out| {
+            *count += 1;
+            out.emit(*count);
+        }));
+    }
+    assert_linear_in(&["a"], |job| count(keyed(job, "a")));
+    assert_linear_in(&["a"], |job| count(keyed(job, "a").partitioned_by(Partitioner::Murmur2)));
+}
+
+#[test]
+fn tumbling_and_hopping_windows() {
+    assert_linear_in(&["a"], |job| write(keyed(job, "a").tumbling(SPAN).count("n")));
+    assert_linear_in(&["a"], |job| write(keyed(job, "a").hopping(3 * SPAN, SPAN).count("n")));
+}
+
+#[test]
+fn sessions() {
+    assert_linear_in(&["a"], |job| write(keyed(job, "a").sessions(SPAN).count("n")));
+}
+
+#[test]
+fn a_top_n() {
+    assert_linear_in(&["a"], |job| write(keyed(job, "a").top_n("n", 3, |a, b| b.cmp(a))));
+}
+
+#[test]
+fn deduplication() {
+    assert_linear_in(&["a"], |job| write(keyed(job, "a").deduplicate("n")));
+    assert_linear_in(&["a"], |job| write(keyed(job, "a").deduplicate_within("n", SPAN)));
+}
+
+#[test]
+fn late_events_that_are_set_apart_behind_a_connection() {
+    assert_linear_in(&["a", "b"], |job| {
+        let (on_time, late) = keyed(job, "a").connect(keyed(job, "b")).shuffled().split_late();
+        write(on_time.merge(late));
+    });
+}
+
+#[test]
+fn a_table_join() {
+    assert_linear_in(&["a", "b"], |job| write(keyed(job, "b").table_join("n", keyed(job, "a"))));
+}
+
+#[test]
+fn as_of_joins() {
+    fn join(job: &mut Job, as_of: AsOf) {
+        let table = job.read_table(TableSource::new("a", |message| {
+            let (key, time): Event = serde_json::from_slice(message.value.unwrap()).unwrap();
+            Ok(tagline_stream::Decoded::Event((key, Some(time)), time))
+        }));
+        write(keyed(job, "b").left_join_as_of("n", table, as_of));
+    }
+    assert_linear_in(&["a", "b"], |job| join(job, AsOf::LogOrder));
+    assert_linear_in(&["a", "b"], |job| join(job, AsOf::EventTime));
+}
+
+#[test]
+fn a_few_wide_pairs_of_an_interval_join_come_in_small_commits() {
+    fn join<const LEFT: usize, const RIGHT: usize>(job: &mut Job) {
+        let [left, right] = [("a", LEFT), ("b", RIGHT)].map(|(stream, bytes)| {
+            read(job, stream).map(move |it| (it, "x".repeat(bytes))).key_by(|it| it.0.0)
+        });
+        write(left.interval_join("pairs", right, 0..=100_000));
+    }
+    let defines: [fn(&mut Job); 2] = [join::<100_000, 0>, join::<0, 100_000>];
+    for (define, partners) in [(defines[0], 30), (defines[1], 30), (defines[1], 300)] {
+        let send_all = |job: &mut Rehearsal| {
+            (0..partners).for_each(|it| send(job, ("a", 0), [it]));
+            send(job, ("b", 0), [partners]);
+        };
+        let mut job = rehearse(define, 1, 2);
+        send_all(&mut job);
+        let cost = cost_of(&mut job);
+        assert!(cost.largest_slice_bytes < 1 << 20, "{cost:?}");
+        assert_eq!(assert_undisturbed(define, send_all).len() as Time, partners);
+    }
+}
