@@ -74,6 +74,7 @@ pub(crate) struct Nemesis {
     pub operator: Operator,
     /// The one node whose clock may be far off, or none if all may be.
     pub bad_clock: Option<NodeId>,
+    pub has_set_clock_far_off: bool,
     faults: Vec<(Fault, u32)>,
     mean_gap: Duration,
     longest: Duration,
@@ -109,6 +110,7 @@ impl Nemesis {
         Self {
             operator: Operator::default(),
             bad_clock,
+            has_set_clock_far_off: false,
             faults: faults.into(),
             mean_gap,
             longest,
@@ -379,6 +381,7 @@ impl Nemesis {
             false => (node, 900),
         };
         let error_ms = world.rng.random_range(-most_ms..=most_ms);
+        self.has_set_clock_far_off |= most_ms > HOUR_MS;
         world.mark(node, "fault: clock jumped", format_args!("to {error_ms} ms ahead"));
         world.set_clock(node, error_ms);
     }

@@ -101,7 +101,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     });
     // If most of a shard's clocks were hours off, its records are that far from the time of the other shards. Their
     // windows then close hours later, or have closed already.
-    let is_timely = has_one_bad_clock || world.coverage().count("fault: clock jumped") == 0;
+    let is_timely = has_one_bad_clock || !nemesis.has_set_clock_far_off;
     if is_timely {
         closing?;
     }
