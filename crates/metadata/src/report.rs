@@ -22,6 +22,9 @@ pub struct AssignedTasks {
     /// have undone them.
     #[serde(skip)]
     pub asked_at: Duration,
+    /// How often the worker has found a controller again. The log may have been rolled back each time.
+    #[serde(skip)]
+    pub reconnections: u32,
     /// The version of the controller's topology. A worker that has an older one asks for this one.
     pub topology_version: u64,
     /// The format that the cluster uses, or zero before format 21.
@@ -105,6 +108,9 @@ pub struct TaskReport {
     pub restored_slices: u64,
     /// Set if its job has been rescaled, unless the log may not have all that the task has done.
     pub handover: Option<HandoverReport>,
+    /// The [`AssignedTasks::reconnections`] since which the log has confirmed that.
+    #[serde(skip)]
+    pub reconnections: u32,
 }
 
 /// Says that a task is on a thread that has stopped turning.

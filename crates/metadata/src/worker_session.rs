@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::protocol::{MAX_REQUEST_BYTES, SLOW_BEAT, decode, encode};
 use crate::{
-    AssignedTask, AssignedTasks, Hang, JobId, Phase, Reply, Request, TaskId, TaskReport, Worker,
-    WorkerHeartbeat,
+    AssignedTask, AssignedTasks, HandoverStep, Hang, JobId, Phase, Reply, Request, TaskId,
+    TaskReport, Worker, WorkerHeartbeat,
 };
 
 /// A search begins when the controller has kept a beat for this much longer than the last.
@@ -75,6 +75,10 @@ pub struct WorkerSession {
     busy_at: Duration,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
+    /// The same even if it is slow, unless the connection has broken since.
+    connected: Option<NodeId>,
+    /// See [`AssignedTasks::reconnections`]. There is no count before the first answer.
+    reconnections: Option<u32>,
     /// When a controller last answered.
     answered_at: Duration,
     /// How long it kept the last beat.
@@ -115,6 +119,8 @@ impl WorkerSession {
             has_progress: false,
             busy_at: now,
             controller: None,
+            connected: None,
+            reconnections: None,
             answered_at: now,
             pace: SLOW_BEAT,
             search_at: now,
@@ -204,8 +210,11 @@ impl WorkerSession {
 
     /// All of the worker's duties, if they have changed since the last call.
     pub fn take_duties(&mut self) -> Option<AssignedTasks> {
-        std::mem::take(&mut self.has_news)
-            .then(|| AssignedTasks { asked_at: self.asked_at, ..self.duties.clone() })
+        std::mem::take(&mut self.has_news).then(|| AssignedTasks {
+            asked_at: self.asked_at,
+            reconnections: self.reconnections.unwrap_or(0),
+            ..self.duties.clone()
+        })
     }
 
     /// Takes an event of the session, and says whether it was meant for the attendant.
@@ -225,6 +234,12 @@ impl WorkerSession {
         if let Some(Reply::Noted | Reply::Duties { .. }) = reply {
             self.answered_at = now;
             self.leave_at = self.leave_at.and(Some(now + ABANDONED));
+            if self.connected.replace(node) != Some(node) {
+                self.has_news |= self.reconnections.is_some();
+                self.reconnections = Some(self.reconnections.map_or(0, |it| it.wrapping_add(1)));
+            }
+        } else if self.connected == Some(node) {
+            self.connected = None;
         }
         match reply {
             Some(Reply::Dismissed) => self.leave_at = self.leave_at.and(Some(now)),
@@ -340,7 +355,7 @@ impl WorkerSession {
             leaving: self.leave_at.is_some(),
             idle: now >= self.busy_at + IDLE_AFTER,
             jobs: self.fingerprints.iter().map(|(&id, &fingerprint)| (id, fingerprint)).collect(),
-            reports: self.abridged_reports(),
+            reports: self.abridged_reports(node),
             missed_nodes: self.missed_nodes.clone(),
         };
         let question = NodeQuery::Owner(encode(&Request::Worker(beat)));
@@ -348,8 +363,15 @@ impl WorkerSession {
         self.beats.insert(call, Beat { node, sent_at: now, is_searching });
     }
 
-    fn abridged_reports(&self) -> Vec<(TaskId, TaskReport)> {
+    fn abridged_reports(&self, node: NodeId) -> Vec<(TaskId, TaskReport)> {
         let mut reports = self.reports.clone();
+        // A controller deletes old state once tasks have settled. One that was restored while this worker was
+        // frozen must not hear that before the tasks have checked it against the log.
+        let current = self.reconnections.filter(|_| self.connected == Some(node));
+        let unconfirmed = reports.values_mut().filter(|it| Some(it.reconnections) != current);
+        for handover in unconfirmed.filter_map(|it| it.handover.as_mut()) {
+            handover.step = handover.step.min(HandoverStep::Draining);
+        }
         for (&task, &hang) in &self.hangs {
             if self.duties.tasks.get(&task) == Some(&hang.duty) {
                 reports.entry(task).or_default().hang = Some(hang);

@@ -188,6 +188,12 @@ impl Worker {
             self.wake(task);
         }
         self.runners.values_mut().for_each(|runner| runner.format = duties.format);
+        for task in Vec::from_iter(self.runners.keys().copied()) {
+            let runner = self.runners.get_mut(&task).expect("just listed");
+            if runner.note_reconnections(duties.reconnections) {
+                self.wake(task);
+            }
+        }
         // One of them may have been told to take over.
         self.building.drain(..).for_each(|task| self.ready.push(task, Need::Ordinary));
     }

@@ -84,6 +84,7 @@ impl Supervisor {
             jobs: self.duties.jobs.clone(),
             asked_at: self.duties.asked_at,
             format: self.duties.format,
+            reconnections: self.duties.reconnections,
             ..AssignedTasks::default()
         };
         self.threads.iter().map(|(&id, thread)| (id, share(thread))).collect()

@@ -7,7 +7,9 @@ use tagline_controller::{InitialNode, genesis};
 use tagline_log::protocol::{self as log, NodeQuery, Request, RequestId, Response};
 use tagline_log::{NodeId, Session, ShardId, TICK, Topology, Transmit};
 use tagline_metadata::protocol::{self, Reply, WorkerHeartbeat, decode, encode};
-use tagline_metadata::{AssignedTask, Catalog, Edit, TaskReport, Worker, WorkerSession};
+use tagline_metadata::{
+    AssignedTask, Catalog, Edit, HandoverReport, HandoverStep, TaskReport, Worker, WorkerSession,
+};
 
 use crate::world::{World, millis};
 
@@ -161,4 +163,32 @@ fn a_worker_learns_where_the_control_shard_has_gone_while_its_controller_stays()
     caller.run(10);
     let control = caller.session.topology().shards[&ShardId::CONTROL].clone();
     assert_eq!(control, world.catalog.shards[&ShardId::CONTROL]);
+}
+
+#[test]
+fn a_controller_that_may_have_been_restored_hears_of_a_settled_task_only_once_that_has_checked() {
+    let duties = World::with_job(1, 1, 0).workers[0].duties.clone();
+    let task = *duties.tasks.keys().next().unwrap();
+    let mut caller = Caller::paced(100);
+    let step_after = |caller: &mut Caller, reconnections| {
+        let handover = HandoverReport { step: HandoverStep::Settled, changelogs: [].into() };
+        let report =
+            TaskReport { handover: Some(handover), reconnections, ..TaskReport::default() };
+        caller.attendant.report(task, report);
+        caller.answer(NODES[0], &Reply::Noted);
+        caller.run(10);
+        caller.last_beat.take().unwrap().reports[0].1.handover.as_ref().unwrap().step
+    };
+    caller.run(10);
+    caller.answer(NODES[0], &Reply::Duties { version: 1, duties });
+    caller.run(10);
+    assert_eq!(step_after(&mut caller, 0), HandoverStep::Settled);
+
+    caller.session.handle_disconnect(NODES[0]);
+    caller.run(200);
+    let (_, first) = caller.last_beat.take().unwrap().reports.remove(0);
+    assert_eq!(first.handover.unwrap().step, HandoverStep::Draining);
+    assert_eq!(step_after(&mut caller, 0), HandoverStep::Draining);
+    let reconnections = caller.attendant.take_duties().unwrap().reconnections;
+    assert_eq!(step_after(&mut caller, reconnections), HandoverStep::Settled);
 }

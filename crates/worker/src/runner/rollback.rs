@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tagline_dataflow::task::TaskError;
 use tagline_log::Fence;
-use tagline_metadata::{AssignedTask, Phase};
+use tagline_metadata::{AssignedTask, HandoverStep, Phase};
 
 use super::{Runner, State};
 use crate::changelog_reader::ChangelogReader;
@@ -29,6 +29,22 @@ impl Runner {
             (State::Running(..), Some(task)) => task.confirm_with_marker(),
             _ => {}
         }
+    }
+
+    /// The worker may find a restored controller before this thread has noticed any broken connection. So the
+    /// task must then confirm its handover too. Says whether it needs a turn for that.
+    pub fn note_reconnections(&mut self, count: u32) -> bool {
+        let is_new = std::mem::replace(&mut self.report.reconnections, count) != count;
+        let is_in_doubt = is_new && self.job.lineage.clock_space.is_some();
+        if is_in_doubt {
+            if let Some(handover) = &mut self.report.handover {
+                handover.step = handover.step.min(HandoverStep::Draining);
+            }
+            if let (State::Running(..), Some(task)) = (&self.state, &mut self.task) {
+                task.confirm_with_marker();
+            }
+        }
+        is_in_doubt
     }
 
     /// Notes that a restore has undone a shard. The task may be waiting for it, and no answer will
