@@ -1,8 +1,10 @@
-# A new job stops for good at survivors that were given up
+# A new job stopped for good at survivors that were given up
 
-This is open. A [review](../reviews/compaction-and-sinks.md) found it by reading, and the case `job-stops-for-good-at-given-up-survivors` shows it.
+A [review](../reviews/compaction-and-sinks.md) found it by reading.
 
 **Cause.** A job stops at records that were given up, until retention has trimmed them. In a compacted stream that never happens.
 
-**Why it is not fixed.** No fix was built. Passing the gap unasked would give wrong results in silence, which `job-starts-after-lost-records` forbids. A sink has a statement by which an operator
-agrees to a loss. A job needs the like, kept in its plan.
+**Fix.** Passing the gap unasked would give wrong results in silence, which `job-starts-after-lost-records` forbids. So the job still stops, and names the parameter by which an operator agrees to the loss,
+as a sink names a statement. With `accept-losses`, a task passes the gaps among that stream's survivors, and no others.
+
+**Test.** The case `job-stops-for-good-at-given-up-survivors`. It used to expect the job to go on unasked, and now requires both the stop and the way on.

@@ -41,7 +41,8 @@ pub enum TaskError {
     #[error(
         "records of {0} were lost and given up before the task had read them. To go on would skip \
          events, so the task has stopped. To do without them, remove the job, and start it with \
-         --reprocess once that part of the stream has been trimmed"
+         --reprocess once that part of the stream has been trimmed. If they had been compacted, \
+         upgrade the job with --param accept-losses=STREAM instead"
     )]
     GivenUp(String),
     /// Retention or compaction has taken records of a replay's period from the input with this name.

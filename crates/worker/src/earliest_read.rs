@@ -99,6 +99,9 @@ impl EarliestRead {
                 }
                 Err(error) => return Err(error.into()),
             };
+            if matches!(taken, Err(Error::GivenUp(tag)) if task.accepts_losses(tag)) {
+                continue;
+            }
             taken.map_err(|error| match error {
                 Error::GivenUp(tag) => TaskError::GivenUp(task.name_of(tag)),
                 Error::Batch(error) => error.into(),
@@ -136,6 +139,11 @@ impl EarliestRead {
             return Err(error.into());
         }
         self.partitions.iter().try_for_each(|it| task.check_period(it))?;
+        for info in &self.partitions {
+            info.live_survivors()
+                .iter()
+                .for_each(|it| task.note_survivors(info.tag, it.offsets.end));
+        }
         let skipping = self.partitions.iter().filter(|it| !it.gaps.is_empty());
         task.note_gaps(&Vec::from_iter(skipping.map(|it| (it.tag, it.gaps.clone()))));
         let reached = self.partitions.iter().map(|it| (it.clone(), task.reached_offset(it.tag)));

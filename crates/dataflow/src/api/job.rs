@@ -45,7 +45,7 @@ impl Job {
             reject_streams: Vec::new(),
             params: params.clone(),
             known: Vec::new(),
-            adjustable: vec!["marker-interval".into(), "history".into()],
+            adjustable: vec!["marker-interval".into(), "history".into(), "accept-losses".into()],
             error: None,
         };
         job.graph.borrow_mut().initial_gaps = InitialGaps::new(params);
@@ -57,6 +57,9 @@ impl Job {
         let interval = job.duration("marker-interval", Duration::ZERO);
         job.graph.borrow_mut().marker_interval = Some(interval).filter(|it| !it.is_zero());
         job.graph.borrow_mut().history = job.duration("history", Duration::ZERO);
+        let lossy = job.param("accept-losses", String::new());
+        job.graph.borrow_mut().lossy_inputs =
+            lossy.split_terminator(',').map(String::from).collect();
         job
     }
 

@@ -273,6 +273,8 @@ pub struct Graph {
     pub marker_interval: Option<Duration>,
     /// How long changelogs are kept after a takeover has stopped needing them.
     pub history: Duration,
+    /// The compacted streams whose given-up survivors an operator has agreed to do without.
+    pub(crate) lossy_inputs: Vec<String>,
     /// How old state must be, beyond its lifetime, before it is let go.
     pub grace: Grace,
     /// Age is sent through shuffles as far as this stage.

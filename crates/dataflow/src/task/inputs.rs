@@ -77,6 +77,8 @@ pub(super) struct Inputs {
     pub gaps: BTreeMap<Tag, OffsetGaps>,
     /// For the partitions that this instance has started: records below this offset had been deleted.
     pub first_offsets: BTreeMap<Tag, u64>,
+    /// The end of the survivors of each partition among which records may be missing.
+    pub lossy_ends: BTreeMap<Tag, u64>,
 }
 
 impl Inputs {
@@ -93,6 +95,7 @@ impl Inputs {
             is_rewound: false,
             gaps,
             first_offsets: BTreeMap::new(),
+            lossy_ends: BTreeMap::new(),
         }
     }
 

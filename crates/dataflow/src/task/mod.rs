@@ -492,4 +492,18 @@ impl Task {
             Input::Forwarded(_) => format!("forwarded input (tag {tag})"),
         }
     }
+
+    /// Whether it is to pass over the survivors of this partition that were given up.
+    pub fn accepts_losses(&self, tag: Tag) -> bool {
+        let graph = &self.lanes[0].graph;
+        matches!(self.inputs.roles.get(&tag), Some(&(_, Input::Source { inlet, .. }))
+            if graph.lossy_inputs.contains(&graph.inlets[inlet].stream))
+    }
+
+    /// Notes that a partition is about to be read from its survivors, up to this offset.
+    pub fn note_survivors(&mut self, tag: Tag, end: u64) {
+        if self.accepts_losses(tag) {
+            self.inputs.lossy_ends.insert(tag, end);
+        }
+    }
 }
