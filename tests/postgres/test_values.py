@@ -25,7 +25,7 @@ class ValueTest(SinkFixture):
     def test_a_tombstone_names_bytes_as_its_rows_field_did(self) -> None:
         self.prepare("tokens", "id bytea PRIMARY KEY")
         self.cluster.run(*self.command("--key", "id"))
-        for key, field in (('"abc"', "abc"), ("plain", "plain"), (r"\x0102", r"\x0102")):
+        for key, field in (('"abc"', "abc"), *((it, it) for it in ("plain", r"\x0102", r"\x01 03", r"\x", r"a\b", r"c\\d", r"e\001"))):
             self.send((key, {"id": field}), (key, None))
         self.send((None, {"id": "end"}))
         self.expect([(b"end",)])
@@ -44,9 +44,9 @@ class ValueTest(SinkFixture):
     def test_a_time_without_an_offset_is_in_utc_whatever_the_sessions_zone(self) -> None:
         self.prepare("zoned", "at timestamptz PRIMARY KEY, zone text DEFAULT current_setting('TimeZone')")
         self.cluster.run(*self.command("--key", "at", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo")))
-        times = ["1970-01-01", "1970-01-01 00:00:01.000", "1970-01-01T00:01", "1970-01-01 00:00-01", "1970-01-01 02:00"]
+        times = ["1970-01-01", "1970-01-01 00:00:01.000", "1970-01-01T00:01", "19700101T000200", "1970-01-01 00:00-01", "1970-01-01 02:00"]
         self.send(*[(None, {"at": at}) for at in times], (times[-1], None))
-        self.expect([(seconds, "Asia/Tokyo") for seconds in (0, 1, 60, 3600)], "(SELECT extract(epoch FROM at), zone FROM zoned) t")
+        self.expect([(seconds, "Asia/Tokyo") for seconds in (0, 1, 60, 120, 3600)], "(SELECT extract(epoch FROM at), zone FROM zoned) t")
 
     def test_a_table_that_an_earlier_release_began_keeps_its_keys_until_it_is_filled_anew(self) -> None:
         self.prepare("inherited", "id bytea PRIMARY KEY, at timestamptz")

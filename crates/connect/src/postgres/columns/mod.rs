@@ -257,17 +257,20 @@ fn only_key_cell<'a>(
             Ok(Cell::Absent)
         }
         Ok(KeyValue::Text(text)) if column.is_time() || column.is_array => as_field(text),
-        Ok(KeyValue::Text(text)) if is_hex(text) => Ok(Cell::Text(text.into())),
+        // Postgres would refuse a bad hex string, so no field can have made a row of it.
+        Ok(KeyValue::Text(key)) if column.kind == Kind::Bytes && !is_bad_hex(key) => {
+            text(column.kind, key.into()).map(Cell::Text).map_err(Misfit)
+        }
         Ok(KeyValue::Text(text)) => key_cell(column, Some(text.as_bytes())),
         Ok(KeyValue::TextOrJson(_)) | Err(_) => key_cell(column, Some(unwrapped)),
     }
 }
 
-/// Whether it is Postgres's usual way to write bytes.
-fn is_hex(text: &str) -> bool {
-    text.strip_prefix("\\x").is_some_and(|it| {
-        !it.is_empty() && it.len() % 2 == 0 && it.bytes().all(|it| it.is_ascii_hexdigit())
-    })
+/// Whether it only begins as Postgres's usual way to write bytes does.
+fn is_bad_hex(text: &str) -> bool {
+    let is_hex =
+        |it: &str| it.len().is_multiple_of(2) && it.bytes().all(|it| it.is_ascii_hexdigit());
+    text.strip_prefix("\\x").is_some_and(|it| !it.split([' ', '\t', '\n', '\r']).all(is_hex))
 }
 
 fn key_cell<'a>(column: &Column, key: Option<&'a [u8]>) -> Result<Cell<'a>, Misfit> {
@@ -392,7 +395,10 @@ fn lacks_offset(text: &str) -> bool {
     let is_made_of = |part: &str, marks: &[u8]| {
         part.bytes().all(|it| it.is_ascii_digit() || marks.contains(&it))
     };
-    date.matches('-').count() == 2 && is_made_of(date, b"-") && is_made_of(time, b":.")
+    let is_basic = date.len() == 8 && !date.contains('-');
+    (is_basic || date.matches('-').count() == 2)
+        && is_made_of(date, b"-")
+        && is_made_of(time, b":.")
 }
 
 fn timestamp(number: &str) -> Result<String, String> {
