@@ -84,7 +84,7 @@ class ChangeTest(SinkFixture):
         self.send((None, {"n": 2}))
         self.postgres.sql(self.await_error("old one's rows").rpartition("run: ")[2])
         self.expect([(1,), (2,)])
-        self.expect([(-1,), (0,)], "(SELECT record_offset FROM tagline_sink_rejected WHERE target = 'rebuilt'::regclass) t")
+        self.expect([(-3,), (-2,), (-1,), (-1,), (0,)], "(SELECT record_offset FROM tagline_sink_rejected WHERE target = 'rebuilt'::regclass) t")
 
     def test_no_statement_outlives_its_transaction_since_a_pooler_may_change_the_session(self) -> None:
         self.postgres.sql("""CREATE FUNCTION older() RETURNS bigint LANGUAGE sql

@@ -56,6 +56,22 @@ class GoingBackTest(SinkFixture):
         self.postgres.sql(self.await_error("compaction has removed").partition("run: ")[2])
         self.expect([(1,), (3,)])
 
+    def test_an_operator_accepts_only_the_deletions_that_were_missed_so_far(self) -> None:
+        self.prepare_compacted("members", "n int PRIMARY KEY")
+        self.cluster.run(*self.command("--key", "n"))
+        self.send(("1", {"n": 1}), ("2", {"n": 2}))
+        self.expect([(1,), (2,)])
+        # No further record is copied, as in a partition that is quiet.
+        self.postgres.sql("ALTER TABLE members ADD CHECK (n < 9)")
+        self.send(("10", {"n": 10}))
+        for key in ("1", "2"):
+            self.await_error("does not fit")
+            self.cluster.run("sink", "remove", "members")
+            self.send((key, None))
+            self.await_removal(key)
+            self.cluster.run(*self.command("--key", "n"))
+            self.postgres.sql(self.await_error("lacks deletions").partition("run: ")[2])
+
     def test_it_holds_the_records_that_are_left_while_it_waits(self) -> None:
         self.prepare("expiring", "n int")
         self.cluster.run(*self.command("--rewind", "0s"))
@@ -91,6 +107,41 @@ class GoingBackTest(SinkFixture):
         self.postgres.sql("TRUNCATE strict; DELETE FROM tagline_sink_progress WHERE target = 'strict'::regclass")
         self.expect([(1,), (2,)])
         self.assertEqual([it["offset"] for it in self.rejects()], [0, 1])
+
+    def test_a_recent_reject_is_tried_again_when_the_table_is_filled_anew(self) -> None:
+        self.prepare("widened", "n smallint")
+        self.cluster.run(*self.command("--rejects", "widened-rejects"))
+        self.send((None, {"n": "bad"}), (None, {"n": 100_000}), (None, {"n": 1}))
+        self.expect([(1,)])
+        self.postgres.sql("ALTER TABLE widened ALTER n TYPE int; TRUNCATE widened; DELETE FROM tagline_sink_progress WHERE target = 'widened'::regclass")
+        self.expect([(1,), (100_000,)])
+        self.assertEqual([it["offset"] for it in self.rejects()], [0, 1])
+        self.expect([(0,)], "(SELECT record_offset FROM tagline_sink_rejected WHERE target = 'widened'::regclass AND record_offset >= 0) t")
+
+    def test_another_tables_reject_keeps_no_record_out(self) -> None:
+        def copy_to(table: str) -> None:
+            self.cluster.run(*self.command("--rejects", "wide-rejects", table=table))
+
+        def remove() -> None:
+            self.cluster.run("sink", "remove", "wide")
+            own = "SELECT 1 FROM pg_stat_activity, tagline_sink_progress WHERE target = 'wide'::regclass AND application_name = 'tagline sink ' || fence"
+            wait_for("its connection to end", lambda: not self.postgres.sql(own))
+
+        self.prepare("wide", "n int")
+        self.postgres.sql("CREATE TABLE narrow (n smallint)")
+        copy_to("wide")
+        remove()
+        self.postgres.copy_data("data", "older")
+        self.send((None, {"n": 100_000}), (None, {"n": 1}))
+        copy_to("narrow")
+        self.expect([(1,)], "narrow")
+        remove()
+        copy_to("wide")
+        self.expect([(1,), (100_000,)])
+        # The changelog must have the cursor, or the sink would not know that the table has gone back.
+        time.sleep(2)
+        self.postgres.copy_data("older", "data")
+        self.expect([(1,), (100_000,)])
 
 
 class SecondRestoreTest(SinkFixture):

@@ -258,13 +258,14 @@ impl Cluster for Driver {
         Ok(try_join_all(calls).await.map(drop)?)
     }
 
-    async fn fence(&self, claim: u64) -> Result<(Writer, Vec<Slice>), Stop> {
+    async fn fence(&self, claim: u64) -> Result<(Writer, Stamp, Vec<Slice>), Stop> {
         let (id, home) = (self.task.id.writer(), self.changelog().anchor());
         let writer = self.client.writer(WriterSpec { id, home, claim, reserved: true }).await?;
         self.report(|report| report.instance = writer.fence().instance);
-        let through = Some(writer.fence().position.stamp);
-        let markers = self.batches(ReadSpec { through, ..ReadSpec::new([self.changelog()]) });
-        Ok((writer, markers.map_ok(|batch| batch.slices).try_concat().await?))
+        let stamp = writer.fence().position.stamp;
+        let markers =
+            self.batches(ReadSpec { through: Some(stamp), ..ReadSpec::new([self.changelog()]) });
+        Ok((writer, stamp, markers.map_ok(|batch| batch.slices).try_concat().await?))
     }
 
     async fn append(

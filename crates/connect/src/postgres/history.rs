@@ -58,9 +58,23 @@ impl ProgressTable {
         owner: &Owner,
         histories: &Histories,
     ) -> Result<(), Error> {
-        let Self { name, rejected, target, stream, .. } = self;
-        let sql = format!(
-            "WITH owned AS (SELECT partition FROM {name} p WHERE {OWN} AND fence = $3 AND partition = ANY($4) FOR UPDATE),
+        let Self { name, target, stream, .. } = self;
+        let sql = self.saving_histories(&format!(
+            "owned AS (SELECT partition FROM {name} p WHERE {OWN} AND fence = $3 AND partition = ANY($4) FOR UPDATE)"
+        ));
+        let ((partitions, places, numbers), fence) = (history_rows(histories), owner.fence as i64);
+        session
+            .execute(&sql, &[&target.oid, stream, &fence, &partitions, &places, &numbers])
+            .await
+            .map(drop)
+    }
+
+    /// A statement whose parameters 4 to 6 are [`history_rows`]. `queries` begin its `WITH` clause, and the one
+    /// called `owned` gives the partitions whose histories are replaced.
+    pub fn saving_histories(&self, queries: &str) -> String {
+        let rejected = &self.rejected;
+        format!(
+            "WITH {queries},
              saved AS (SELECT partition, record_offset, stamp FROM {rejected} p WHERE {OWN} AND partition = ANY($4) AND record_offset < 0),
              numbers AS (
                  SELECT * FROM unnest($4, $5, $6) n(partition, record_offset, number)
@@ -69,21 +83,17 @@ impl ProgressTable {
                  UPDATE {rejected} p SET stamp = coalesce(number, 0) FROM numbers n
                  WHERE {OWN} AND p.partition = n.partition AND p.record_offset = n.record_offset)
              INSERT INTO {rejected} SELECT $1::oid, $2, partition, record_offset, number FROM numbers WHERE stamp IS NULL"
-        );
-        let rows = histories.iter().flat_map(|(&partition, it)| {
-            let bounds = it.gaps.iter().flat_map(|gap| [gap.start, gap.end]);
-            let numbers = [it.began.0, it.tombstones_dropped_below, it.compacted_below]
-                .into_iter()
-                .chain(bounds);
-            numbers
-                .zip(1i64..)
-                .map(move |(number, place)| (partition as i32, -place, number as i64))
-        });
-        let (partitions, offsets, numbers): (Vec<_>, Vec<_>, Vec<_>) = rows.collect();
-        let fence = owner.fence as i64;
-        session
-            .execute(&sql, &[&target.oid, stream, &fence, &partitions, &offsets, &numbers])
-            .await
-            .map(drop)
+        )
     }
+}
+
+/// The columns `partition`, `record_offset` and `stamp`.
+pub fn history_rows(histories: &Histories) -> (Vec<i32>, Vec<i64>, Vec<i64>) {
+    let rows = histories.iter().flat_map(|(&partition, it)| {
+        let bounds = it.gaps.iter().flat_map(|gap| [gap.start, gap.end]);
+        let numbers =
+            [it.began.0, it.tombstones_dropped_below, it.compacted_below].into_iter().chain(bounds);
+        numbers.zip(1i64..).map(move |(number, place)| (partition as i32, -place, number as i64))
+    });
+    rows.collect()
 }

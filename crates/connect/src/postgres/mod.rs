@@ -25,7 +25,7 @@ use target::{Description, Target};
 use writer::{Method, RowWriter, Written};
 
 use crate::plan::SinkLayout;
-use crate::sink::{Cursors, Histories, Misfit, Owner, Progress, Rejected, Row, Stop, Table};
+use crate::sink::{Claim, Cursors, Histories, Misfit, Owner, Progress, Rejected, Row, Stop, Table};
 
 /// An error quotes at most this much from Postgres, whose message may have a whole value in it.
 const MAX_MESSAGE_CHARS: usize = 300;
@@ -97,8 +97,8 @@ impl Table for PostgresTable {
         Ok(self.progress.load(&self.session).await?)
     }
 
-    async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop> {
-        self.progress.claim(&self.session, owner, starts).await?;
+    async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop> {
+        self.progress.claim(&self.session, owner, claim).await?;
         self.is_old = !self.progress.has_first_format(&self.session).await?;
         Ok(())
     }

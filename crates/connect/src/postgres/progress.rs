@@ -10,9 +10,10 @@ use tagline_log::Stamp;
 use tokio_postgres::Error;
 use tokio_postgres::error::SqlState;
 
+use super::history::history_rows;
 use super::session::Session;
 use super::{Target, application_name, literal, quote};
-use crate::sink::{Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
+use crate::sink::{Claim, Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
 
 const NAME: &str = "tagline_sink_progress";
 const REJECTED: &str = "tagline_sink_rejected";
@@ -213,7 +214,7 @@ impl ProgressTable {
         &self,
         session: &Session,
         owner: &Owner,
-        starts: &Cursors,
+        Claim { seen, added, histories }: &Claim,
     ) -> Result<(), Stop> {
         if let Some(process) = self.end_predecessors(session, owner).await? {
             return Err(Stop::Failed(format!(
@@ -221,25 +222,60 @@ impl ProgressTable {
                  lasts, run: SELECT pg_terminate_backend({process});"
             )));
         }
-        let sql = format!(
-            "INSERT INTO {} AS p (target, stream, partition, target_name, next_offset, stamp, cluster, claim, fence)
-             SELECT $1::oid, $2, n.partition, $3, n.next_offset, 0, $4, $5, $6
-             FROM unnest($7::int[], $8::bigint[]) n(partition, next_offset)
-             ON CONFLICT (target, stream, partition) DO UPDATE
-             SET claim = excluded.claim, fence = excluded.fence, target_name = excluded.target_name
-             WHERE p.cluster = excluded.cluster AND p.claim <= excluded.claim",
+        if !added.is_empty() {
+            self.forget_left_out(session, &keys(added)).await?;
+        }
+        let sql = self.saving_histories(&format!(
+            "taken AS (
+                 UPDATE {0} p SET fence = $3, claim = $7, target_name = $9
+                 FROM unnest($10::int[], $11::bigint[]) n(partition, fence)
+                 WHERE {OWN} AND p.partition = n.partition AND p.fence = n.fence AND p.claim <= $7 AND p.cluster = $8
+                 RETURNING p.partition),
+             added AS (
+                 INSERT INTO {0} (target, stream, partition, next_offset, stamp, fence, claim, cluster, target_name)
+                 SELECT $1::oid, $2, *, 0, $3, $7, $8, $9 FROM unnest($12::int[], $13::bigint[])
+                 ON CONFLICT DO NOTHING RETURNING partition),
+             owned AS (SELECT * FROM (TABLE taken UNION ALL TABLE added) n WHERE partition = ANY($4))",
             self.name
-        );
+        ));
         let (Target { oid, name, .. }, claim, fence) =
             (&self.target, owner.claim as i64, owner.fence as i64);
-        let (partitions, offsets) = (keys(starts), each(starts, |_, it| it.offset));
+        let (partitions, places, numbers) = history_rows(histories);
+        let (fences, offsets) = (each(seen, |_, it| it.0.fence), each(added, |_, it| it.offset));
         session
             .execute(
                 &sql,
-                &[oid, &self.stream, name, &owner.cluster, &claim, &fence, &partitions, &offsets],
+                &[
+                    oid,
+                    &self.stream,
+                    &fence,
+                    &partitions,
+                    &places,
+                    &numbers,
+                    &claim,
+                    &owner.cluster,
+                    name,
+                    &keys(seen),
+                    &fences,
+                    &keys(added),
+                    &offsets,
+                ],
             )
             .await?;
         Ok(())
+    }
+
+    /// What an earlier filling left out may be copied by the next, and must not be taken for a lost reject then.
+    async fn forget_left_out(&self, session: &Session, partitions: &Vec<i32>) -> Result<(), Error> {
+        let Self { name, rejected, target, stream, .. } = self;
+        let sql = format!(
+            "DELETE FROM {rejected} p WHERE {OWN} AND partition = ANY($3) AND record_offset >= 0
+             AND partition NOT IN (SELECT partition FROM {name} p WHERE {OWN})"
+        );
+        match session.execute(&sql, &[&target.oid, stream, partitions]).await {
+            Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Ok(()),
+            outcome => outcome.map(drop),
+        }
     }
 
     pub async fn propose(

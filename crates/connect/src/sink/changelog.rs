@@ -3,7 +3,7 @@
 //! The cursors here are only a copy. `tagline status` judges lag by them, and holds follow them at a
 //! distance. The rejects are the original: a record's place in the stream of rejects and the marker
 //! that names it are one append, which comes before the table's commit. Every later attempt leaves that
-//! record out, so it is in that stream once, and never in the table too.
+//! record out until the table is filled anew, so it is in that stream once, and not in the table too.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,12 +13,19 @@ use tagline_batch::BatchBuilder;
 use tagline_log::{Stamp, format};
 use tagline_metadata::lag::Progress;
 
-use super::{Cluster, Cursors, Extent, Misfit, Rejected, Row, Stop};
+use super::{Cluster, Cursors, Extent, Histories, Misfit, Rejected, Row, Stop};
 
 /// A batch of rejects is closed at this size, so that any Kafka consumer can fetch it.
 const REJECTS_BYTES: usize = 256 << 10;
+/// A marker names at most this many records that were rejected before.
+const MAX_RELISTED: usize = 4_000;
 /// A reject quotes at most this much of a key or a value.
 const QUOTED_BYTES: usize = 64 << 10;
+/// The header that has a reject's [`History::began`](super::History::began), in decimal.
+pub const FILLING_HEADER: &str = "tagline.filling";
+
+/// Rejected records, each with the stamp of the last marker that names it.
+pub type Listed = BTreeMap<(u32, u64, Stamp), Stamp>;
 
 #[derive(Serialize, Deserialize)]
 struct SinkMarker {
@@ -32,6 +39,10 @@ struct SinkMarker {
 pub struct Changelog<'a, C: Cluster> {
     cluster: &'a C,
     writer: C::Writer,
+    /// Above the markers of earlier instances, and below this one's.
+    pub fenced_at: Stamp,
+    /// Those of the table, once it is claimed.
+    pub histories: Histories,
     /// Those that are not trimmed, oldest first.
     markers: VecDeque<(Stamp, SinkMarker)>,
     progress: Progress,
@@ -46,18 +57,18 @@ pub fn quote(field: &Option<Bytes>) -> Option<String> {
 
 impl<'a, C: Cluster> Changelog<'a, C> {
     /// Fences the task's earlier instances, and gives the records that they have rejected.
-    pub async fn open(cluster: &'a C, claim: u64) -> Result<(Self, Rejected), Stop> {
-        let (writer, slices) = cluster.fence(claim).await?;
-        let (markers, progress, held) = Default::default();
-        let mut changelog = Self { cluster, writer, markers, progress, held };
-        let mut rejected = Rejected::new();
+    pub async fn open(cluster: &'a C, claim: u64) -> Result<(Self, Listed), Stop> {
+        let (writer, fenced_at, slices) = cluster.fence(claim).await?;
+        let (histories, markers, progress, held) = Default::default();
+        let mut changelog = Self { cluster, writer, fenced_at, histories, markers, progress, held };
+        let mut listed = Listed::new();
         for slice in slices {
             let marker: SinkMarker = format::decode(&slice.data)
                 .map_err(|error| Stop::Failed(format!("cannot read its changelog: {error}")))?;
-            rejected.extend(&marker.rejected);
+            listed.extend(marker.rejected.iter().map(|&id| (id, slice.mark.stamp)));
             changelog.remember(slice.mark.stamp, marker);
         }
-        Ok((changelog, rejected))
+        Ok((changelog, listed))
     }
 
     /// The cursors of the last marker. Every reject below them is in the log.
@@ -65,8 +76,9 @@ impl<'a, C: Cluster> Changelog<'a, C> {
         self.markers.back().map(|(_, marker)| marker.cursors.clone()).unwrap_or_default()
     }
 
-    pub fn last_stamp(&self) -> Stamp {
-        self.markers.back().map_or(Stamp::ZERO, |&(stamp, _)| stamp)
+    /// When the table's present filling with this partition began.
+    pub fn began(&self, partition: u32) -> Stamp {
+        self.histories.get(&partition).map_or(Stamp::ZERO, |it| it.began)
     }
 
     /// The furthest that any retained marker has each partition.
@@ -100,13 +112,27 @@ impl<'a, C: Cluster> Changelog<'a, C> {
                 "key": quote(&row.key),
                 "value": quote(&row.value),
             });
-            builder.push(row.timestamp_ms, None, Some(reject.to_string().as_bytes()));
+            let (value, filling) = (reject.to_string(), self.began(row.partition).0.to_string());
+            let headers = [(FILLING_HEADER, Some(filling.as_bytes()))];
+            builder.push_with_headers(row.timestamp_ms, None, Some(value.as_bytes()), &headers);
             rejected.insert((row.partition, row.offset, row.stamp));
             if builder.size() >= REJECTS_BYTES || misfits.peek().is_none() {
                 let mut batch = Vec::new();
                 std::mem::take(&mut builder).finish(None, &mut batch);
                 self.append(committed, std::mem::take(&mut rejected), Some(batch.into())).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Names records that the stream of rejects has already, so that no later attempt takes them for lost.
+    pub async fn list_again(
+        &mut self,
+        committed: &Cursors,
+        records: &[(u32, u64, Stamp)],
+    ) -> Result<(), Stop> {
+        for some in records.chunks(MAX_RELISTED) {
+            self.append(committed, some.iter().copied().collect(), None).await?;
         }
         Ok(())
     }

@@ -47,7 +47,7 @@ pub struct Extent {
 /// alone does not tell by which way it has come.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct History {
-    /// The stamp of the task's last marker from before the table had the partition.
+    /// Names this filling of the table. It is the stamp of the fence of the task that gave it the partition.
     pub began: Stamp,
     pub tombstones_dropped_below: u64,
     pub compacted_below: u64,
@@ -65,12 +65,23 @@ pub struct Owner {
     pub cluster: String,
     /// The task's assignment epoch, which orders the owners within one cluster.
     pub claim: u64,
-    /// Random, and new for each connection, so it also fences a task's own earlier transactions.
+    /// Random, and new for each connection, so it also fences a task's own earlier transactions. It is
+    /// zero from when an operator has agreed to a proposal until the next claim.
     pub fence: u64,
 }
 
 /// What the table's database has of each of the task's partitions.
 pub type Progress = BTreeMap<u32, (Owner, SinkCursor)>;
+
+/// What a task takes over, in one step.
+pub struct Claim {
+    /// The partitions that the table had when the task looked.
+    pub seen: Progress,
+    /// Where the others start.
+    pub added: Cursors,
+    /// Each is saved if its partition is taken.
+    pub histories: Histories,
+}
 
 /// One record, on its way to the table.
 #[derive(Clone, Debug, Default)]
@@ -113,9 +124,9 @@ pub trait Table {
     /// The committed progress of the task's partitions.
     async fn load(&mut self) -> Result<Progress, Stop>;
 
-    /// Gives `owner` each partition that belongs to its cluster under no higher claim, and adds those
-    /// of `starts` that are new. From then on, no earlier owner of those can commit.
-    async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop>;
+    /// Gives `owner` each partition that is still as it was seen, unless it belongs to another cluster or a
+    /// higher claim. From then on, no earlier owner of those can commit.
+    async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop>;
 
     /// Notes the cluster's format, unless the table has some partition of the stream already. Records are
     /// read by that format's rules for as long as the table is filled.
@@ -185,8 +196,8 @@ pub trait Cluster {
     /// Keeps each partition's slices above a stamp from being trimmed. It lowers no hold.
     async fn hold(&self, stamps: BTreeMap<u32, Stamp>) -> Result<(), Stop>;
 
-    /// Ends the earlier instances of the task's writer, and gives all their retained markers.
-    async fn fence(&self, claim: u64) -> Result<(Self::Writer, Vec<Slice>), Stop>;
+    /// Ends the earlier instances of the task's writer, and gives the fence's stamp and all their retained markers.
+    async fn fence(&self, claim: u64) -> Result<(Self::Writer, Stamp, Vec<Slice>), Stop>;
 
     /// Saves a marker, and with it a batch for the stream of rejects.
     async fn append(

@@ -3,10 +3,10 @@
 //! A backup can have a record that was rejected only afterwards. The table's cursor is past it, so it
 //! would never be looked at again. The database therefore lists the records that were left out.
 
-use super::changelog::Changelog;
+use super::changelog::{Changelog, Listed};
 use super::input::Input;
 use super::takeover::{before_gap, locate_all};
-use super::{Cluster, Cursors, Misfit, Rejected, SinkCursor, Stop, Table};
+use super::{Cluster, Cursors, Misfit, SinkCursor, Stop, Table};
 
 /// Rejects each record that the table has left out, and that the changelog does not account for.
 pub async fn replace<C: Cluster>(
@@ -14,10 +14,11 @@ pub async fn replace<C: Cluster>(
     table: &mut impl Table,
     changelog: &mut Changelog<'_, C>,
     committed: &Cursors,
-    rejected: &mut Rejected,
+    listed: &Listed,
 ) -> Result<(), Stop> {
     let noted = changelog.last_cursors();
-    let mut lost = &table.left_out(&noted).await? - rejected;
+    let mut lost = table.left_out(&noted).await?;
+    lost.retain(|id| !listed.contains_key(id));
     let survey = cluster.survey().await?;
     lost.retain(|&(at, offset, _)| {
         offset < committed[&at].offset && survey[&at].gaps.skip(offset) == offset
@@ -30,7 +31,6 @@ pub async fn replace<C: Cluster>(
         if passed == offset {
             let batch = Input::open(cluster, start).next().await?;
             let rows = batch.rows.iter().filter(|row| lost.contains(&row.id()));
-            rejected.extend(rows.clone().map(|row| row.id()));
             let misfit =
                 |row| (row, Misfit("it did not fit, for a reason that a restore has lost".into()));
             changelog.reject(&noted, rows.map(misfit)).await?;

@@ -57,17 +57,15 @@ pub async fn attempt(
     limit: &RowLimit,
 ) -> Result<Infallible, Stop> {
     takeover::check_owners(cluster, &mut table, owner).await?;
-    let (mut changelog, mut rejected) = Changelog::open(cluster, owner.claim).await?;
+    let (mut changelog, listed) = Changelog::open(cluster, owner.claim).await?;
     let confirmed_ms = Cell::new(cluster.now_ms());
-    let starts =
-        takeover::claim(cluster, &mut table, owner, policy, changelog.last_stamp()).await?;
+    let starts = takeover::claim(cluster, &mut table, owner, policy, changelog.fenced_at).await?;
     let committed = starts.iter().map(|(&at, start)| (at, start.cursor)).collect();
     let mut old_rejects = OldRejects::default();
     if policy.has_rejects {
-        lost_rejects::replace(cluster, &mut table, &mut changelog, &committed, &mut rejected)
-            .await?;
-        old_rejects =
-            OldRejects::read(cluster, &mut table, &mut changelog, &committed, &rejected).await?;
+        changelog.histories = table.histories().await?;
+        lost_rejects::replace(cluster, &mut table, &mut changelog, &committed, &listed).await?;
+        old_rejects = OldRejects::read(cluster, &mut changelog, &committed, &listed).await?;
     }
     let committed = RefCell::new(committed);
     let task = Task {
@@ -83,7 +81,7 @@ pub async fn attempt(
     task.upkeep().await?;
     // One that keeps failing shows as failed, until it has committed or has nothing to do.
     cluster.report(|it| it.phase = if it.error.is_none() { Phase::Running } else { it.phase });
-    let copying = task.copy(table, Input::open(cluster, starts), rejected);
+    let copying = task.copy(table, Input::open(cluster, starts));
     try_join(copying, task.keep_up()).await.map(|(never, _)| never)
 }
 
@@ -105,12 +103,7 @@ impl<C: Cluster> Task<'_, C> {
         self.committed.borrow().clone()
     }
 
-    async fn copy(
-        &self,
-        mut table: impl Table,
-        mut input: Input<'_>,
-        rejected: Rejected,
-    ) -> Result<Infallible, Stop> {
+    async fn copy(&self, mut table: impl Table, mut input: Input<'_>) -> Result<Infallible, Stop> {
         loop {
             let idle = self.cluster.sleep(IDLE_CHECK);
             let mut batch = match select(pin!(input.next()), pin!(idle)).await {
@@ -124,9 +117,9 @@ impl<C: Cluster> Task<'_, C> {
             };
             let began_ms = self.cluster.now_ms();
             while let Some(part) = self.limit.split(&mut batch) {
-                self.copy_rows(&mut table, part, &rejected).await?;
+                self.copy_rows(&mut table, part).await?;
             }
-            self.copy_rows(&mut table, batch, &rejected).await?;
+            self.copy_rows(&mut table, batch).await?;
             let left_ms =
                 COMMIT_INTERVAL_MS.saturating_sub(self.cluster.now_ms().saturating_sub(began_ms));
             if left_ms > 0 {
@@ -135,17 +128,11 @@ impl<C: Cluster> Task<'_, C> {
         }
     }
 
-    async fn copy_rows(
-        &self,
-        table: &mut impl Table,
-        mut batch: Rows,
-        rejected: &Rejected,
-    ) -> Result<(), Stop> {
+    async fn copy_rows(&self, table: &mut impl Table, mut batch: Rows) -> Result<(), Stop> {
         let (began_ms, count) = (self.cluster.now_ms(), batch.rows.len());
-        let left_out = batch.rows.extract_if(.., |row| {
-            rejected.contains(&row.id())
-                || self.old_rejects.find(row) == Some(RejectedBy::ThisFilling)
-        });
+        let left_out = batch
+            .rows
+            .extract_if(.., |row| self.old_rejects.find(row) == Some(RejectedBy::ThisFilling));
         let left_out = left_out.map(|row| row.id()).collect();
         let outcome = self.deliver(table, batch, left_out).await;
         self.limit.learn(count, outcome.is_ok());
@@ -169,6 +156,7 @@ impl<C: Cluster> Task<'_, C> {
     ) -> Result<(), Stop> {
         let Rows { mut rows, mut ends, oldest_ms } = batch;
         let (mut outcome, mut rejects) = (Ok(()), Incidents::default());
+        let mut repeated = Vec::from_iter(left_out.iter().copied());
         loop {
             table.begin(self.owner, &self.committed(), &ends).await?;
             let misfits = self.write(table, &rows).await?;
@@ -180,8 +168,10 @@ impl<C: Cluster> Task<'_, C> {
                 rejects = Incidents { count: misfits.len() as u64, last };
                 left_out.extend(misfits.iter().map(|&(at, _)| rows[at].id()));
                 let misfits = misfits.into_iter().map(|(at, misfit)| (&rows[at], misfit));
-                let misfits = misfits.filter(|(row, _)| self.old_rejects.find(row).is_none());
-                self.changelog.lock().await.reject(&self.committed(), misfits).await?;
+                let (new, old): (Vec<_>, Vec<_>) =
+                    misfits.partition(|(row, _)| self.old_rejects.find(row).is_none());
+                repeated.extend(old.iter().map(|(row, _)| row.id()));
+                self.changelog.lock().await.reject(&self.committed(), new.into_iter()).await?;
                 break;
             }
             let Row { partition, offset, .. } = rows[first];
@@ -192,6 +182,9 @@ impl<C: Cluster> Task<'_, C> {
             table.roll_back().await?;
             rows.truncate(first);
             ends = input::cursors_after(&rows);
+        }
+        if !repeated.is_empty() {
+            self.changelog.lock().await.list_again(&self.committed(), &repeated).await?;
         }
         table.commit(&left_out).await?;
         self.committed.borrow_mut().extend(ends);

@@ -1,7 +1,7 @@
-//! Finding the rejects that the changelog has forgotten, when a table's cursors go back far.
+//! Finding the rejects of records that lie ahead of a table's cursors.
 //!
-//! They are read from the stream of rejects. That may have another stream's too, so a record is known by
-//! its contents as well as by its place.
+//! The changelog has the recent ones. If the cursors have gone back far, the others are read from the stream of
+//! rejects. That may have another stream's too, so a record is known by its contents as well as by its place.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -12,8 +12,8 @@ use serde::Deserialize;
 use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_log::Stamp;
 
-use super::changelog::{Changelog, quote};
-use super::{Cluster, Cursors, Rejected, Row, Stop, Table};
+use super::changelog::{Changelog, FILLING_HEADER, Listed, quote};
+use super::{Cluster, Cursors, Rejected, Row, Stop};
 
 #[derive(Deserialize)]
 struct Reject {
@@ -28,13 +28,15 @@ struct Reject {
 pub enum RejectedBy {
     /// It stays out of the table.
     ThisFilling,
-    /// The table is being filled anew, so the record is tried again.
-    EarlierFilling,
+    /// It may have been for another table, or for this one before it was emptied. It is tried again.
+    OtherFilling,
 }
 
 /// The rejects of records that lie ahead of the cursors.
 #[derive(Default)]
 pub struct OldRejects {
+    /// Those that the changelog names.
+    listed: HashMap<(u32, u64, Stamp), RejectedBy>,
     /// By partition, offset and a hash of the contents.
     found: HashMap<(u32, u64, u64), RejectedBy>,
     hasher: RandomState,
@@ -45,23 +47,28 @@ impl OldRejects {
     /// a marker, without a stamp, so that later attempts read again until they have passed that.
     pub async fn read<C: Cluster>(
         cluster: &C,
-        table: &mut impl Table,
         changelog: &mut Changelog<'_, C>,
         committed: &Cursors,
-        listed: &Rejected,
+        listed: &Listed,
     ) -> Result<Self, Stop> {
         let mut old = Self::default();
+        old.listed.extend(listed.iter().map(|(&id, &marker)| {
+            match marker > changelog.began(id.0) {
+                true => (id, RejectedBy::ThisFilling),
+                false => (id, RejectedBy::OtherFilling),
+            }
+        }));
         let is_ahead =
             |partition, offset| committed.get(&partition).is_some_and(|it| it.offset <= offset);
         let mut reached = changelog.highest_offsets();
-        for &(partition, offset, _) in listed.iter().filter(|it| it.2 == Stamp::ZERO) {
+        for &(partition, offset, _) in listed.keys().filter(|it| it.2 == Stamp::ZERO) {
             reached.entry(partition).and_modify(|it| *it = (offset + 1).max(*it));
         }
         reached.retain(|&partition, end| *end > 0 && is_ahead(partition, *end - 1));
         if reached.is_empty() {
             return Ok(old);
         }
-        let (survey, histories) = (cluster.survey().await?, table.histories().await?);
+        let survey = cluster.survey().await?;
         let unreadable =
             |error: BatchError| Stop::Failed(format!("cannot read its rejects: {error}"));
         let (mut batches, mut unpacker) = (pin!(cluster.read_rejects()), Unpacker::new());
@@ -72,16 +79,18 @@ impl OldRejects {
                     .and_then(|it| unpacker.records(it))
                     .map_err(unreadable)?
                 {
-                    let json = record.map_err(unreadable)?.value.unwrap_or_default();
+                    let record = record.map_err(unreadable)?;
                     if let Ok(Reject { partition, offset, key, value }) =
-                        serde_json::from_slice(json)
+                        serde_json::from_slice(record.value.unwrap_or_default())
                         && is_ahead(partition, offset)
                         && reached.get(&partition) > Some(&offset)
                         && survey[&partition].gaps.skip(offset) == offset
                     {
-                        let by = match histories.get(&partition) {
-                            Some(it) if slice.mark.stamp <= it.began => RejectedBy::EarlierFilling,
-                            _ => RejectedBy::ThisFilling,
+                        let filling = changelog.began(partition).0.to_string();
+                        let own = (FILLING_HEADER, Some(filling.as_bytes()));
+                        let by = match record.headers().any(|it| it == own) {
+                            true => RejectedBy::ThisFilling,
+                            false => RejectedBy::OtherFilling,
                         };
                         old.found
                             .insert((partition, offset, old.hasher.hash_one((key, value))), by);
@@ -95,14 +104,16 @@ impl OldRejects {
         }
         let lasts =
             Rejected::from_iter(lasts.into_iter().map(|(at, offset)| (at, offset, Stamp::ZERO)));
-        if !lasts.is_subset(listed) {
+        if !lasts.iter().all(|id| listed.contains_key(id)) {
             changelog.append(committed, lasts, None).await?;
         }
         Ok(old)
     }
 
     pub fn find(&self, row: &Row) -> Option<RejectedBy> {
-        if self.found.is_empty() {
+        if let Some(&by) = self.listed.get(&row.id()) {
+            return Some(by);
+        } else if self.found.is_empty() {
             return None;
         }
         let contents = self.hasher.hash_one((quote(&row.key), quote(&row.value)));

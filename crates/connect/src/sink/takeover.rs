@@ -11,7 +11,8 @@ use tagline_log::{OffsetGaps, Seek, Stamp};
 
 use super::input::Input;
 use super::{
-    Cluster, Extent, Histories, History, Owner, Policy, Progress, SinkCursor, Stop, Table,
+    Claim, Cluster, Cursors, Extent, Histories, History, Owner, Policy, Progress, SinkCursor, Stop,
+    Table,
 };
 
 /// An error names at most this many partitions.
@@ -56,20 +57,16 @@ pub async fn claim(
     table: &mut impl Table,
     owner: &Owner,
     policy: Policy,
-    last_marker: Stamp,
+    fenced_at: Stamp,
 ) -> Result<BTreeMap<u32, Start>, Stop> {
-    let known = table.load().await?;
-    if known.is_empty() {
+    let claim = prepare_claim(cluster, table, fenced_at).await?;
+    if claim.seen.is_empty() {
         table.note_first_format(cluster.format().await?).await?;
     }
-    let oldest =
-        locate_all(cluster, |at| (!known.contains_key(&at)).then(SinkCursor::default)).await?;
-    let cursor = |it: &Start| SinkCursor { offset: it.resume_offset, stamp: Stamp::ZERO };
-    let mut firsts = BTreeMap::from_iter(oldest.iter().map(|(&at, start)| (at, cursor(start))));
-    firsts.extend(known.keys().map(|&at| (at, SinkCursor::default())));
-    table.claim(owner, &firsts).await?;
+    table.claim(owner, &claim).await?;
     let progress = table.load().await?;
-    if progress.values().filter(|(other, _)| other == owner).count() != firsts.len() {
+    let owned = progress.values().filter(|(other, _)| other == owner).count();
+    if owned != claim.seen.len() + claim.added.len() {
         return Err(Stop::Replaced { higher_claim: None });
     }
     // A database that has gone back needs records again that the task had let go.
@@ -78,15 +75,15 @@ pub async fn claim(
         .await?;
 
     let saved = table.histories().await?;
-    let history_of = |at| match known.contains_key(at) {
-        true => saved.get(at).cloned().unwrap_or_default(),
-        false => History { began: last_marker, ..History::default() },
-    };
+    let history_of = |at| saved.get(at).cloned().unwrap_or_default();
     let histories = progress.keys().map(|at| (*at, history_of(at))).collect();
     let starts = compare(cluster, &progress, &histories).await?;
     let (mut agreed, mut missed) = (Histories::new(), BTreeMap::new());
     for (&at, start) in starts.iter().filter(|(_, it)| it.resume_offset >= it.cursor.offset) {
-        if let Some(offsets) = compacted_away(cluster, at, start, &histories[&at], policy).await? {
+        if !claim.histories.contains_key(&at)
+            && let Some(offsets) =
+                compacted_away(cluster, at, start, &histories[&at], policy).await?
+        {
             missed.insert(at, offsets);
             continue;
         }
@@ -110,8 +107,39 @@ pub async fn claim(
     conclude(table, owner, &progress, &starts, missed).await.map(|()| starts)
 }
 
+/// A partition agrees with the log as that is now if it is new to the table, or if an operator has just
+/// said so. The claim wipes out the signs of either, so it saves the history too.
+async fn prepare_claim(
+    cluster: &impl Cluster,
+    table: &mut impl Table,
+    fenced_at: Stamp,
+) -> Result<Claim, Stop> {
+    let (seen, mut saved) = (table.load().await?, table.histories().await?);
+    let starts = locate_all(cluster, |at| match seen.get(&at) {
+        None => Some(SinkCursor::default()),
+        // Releases before format 21 claimed partitions without saving a history.
+        Some((_, cursor)) if cursor.stamp == Stamp::ZERO && !saved.contains_key(&at) => {
+            Some(*cursor)
+        }
+        Some((owner, cursor)) => (owner.fence == 0).then_some(*cursor),
+    })
+    .await?;
+    let (mut added, mut histories) = (Cursors::new(), Histories::new());
+    for (at, start) in starts {
+        let mut history = saved.remove(&at).unwrap_or_default();
+        if !seen.contains_key(&at) {
+            added.insert(at, SinkCursor { offset: start.resume_offset, stamp: Stamp::ZERO });
+            history = History { began: fenced_at, ..History::default() };
+        }
+        history.tombstones_dropped_below = start.tombstones_dropped_below;
+        history.compacted_below = start.compacted.end;
+        histories.insert(at, history);
+    }
+    Ok(Claim { seen, added, histories })
+}
+
 /// The offsets among which compaction has removed something that the table needs. What was gone when
-/// the two last agreed does not count, and neither does anything that an operator has just accepted.
+/// the two last agreed does not count.
 async fn compacted_away(
     cluster: &impl Cluster,
     partition: u32,
@@ -120,11 +148,10 @@ async fn compacted_away(
     policy: Policy,
 ) -> Result<Option<Range<u64>>, Stop> {
     let mut next = start.cursor.offset;
-    if start.cursor.stamp == Stamp::ZERO {
-        return Ok(None);
-    } else if policy.has_key {
+    if policy.has_key {
         let end = start.tombstones_dropped_below;
-        return Ok((end > next.max(history.tombstones_dropped_below)).then_some(next..end));
+        let is_missed = next > 0 && end > next.max(history.tombstones_dropped_below);
+        return Ok(is_missed.then_some(next..end));
     }
     let end = start.compacted.end;
     if end <= next.max(history.compacted_below) {

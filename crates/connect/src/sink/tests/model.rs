@@ -216,12 +216,16 @@ impl Cluster for Member<'_> {
         self.on_log(|log| log.partitions.iter_mut().zip(stamps.into_values()).for_each(raise)).await
     }
 
-    async fn fence(&self, claim: u64) -> Result<(u64, Vec<Slice>), Stop> {
-        let fenced = self.on_log(|log| {
-            log.writer = Some((claim, log.writer.1 + 1)).filter(|_| claim >= log.writer.0)?;
-            Some((log.writer.1, log.changelog.clone()))
-        });
-        fenced.await?.ok_or(Stop::Replaced { higher_claim: None })
+    async fn fence(&self, claim: u64) -> Result<(u64, Stamp, Vec<Slice>), Stop> {
+        call(self.world, |world| {
+            let log = &mut world.logs[self.cluster];
+            if claim < log.writer.0 {
+                return Err(Stop::Replaced { higher_claim: None });
+            }
+            log.writer = (claim, log.writer.1 + 1);
+            Ok((log.writer.1, Stamp(world.now_ms), log.changelog.clone()))
+        })
+        .await
     }
 
     async fn append(
@@ -305,14 +309,21 @@ impl Table for Connection<'_> {
         self.run(|world| Some(world.database.progress.clone())).await
     }
 
-    async fn claim(&mut self, owner: &Owner, starts: &Cursors) -> Result<(), Stop> {
-        self.run(|world| {
-            for (&partition, &start) in starts {
-                let (other, _) =
-                    world.database.progress.entry(partition).or_insert((owner.clone(), start));
+    async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop> {
+        self.run(|World { database, lock, .. }| {
+            for at in claim.seen.keys().chain(claim.added.keys()) {
+                let fence = |progress: &Progress| progress.get(at).map(|it| it.0.fence);
+                if fence(&database.progress) != fence(&claim.seen) {
+                    continue;
+                }
+                let (other, _) = database
+                    .progress
+                    .entry(*at)
+                    .or_insert_with(|| (owner.clone(), claim.added[at]));
                 if other.cluster == owner.cluster && other.claim <= owner.claim {
-                    world.lock.take_if(|fence| *fence == other.fence);
+                    lock.take_if(|fence| *fence == other.fence);
                     *other = owner.clone();
+                    database.histories.extend(claim.histories.get(at).map(|it| (*at, it.clone())));
                 }
             }
             Some(())

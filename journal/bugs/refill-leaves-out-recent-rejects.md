@@ -1,0 +1,17 @@
+# A table lacked records that another filling had rejected
+
+It was found by an independent test of clients and connectors on 2027-01-09, by a model that had not written the code. The cases are `refill-leaves-out-recent-rejects` and `refilled-table-lacks-an-earlier-sinks-rejects`.
+In the first, a table was widened, emptied and filled again, and lacked the records rejected in the last five minutes. In the second, a table lost rows in a failover,
+and never got back those that an earlier sink had rejected for another table.
+
+**Cause.** A sink leaves a rejected record out without trying it, so that it is never in both places. It took too many rejects for its own: all that its changelog named,
+and all in the stream of rejects that were later than the filling's start. That start was zero for a new sink, and was saved only after the claim.
+
+**Fix.** A filling is named by the stamp of its first task's fence, which the claim saves in the same statement. A marker counts if it is later than that. A reject in the stream
+counts only if its header names the filling, since a sink for another table may have had the stream in between. Every other record is tried.
+Trying them all would be simpler. But a record that fits at its second try, as when its foreign key has arrived, would then be in both places after any crash.
+
+Two neighbours were found by reading, and both need a crash just after a commit. The database's list of records left out outlived the filling, and a reject that was not written
+again was in no marker. Either was then taken for a reject that a restore had lost, and repeated. The list is now cleared, if the user may delete from it, and such rejects are named again.
+
+**Tests.** `test_a_recent_reject_is_tried_again_when_the_table_is_filled_anew` and `test_another_tables_reject_keeps_no_record_out`.
