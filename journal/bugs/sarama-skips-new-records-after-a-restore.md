@@ -10,4 +10,8 @@
 
 **Test.** `offsets_and_fetches_agree_with_a_model_through_deletions_moves_and_jumps`.
 
+**A later find, by reading.** A running Sarama commits its old position after the restore, which lies in the last gap and so beyond the latest offset. It would then start afresh by `Consumer.Offsets.Initial`.
+OffsetFetch now gives such an offset as the gap's start, to every client that is not known to go by its fetches alone (`an_offset_that_was_committed_in_the_last_gap_is_not_given_back_beyond_the_latest`).
+A program that keeps its offsets elsewhere gets `ErrOffsetOutOfRange` from `ConsumePartition` until the partition has a new record. One latest offset cannot lie on both sides of the gap, and the far side makes other readers loop or wait for ever.
+
 **What remains.** A tail that an operator has given up, or a copy whose last tombstone an earlier release dropped, still gets an empty batch.

@@ -1,5 +1,7 @@
 //! ApiVersions: what is served here.
 
+use std::sync::atomic::Ordering;
+
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
@@ -8,7 +10,11 @@ use super::{APIS, RequestContext};
 use crate::compat::Library;
 
 pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
-    *call.caller.library.lock() = Library::of(&request);
+    let library = Library::of(&request);
+    *call.caller.library.lock() = library;
+    call.caller
+        .is_veteran
+        .store(library.was_a_member(call.header.correlation_id), Ordering::Relaxed);
     listing()
 }
 

@@ -1,7 +1,7 @@
 //! Heartbeat: answered from memory. A wrong "all is well" only delays a member, whose commits are
 //! judged by the current coordinator all the same.
 
-use kafka_protocol::ResponseError::CoordinatorLoadInProgress;
+use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::{HeartbeatRequest, HeartbeatResponse};
 
 use super::{RequestContext, code_of};
@@ -13,10 +13,22 @@ pub async fn serve(call: &RequestContext<'_>, request: HeartbeatRequest) -> Hear
         instance: request.group_instance_id.as_deref(),
         generation: request.generation_id,
     };
-    let result = call.caller.seat(&request.group_id).and_then(|seat| {
-        seat.hastily(|coordinator, now| coordinator.heartbeat(now, &request.group_id, who))?
-    });
+    let result = beat(call, &request.group_id, who).await;
     // As in Kafka. Some clients take this error for fatal here.
     let result = if result == Err(CoordinatorLoadInProgress) { Ok(()) } else { result };
     HeartbeatResponse::default().with_error_code(code_of(&result))
+}
+
+async fn beat(
+    call: &RequestContext<'_>,
+    group: &str,
+    who: Identity<'_>,
+) -> Result<(), ResponseError> {
+    let seat = call.caller.seat(group)?;
+    let result = seat.hastily(|coordinator, now| coordinator.heartbeat(now, group, who))?;
+    // The member is about to drop the id that shows this, so the next coordinator could not tell.
+    if result.is_err() && seat.hastily(|coordinator, _| coordinator.may_have_lost_offsets(group))? {
+        seat.confirm().await?;
+    }
+    result
 }

@@ -1,5 +1,7 @@
 //! JoinGroup: answered once the group's next generation has gathered.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, MemberIdRequired};
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
@@ -58,5 +60,8 @@ async fn join(
         user: call.caller.user(),
     };
     let seat = call.caller.seat(&request.group_id)?;
+    if call.caller.is_veteran.load(Ordering::Relaxed) && join.member.is_empty() {
+        seat.hastily(|coordinator, now| coordinator.note_veteran(now, &request.group_id))?;
+    }
     seat.eventually(|coordinator, now| coordinator.join(now, &request.group_id, join)).await
 }

@@ -87,6 +87,8 @@ pub struct ClientContext<'a> {
     login: Option<Login>,
     /// What it has said that it is built on.
     pub(crate) library: Mutex<Library>,
+    /// See [`Library::was_a_member`].
+    is_veteran: AtomicBool,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
     /// The priority of the most urgent stream that it has produced to, as a number.
@@ -137,6 +139,7 @@ impl<'a> ClientContext<'a> {
             connection: broker.connections.fetch_add(1, Ordering::Relaxed),
             login,
             library: library.into(),
+            is_veteran: AtomicBool::default(),
             epoch_checks: Mutex::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,

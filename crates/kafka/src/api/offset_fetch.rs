@@ -4,13 +4,16 @@
 //! offset with an earlier record's epoch, which would send the next consumer back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use futures::future::join_all;
 use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponsePartition, OffsetFetchResponseTopic,
 };
 use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicName};
+use tagline_log::Tag;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
@@ -22,6 +25,9 @@ use crate::groups::{Committed, CoordinatorHandle, GroupStore, Partition};
 use crate::leader_epoch::NO_EPOCH;
 use crate::partitions::log_start;
 use crate::response_budget::COPY_PATIENCE;
+
+/// How long an answer waits to learn where its partitions end, if it can do without.
+const REWIND_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The partitions of each topic, in order and without repeats.
 type Wanted = BTreeMap<TopicName, Vec<i32>>;
@@ -111,7 +117,34 @@ async fn offsets<'a>(
     {
         add_starts(call, wanted, &mut offsets).await.ok_or(CoordinatorLoadInProgress)?;
     }
+    if call.caller.library.lock().checks_offsets_against_the_end() {
+        let floor = seat.hastily(|coordinator, _| coordinator.offset_floor())?;
+        // A shard that is down must not keep the group from its other partitions.
+        drop(timeout(REWIND_PATIENCE, rewind_from_last_gaps(call, floor, &mut offsets)).await);
+    }
     Ok((offsets, turn))
+}
+
+/// Gives an offset in the gap after a partition's last record as that gap's start, which is the latest
+/// offset. Both lead to the same records.
+async fn rewind_from_last_gaps(call: &RequestContext<'_>, floor: u64, offsets: &mut Offsets) {
+    let mut by_home = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for ((topic, partition), Committed { offset, .. }) in offsets {
+        if (1..=floor as i64).contains(offset)
+            && let Ok(tag) = tag_of(&call.caller.visible_stream(topic), *partition)
+        {
+            by_home.entry(call.broker.home(tag)).or_default().insert(tag, offset);
+        }
+    }
+    let rewind = async |mut offsets: BTreeMap<Tag, &mut i64>| {
+        let infos = describe(call.broker, offsets.keys().copied().collect()).await;
+        for (tag, offset) in &mut offsets {
+            if let Some(info) = infos.get(tag).filter(|it| **offset <= it.end_offset() as i64) {
+                **offset = (info.written_end() as i64).min(**offset);
+            }
+        }
+    };
+    join_all(by_home.into_values().map(rewind)).await;
 }
 
 /// Gives each wanted partition that has no offset its first one. None if a shard does not answer.

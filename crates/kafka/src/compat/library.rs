@@ -51,6 +51,18 @@ impl Library {
         matches!(self, Self::Librdkafka)
     }
 
+    /// Whether a consumer that begins a connection to its coordinator with this correlation id has been in
+    /// its group before. librdkafka counts its requests to all coordinators in one series. It takes six to
+    /// get an assignment and its offsets, and at most five to log in and be sent to another coordinator.
+    pub fn was_a_member(self, first_correlation_id: i32) -> bool {
+        self.is_librdkafka() && first_correlation_id > 6
+    }
+
+    /// Whether it may give up a committed offset that lies beyond the latest, without trying a fetch.
+    pub fn checks_offsets_against_the_end(self) -> bool {
+        matches!(self, Self::Other | Self::Unknown)
+    }
+
     /// Whether it stays at its position while it asks where an epoch ends. An unknown name may be one
     /// that an application has given librdkafka.
     pub fn waits_for_epoch_checks(self) -> bool {

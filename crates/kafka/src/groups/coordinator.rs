@@ -54,6 +54,8 @@ pub struct Coordinator {
     unsaved_bytes: usize,
     room: Quotas,
     outlived: Outlived,
+    /// The cluster's, as it was last told.
+    format: u32,
     /// When it was last told the shard's uptime, and what that was.
     last_uptime: Option<(Duration, Duration)>,
 }
@@ -74,6 +76,7 @@ impl Coordinator {
             unsaved_bytes,
             room,
             outlived,
+            format: 0,
             last_uptime,
         };
         this.count_all();
@@ -86,10 +89,28 @@ impl Coordinator {
         self
     }
 
-    /// Tells it the offset to which a restore or a recovery has last made its shard jump.
-    pub fn above(mut self, offset_floor: u64) -> Self {
-        self.outlived = Outlived::above(offset_floor);
-        self
+    /// Tells it, at the takeover, the offset to which a restore or a recovery has last made its shard jump.
+    pub fn handle_jump(&mut self, now: Duration, offset_floor: u64, moment: Moment) {
+        self.outlived = Outlived::above(offset_floor, moment.logged.saturating_sub(now));
+        for name in self.ledger.outlived() {
+            self.outlived.add(now, name);
+        }
+        // A group can have its members in the backup, and not yet their commits.
+        let rosters = self.ledger.rosters().take_while(|_| self.outlived.is_recent(now));
+        let older = rosters.filter(|it| it.1.members.keys().any(|id| self.outlived.predates(id)));
+        for name in Vec::from_iter(older.map(|it| it.0.clone())) {
+            self.note_outlived(now, &name);
+        }
+    }
+
+    /// Tells it the cluster's format, which limits what it may log.
+    pub fn handle_format(&mut self, format: u32) {
+        self.format = format;
+    }
+
+    /// The offset to which its shard has last jumped.
+    pub fn offset_floor(&self) -> u64 {
+        self.outlived.floor()
     }
 
     /// Whether the group has lately shown that it [outlived](super::outlived) such a jump.
@@ -97,9 +118,32 @@ impl Coordinator {
         self.outlived.includes(name)
     }
 
+    /// Notes a consumer without a member id that has had long dealings with a coordinator. If its group
+    /// is not known here, a jump has undone those, and it has dropped its id meanwhile.
+    pub fn note_veteran(&mut self, now: Duration, name: &str) {
+        if self.outlived.is_recent(now) && !self.groups.contains_key(name) {
+            self.note_outlived(now, name);
+        }
+    }
+
     fn note_caller(&mut self, now: Duration, name: &str, member: &str) {
-        if name.len() <= MAX_NAME_BYTES && !self.groups.get(name).is_some_and(|it| it.has(member)) {
-            self.outlived.note_stranger(now, name, member);
+        let is_known = || self.groups.get(name).is_some_and(|it| it.has(member));
+        if self.outlived.predates(member) && !is_known() {
+            self.note_outlived(now, name);
+        }
+    }
+
+    fn note_outlived(&mut self, now: Duration, name: &str) {
+        let is_counted = name.len() <= MAX_NAME_BYTES && self.outlived.add(now, name);
+        if is_counted && self.format >= 21 && !self.ledger.outlived().contains(name) {
+            self.record(Change::Outlived((name.into(), true)));
+        }
+    }
+
+    fn forget_outlived(&mut self, name: &str) {
+        self.outlived.forget(name);
+        if self.ledger.outlived().contains(name) {
+            self.record(Change::Outlived((name.into(), false)));
         }
     }
 
@@ -138,6 +182,7 @@ impl Coordinator {
         who: Identity<'_>,
         assignments: BTreeMap<String, Bytes>,
     ) -> Pending<Bytes> {
+        self.note_caller(now, name, who.member);
         let (reply, pending) = oneshot::channel();
         let founder = self.ledger.founder(name);
         let room_bytes = self.room.left(founder, Resource::MemberBytes, 0);
@@ -199,7 +244,7 @@ impl Coordinator {
 
     pub fn delete(&mut self, now: Duration, name: &str) -> Result<(), ResponseError> {
         self.groups.get(name).ok_or(GroupIdNotFound)?.unused_for(now).ok_or(NonEmptyGroup)?;
-        self.outlived.forget(name);
+        self.forget_outlived(name);
         self.remove(name.into());
         Ok(())
     }
@@ -258,7 +303,7 @@ impl Coordinator {
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
-        self.outlived.handle_tick(now);
+        self.outlived.lapsed(now).iter().for_each(|name| self.forget_outlived(name));
         let (mut changed, mut expired) = (Vec::new(), Vec::new());
         for (name, group) in &mut self.groups {
             changed.extend(group.handle_tick(now).then(|| name.clone()));

@@ -113,12 +113,13 @@ impl Coordinators {
         let client = self.host.client.clone();
         let (mut journal, ledger) = GroupLog::take_over(client, shard, term).await?;
         let shards = self.host.catalog.borrow().first_shards().len();
-        let floor = journal.offset_floor().await?;
-        let mut coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger)
-            .among(shards)
-            .above(floor);
-        coordinator.handle_moment(Duration::ZERO, journal.moment().await?);
+        let (floor, moment) = (journal.offset_floor().await?, journal.moment().await?);
+        let mut coordinator =
+            Coordinator::resume(Duration::ZERO, journal.instance(), ledger).among(shards);
         let mut seen = self.host.catalog.borrow().clone();
+        coordinator.handle_format(seen.format());
+        coordinator.handle_jump(Duration::ZERO, floor, moment);
+        coordinator.handle_moment(Duration::ZERO, moment);
         coordinator.check_assignments(Duration::ZERO, |it| Some(seen.stream(it)?.partitions()));
         let seat = Arc::new(CoordinatorHandle {
             desk: Mutex::new(Some(CoordinatorState { coordinator, waiters: Vec::new() })),
@@ -144,6 +145,7 @@ impl Coordinators {
                     let catalog = self.host.catalog.borrow().clone();
                     resized(&seen, &catalog).for_each(|it| coordinator.handle_resize(now, it));
                     seen = catalog;
+                    coordinator.handle_format(seen.format());
                     coordinator.handle_tick(now);
                     next_tick = now + TICK;
                 }

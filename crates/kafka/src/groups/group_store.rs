@@ -3,7 +3,7 @@
 //! Every [`Change`] overwrites, so a snapshot needs no format of its own. It is the whole ledger
 //! written out again as changes, and one that a crash cuts short does no harm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -131,6 +131,9 @@ pub enum Change {
     Founder(String, u64),
     #[serde(with = "tagline_log::VariantSince::<19>")]
     OffsetDeleted((String, Partition)),
+    /// Whether the group counts as one whose consumers have outlived a restore or a recovery.
+    #[serde(with = "tagline_log::VariantSince::<21>")]
+    Outlived((String, bool)),
 }
 
 impl Change {
@@ -139,7 +142,11 @@ impl Change {
         match self {
             Self::Roster(_, roster) => roster.member_bytes(),
             Self::Offsets(_, offsets) => offset_bytes(offsets),
-            Self::Deleted(_) | Self::Unused(..) | Self::Founder(..) | Self::OffsetDeleted(_) => 0,
+            Self::Deleted(_)
+            | Self::Unused(..)
+            | Self::Founder(..)
+            | Self::OffsetDeleted(_)
+            | Self::Outlived(_) => 0,
         }
     }
 
@@ -184,6 +191,7 @@ pub struct GroupStore {
     accounts: BTreeMap<String, StoredGroup>,
     /// The sum over all accounts.
     offset_bytes: usize,
+    outlived: BTreeSet<String>,
 }
 
 impl GroupStore {
@@ -214,6 +222,8 @@ impl GroupStore {
             }
             Change::Unused(group, since) => self.touch(group).unused_since = Some(since),
             Change::Founder(group, user) => self.touch(group).founder = Some(user),
+            Change::Outlived((group, true)) => _ = self.outlived.insert(group),
+            Change::Outlived((group, false)) => _ = self.outlived.remove(&group),
         }
     }
 
@@ -231,6 +241,11 @@ impl GroupStore {
     /// See [`Change::Founder`]. Without one, the group counts for the user of an open cluster.
     pub fn founder(&self, group: &str) -> u64 {
         self.accounts.get(group).and_then(|account| account.founder).unwrap_or(ANONYMOUS_OWNER)
+    }
+
+    /// See [`Change::Outlived`]. These groups need not exist.
+    pub fn outlived(&self) -> &BTreeSet<String> {
+        &self.outlived
     }
 
     pub fn rosters(&self) -> impl Iterator<Item = (&String, &GroupMetadata)> {
@@ -277,6 +292,9 @@ impl GroupStore {
     /// the pieces, and any other has all its changes logged after the first piece.
     pub fn piece(&self, first: &str) -> Piece {
         let (mut changes, mut bytes) = (Vec::new(), 0);
+        if first.is_empty() {
+            changes.extend(self.outlived.iter().map(|it| Change::Outlived((it.clone(), true))));
+        }
         let rest = (Bound::Included(first), Bound::Unbounded);
         for (group, account) in self.accounts.range::<str, _>(rest) {
             if bytes >= PIECE_BYTES {

@@ -1,42 +1,62 @@
-//! The groups whose members have outlived a restore or a recovery that undid their joins.
+//! The groups whose consumers have outlived a restore or a recovery.
 //!
-//! Their commits may have been undone too. Without an offset, such a consumer would start at the end by default,
+//! Their commits may have been undone. Without an offset, such a consumer would start at the end by default,
 //! and pass over what was written since. Its place is not known, so its group is told to start at the beginning.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tagline_log::offset_floor;
+
 /// For how long after such a member was last heard. A consumer may wait until its next poll to join again.
 const MEMORY: Duration = Duration::from_secs(30 * 60);
+/// For how long after a jump those signs count that a group can also show for other reasons.
+const AFTERMATH: Duration = Duration::from_secs(24 * 3600);
 const MAX_GROUPS: usize = 10_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Outlived {
     /// A part of every member id that is given out after the shard's last jump in offsets. Empty before the first.
     mark: String,
+    floor: u64,
+    /// The shard's logged time when the coordinator's own was zero.
+    origin: Duration,
     /// Until when each group counts.
     groups: BTreeMap<String, Duration>,
 }
 
 impl Outlived {
     /// For a shard whose offsets have jumped to `floor`.
-    pub fn above(floor: u64) -> Self {
+    pub fn above(floor: u64, origin: Duration) -> Self {
         let mark = if floor == 0 { String::new() } else { format!("-r{floor:x}") };
-        Self { mark, groups: BTreeMap::new() }
+        Self { mark, floor, origin, groups: BTreeMap::new() }
     }
 
     pub fn mark(&self) -> &str {
         &self.mark
     }
 
-    /// Notes a request from a member that `group` does not have.
-    pub fn note_stranger(&mut self, now: Duration, group: &str, member: &str) {
-        if member.is_empty() || member.contains(&self.mark) {
-            return;
-        }
-        if self.groups.len() < MAX_GROUPS || self.groups.contains_key(group) {
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    /// Whether a member got this id before the jump.
+    pub fn predates(&self, member: &str) -> bool {
+        !member.is_empty() && !member.contains(&self.mark)
+    }
+
+    /// Whether the jump is within [`AFTERMATH`]. Its floor tells its time.
+    pub fn is_recent(&self, now: Duration) -> bool {
+        self.floor > offset_floor((self.origin + now).saturating_sub(AFTERMATH).as_millis() as u64)
+    }
+
+    /// Counts `group` from now on. False if there is no room for it.
+    pub fn add(&mut self, now: Duration, group: &str) -> bool {
+        let has_room = self.groups.len() < MAX_GROUPS || self.includes(group);
+        if has_room {
             self.groups.insert(group.into(), now + MEMORY);
         }
+        has_room
     }
 
     pub fn includes(&self, group: &str) -> bool {
@@ -47,7 +67,8 @@ impl Outlived {
         self.groups.remove(group);
     }
 
-    pub fn handle_tick(&mut self, now: Duration) {
-        self.groups.retain(|_, until| now < *until);
+    /// The groups whose time is up.
+    pub fn lapsed(&self, now: Duration) -> Vec<String> {
+        self.groups.iter().filter(|it| *it.1 <= now).map(|it| it.0.clone()).collect()
     }
 }

@@ -14,6 +14,7 @@ use crate::producer_ids::ANONYMOUS_OWNER;
 const SESSION: Duration = Duration::from_secs(10);
 const REBALANCE: Duration = Duration::from_secs(60);
 const GROUP: &str = "readers";
+const RESTORED_AT: Duration = Duration::from_secs(1_800_000_000);
 const OUTSIDER: Identity = Identity { member: "", instance: None, generation: -1 };
 
 /// A coordinator, a clock, and everything that was logged.
@@ -116,6 +117,13 @@ impl Scene {
         let mut ledger = GroupStore::default();
         self.log.iter().for_each(|change| ledger.apply(change.clone()));
         self.coordinator = Coordinator::resume(self.now, 2, ledger);
+    }
+
+    /// The same on a shard whose offsets have jumped, at this time of its clock.
+    fn fail_over_above(&mut self, floor: u64, logged: Duration) {
+        self.fail_over();
+        self.coordinator.handle_format(21);
+        self.coordinator.handle_jump(self.now, floor, Moment { uptime: self.now, logged });
     }
 }
 
@@ -404,8 +412,11 @@ fn an_offset_is_deleted_unless_a_member_reads_its_topic() {
 
 #[test]
 fn only_a_member_from_before_the_last_jump_in_offsets_shows_that_commits_may_be_lost() {
-    let above =
-        |floor| Scene { coordinator: Scene::new().coordinator.above(floor), ..Scene::new() };
+    let above = |floor| {
+        let mut scene = Scene::new();
+        scene.fail_over_above(floor, RESTORED_AT);
+        scene
+    };
     for (before, after) in [(0, 0), (0, 1 << 40), (1 << 40, 1 << 40), (1 << 40, 1 << 41)] {
         let mut old = above(before);
         let pending = old.join("");
@@ -419,6 +430,46 @@ fn only_a_member_from_before_the_last_jump_in_offsets_shows_that_commits_may_be_
         new.wait(Duration::from_secs(3600));
         assert!(!new.coordinator.may_have_lost_offsets(GROUP));
     }
+}
+
+fn restored_floor() -> u64 {
+    tagline_log::offset_floor(RESTORED_AT.as_millis() as u64)
+}
+
+#[test]
+fn the_next_coordinator_knows_of_a_member_that_outlived_a_restore_until_that_lapses() {
+    for format in [20, 21] {
+        let ((_, member, _), mut scene) = (Scene::with_pair([None, None]), Scene::new());
+        scene.fail_over_above(restored_floor(), RESTORED_AT);
+        scene.coordinator.handle_format(format);
+        assert_eq!(scene.heartbeat(&member), Err(UnknownMemberId));
+        for _ in 0..2 {
+            scene.fail_over_above(restored_floor(), RESTORED_AT);
+            assert_eq!(scene.coordinator.may_have_lost_offsets(GROUP), format == 21);
+            scene.log = scene.coordinator.ledger().piece("").changes;
+        }
+        scene.wait(Duration::from_secs(3600));
+        scene.fail_over_above(restored_floor(), RESTORED_AT);
+        assert!(!scene.coordinator.may_have_lost_offsets(GROUP));
+    }
+}
+
+#[test]
+fn members_in_a_backup_and_veterans_without_an_id_count_only_soon_after_a_restore() {
+    for (hours, counts) in [(1, true), (25, false)] {
+        let logged = RESTORED_AT + Duration::from_secs(hours * 3600);
+        let (mut backed_up, mut unknown) = (Scene::with_pair([None, None]).0, Scene::new());
+        backed_up.fail_over_above(restored_floor(), logged);
+        assert_eq!(backed_up.coordinator.may_have_lost_offsets(GROUP), counts);
+        unknown.fail_over_above(restored_floor(), logged);
+        unknown.coordinator.note_veteran(unknown.now, GROUP);
+        assert_eq!(unknown.coordinator.may_have_lost_offsets(GROUP), counts);
+    }
+    let mut scene = Scene::new();
+    scene.fail_over_above(restored_floor(), RESTORED_AT);
+    drop(scene.join(""));
+    scene.coordinator.note_veteran(scene.now, GROUP);
+    assert!(!scene.coordinator.may_have_lost_offsets(GROUP), "it was founded after the restore");
 }
 
 #[test]

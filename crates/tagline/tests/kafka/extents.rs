@@ -141,3 +141,18 @@ fn records_that_are_deleted_during_a_backup_are_freed_when_it_ends() {
     step(BackupStep::End);
     until(|| Ok(bytes() == Some(0)));
 }
+
+/// Sarama gives up an offset that is beyond the latest, and starts afresh.
+#[test]
+fn an_offset_that_was_committed_in_the_last_gap_is_not_given_back_beyond_the_latest() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    call(&cluster, 1, Command::SkipOffsets(1 << 40));
+    cluster.with_leader(|wire| wire.commit(&offset_commit(7, String::new())));
+    // A real jump comes with a new term.
+    cluster.processes()[cluster.leader_index()].kill().unwrap();
+    until(|| Ok(cluster.with_leader(Wire::committed) == Some(3)));
+    assert_eq!(cluster.with_leader(|wire| wire.list_offset(LATEST)), 3);
+    cluster.with_leader(|wire| wire.produce(batch(&["v"], None)));
+    assert_eq!(cluster.with_leader(Wire::committed), Some(7));
+}
