@@ -387,6 +387,11 @@ impl Node {
                         replica.handle_damage(tag, after, through);
                     }
                 }
+                Event::Readable { shard, tag, after, through } => {
+                    if let Some(replica) = self.replicas.get_mut(&shard) {
+                        replica.handle_readable(tag, after, through);
+                    }
+                }
                 Event::Failed(why) => cx.outputs.push_back(Output::Failed(why)),
             }
         }

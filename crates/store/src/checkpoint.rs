@@ -209,10 +209,6 @@ impl Store {
             && (!self.maintenance.is_resting || self.cuts.is_save_due)
             && let Some(mut chore) = self.poll_chore()
         {
-            // No time passes here, so a wait for a bad sector would keep the store from ever opening.
-            if let MaintenanceJob::File(table) | MaintenanceJob::Rewrite(table) = &mut chore {
-                table.given_up = None;
-            }
             match chore.run(&self.pages) {
                 Err(IoFailure::Fatal(error)) => return Err(error),
                 result => self.handle_chore(chore, result),
@@ -284,7 +280,9 @@ impl Store {
         let mut gaps = Vec::new();
         for shard in self.shards.all() {
             let unfilled = shard.mended.iter().filter(|it| it.0 > cut.number).map(|it| &it.1);
-            gaps.extend(shard.gaps.iter().chain(unfilled).map(|&gap| (shard.tenancy, gap)));
+            gaps.extend(
+                shard.lasting_gaps().iter().chain(unfilled).map(|&gap| (shard.tenancy, gap)),
+            );
         }
         let is_new_cut = cut.number > self.cuts.saved_cut.number;
         self.cuts.generation += 1;

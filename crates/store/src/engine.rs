@@ -222,7 +222,8 @@ impl Store {
     pub fn condemn(&mut self, id: ShardId, tag: Tag, after: Stamp, through: Stamp) {
         let Some(shard) = self.shards.present.get_mut(&id) else { return };
         let gap = Gap { tag, after, through }.within(shard.trimmed(tag), Stamp::MAX);
-        if let Some(gap) = gap.filter(|gap| !shard.gaps.contains(gap)) {
+        if let Some(gap) = gap.filter(|gap| !shard.lasting_gaps().contains(gap)) {
+            shard.inherit_doubt(gap);
             shard.gaps.push(gap);
             self.events.push_back(gap.report(id));
             self.cuts.hasten_cut();

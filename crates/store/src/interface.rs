@@ -166,7 +166,7 @@ pub enum Event {
     /// A checkpoint of this shard, given before the next tick, would shorten the next restart.
     WantsCheckpoint(ShardId),
     /// Slices are unreadable until they are imported and the range is declared mended. It is
-    /// told again after a restart.
+    /// told again after a restart, or, if only reads failed, once they fail again.
     Damaged {
         /// Their shard.
         shard: ShardId,
@@ -175,6 +175,17 @@ pub enum Event {
         /// Their stamps are above this.
         after: Stamp,
         /// Their stamps are at or below this.
+        through: Stamp,
+    },
+    /// Withdraws one [`Event::Damaged`] that came of failed reads. The range needs no mending.
+    Readable {
+        /// Its shard.
+        shard: ShardId,
+        /// Its tag.
+        tag: Tag,
+        /// The stamp that was reported, or the tag's trim point if that is higher.
+        after: Stamp,
+        /// The stamp that was reported.
         through: Stamp,
     },
     /// The disk cannot be trusted. Nothing more will be synced, and the process should exit.

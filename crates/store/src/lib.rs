@@ -47,6 +47,7 @@ mod shard_meta;
 mod table;
 mod table_compaction;
 mod table_set;
+mod unreadable;
 mod value_log;
 mod wal;
 mod wal_frame;

@@ -15,6 +15,7 @@ use super::shard_meta::{Gap, Shard, Trims};
 use super::table::Table;
 use super::table_compaction::{Input, Loss, TableCompaction};
 use super::table_set::CompactionInputs;
+use super::unreadable::KeptTable;
 use super::{DiskSpace, FileName, Store, WriteSeq};
 
 /// After a sync that took a whole tick, rewriting pauses for this many rounds if it can afford to.
@@ -45,6 +46,7 @@ pub(super) struct Maintenance {
     pub rewritten_bytes: u64,
     /// Files in use in which damage was seen or a read failed, each with the time when that began.
     pub suspects: BTreeMap<FileName, Duration>,
+    pub kept: BTreeMap<u32, KeptTable>,
     pub scrubber: Scrubber,
 }
 
@@ -65,6 +67,7 @@ impl Maintenance {
             paused_until: Duration::ZERO,
             rewritten_bytes: 0,
             suspects: BTreeMap::new(),
+            kept: BTreeMap::new(),
             scrubber: Scrubber::default(),
         }
     }
@@ -138,12 +141,7 @@ impl Store {
         if self.maintenance.is_busy {
             return None;
         }
-        let mut chore = self.next_chore()?;
-        if let MaintenanceJob::File(table) | MaintenanceJob::Rewrite(table) = &mut chore {
-            let suspects = self.maintenance.suspects.iter();
-            let old = suspects.filter(|it| *it.1 + self.config.read_retry_time <= self.now);
-            table.given_up = Some(Arc::new(old.map(|it| *it.0).collect()));
-        }
+        let chore = self.next_chore()?;
         self.maintenance.is_busy = true;
         Some(chore)
     }
@@ -204,11 +202,18 @@ impl Store {
                 && self.folder.is_within_half_the_margin(&self.config),
             is_short_of_space,
             suspects: &self.maintenance.suspects,
+            waiting: &self.waiting_tables(),
             segment_bytes: &segment_bytes,
         });
         (!inputs.is_empty()).then(|| {
             let (number, trims) = (self.next_table(), self.shards.trims());
-            Box::new(TableCompaction::new(number, inputs, Vec::new(), trims, &self.config))
+            let mut rewrite = TableCompaction::new(number, inputs, Vec::new(), trims, &self.config);
+            if let [Input { table, .. }] = &rewrite.inputs[..] {
+                let since = table.files().filter_map(|it| self.maintenance.suspects.get(&it)).min();
+                rewrite.may_skip_pages =
+                    since.is_some_and(|&it| it + self.config.read_retry_time <= self.now);
+            }
+            Box::new(rewrite)
         })
     }
 
@@ -282,7 +287,7 @@ impl Store {
     }
 
     pub(super) fn finish_table(&mut self, mut rewrite: Box<TableCompaction>) -> Option<Arc<Table>> {
-        std::mem::take(&mut rewrite.losses).iter().for_each(|loss| self.note_loss(loss));
+        std::mem::take(&mut rewrite.losses).iter().for_each(|loss| self.note_loss(loss, None));
         rewrite.into_table().map(Arc::new)
     }
 
@@ -296,7 +301,12 @@ impl Store {
             self.maintenance.rewrite = Some(rewrite);
             return;
         }
+        self.maintenance.is_choice_due = true;
+        if !self.may_replace_inputs(&mut rewrite) {
+            return self.folder.doom(rewrite.file());
+        }
         let replaced: Vec<u32> = rewrite.inputs.iter().map(|input| input.table.number).collect();
+        self.forget_tables(&replaced);
         let table = self.finish_table(rewrite);
         self.table_set.replace(self.now, &replaced, table);
         self.cuts.note_new_tables();
@@ -304,10 +314,10 @@ impl Store {
         if self.is_nearly_full() {
             self.consider_saving();
         }
-        self.maintenance.is_choice_due = true;
     }
 
-    fn note_loss(&mut self, loss: &Loss) {
+    /// Reports a loss, which is only a doubt if the slices' table is kept.
+    pub(super) fn note_loss(&mut self, loss: &Loss, kept_table: Option<u32>) {
         let note = |shard: &mut Shard| {
             let tails = shard.tails.0.iter().filter(|(tag, _)| loss.tags.contains(tag));
             let (after, through) = (loss.after, loss.through);
@@ -317,6 +327,7 @@ impl Store {
                 })
                 .collect();
             shard.gaps.extend(&gaps);
+            shard.doubts.extend(gaps.iter().filter_map(|&gap| Some((kept_table?, gap))));
             gaps
         };
         for (&id, shard) in self.shards.present.iter_mut().filter(|it| it.1.tenancy == loss.tenancy)
@@ -345,6 +356,7 @@ impl Store {
             }
         }
         if !dead.is_empty() {
+            self.forget_tables(&dead);
             self.table_set.replace(self.now, &dead, None);
             self.cuts.note_new_tables();
         }

@@ -12,7 +12,6 @@
 //! them.
 
 use std::array::from_fn;
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -69,9 +68,9 @@ pub(super) struct Pages {
     pub disk: Arc<dyn Disk>,
     pub page_bytes: u32,
     pub salts: Arc<Salts>,
-    /// If set, a page that cannot be read counts as damaged only in these files. In any other, it fails the
-    /// read with [`Unreadable`].
-    pub given_up: Option<Arc<BTreeSet<FileName>>>,
+    /// Whether a page that cannot be read fails the read with [`Unreadable`], and does not look damaged.
+    /// Whoever would give anything up because of damage must set this.
+    pub is_strict: bool,
 }
 
 /// The disk has failed to read a part of this file, which may yet be intact.
@@ -210,8 +209,7 @@ impl Pages {
                 }
                 if has_failed && !self.can_read_anything() {
                     return Err(error);
-                } else if has_failed && self.given_up.as_ref().is_some_and(|it| !it.contains(&file))
-                {
+                } else if has_failed && self.is_strict {
                     return Err(io::Error::other(Unreadable(file)));
                 }
                 wanted

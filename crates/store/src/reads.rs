@@ -3,6 +3,7 @@
 //! A query pins no files. If one is reused under it, its checksums fail and it is planned again.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use tagline_log::{Seek, ShardId, Slice, SliceMeta, Stamp, Tag};
 
@@ -193,7 +194,11 @@ impl Store {
             Ok(range) => range,
             Err(failure) => return self.events.push_back(question.failed(ticket, failure)),
         };
-        let (runs, filed, tables) = (Vec::new(), Vec::new(), self.table_set.tables());
+        let (runs, filed, mut tables) = (Vec::new(), Vec::new(), self.table_set.tables());
+        // A repair cannot count on what a table lists that cannot be read.
+        if let Question::Lacking(_) | Question::Read { stops_at_gaps: false, .. } = question {
+            Arc::make_mut(&mut tables).retain(|it| !self.maintenance.kept.contains_key(&it.number));
+        }
         let mut snapshot = Snapshot { tenancy: shard.tenancy, runs, filed, tables, through };
         let (mut needs, mut gaps) = (WriteSeq::default(), Vec::new());
         for (tag, after) in tags {

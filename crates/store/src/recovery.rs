@@ -15,7 +15,7 @@ use tagline_log::{DiskId, Identity, LogEnd, ShardId};
 
 use super::io_job::IoFailure;
 use super::manifest::{Copy, Manifest};
-use super::page::{Pages, Place};
+use super::page::{Pages, Place, Unreadable};
 use super::shard_meta::{RaftLog, Shards};
 use super::value_log::{LogId, VALUE_LOGS};
 use super::wal::Boundary;
@@ -62,7 +62,13 @@ impl Refusal {
 
 impl From<io::Error> for Refusal {
     fn from(error: io::Error) -> Self {
-        Self::Io(error)
+        Self::Io(match error.downcast::<Unreadable>() {
+            Ok(unreadable) => io::Error::other(format!(
+                "{unreadable}, and may hold acknowledged writes; start the node again once its disk \
+                 works, or replace the disk"
+            )),
+            Err(error) => error,
+        })
     }
 }
 
@@ -86,7 +92,7 @@ fn recover(
         disk,
         page_bytes: manifest.page_bytes,
         salts: manifest.salts.clone(),
-        given_up: None,
+        is_strict: true,
     };
     let from = manifest.cut.at;
     let mut replay = Replay {
@@ -150,6 +156,7 @@ fn recover(
     let first_files =
         first_segments.chain([FileName::Table(manifest.last_table.saturating_add(1))]);
     pages.salts = Arc::new(pages.salts.for_opening(old_files, first_files, config.salt));
+    pages.is_strict = false;
     Ok(Opened {
         pages,
         manifest,

@@ -122,6 +122,8 @@ pub(super) struct Shard {
     /// None of them reaches below its tag's trim point. Each is reported once, and mended by
     /// itself.
     pub gaps: Vec<Gap>,
+    /// Those of the gaps that are [doubts](super::unreadable), each with the table that may still have its slices.
+    pub doubts: Vec<(u32, Gap)>,
     /// Former gaps, each with the number of the first cut that covers the slices that filled it.
     /// Until that cut, a manifest must still list it.
     pub mended: Vec<(u64, Gap)>,
@@ -136,10 +138,12 @@ impl Shard {
         let tail = self.tails.0.entry(tag).or_default();
         let rises = through > tail.trimmed;
         tail.trim(through);
-        self.gaps.retain_mut(|gap| {
+        let shrink = |gap: &mut Gap| {
             gap.after = if gap.tag == tag { gap.after.max(through) } else { gap.after };
             gap.after < gap.through
-        });
+        };
+        self.gaps.retain_mut(shrink);
+        self.doubts.retain_mut(|(_, gap)| shrink(gap));
         rises
     }
 
@@ -147,13 +151,18 @@ impl Shard {
     /// they may stand for the very slices that were imported to fill this one.
     pub fn close_gap(&mut self, reported: Gap) -> Option<Gap> {
         let left = reported.within(self.trimmed(reported.tag), Stamp::MAX)?;
-        Some(self.gaps.remove(self.gaps.iter().position(|&gap| gap == left)?))
+        self.gaps.remove(self.gaps.iter().position(|&gap| gap == left)?);
+        if let Some(at) = self.doubts.iter().position(|it| it.1 == left) {
+            self.doubts.remove(at);
+        }
+        Some(left)
     }
 
     pub fn retire(&mut self, spaces: &Spaces) {
         self.retired = self.retired.union(spaces);
         self.tails.0.retain(|&tag, _| !spaces.has(tag));
         self.gaps.retain(|gap| !spaces.has(gap.tag));
+        self.doubts.retain(|(_, gap)| !spaces.has(gap.tag));
     }
 
     pub fn trimmed(&self, tag: Tag) -> Stamp {

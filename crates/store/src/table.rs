@@ -58,6 +58,11 @@ impl Table {
         FileName::Table(self.number)
     }
 
+    /// Its own file, and the segments that it points into.
+    pub fn files(&self) -> impl Iterator<Item = FileName> {
+        self.segments.keys().map(|&number| FileName::Segment(number)).chain([self.file()])
+    }
+
     pub fn place_of(&self, section: &Section) -> Place {
         Place { file: self.file(), offset: section.offset, len: section.len }
     }

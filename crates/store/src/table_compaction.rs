@@ -3,7 +3,6 @@
 //! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
 //! slices are left out; damaged ones are left out and reported.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -27,6 +26,7 @@ const RARE_SHARE: u64 = 32;
 const MAX_FILING_STEPS: u64 = 12;
 
 /// A table to be replaced.
+#[derive(Clone)]
 pub(super) struct Input {
     pub table: Arc<Table>,
     /// Whether to move its dense slices out of their segments, as well as its scattered ones.
@@ -34,6 +34,7 @@ pub(super) struct Input {
 }
 
 /// Slices that could not be read: of any of these tags, above `after` and at or below `through`.
+#[derive(PartialEq)]
 pub(super) struct Loss {
     pub tenancy: ShardGeneration,
     pub tags: RangeInclusive<Tag>,
@@ -78,8 +79,9 @@ pub(super) struct TableCompaction {
     pub pages_written: u32,
     /// How many of those pages have been accounted for.
     pub pages_noted: u32,
-    /// See [`Pages::given_up`].
-    pub given_up: Option<Arc<BTreeSet<FileName>>>,
+    /// Whether it goes on without pages that [cannot be read](super::unreadable), and whether it has.
+    pub may_skip_pages: bool,
+    pub has_skipped_pages: bool,
     pub losses: Vec<Loss>,
     pub is_finished: bool,
 }
@@ -94,6 +96,7 @@ impl TableCompaction {
     ) -> Self {
         let packed_bytes: usize = runs.iter().map(|(.., run)| run.packed.len()).sum();
         Self {
+            may_skip_pages: inputs.is_empty(),
             inputs,
             runs,
             trims,
@@ -106,7 +109,7 @@ impl TableCompaction {
             spare: None,
             pages_written: 0,
             pages_noted: 0,
-            given_up: None,
+            has_skipped_pages: false,
             losses: Vec::new(),
             is_finished: false,
         }
@@ -123,7 +126,6 @@ impl TableCompaction {
 
     /// Writes and syncs a step's worth, or prepares to. It can be tried again after a setback.
     pub fn step(&mut self, pages: &Pages) -> Result<(), IoFailure> {
-        let pages = &Pages { given_up: self.given_up.clone(), ..pages.clone() };
         if let Some(spare) = self.spare {
             pages.disk.rename(spare, self.file())?;
             self.spare = None;
@@ -167,9 +169,9 @@ impl TableCompaction {
 
     fn list(&mut self, pages: &Pages) -> Result<Vec<Piece>, IoFailure> {
         let (mut pieces, mut losses) = (self.list_runs(pages), Vec::new());
-        for Input { table, moves_all } in &self.inputs {
+        for Input { table, moves_all } in &self.inputs.clone() {
             let places: Vec<Place> = table.sections.iter().map(|it| table.place_of(it)).collect();
-            for (section, bytes) in table.sections.iter().zip(pages.fetch(&places)?) {
+            for (section, bytes) in table.sections.iter().zip(self.fetch(pages, &places)?) {
                 let Section { tenancy, first, last: through, .. } = *section;
                 let Some(blocks) = bytes.as_deref().and_then(Section::decode) else {
                     let (tags, after) = (section.tags.clone(), first.previous());
@@ -225,25 +227,24 @@ impl TableCompaction {
             before < GATHERED_STEPS * self.step_bytes
         };
         let chosen: Vec<&Piece> = pieces.iter().rev().take_while(fits).collect();
-        let runs = load_runs(pages, &chosen)?;
-        let live = |piece: &Piece, packed| {
+        let runs = self.load_runs(pages, &chosen)?;
+        let trims = Vec::from_iter(chosen.iter().map(|it| self.trims.of(it.tenancy, it.tag)));
+        let live = |piece: &Piece, trimmed: Stamp, packed| {
             let kind = if let Source::Table(block, _) = piece.source {
                 block.kind()
             } else {
                 FileName::Segment
             };
-            let trimmed = self.trims.of(piece.tenancy, piece.tag);
             index_entry::unpack(kind, packed).skip_while(move |item| item.stamp() <= trimmed)
         };
         let runs = || {
-            chosen
-                .iter()
-                .zip(&runs)
-                .map(|(&piece, run)| (piece, run.as_deref().map(|run| live(piece, run))))
+            chosen.iter().zip(&runs).zip(&trims).map(|((&piece, run), &trimmed)| {
+                (piece, run.as_deref().map(|run| live(piece, trimmed, run)))
+            })
         };
         let moving = runs().filter(|(piece, _)| piece.moves).filter_map(|(_, items)| items);
         let places: Vec<Place> = moving.flatten().map(|item| item.place).collect();
-        let mut fetched = pages.fetch(&places)?.into_iter();
+        let mut fetched = self.fetch(pages, &places)?.into_iter();
 
         for (piece @ &Piece { tenancy, tag, .. }, items) in runs() {
             if let Source::FullRun(packed) = &piece.source {
@@ -274,6 +275,9 @@ impl TableCompaction {
                 } else if let Some(data) = fetched.next().flatten() {
                     self.builder.push(tenancy, tag, item, Some(&data));
                     intact_bytes += item.weight();
+                } else if self.has_skipped_pages && matches!(piece.source, Source::Memory(_)) {
+                    // A cut cannot wait, so the slice stays in its segment.
+                    self.builder.push(tenancy, tag, item, None);
                 } else {
                     lost.get_or_insert(loss(item.stamp(), item.stamp())).through = item.stamp();
                     intact_bytes = 0;
@@ -284,18 +288,34 @@ impl TableCompaction {
         pieces.truncate(pieces.len() - chosen.len());
         Ok(())
     }
-}
 
-/// Each piece's packed items, or `None` if its block is damaged.
-fn load_runs(pages: &Pages, pieces: &[&Piece]) -> Result<Vec<Option<Bytes>>, IoFailure> {
-    let place = |piece: &&Piece| match &piece.source {
-        Source::Memory(_) | Source::FullRun(_) => None,
-        Source::Table(block, file) => Some(block.place_in(*file)),
-    };
-    let mut blocks = pages.fetch(&pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
-    let load = |piece: &&Piece| match &piece.source {
-        Source::Memory(packed) | Source::FullRun(packed) => Some(packed.clone()),
-        Source::Table(..) => blocks.next().flatten(),
-    };
-    Ok(pieces.iter().map(load).collect())
+    fn fetch(&mut self, pages: &Pages, places: &[Place]) -> Result<Vec<Option<Bytes>>, IoFailure> {
+        let strict = Pages { is_strict: true, ..pages.clone() };
+        match strict.fetch(places).map_err(IoFailure::from) {
+            Err(IoFailure::Unreadable(_)) if self.may_skip_pages => {
+                self.has_skipped_pages = true;
+                Ok(pages.fetch(places)?)
+            }
+            fetched => fetched,
+        }
+    }
+
+    /// Each piece's packed items, or `None` if its block is damaged.
+    fn load_runs(
+        &mut self,
+        pages: &Pages,
+        pieces: &[&Piece],
+    ) -> Result<Vec<Option<Bytes>>, IoFailure> {
+        let place = |piece: &&Piece| match &piece.source {
+            Source::Memory(_) | Source::FullRun(_) => None,
+            Source::Table(block, file) => Some(block.place_in(*file)),
+        };
+        let mut blocks =
+            self.fetch(pages, &pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
+        let load = |piece: &&Piece| match &piece.source {
+            Source::Memory(packed) | Source::FullRun(packed) => Some(packed.clone()),
+            Source::Table(..) => blocks.next().flatten(),
+        };
+        Ok(pieces.iter().map(load).collect())
+    }
 }

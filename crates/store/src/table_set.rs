@@ -59,6 +59,8 @@ pub(super) struct CompactionInputs<'a> {
     pub is_last_chance: bool,
     pub is_short_of_space: bool,
     pub suspects: &'a BTreeMap<FileName, Duration>,
+    /// Tables that are to be left alone, since they could not be read a moment ago.
+    pub waiting: &'a [u32],
     /// What a segment costs to keep.
     pub segment_bytes: &'a dyn Fn(u32) -> u64,
 }
@@ -156,8 +158,8 @@ impl TableSet {
     pub fn choose(&self, situation: &CompactionInputs) -> Vec<Input> {
         let whole = |it: &LiveTable| Input { table: it.table.clone(), moves_all: true };
         let is_suspect = |it: &&LiveTable| {
-            let segments = it.table.segments.keys().map(|&number| FileName::Segment(number));
-            segments.chain([it.table.file()]).any(|file| situation.suspects.contains_key(&file))
+            !situation.waiting.contains(&it.table.number)
+                && it.table.files().any(|file| situation.suspects.contains_key(&file))
         };
         if let Some(damaged) = self.shelved.values().find(is_suspect) {
             return vec![whole(damaged)];
@@ -181,7 +183,9 @@ impl TableSet {
         let (now, wait) = (situation.now, situation.settle_time());
         let is_shrinking =
             move |table: &LiveTable| table.shrunk_at.is_some_and(|at| now < at + wait / 8);
-        self.shelved.values().filter(move |table| table.age(now) >= wait && !is_shrinking(table))
+        let readable =
+            self.shelved.values().filter(|it| !situation.waiting.contains(&it.table.number));
+        readable.filter(move |table| table.age(now) >= wait && !is_shrinking(table))
     }
 
     /// Tables that are mostly dead, or that keep mostly dead segments. On a nearly full disk, an

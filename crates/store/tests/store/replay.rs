@@ -156,3 +156,57 @@ fn a_store_that_can_read_nothing_stops_and_loses_nothing() {
     assert!(matches!(rig.store.poll_event(), Some(Event::Failed(_))));
     assert_eq!(Harness::on(&disk.0).read(tag(0), 0), Ok(slices));
 }
+
+/// Tables, segments, and both.
+const DATA_FILES: [fn(&FileName) -> bool; 3] = [
+    |it| matches!(it, FileName::Table(_)),
+    |it| matches!(it, FileName::Segment(_)),
+    |it| !matches!(it, FileName::Manifest(_)),
+];
+
+#[test]
+fn reads_that_fail_for_minutes_cost_no_slice_with_or_without_a_restart() {
+    for (fails, restarts) in DATA_FILES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (disk, mut rig, slices) = with_failing_reads(fails);
+        rig.wait(Duration::from_secs(200));
+        assert_eq!(rig.read(tag(0), 0), Err(ReadFailure::Damaged));
+        disk.1.lock().clear();
+        if restarts {
+            rig = Harness::on(&disk.0);
+        }
+        rig.wait(Duration::from_secs(40));
+        assert_eq!(rig.read(tag(0), 0), Ok(slices));
+        assert!(rig.store.is_whole(SHARD));
+        let withdrawn = rig.events.iter().filter(|it| matches!(it, Event::Readable { .. }));
+        assert_eq!(2 * withdrawn.count(), rig.events.len(), "{:?}", rig.events);
+    }
+}
+
+#[test]
+fn a_file_with_a_bad_sector_is_given_up_once_its_slices_have_been_fetched_again() {
+    for fails in DATA_FILES {
+        let (_, mut rig, slices) = with_failing_reads(fails);
+        rig.wait(Duration::from_secs(100));
+        assert!(!rig.events.is_empty());
+        for event in std::mem::take(&mut rig.events) {
+            let Event::Damaged { shard, tag, after, through } = event else { panic!("{event:?}") };
+            let lost = slices.iter().filter(|it| after < it.mark.stamp && it.mark.stamp <= through);
+            rig.store.import_lacking(shard, lost.cloned().collect());
+            rig.store.mended(shard, tag, after, through);
+        }
+        rig.wait(Duration::from_secs(100));
+        assert_eq!((rig.read(tag(0), 0), &rig.events[..]), (Ok(slices), &[][..]));
+    }
+}
+
+#[test]
+fn a_last_batch_that_cannot_be_read_fails_the_opening_and_is_not_taken_for_torn() {
+    let disk = MemoryDisk::new(0);
+    let shards_on =
+        |disk| Store::open(disk, &identity(), StoreConfig::tiny()).map(|it| it.1.shards.len());
+    Harness::on(&disk).write(&[(tag(0), 30)]);
+    let segments = Vec::from_iter(disk.list().unwrap().into_keys().filter(DATA_FILES[1]));
+    let opened = shards_on(Arc::new(BadSectors(disk.clone(), segments.into())));
+    assert!(matches!(opened, Err(OpenError::Io { .. })), "{opened:?}");
+    assert_eq!(shards_on(Arc::new(disk)).unwrap(), 1);
+}

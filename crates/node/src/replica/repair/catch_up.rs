@@ -197,6 +197,17 @@ impl Replica {
         self.copier.wants.push_back(MissingRange::new(vec![(tag, after)], through, Some(after)));
     }
 
+    /// Ends the repair of a range that the store can read after all. Trims may have raised its start.
+    pub fn handle_readable(&mut self, tag: Tag, after: Stamp, through: Stamp) {
+        let wants = self.copier.wants.iter().enumerate();
+        let repairs = wants.filter_map(|(at, it)| Some((it.damaged_after?, at, it)));
+        let same =
+            repairs.filter(|it| it.0 <= after && (it.2.tags[0].0, it.2.through) == (tag, through));
+        if let Some((_, at)) = same.map(|(start, at, _)| (start, at)).max() {
+            self.copier.requests.end(self.copier.wants.remove(at).and_then(|want| want.request));
+        }
+    }
+
     pub(crate) fn handle_snapshot(
         &mut self,
         sender: NodeId,

@@ -173,6 +173,7 @@ impl Run {
                     self.damaged.push((shard, tag, after, through));
                 }
                 Event::Failed(_) => self.has_failed = true,
+                Event::Readable { .. } => panic!("no read fails on this disk"),
             }
         }
         self.jobs.extend(std::iter::from_fn(|| self.store.poll_job()));
