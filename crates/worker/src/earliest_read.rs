@@ -1,4 +1,4 @@
-//! Reading a task's inputs from their beginning, when something before its cursor has been trimmed.
+//! Reading each of a task's inputs from its own start, when something before its cursor has been trimmed.
 //!
 //! Each partition's homes are asked where it starts. If it was compacted beyond what the task has read,
 //! its survivors come first. One ordinary read then goes on from there.
@@ -48,6 +48,15 @@ impl EarliestRead {
         self.close(link);
         let earlier = Some((std::mem::take(&mut self.partitions), error));
         *self = Self { earlier, ..Self::start(link, self.spec.clone()) };
+    }
+
+    /// Whether it is reading by what its partitions' homes have said.
+    pub fn has_begun(&self) -> bool {
+        self.catch_up.is_some()
+    }
+
+    pub fn partitions(&self) -> &[TagInfo] {
+        &self.partitions
     }
 
     pub fn has_read(&self, read: ReadKey) -> bool {

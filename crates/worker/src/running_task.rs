@@ -62,16 +62,16 @@ impl Reading {
                     return Ok(Some(batch.slices));
                 }
                 // One cursor covers many tags, and some may have been trimmed or compacted before the job
-                // started. The task skips what it has had.
+                // started, or up to the last slice that it has read. The task skips what it has had.
                 Err(error @ ReadError::Trimmed(_)) => {
                     link.close_read(read);
                     (self.read, self.overlap) = Default::default();
                     match earliest {
                         Some(earliest) => earliest.restart(link, error),
                         None => {
-                            let mut spec =
-                                ReadSpec { from: Start::Earliest, ..spec(link, task, self.feed) };
-                            spec.tag_starts.retain(|tag, _| !tag.is_ticks());
+                            let (from, tag_starts) =
+                                (Start::Earliest, task.partition_starts(self.feed).collect());
+                            let spec = ReadSpec { from, tag_starts, ..spec(link, task, self.feed) };
                             *earliest = Some(EarliestRead::start(link, spec).into());
                         }
                     }
@@ -80,10 +80,17 @@ impl Reading {
             },
             (None, earliest) => {
                 let earliest = earliest.as_mut().expect("one of them reads");
-                match earliest.poll(link, task)? {
+                let (had_begun, polled) = (earliest.has_begun(), earliest.poll(link, task)?);
+                if !had_begun {
+                    self.overlap = task.overlap_after_trims(self.feed, earliest.partitions());
+                }
+                match polled {
                     Polled::Planned => self.gap_check = earliest.gap_check(link, task),
                     Polled::Pending => self.is_readable = false,
-                    Polled::Slices(slices) => return Ok(Some(slices)),
+                    Polled::Slices(slices) => {
+                        self.overlap.confirm(&slices, task)?;
+                        return Ok(Some(slices));
+                    }
                     Polled::Over(rest) => {
                         self.read = Some(link.read(rest));
                         self.gap_check = earliest.gap_check(link, task);

@@ -84,6 +84,11 @@ impl HoldTracker {
         }
     }
 
+    /// Has pins prepared at the next sweep, although nothing new has been committed.
+    pub fn prepare_again(&mut self) {
+        self.prepared_at = None;
+    }
+
     /// What to give out in a sweep that has no new pins.
     fn repeat(&mut self) -> Option<HoldsAndTrims> {
         self.idle_sweeps = self.idle_sweeps.saturating_add(1);
@@ -196,6 +201,9 @@ impl Task {
             let mut stamp = cursors[&feed].on(shard);
             if self.inputs.is_inherited((tag, shard), reached) {
                 stamp = stamp.max(reached.stamp.previous());
+            }
+            if self.inputs.finished.get(&(tag, shard)) == Some(&reached.stamp) {
+                stamp = stamp.max(reached.stamp);
             }
             let own = (shard, self.id.holder(), tag, stamp);
             match input {

@@ -54,11 +54,16 @@ impl Task {
     /// The others are read from their oldest slices. So are its ticks, if they have been trimmed further.
     pub fn separate_starts(&self, feed: InputGroup) -> Option<BTreeMap<Tag, Stamp>> {
         self.inputs.lacks_cursor(feed).then(|| {
-            let partitions = self.inputs.partitions().filter(|&(_, its_feed)| its_feed == feed);
-            let start =
-                |tag| self.inputs.furthest(tag).map_or(Stamp::ZERO, |(it, _)| it.stamp.previous());
             let ticks = self.tick_holds().next().map(|(_, stamp)| (self.wiring.job.ticks(), stamp));
-            partitions.map(|(tag, _)| (tag, start(tag))).chain(ticks).collect()
+            self.partition_starts(feed).chain(ticks).collect()
         })
+    }
+
+    /// The stamp after which each of a feed's partitions goes on, if it is read from its own position.
+    pub fn partition_starts(&self, feed: InputGroup) -> impl Iterator<Item = (Tag, Stamp)> {
+        let partitions = self.inputs.partitions().filter(move |&(_, its_feed)| its_feed == feed);
+        let start =
+            |tag| self.inputs.furthest(tag).map_or(Stamp::ZERO, |(it, _)| it.stamp.previous());
+        partitions.map(move |(tag, _)| (tag, start(tag)))
     }
 }

@@ -66,6 +66,8 @@ pub(super) struct Inputs {
     pub reached: Table<(Tag, ShardId), InputPosition>,
     /// Where `reached` has the entries that have been used.
     places: FxHashMap<(Tag, ShardId), Hint>,
+    /// For each partition on each home, the stamp of the last slice that this instance knows to be wholly processed.
+    pub finished: FxHashMap<(Tag, ShardId), Stamp>,
     pub backlogs: Table<Tag, Backlog>,
     /// The stamps of the positions that it took over in a rescale, as far as it may not have passed them.
     pub inherited: BTreeMap<(Tag, ShardId), Stamp>,
@@ -89,6 +91,7 @@ impl Inputs {
             queues,
             reached: Table::of_own_types(),
             places: FxHashMap::default(),
+            finished: FxHashMap::default(),
             consumed: 0,
             backlogs: Table::new(),
             inherited: BTreeMap::new(),

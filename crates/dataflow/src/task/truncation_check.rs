@@ -5,16 +5,16 @@
 //! second time for new events. So a cursor names the last slice that was consumed by its stamp as
 //! well, which a new record never shares, and the log must agree with it in three places:
 //!
-//! - A read resumes just before that slice, so each shard must deliver it first ([`TruncationCheck`]).
+//! - A read resumes just before that slice, so each shard must deliver it first, unless it has expired ([`TruncationCheck`]).
 //! - Every slice must lie on the same side of the cursor by stamp as by offset ([`InputPosition::fits`]).
 //! - An input that delivers nothing must not end before that slice ([`Task::last_read`]).
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use tagline_log::{OffsetGaps, ShardId, Slice, SliceMeta, Stamp, Tag};
+use tagline_log::{OffsetGaps, ShardId, Slice, SliceMeta, Stamp, Tag, TagInfo};
 
-use super::inputs::InputPosition;
+use super::inputs::{InputPosition, Inputs};
 use super::{Task, TaskError};
 use crate::graph::InputGroup;
 
@@ -30,43 +30,78 @@ impl InputPosition {
     }
 }
 
-/// For each shard, the record that a resumed read must start with, until it has.
-///
-/// A shard that has this record has everything before it too. The task's hold keeps it from being
-/// trimmed.
+/// What a resumed read must start with, until it has.
 #[derive(Default)]
-pub struct TruncationCheck(BTreeMap<ShardId, (Stamp, Tag)>);
+pub struct TruncationCheck {
+    /// For a read from one cursor, each shard's record. A shard that has it has everything before it too.
+    by_shard: BTreeMap<ShardId, (Stamp, Tag)>,
+    /// For a read of each partition from its own position, each partition's slice.
+    by_partition: BTreeMap<(Tag, ShardId), Stamp>,
+}
 
 impl TruncationCheck {
     /// Checks the read's next slices.
     pub fn confirm(&mut self, slices: &[Slice], task: &Task) -> Result<(), TaskError> {
-        for slice in slices {
-            if self.0.is_empty() {
+        self.first_lacking(slices).map_or(Ok(()), |(tag, shard)| Err(task.diverged(tag, shard)))
+    }
+
+    fn first_lacking(&mut self, slices: &[Slice]) -> Option<(Tag, ShardId)> {
+        for &Slice { tag, shard, mark, .. } in slices {
+            if self.by_shard.is_empty() && self.by_partition.is_empty() {
                 break;
-            } else if let Some((stamp, tag)) = self.0.remove(&slice.shard)
-                && stamp != slice.mark.stamp
+            }
+            let own = self.by_partition.remove(&(tag, shard)).map(|stamp| (stamp, tag));
+            if let Some((stamp, tag)) = own.or_else(|| self.by_shard.remove(&shard))
+                && stamp != mark.stamp
             {
-                return Err(task.diverged(tag, slice.shard));
+                return Some((tag, shard));
             }
         }
-        Ok(())
+        None
+    }
+}
+
+impl Inputs {
+    fn overlap(&self, feed: InputGroup) -> TruncationCheck {
+        if self.lacks_cursor(feed) {
+            return self.overlap_by_partition(feed, &[]);
+        }
+        let mut check = TruncationCheck::default();
+        if self.backlog_start(feed).is_none() {
+            self.reached.for_each(|(tag, shard), reached| {
+                if self.is_in(tag, feed) {
+                    let last = check.by_shard.entry(shard).or_insert((reached.stamp, tag));
+                    *last = (reached.stamp, tag).max(*last);
+                }
+            });
+        }
+        check
+    }
+
+    fn overlap_by_partition(&self, feed: InputGroup, surveyed: &[TagInfo]) -> TruncationCheck {
+        let last_slice = |(tag, its_feed)| {
+            let (InputPosition { offset, stamp, .. }, home) = self.furthest(tag)?;
+            let is_gone = |it: &TagInfo| {
+                it.tag == tag && (stamp <= it.gone_through() || it.first_lost.is_some())
+            };
+            let is_due = its_feed == feed && offset > 0 && !surveyed.iter().any(is_gone);
+            is_due.then_some(((tag, home), stamp))
+        };
+        let by_partition = self.partitions().filter_map(last_slice).collect();
+        TruncationCheck { by_partition, by_shard: BTreeMap::new() }
     }
 }
 
 impl Task {
-    /// What a read of this feed must start with, if it starts at the feed's cursor.
+    /// What a read of this feed must start with, if it goes on from where the task is.
     pub fn overlap(&self, feed: InputGroup) -> TruncationCheck {
-        if self.inputs.backlog_start(feed).is_some() || self.inputs.lacks_cursor(feed) {
-            return TruncationCheck::default();
-        }
-        let mut records = BTreeMap::new();
-        self.inputs.reached.for_each(|(tag, shard), reached| {
-            if self.inputs.is_in(tag, feed) {
-                let last = records.entry(shard).or_insert((reached.stamp, tag));
-                *last = (reached.stamp, tag).max(*last);
-            }
-        });
-        TruncationCheck(records)
+        self.inputs.overlap(feed)
+    }
+
+    /// The same for a read from the [partitions' starts](Self::partition_starts) after this survey. A hold
+    /// lets a slice go once it is wholly processed, and then the offsets of the next ones have to do.
+    pub fn overlap_after_trims(&self, feed: InputGroup, surveyed: &[TagInfo]) -> TruncationCheck {
+        self.inputs.overlap_by_partition(feed, surveyed)
     }
 
     /// Learns of offsets that never had records, so that it does not take those for lost.
@@ -116,7 +151,29 @@ impl Task {
 
 #[cfg(test)]
 mod tests {
+    use super::super::inputs::Input;
     use super::*;
+
+    #[test]
+    fn partitions_that_go_on_from_separate_positions_must_each_deliver_their_last_slice_first() {
+        let (shard, mut inputs) = (ShardId(1), Inputs::new());
+        let [behind, ahead] = [(1, 100), (2, 900)].map(|(space, stamp)| {
+            let (tag, stamp) = (Tag::local(shard, space, 0), Stamp(stamp));
+            inputs.add(tag, InputGroup::Ordered, Input::Source { lane: 0, inlet: 0 });
+            let reached = InputPosition { offset: 5, stamp, watermark: None, uncapped: None };
+            inputs.set_position(tag, shard, reached);
+            inputs.inherited.insert((tag, shard), stamp);
+            tag
+        });
+        let lacking = |read: [(Tag, u64); 3]| {
+            inputs.overlap(InputGroup::Ordered).first_lacking(&read.map(|(tag, stamp)| {
+                let mark = SliceMeta { stamp: Stamp(stamp), ..SliceMeta::default() };
+                Slice { tag, shard, mark, data: Default::default() }
+            }))
+        };
+        assert_eq!(lacking([(behind, 100), (behind, 200), (ahead, 900)]), None);
+        assert_eq!(lacking([(behind, 100), (behind, 200), (ahead, 950)]), Some((ahead, shard)));
+    }
 
     #[test]
     fn a_slice_fits_only_if_its_stamp_and_its_offsets_are_on_the_same_side_of_the_cursor() {

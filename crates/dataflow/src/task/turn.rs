@@ -156,6 +156,10 @@ impl Task {
             None => start,
         };
         if start >= mark.end_offset() {
+            if is_source && here.is_some_and(|it| it.stamp == mark.stamp) {
+                self.inputs.finished.insert((tag, shard), mark.stamp);
+                self.pinning.prepare_again();
+            }
             return Ok((0, true));
         } else if start < mark.offset {
             return Err(TaskError::Lost(tag));
@@ -257,6 +261,9 @@ impl Task {
         }
         let reached = InputPosition { offset, stamp: mark.stamp, watermark, uncapped };
         self.inputs.set_position(tag, shard, reached);
+        if is_source && offset == mark.end_offset() {
+            self.inputs.finished.insert((tag, shard), mark.stamp);
+        }
         Ok(((offset - start) as usize, offset == mark.end_offset()))
     }
 }

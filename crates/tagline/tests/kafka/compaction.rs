@@ -134,6 +134,19 @@ fn records_are_deleted_up_to_any_offset_unless_a_job_has_yet_to_read_them() {
 }
 
 #[test]
+fn a_job_lets_go_of_a_last_batch_that_it_has_read_and_resumes_without_it() {
+    let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
+    let rejects = || cluster.cli().run(&["stream", "read", "rejects"]).unwrap();
+    for end in [2, 4] {
+        cluster.cli().run(&["job", "start", "billing"]).unwrap();
+        write(&mut cluster.leader(), &["a=1", "b=1"]);
+        until(|| Ok(delete(&mut cluster.leader(), end) == Ok(end)));
+        assert_eq!(rejects().lines().count(), end as usize);
+        cluster.cli().run(&["job", "stop", "billing"]).unwrap();
+    }
+}
+
+#[test]
 fn a_new_job_does_not_get_the_deleted_records_of_a_batch_that_stays() {
     let cluster = Cluster::with_workers(1, &["--partitions", "1"]);
     let mut wire = cluster.leader();
