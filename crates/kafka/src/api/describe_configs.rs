@@ -1,17 +1,25 @@
 //! DescribeConfigs: a topic's or a broker's settings. Other resources have none.
+//!
+//! A topic's settings are given only once its shards have them. Until then a shard may delete by a lower limit.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use kafka_protocol::ResponseError::RequestTimedOut;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult,
 };
 use kafka_protocol::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
+use tagline_metadata::{Catalog, Subject};
+use tokio::time::timeout;
 
 use super::topic_settings::{self, Setting};
 use super::{ApiError, RequestContext, topics};
 
 const BROKER: i8 = 4;
+/// How long a request waits for shards to take a change.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Where a value comes from, in Kafka's numbering.
 const SET_ON_TOPIC: i8 = 1;
@@ -25,6 +33,14 @@ pub async fn serve(
     let mut seen = BTreeSet::new();
     let mut resources = request.resources;
     resources.retain(|it| seen.insert((it.resource_type, it.resource_name.clone())));
+    let topics = resources.iter().filter(|it| it.resource_type == topics::TOPIC);
+    let names = topics.map(|it| &it.resource_name).filter(|it| call.caller.may_see(it));
+    let unconfirmed =
+        Vec::from_iter(names.filter(|it| check_confirmed(&call.broker.catalog(), it).is_err()));
+    let are_confirmed =
+        |catalog: &Catalog| unconfirmed.iter().all(|it| check_confirmed(catalog, it).is_ok());
+    let mut catalogs = call.broker.host.catalog.clone();
+    drop(timeout(CONFIRMATION_PATIENCE, catalogs.wait_for(are_confirmed)).await);
     let mut results = Vec::new();
     for resource in resources {
         let settings = settings(call, &resource).await;
@@ -60,5 +76,47 @@ async fn settings(
     }
     let name = &resource.resource_name;
     let stream = topics::confirmed_stream(call, name).await?;
-    Ok(topic_settings::settings(&stream, topics::confirmed_catalog(call).await?))
+    let catalog = topics::confirmed_catalog(call).await?;
+    check_confirmed(catalog, name)?;
+    Ok(topic_settings::settings(&stream, catalog))
+}
+
+fn check_confirmed(catalog: &Catalog, topic: &str) -> Result<(), ApiError> {
+    let Some(shard) = catalog.unaware_of(&Subject::Stream(topic.into())) else { return Ok(()) };
+    let reason = format!(
+        "shard {shard} has yet to take the last change to this topic, and may still go by earlier settings; try again"
+    );
+    Err(ApiError::new(RequestTimedOut, reason))
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
+    use tagline_metadata::{Change, Retention, Stream};
+
+    use super::*;
+
+    #[test]
+    fn a_raised_limit_is_not_shown_while_a_shard_may_still_delete_by_the_old_one() {
+        let mut catalog = Catalog::default();
+        let errors = [1000, 2000].map(|ms| {
+            let stream = Stream {
+                name: "orders".into(),
+                space: 100,
+                homes: vec![ShardId(1)],
+                retention: Retention { ms: Some(ms), partition_bytes: None, stream_bytes: None },
+                cleanup: Default::default(),
+                has_append_time: false,
+                inert_settings: Default::default(),
+                max_batch_bytes: None,
+                owner: None,
+                former_owner: None,
+                is_size_asked_for: false,
+            };
+
+            catalog.apply(&Change::Stream(stream.into()));
+            check_confirmed(&catalog, "orders").err().map(|it| it.0)
+        });
+        assert_eq!(errors, [None, Some(RequestTimedOut)]);
+    }
 }
