@@ -14,4 +14,6 @@ A gap is known by the stamp of its first bad record. At first it was only a flag
 
 **Cost.** One snapshot.
 
-**What remains.** A controller that is replaced between the record and that snapshot still [has no successor](undecodable-record-stops-work.md), and an edit that it confirmed in that moment may reach no other node.
+**What remains.** A controller that is replaced between the record and that snapshot still [has no successor](undecodable-record-stops-work.md).
+An edit that it confirmed in that moment could reach no other node. So an edit is now confirmed only once the controller's node has read it back from the log, which behind such a record takes the snapshot
+(`an_edit_is_confirmed_only_once_the_log_is_readable_up_to_it`). That adds one local delivery to each edit.

@@ -9,6 +9,7 @@ mod catalog_log;
 mod commit_points;
 mod mover;
 mod new_shards;
+mod read_back;
 mod recovered_catalog;
 mod redial;
 mod requests;
@@ -94,10 +95,10 @@ impl Agent {
             router,
         ));
         let (gap_reporter, gap) = watch::channel(None);
-        tasks.spawn(desk.serve(questions, leading.clone(), gap.clone()));
+        let (reporter, progress) = watch::channel(Default::default());
+        tasks.spawn(desk.serve(questions, leading.clone(), gap.clone(), progress.clone()));
         let (in_touch, is_in_touch) = watch::channel(true);
         tasks.spawn(redial::stand_in(is_in_touch.clone(), server.lacks_controller()));
-        let (reporter, progress) = watch::channel(Default::default());
         tasks.spawn(catalog_follower::follow_log(
             client.clone(),
             publisher.clone(),

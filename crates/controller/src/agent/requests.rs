@@ -20,8 +20,9 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::catalog_follower::Gap;
+use super::catalog_follower::{Gap, Progress};
 use super::catalog_log::CatalogLog;
+use super::read_back::ReadBack;
 use super::{Leading, offer, redial, revocations};
 use crate::retention::Sizes;
 use crate::{Asker, TICK};
@@ -129,7 +130,9 @@ impl RequestHandler {
         mut questions: mpsc::Receiver<Question>,
         mut leading: Leading,
         mut gap: watch::Receiver<Gap>,
+        progress: watch::Receiver<Progress>,
     ) {
+        let mut read_back = ReadBack::new(progress);
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut term = None;
@@ -158,6 +161,7 @@ impl RequestHandler {
                         self.handle(beat);
                     }
                 }
+                () = read_back.changed() => {}
                 office = &mut takeover => self.take_office(office),
                 saved = save(&mut self.office) => if let Err(failure) = saved {
                     tracing::warn!(%failure, "the catalog could not be written");
@@ -171,7 +175,7 @@ impl RequestHandler {
                     self.tick();
                 }
             }
-            self.flush().await;
+            self.flush(&mut read_back).await;
         }
     }
 
@@ -346,13 +350,12 @@ impl RequestHandler {
         }
     }
 
-    async fn flush(&mut self) {
+    async fn flush(&mut self, read_back: &mut ReadBack) {
         let Some(office) = &mut self.office else { return };
         office.flush().await;
         // First, so that whoever is told of an edit finds it in this node's catalog.
         offer(&self.catalogs.live, office.controller.catalog());
-        while let Some((asker, answer)) =
-            self.office.as_mut().and_then(|it| it.controller.poll_reply())
+        for (asker, answer) in read_back.pass(std::iter::from_fn(|| office.controller.poll_reply()))
         {
             self.reply(asker, &answer);
         }
