@@ -14,7 +14,9 @@ streams would outgrow their limits whenever the control shard was down.
 **Tests.** The checker of `simulate retention` demands that no record goes before its stream has been sent more than the limit, and that every stream ends within it.
 `sizes.rs` tests the division.
 
-**Cost.** One small message a second for each shard that has records of such a stream, even when idle. Leaders that report to different nodes, as across a cut link,
-may each keep up to the whole limit.
+**Cost.** One small message a second for each shard that has records of such a stream, even when idle.
 
-**What remains.** The total is added up from reports that can be a few seconds apart.
+**Across a cut link.** Leaders that reported to different nodes could each keep the whole limit. Each now reports to three, which takes three messages, and keeps to the lowest budget.
+That is safe, since a node that misses a report only gives higher ones. The test is `leaders_across_a_cut_link_still_share_the_limit`.
+
+**What remains.** The total is added up from reports that can be a few seconds apart, so a stream can be over its limit for that long.

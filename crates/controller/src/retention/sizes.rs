@@ -1,8 +1,8 @@
 //! Dividing a limit on a whole stream among the shards that hold it.
 //!
-//! In each round, every leader reports what its shard keeps of such streams to one node, and is
-//! told its budgets in return. That node is the first of the control shard's replicas to answer, so
-//! the control shard needs no majority for it. A shard that has not reported lately counts as
+//! In each round, every leader reports what its shard keeps of such streams to three nodes, and keeps
+//! to the lowest of their budgets. They are replicas of the control shard, which needs no majority for that.
+//! One of them hears all leaders even if a link is cut. A shard that has not reported lately counts as
 //! empty. So a failure can leave a stream above its limit for a while, and never far below it.
 //!
 //! The latest reports are of different moments, so their sum may be a size that the stream never had. A shard
@@ -11,7 +11,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tagline_log::{ShardId, SliceMeta, Tag};
+use futures::future::join_all;
+use tagline_log::{NodeId, ShardId, SliceMeta, Tag};
 use tagline_metadata::protocol::{Reply, Request};
 use tagline_metadata::{Catalog, SizeReport, StreamSize};
 
@@ -22,6 +23,8 @@ const REPORT_LIFE: Duration = Duration::from_secs(5);
 /// How long a silent shard's reports are kept in case it goes on, and how many of any shard's.
 const HISTORY_LIFE: Duration = Duration::from_secs(60);
 const HISTORY_REPORTS: usize = 12;
+/// How many nodes get each report.
+const COLLECTORS: usize = 3;
 /// How many nodes are tried with one report.
 const MAX_COLLECTORS: usize = 8;
 /// A report must fit in a request. Each shard may keep the whole limit of any further streams.
@@ -154,13 +157,27 @@ impl Usage {
         let first = &catalog.shards[&ShardId::CONTROL].replicas;
         let rest = catalog.nodes.keys().filter(|node| !first.contains(node));
         let collectors = Vec::from_iter(first.iter().chain(rest).take(MAX_COLLECTORS).copied());
-        for node in collectors {
-            if let Some(Reply::Budgets(budgets)) = cluster.ask(node, &request).await {
-                return budgets;
-            }
-        }
-        Vec::new()
+        lowest_budgets(&collectors, |node| cluster.ask(node, &request)).await
     }
+}
+
+/// Asks the first few of these nodes, and further ones only if none of those answers.
+async fn lowest_budgets<F: Future<Output = Option<Reply>>>(
+    nodes: &[NodeId],
+    ask: impl Fn(NodeId) -> F,
+) -> Vec<u64> {
+    for some in nodes.chunks(COLLECTORS) {
+        let replies = join_all(some.iter().copied().map(&ask)).await;
+        let budgets = replies.into_iter().filter_map(|reply| match reply? {
+            Reply::Budgets(budgets) => Some(budgets),
+            _ => None,
+        });
+        let lower = |a: Vec<u64>, b| a.into_iter().zip(b).map(|(a, b)| a.min(b)).collect();
+        if let Some(lowest) = budgets.reduce(lower) {
+            return lowest;
+        }
+    }
+    Vec::new()
 }
 
 /// Makes [groups](StreamSize::groups) of partitions of these sizes.
@@ -204,7 +221,30 @@ pub(super) fn level(mut groups: Vec<(u64, u64)>, mut budget: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    #[test]
+    fn leaders_across_a_cut_link_still_share_the_limit() {
+        let nodes = [1, 2, 3].map(NodeId);
+        for leaders in [[1, 2], [1, 3], [2, 3]] {
+            let collectors = std::cell::RefCell::new(BTreeMap::<NodeId, Sizes>::new());
+            let round = |second| {
+                leaders.map(|leader| {
+                    let ask = |node: NodeId| {
+                        let is_reached = node.0 == leader || !leaders.contains(&node.0);
+                        let mut collectors = collectors.borrow_mut();
+                        let sizes = collectors.entry(node).or_default();
+                        let budget = || vec![report(sizes, second, (leader as u16, 1), 90)];
+                        std::future::ready(is_reached.then(budget).map(Reply::Budgets))
+                    };
+                    lowest_budgets(&nodes, ask).now_or_never().unwrap()[0]
+                })
+            };
+            assert_eq!([0, 1, 2].map(round)[2], [50, 50]);
+        }
+    }
 
     #[test]
     fn a_hot_partition_may_use_what_the_cold_ones_leave() {
