@@ -137,5 +137,4 @@ reported, a gap forgotten before its repair was durable, and no sync at opening.
 - Memory and the manifest still grow with the log, slowly: an outline for each table and for each 256 blocks. Large slices that stay
   live leave a small table for every 64 MiB, and those are not merged. Nothing above 8.5 GB was measured.
 - Grouping by tag falls behind a million records a second, and catches up afterwards. Until then a read costs a page a slice.
-- Scrubbing reads through the page cache, so it sees rot on the medium only in files that have left the cache.
 - Every cut writes every shard's checkpoint, twice.

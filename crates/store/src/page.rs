@@ -226,7 +226,7 @@ impl Pages {
     fn can_read_anything(&self) -> bool {
         (0..PROBES).any(|probe| {
             let file = FileName::Manifest(probe % 2);
-            self.disk.drop_cached(file);
+            self.disk.drop_cached(file, 0..1);
             self.disk.read(file, 0, &mut [0]).is_ok_and(|filled| filled > 0)
         })
     }

@@ -15,6 +15,9 @@ pub(super) struct Stretch {
 
 impl Stretch {
     pub fn is_intact(&self, pages: &Pages) -> io::Result<bool> {
+        // The page cache would hide what has become of the medium.
+        let bytes = pages.start_of(self.pages.start)..pages.start_of(self.pages.end);
+        pages.disk.drop_cached(self.file, bytes);
         let mut buffer = Vec::new();
         Ok(pages
             .read(self.file, self.pages.clone(), &mut buffer)?

@@ -101,8 +101,8 @@ impl Disk for BallastedDisk {
         self.disk.read(file, offset, buffer)
     }
 
-    fn drop_cached(&self, file: FileName) {
-        self.disk.drop_cached(file)
+    fn drop_cached(&self, file: FileName, bytes: std::ops::Range<u64>) {
+        self.disk.drop_cached(file, bytes)
     }
 
     fn writes_directly(&self) -> bool {

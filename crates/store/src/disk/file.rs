@@ -206,9 +206,13 @@ impl Disk for FileDisk {
         Ok(files)
     }
 
-    fn drop_cached(&self, name: FileName) {
+    fn drop_cached(&self, name: FileName, bytes: std::ops::Range<u64>) {
+        // The kernel drops only whole folios, which can be this large.
+        const FOLIO_BYTES: u64 = 2 << 20;
+        let start = bytes.start - bytes.start % FOLIO_BYTES;
+        let len = std::num::NonZero::new(bytes.end.next_multiple_of(FOLIO_BYTES) - start);
         if let Ok(file) = self.file(name, Access::Cached, false) {
-            _ = fadvise(&*file, 0, None, Advice::DontNeed);
+            _ = fadvise(&*file, start, len, Advice::DontNeed);
         }
     }
 

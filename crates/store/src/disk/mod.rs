@@ -106,8 +106,8 @@ pub trait Disk: Send + Sync {
     /// Fills `buffer`, or as much of it as the file has, and returns how much that was.
     fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
 
-    /// Has the next read of a file go to the device, as far as the file is synced.
-    fn drop_cached(&self, _file: FileName) {}
+    /// Has the next read of these bytes of a file go to the device, as far as the file is synced.
+    fn drop_cached(&self, _file: FileName, _bytes: std::ops::Range<u64>) {}
 
     /// Writes all of `data`, creating the file if need be. A failure may have written a part.
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()>;

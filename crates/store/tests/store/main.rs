@@ -8,5 +8,6 @@ mod harness;
 mod model;
 mod reading;
 mod replay;
+mod scrubbing;
 mod space;
 mod writing;
