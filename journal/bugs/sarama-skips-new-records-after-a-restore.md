@@ -14,4 +14,6 @@
 OffsetFetch now gives such an offset as the gap's start, to every client that is not known to go by its fetches alone (`an_offset_that_was_committed_in_the_last_gap_is_not_given_back_beyond_the_latest`).
 A program that keeps its offsets elsewhere gets `ErrOffsetOutOfRange` from `ConsumePartition` until the partition has a new record. One latest offset cannot lie on both sides of the gap, and the far side makes other readers loop or wait for ever.
 
-**What remains.** A tail that an operator has given up, or a copy whose last tombstone an earlier release dropped, still gets an empty batch.
+**Last offsets without records.** A tail that an operator had given up, or a copy whose last tombstone an earlier release had dropped, still got an empty batch, which sends kafka-go back to the beginning.
+Such a fetch now gets no batch, and its own offset as the end. Only libraries that are known to pass an empty batch still get one, so that their positions reach the latest offset.
+`tests/kafka-clients/test_gaps.py` reads every kind of gap through nine libraries.

@@ -11,7 +11,7 @@ EXTRA = dict(line.split("=", 1) for line in os.environ.get("CLIENT_SETTINGS", ""
 
 
 def show(record):
-    print(record.partition(), record.offset(), record.value().decode(), flush=True)
+    print(record.partition(), record.offset(), (record.value() or b"").decode(), flush=True)
 
 
 def produce(bootstrap, topic, codec, idempotent=None):

@@ -119,8 +119,8 @@ class Child:
         Child.running.append(self)
 
     def collect(self):
-        for partition, offset, value in map(str.split, self.process.stdout):
-            self.rows.append((int(partition), int(offset), value))
+        for partition, offset, *value in map(str.split, self.process.stdout):
+            self.rows.append((int(partition), int(offset), " ".join(value)))
 
     def values(self):
         if self.process.poll():

@@ -63,6 +63,11 @@ impl Library {
         matches!(self, Self::Other | Self::Unknown)
     }
 
+    /// Whether it is known to move past a batch without records. kafka-go goes back to the beginning.
+    pub fn passes_empty_batches(self) -> bool {
+        matches!(self, Self::Librdkafka | Self::Java | Self::FranzGo | Self::KafkaPython)
+    }
+
     /// Whether it stays at its position while it asks where an epoch ends. An unknown name may be one
     /// that an application has given librdkafka.
     pub fn waits_for_epoch_checks(self) -> bool {

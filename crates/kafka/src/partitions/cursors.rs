@@ -56,6 +56,8 @@ pub enum History<'a> {
     /// Batches that have their offsets.
     Batches(Vec<u8>),
     Log(Cursor<'a>),
+    /// No record follows, although the partition only ends at this offset.
+    NoneBefore(u64),
 }
 
 impl Cursors {
@@ -159,6 +161,7 @@ impl History<'_> {
     pub fn is_empty(&self) -> bool {
         match self {
             Self::Batches(bytes) => bytes.is_empty(),
+            Self::NoneBefore(_) => true,
             Self::Log(cursor) => cursor.read.iter().all(|read| read.slices.is_empty()),
         }
     }
@@ -167,6 +170,7 @@ impl History<'_> {
     pub fn take(self, allowance: Allowance) -> Rope {
         let mut records = Rope::default();
         match self {
+            Self::NoneBefore(_) => {}
             Self::Batches(mut bytes) => {
                 let mut taken = 0;
                 for len in batches(&bytes).map(|batch| batch.as_bytes().len()) {

@@ -43,7 +43,7 @@ pub async fn read_from<'a>(
             return Err(OffsetOutOfRange);
         }
     }
-    let Some(first) = first else { return Ok(History::Batches(lost_tail(offset, end))) };
+    let Some(first) = first else { return Ok(History::NoneBefore(end)) };
     let limit = first.bytes_before + max_bytes.max(1) as u64;
     let permit = cursors.permit().filter(|_| limit < total_bytes);
     let through = match permit.is_none() && limit < total_bytes {

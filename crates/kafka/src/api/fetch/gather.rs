@@ -11,6 +11,7 @@ use tagline_log::{Seek, ShardId, Tag};
 use super::{Session, Want};
 use crate::Broker;
 use crate::api::MAX_BATCH_BYTES;
+use crate::compat::Library;
 use crate::headroom::BACKGROUND_BYTES;
 use crate::partitions::{Allowance, Compacted, History, OffsetStatus, lost_tail, read_from};
 
@@ -46,14 +47,19 @@ impl Budget {
 }
 
 /// History goes first. A tail that gets no turn becomes history, so nothing starves.
-pub async fn records(broker: &Broker, session: &mut Session, max_bytes: usize) {
+pub async fn records(broker: &Broker, session: &mut Session, max_bytes: usize, library: Library) {
     let mut budget =
         Budget { bytes: broker.answers.fetch_bytes(max_bytes).await, is_untouched: true };
-    take_history(broker, session, &mut budget).await;
+    take_history(broker, session, &mut budget, library).await;
     take_tails(broker, &mut session.wants, &mut budget);
 }
 
-async fn take_history(broker: &Broker, session: &mut Session, budget: &mut Budget) {
+async fn take_history(
+    broker: &Broker,
+    session: &mut Session,
+    budget: &mut Budget,
+    library: Library,
+) {
     let (wants, mut reads) = (&mut session.wants, Vec::new());
     let first = session.turn.min(wants.len());
     for index in (first..wants.len()).chain(0..first) {
@@ -120,6 +126,13 @@ async fn take_history(broker: &Broker, session: &mut Session, budget: &mut Budge
             broker.answers.doubt(broker.home(tag));
         }
         let Ok(history) = read.inspect_err(|&error| want.tag = Err(error)) else { continue };
+        let history = match history {
+            History::NoneBefore(end) if library.passes_empty_batches() => {
+                History::Batches(lost_tail(want.offset, end))
+            }
+            history => history,
+        };
+        want.is_past_last_record = matches!(history, History::NoneBefore(_));
         if history.is_empty() {
             continue;
         }
@@ -156,7 +169,7 @@ async fn read_history(
         match Box::pin(broker.survivors.fetch(client, tag, offset, max_bytes)).await? {
             Compacted::Batches(batches) => return Ok(History::Batches(batches)),
             Compacted::NoneBefore(next) if offset < next && next < standing.end => offset = next,
-            Compacted::NoneBefore(next) => return Ok(History::Batches(lost_tail(offset, next))),
+            Compacted::NoneBefore(next) => return Ok(History::NoneBefore(next)),
         }
     }
 }

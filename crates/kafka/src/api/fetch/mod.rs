@@ -27,6 +27,8 @@ pub use self::session::Session;
 
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(30);
+/// A consumer before last offsets without records does not wait for a commit. This keeps it from spinning.
+const LOST_TAIL_PAUSE: Duration = Duration::from_millis(100);
 
 /// The first version that names topics by id.
 const TOPIC_ID_VERSION: i16 = 13;
@@ -50,6 +52,8 @@ struct Want {
     standing: Option<OffsetStatus>,
     /// The end, as the shard's leader gave it during this request.
     confirmed_end: Option<u64>,
+    /// Whether this request has found that only offsets without records follow.
+    is_past_last_record: bool,
     records: Rope,
     /// The start and the end that the session's last answer gave.
     told: Option<(Option<u64>, u64)>,
@@ -74,8 +78,14 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<R
     let max_bytes = (request.max_bytes.max(0) as usize).min(MAX_ANSWER_BYTES);
     // It may be large, and the wait may be long.
     drop(request);
+    let deadline = tokio::time::Instant::now() + max_wait.min(LOST_TAIL_PAUSE);
     wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
-    gather::records(call.broker, &mut session, max_bytes).await;
+    let library = *call.caller.library.lock();
+    gather::records(call.broker, &mut session, max_bytes, library).await;
+    let has_nothing = session.wants.iter().all(|it| it.tag.is_ok() && it.records.is_empty());
+    if has_nothing && session.wants.iter().any(|it| it.is_past_last_record) {
+        tokio::time::sleep_until(deadline).await;
+    }
     let served = session.wants.iter().filter(|want| !want.records.is_empty());
     call.caller.epoch_checks.lock().note_served(served.filter_map(|want| want.tag.ok()));
 
@@ -127,7 +137,8 @@ impl Want {
     fn take_news(&mut self) -> Option<PartitionData> {
         // A consumer may be in a gap after the last record. It is then at the end.
         let end = self.standing.map(|standing| standing.end).max(self.confirmed_end.take());
-        let end = end.map(|end| end.max(self.offset));
+        let is_at_end = std::mem::take(&mut self.is_past_last_record);
+        let end = end.map(|end| if is_at_end { self.offset } else { end.max(self.offset) });
         let start = self.standing.and_then(|standing| standing.start);
         let bounds = end.filter(|_| self.tag.is_ok()).map(|end| (start, end));
         if bounds.is_some() && bounds == self.told && self.records.is_empty() {

@@ -126,6 +126,7 @@ impl Session {
             tag: tag_of(stream, asked.partition),
             standing: None,
             confirmed_end: None,
+            is_past_last_record: false,
             records: Rope::default(),
             told: None,
         });
