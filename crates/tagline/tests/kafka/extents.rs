@@ -12,7 +12,7 @@ use crate::compaction::{consume, delete, write};
 use crate::harness::{Cluster, until};
 use crate::wire::*;
 
-fn call(cluster: &Cluster, shard: u16, command: Command) -> Answer {
+pub fn call(cluster: &Cluster, shard: u16, command: Command) -> Answer {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let client = Client::connect(cluster.local.address()).await.unwrap();
@@ -21,18 +21,31 @@ fn call(cluster: &Cluster, shard: u16, command: Command) -> Answer {
 }
 
 /// The start and the end that a fetch at this offset gives, and whether it gives any batch.
-fn fetched_extent(wire: &mut Wire, offset: i64) -> Outcome<(i64, i64, bool)> {
+pub fn fetched_extent(wire: &mut Wire, offset: i64) -> Outcome<(i64, i64, bool)> {
     let response = wire.call(&fetch([(0, offset)], Duration::ZERO)).map_err(lost)?;
     let it = &response.responses[0].partitions[0];
     let has_batches = it.records.as_ref().is_some_and(|records| !records.is_empty());
     outcome(it.error_code, (it.log_start_offset, it.high_watermark, has_batches))
 }
 
-fn move_to_new_shard(cluster: &Cluster, shard: u16) {
+pub fn move_to_new_shard(cluster: &Cluster, shard: u16) {
     cluster.cli().run(&["shard", "add"]).unwrap();
     let what = ["shard", "move", "--stream", TOPIC, "--partition", "0", "--to", &shard.to_string()];
     cluster.cli().run(&what).unwrap();
     cluster.cli().run(&["wait"]).unwrap();
+}
+
+/// Has a shard keep all that it has for a backup, until the result is called.
+pub fn begin_backup(cluster: &Cluster, shard: u16, id: BackupId) -> impl FnOnce() {
+    let step = move |step| call(cluster, shard, Command::Backup((id, step)));
+    let Answer::Reached(prepared) = step(BackupStep::Prepare { timeout_ms: 10_000 }) else {
+        panic!("the shard gave another answer")
+    };
+    let cut = prepared.plus(10_000_000_000);
+    step(BackupStep::SetCut { prepared, cut });
+    call(cluster, shard, Command::Advance(cut));
+    step(BackupStep::Renew { lease_ms: 600_000, copied: Vec::new() });
+    move || drop(step(BackupStep::End))
 }
 
 /// A partition as the offsets of all records that it has had, of which the first few are deleted.
@@ -128,17 +141,10 @@ fn records_that_are_deleted_during_a_backup_are_freed_when_it_ends() {
             .as_u64()
     };
     write(&mut cluster.leader(), &["k=v"; 3]);
-    let step = |step| call(&cluster, 1, Command::Backup((BackupId(1), step)));
-    let Answer::Reached(prepared) = step(BackupStep::Prepare { timeout_ms: 10_000 }) else {
-        panic!("the shard gave another answer")
-    };
-    let cut = prepared.plus(10_000_000_000);
-    step(BackupStep::SetCut { prepared, cut });
-    call(&cluster, 1, Command::Advance(cut));
-    step(BackupStep::Renew { lease_ms: 600_000, copied: Vec::new() });
+    let end_backup = begin_backup(&cluster, 1, BackupId(1));
     assert_eq!(cluster.with_leader(|wire| delete(wire, -1)), 3);
     assert!(bytes() > Some(0), "the backup needs them");
-    step(BackupStep::End);
+    end_backup();
     until(|| Ok(bytes() == Some(0)));
 }
 

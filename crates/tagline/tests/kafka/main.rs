@@ -17,6 +17,7 @@ mod leaders;
 mod lost_quorum;
 mod misrouted_clients;
 mod outputs;
+mod partition_model;
 mod produce;
 mod renumbering;
 mod resource_limits;
