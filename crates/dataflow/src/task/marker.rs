@@ -141,6 +141,8 @@ pub(super) struct Markers {
     replay_start: Stamp,
     /// The place of the first slice that was replayed.
     replayed_from: Option<u64>,
+    /// Whether the replay began inside a staged commit, and has passed over the rest of that.
+    has_skipped: bool,
     /// Whether the replay leaves out what can be fetched on demand.
     pub is_recent_only: bool,
     /// The place and position of the first marker of the last commit that began to be saved.
@@ -171,6 +173,7 @@ impl Markers {
             progress: Progress::default(),
             replay_start: Stamp::ZERO,
             replayed_from: None,
+            has_skipped: false,
             is_recent_only: false,
             commit_start: Default::default(),
             staged: None,
@@ -229,8 +232,13 @@ impl Markers {
         let place = slice.mark.bytes_before;
         let mut body = &slice.data[..];
         let (header, start) = Header::take(&mut body)?;
-        self.replay_start = start.unwrap_or_default();
         let kind = header.kind();
+        // A trim that follows a backup's copy can stop anywhere short of the commit that the task named.
+        if self.replayed_from.is_none() && [MIDDLE, LAST, DELIVERED].contains(&kind) {
+            self.has_skipped = true;
+            return Ok(());
+        }
+        self.replay_start = start.unwrap_or_default();
         self.progress = header.progress;
         self.replayed_from.get_or_insert(place);
         self.saved_to = place;
@@ -258,7 +266,7 @@ impl Markers {
 
     /// Whether the replay started at or before this place.
     pub fn has_replayed(&self, place: u64) -> bool {
-        self.replayed_from.is_none_or(|from| from <= place)
+        self.replayed_from.map_or(!self.has_skipped, |from| from <= place)
     }
 
     /// Ends the replay, having checked that it started early enough.
@@ -376,6 +384,36 @@ mod tests {
     use tagline_state::Table;
 
     use super::*;
+
+    #[test]
+    fn a_replay_may_begin_inside_a_staged_commit_but_does_not_count_that_as_replayed() {
+        let [own, tag] = [1, 2].map(|space| Tag::local(ShardId(1), space, 0));
+        let empty = || Changelog::of_first(Table::<u8, u8>::new().store());
+        let (mut markers, mut changelog) = (Markers::new(own), empty());
+        let output = || Part { tag, count: 1, data: vec![0; PIECE_BYTES].into() };
+        markers.commit(&mut changelog, vec![output(), output()], Progress::default());
+        let (mut slices, mut is_whole_due) = (Vec::new(), true);
+        while let Some(record) = markers.poll() {
+            let position = Position { stamp: Stamp(slices.len() as u64 + 1), shard: ShardId(1) };
+            let data = record.into_iter().find(|it| it.tag == own).unwrap().data;
+            let (stamp, bytes_before) = (position.stamp, markers.saved_to);
+            let mark = tagline_log::SliceMeta { stamp, bytes_before, ..Default::default() };
+            slices.push(Slice { tag: own, shard: position.shard, mark, data });
+            markers.saved(position, &mut changelog);
+            if !markers.has_queued() && std::mem::take(&mut is_whole_due) {
+                markers.commit(&mut changelog, Vec::new(), Progress::default());
+            }
+        }
+        let (whole, staged) = slices.split_last().unwrap();
+        assert!(staged.len() >= 5);
+        for first in 1..staged.len() {
+            let (mut markers, mut changelog) = (Markers::new(own), empty());
+            staged[first..].iter().for_each(|it| markers.replay(it, &mut changelog).unwrap());
+            assert!(!markers.has_replayed(whole.mark.bytes_before));
+            markers.replay(whole, &mut changelog).unwrap();
+            assert!(markers.has_replayed(whole.mark.bytes_before) && !markers.has_replayed(0));
+        }
+    }
 
     #[test]
     fn large_markers_are_in_flight_up_to_a_tasks_share_of_its_shard_and_at_least_two() {

@@ -65,6 +65,9 @@ impl OffsetReader {
         let (before, ignored) = (self.offsets(), self.inputs.reached.ignored());
         let needed_from = self.changelog.needed_from();
         self.markers.replay(slice, &mut self.changelog)?;
+        if !self.markers.has_replayed(slice.mark.bytes_before) {
+            return Ok(());
+        }
         // With all that the commit before needed, an input that is not known had not been read.
         let unread = self.markers.has_replayed(needed_from).then_some(0);
         let after = self.offsets();
