@@ -23,6 +23,8 @@ pub(super) struct NodeHealth {
     pub full: BTreeSet<NodeId>,
     /// The shards that the fresh nodes lead, each with the number of its voters.
     pub led: BTreeMap<ShardId, usize>,
+    /// Each shard's voters, when a leader last reported that it had no learners.
+    pub voters: BTreeMap<ShardId, Vec<NodeId>>,
 }
 
 /// The shards whose placement should change now, each with the new one.
@@ -59,6 +61,7 @@ struct Planner<'a> {
     dead: &'a BTreeSet<NodeId>,
     full: &'a BTreeSet<NodeId>,
     led: &'a BTreeMap<ShardId, usize>,
+    voters: &'a BTreeMap<ShardId, Vec<NodeId>>,
     loads: BTreeMap<NodeId, Load>,
     /// Of how many data shards each node is the preferred leader.
     leads: BTreeMap<NodeId, usize>,
@@ -68,9 +71,11 @@ struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    fn new(catalog: &'a Catalog, NodeHealth { fresh, dead, full, led }: &'a NodeHealth) -> Self {
+    fn new(catalog: &'a Catalog, health: &'a NodeHealth) -> Self {
+        let NodeHealth { fresh, dead, full, led, voters } = health;
         let (loads, leads, spares, steps) = Default::default();
-        let mut planner = Self { catalog, fresh, dead, full, led, loads, leads, spares, steps };
+        let mut planner =
+            Self { catalog, fresh, dead, full, led, voters, loads, leads, spares, steps };
         catalog.nodes.keys().for_each(|&node| {
             planner.change_load(node, |load| load.is_full = full.contains(&node))
         });
@@ -160,12 +165,22 @@ impl<'a> Planner<'a> {
             .then_some(step)
     }
 
-    /// A move whose newcomer has run out of room would never end.
-    fn roomier_newcomer(&self, _: ShardId, place: &Placement) -> Option<Placement> {
-        let old = *place.replicas.iter().rfind(|id| self.full.contains(id))?;
-        let is_moving =
-            !place.leaving.is_empty() && place.replicas.iter().all(|id| self.fresh.contains(id));
-        let new = self.spare(place, old).filter(|id| is_moving && !self.full.contains(id))?;
+    /// Whether a wanted replica may still be copying the shard. A controller that has taken over since the
+    /// copy began knows only that newcomers go last.
+    fn is_newcomer(&self, shard: ShardId, place: &Placement, node: NodeId) -> bool {
+        if let Some(voters) = self.voters.get(&shard) {
+            return !voters.contains(&node);
+        }
+        let added = self.led.get(&shard).map_or(0, |&it| place.replicas.len().saturating_sub(it));
+        place.replicas.iter().rev().take(added + place.leaving.len()).any(|&it| it == node)
+    }
+
+    /// A move or a widening whose newcomer has run out of room would never end.
+    fn roomier_newcomer(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
+        let is_stuck = |&id: &NodeId| self.full.contains(&id) && self.is_newcomer(shard, place, id);
+        let old = place.replicas.iter().copied().rfind(is_stuck)?;
+        let is_alive = place.replicas.iter().all(|id| self.fresh.contains(id));
+        let new = self.spare(place, old).filter(|id| is_alive && !self.full.contains(id))?;
         let is_no_worse = self.rack_mates(place, old, new) <= self.rack_mates(place, old, old);
         Some(replaced(place, old, new)).filter(|step| is_no_worse || self.is_spread(step))
     }

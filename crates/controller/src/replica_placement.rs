@@ -30,6 +30,8 @@ pub(crate) struct ReplicaPlacer {
     heard: BTreeSet<NodeId>,
     /// The shards that each node led at its last beat.
     led: BTreeMap<NodeId, Vec<(ShardId, usize)>>,
+    /// See [`NodeHealth::voters`].
+    voters: BTreeMap<ShardId, Vec<NodeId>>,
     /// The moves under way, each with a version of the topology since which it has been the same.
     moves: BTreeMap<ShardId, (Placement, u64)>,
     next_round: Duration,
@@ -47,6 +49,7 @@ impl ReplicaPlacer {
             silent,
             heard,
             led,
+            voters: BTreeMap::new(),
             moves,
             next_round: now + ROUND,
             planned_for: None,
@@ -75,9 +78,9 @@ impl ReplicaPlacer {
     pub fn handle_beat(&mut self, catalog: &Catalog, beat: &NodeHeartbeat) -> Vec<Change> {
         self.silent.insert(beat.id, 0);
         self.led.insert(beat.id, beat.led.clone());
-        let is_moving_there =
-            |it: &Placement| !it.leaving.is_empty() && it.replicas.contains(&beat.id);
-        if beat.has_stalled_copy && catalog.shards.values().any(is_moving_there) {
+        self.voters
+            .extend(beat.voters.iter().filter(|it| catalog.shards.contains_key(&it.0)).cloned());
+        if beat.has_stalled_copy {
             self.stalled.insert(beat.id, self.next_round);
         }
         if self.heard.insert(beat.id) {
@@ -141,6 +144,7 @@ impl ReplicaPlacer {
             dead: nodes().filter(|id| silence(id) > dead_after(id)).collect(),
             full: self.stalled.keys().copied().collect(),
             led: nodes().filter(is_fresh).flat_map(|id| self.led[&id].clone()).collect(),
+            voters: self.voters.clone(),
         }
     }
 }

@@ -102,6 +102,45 @@ fn a_full_spare_gives_way_although_its_shard_has_got_another_newcomer_since() {
     assert_eq!(replicas_per_node(&world.catalog)[6], 0);
 }
 
+#[test]
+fn a_full_node_keeps_its_whole_replicas_of_shards_that_are_healing() {
+    let mut world = World::new(0);
+    let held = |world: &World| {
+        let shards = world.catalog.shards.iter();
+        Vec::from_iter(shards.filter(|it| it.1.replicas.contains(&NodeId(1))).map(|it| *it.0))
+    };
+    world.run(millis(1000));
+    let before = held(&world);
+    world.live_nodes.remove(&NodeId(2));
+    world.is_copying = true;
+    world.run(millis(35_000));
+    assert!(before.iter().any(|it| !world.catalog.shards[it].leaving.is_empty()));
+    world.small_node = Some(NodeId(1));
+    world.run(millis(10_000));
+    assert_eq!(held(&world), before);
+}
+
+#[test]
+fn a_shard_that_was_widened_onto_a_full_spare_gets_another() {
+    let mut world = World::new(0);
+    world.run(millis(1000));
+    world.is_copying = true;
+    let small = Node { address: "small:9092".into(), ..world.live_nodes[&NodeId(2)].clone() };
+    world.edit(Edit::AddNode(NodeId(7), small.clone())).unwrap();
+    world.edit(Edit::Drain(7, true)).unwrap();
+    world.live_nodes.insert(NodeId(7), small);
+    world.run(millis(1000));
+    world.edit(Edit::Drain(7, false)).unwrap();
+    world.edit(Edit::Configure(vec![Setting::Replicas(5)])).unwrap();
+    world.run(millis(1000));
+    let mut places = world.catalog.shards.values();
+    assert!(places.any(|it| it.leaving.is_empty() && it.replicas.contains(&NodeId(7))));
+    (world.is_copying, world.small_node) = (false, Some(NodeId(7)));
+    world.run(millis(60_000));
+    assert_eq!(replicas_per_node(&world.catalog)[6], 0);
+    assert!(world.catalog.shards.values().all(|it| it.replicas.len() == 5));
+}
+
 /// The lost rack may return at any moment. If another dies just then, only that one is down.
 #[test]
 fn healing_after_a_racks_loss_leaves_no_majority_on_one_rack() {
