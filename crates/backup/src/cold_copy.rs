@@ -10,6 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tagline_dataflow::task::OffsetReader;
 use tagline_log::backup::{RetainedTag, ShardSnapshot};
+use tagline_log::shard::ShardState;
 use tagline_log::{
     ClusterIdentity, NodeId, Placement, Position, ShardId, Slice, SliceMeta, Stamp, Tag,
 };
@@ -39,13 +40,21 @@ impl ColdCopy {
         let found = directories.iter().flat_map(|directory| directory.replicas.keys().copied());
         let (mut snapshots, mut holders) = (BTreeMap::new(), BTreeMap::new());
         for shard in BTreeSet::from_iter(found.chain([ShardId::CONTROL])) {
-            let (snapshot, indexes) = choose_log(shard, &directories).map_err(refuse)?;
+            let mut replicas = directories.iter().filter_map(|it| it.replicas.get(&shard));
+            let (snapshot, indexes) = match choose_log(shard, &directories) {
+                // Only the catalog can tell whether it was still being made.
+                Err(_) if shard != ShardId::CONTROL && replicas.all(|it| it.end.index == 0) => {
+                    continue;
+                }
+                chosen => chosen.map_err(refuse)?,
+            };
             snapshots.insert(shard, snapshot);
             holders.insert(shard, indexes);
         }
         let directories = directories.into_iter().map(Mutex::new).collect();
-        let copy = Self { location, cluster, directories, snapshots, holders };
+        let mut copy = Self { location, cluster, directories, snapshots, holders };
         copy.check_against_catalog()?;
+        copy.add_unmade_shards()?;
         copy.check_against_tasks().map(|()| copy)
     }
 
@@ -58,12 +67,35 @@ impl ColdCopy {
         Ok(holders.filter(|node| !present.contains(node)).collect())
     }
 
+    /// Takes a shard for empty if the nodes stopped while it was being added. No leader has reported for such a
+    /// shard, the catalog has put nothing on it, and none of its nodes has an entry of it.
+    fn add_unmade_shards(&mut self) -> Result<(), BackupError> {
+        let (catalog, absent) = (self.catalog()?, self.absent_nodes()?);
+        for (&shard, place) in &catalog.shards {
+            if self.snapshots.contains_key(&shard) {
+                continue;
+            }
+            let changelogs = catalog
+                .jobs
+                .values()
+                .flat_map(|job| job.tasks().map(|(task, _)| job.changelog(task.index)));
+            let mut tags = catalog.streams.values().flat_map(|it| it.tags()).chain(changelogs);
+            if catalog.milestones.contains_key(&shard)
+                || place.holders().any(|node| absent.contains(&node))
+                || tags.any(|tag| catalog.has_been_on(tag, shard))
+                || catalog.moves().any(|(_, it)| it.to == shard)
+            {
+                return Err(self.refuse(lacks_majority(shard)));
+            }
+            let empty = ShardState::new(shard, &place.founders).placed(place);
+            self.snapshots.insert(shard, ShardSnapshot(empty));
+        }
+        Ok(())
+    }
+
     /// Notices copies that were made at different times, as far as the catalog can tell.
     fn check_against_catalog(&self) -> Result<(), BackupError> {
         let catalog = self.catalog()?;
-        if let Some(shard) = catalog.shards.keys().find(|it| !self.snapshots.contains_key(it)) {
-            return Err(self.refuse(lacks_majority(*shard)));
-        }
         for (shard, snapshot) in &self.snapshots {
             let directory = self.directories[self.holders[shard][0]].lock();
             let commit_point = catalog.milestones.get(shard);
@@ -111,7 +143,6 @@ impl ColdCopy {
         for (_, home) in BTreeSet::from_iter(ends.filter(|&(end, _)| end > 0)) {
             let mut replay = |slices: Vec<Slice>| {
                 for slice in &slices {
-                    // A replay cannot begin inside a commit that has several markers.
                     if reader.pass(slice).is_err() {
                         reader = OffsetReader::new(changelog);
                     }
