@@ -8,4 +8,4 @@
 
 **Test.** `a_drain_that_cannot_end_says_why_and_fails_once_it_is_undone` in `tagline/tests/control/waits.rs`.
 
-**What remains.** The drain is not refused, because the dead node may come back. `status` does not warn of it.
+**What remains.** The drain is not refused, because the dead node may come back. `status` [warns of it](status-calls-a-distant-cluster-down.md).

@@ -9,4 +9,4 @@ A replica also says so itself once one of its writes has waited two seconds for 
 
 **Test.** `a_follower_whose_disk_hangs_is_reported_until_it_has_caught_up` and `a_follower_whose_disk_hangs_does_not_take_itself_for_ready` in `sim/tests/simulator/lagging.rs`.
 
-**Cost, and what remains.** A replica's status has two more fields. While a shard has no leader, each replica's own word stands.
+**Cost, and what remains.** A replica's status has two more fields. While a shard has no leader, its replicas are [compared with each other](status-calls-a-distant-cluster-down.md).

@@ -99,6 +99,7 @@ fn unrest(status: &Status) -> Vec<String> {
     reasons.retain(|reason| Some(reason) != harmless.as_ref());
     reasons.retain(|reason| !status.jobs.iter().any(|job| job.warnings.contains(reason)));
     reasons.retain(|reason| !reason.starts_with(crate::status::relays::SUBJECT));
+    reasons.retain(|reason| !reason.starts_with(crate::status::drains::SUBJECT));
     // Restarts are the cure for this one.
     reasons.retain(|reason| !reason.starts_with(crate::status::certificates::SUBJECT));
     reasons.extend(status.controller.is_none().then(|| "there is no controller".into()));

@@ -232,9 +232,13 @@ impl NodeReplies {
         let leaders = self.replicas(id).filter(|(_, it)| it.role == log::Role::Leader);
         let leader = leaders.max_by_key(|(_, it)| it.term);
         let replicas = leader.map_or(&place.replicas, |(_, it)| &it.voters).clone();
+        let applied = self.replicas(id).map(|(_, it)| it.applied).max();
         let in_sync = self.replicas(id).filter(|(node, it)| {
             let whole = matches!(it.role, log::Role::Leader | log::Role::Follower);
-            let lags = leader.is_some_and(|(_, leader)| leader.lagging.contains(node));
+            let lags = match leader {
+                Some((_, leader)) => leader.lagging.contains(node),
+                None => Some(it.applied) < applied,
+            };
             whole && !lags && !it.is_disk_hung && it.damaged == 0 && replicas.contains(node)
         });
         let highest = |of: fn(&ReplicaStatus) -> u64| self.replicas(id).map(|it| of(it.1)).max();
@@ -381,6 +385,11 @@ impl NodeReplies {
             warnings
                 .extend(failure.map(|it| format!("the rollout of job {name} has halted: {it}")));
         }
+        warnings.extend(super::drains::warnings(
+            &self.catalog,
+            |id| self.nodes.contains_key(&id),
+            |worker| self.beats.contains_key(&worker.name),
+        ));
         warnings.extend(self.relay_warning.clone());
         warnings.extend(self.certificate_warning());
         warnings

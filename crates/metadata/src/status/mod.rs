@@ -3,6 +3,7 @@
 pub(crate) mod certificates;
 mod collect;
 mod disks;
+pub(crate) mod drains;
 mod halts;
 mod inputs;
 mod losses;

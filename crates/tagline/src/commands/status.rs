@@ -1,11 +1,19 @@
 //! `tagline status`: what the nodes say of themselves just now.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
+use futures::future::join_all;
+use tagline_log::Client;
 use tagline_metadata::status::{Role, Status};
 use tagline_security::ClusterArg;
+use tokio::time::{sleep, timeout};
 
 use super::job::print_jobs;
 use crate::output::{self, line, list, table};
+
+const SLOW_CONNECT: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,9 +33,26 @@ struct Report<'a> {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = args.cluster.connect().await?.status().await;
+    let admin = args.cluster.connect().await?;
+    let mut status = admin.status().await;
+    // A node has just answered. If none seems to, the links are so slow that connecting took all the time.
+    if status.nodes.iter().all(|node| !node.up) {
+        connect_patiently(admin.client()).await;
+        status = admin.status().await;
+    }
     let report = Report { status: &status, advice: Vec::from_iter(advice(&status)) };
     Ok(if args.json { output::json(&report) } else { print(&status) }?)
+}
+
+async fn connect_patiently(client: &Client) {
+    let client = client.with_patience(SLOW_CONNECT).lingering();
+    let connect = async |node| {
+        while client.status(node).await.is_err() {
+            sleep(PAUSE).await;
+        }
+    };
+    _ = timeout(SLOW_CONNECT, join_all(client.topology().await.nodes.into_keys().map(connect)))
+        .await;
 }
 
 fn print(status: &Status) -> std::io::Result<()> {

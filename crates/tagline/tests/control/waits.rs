@@ -52,6 +52,9 @@ async fn a_drain_that_cannot_end_says_why_and_fails_once_it_is_undone() {
     let mut drain = Running(drain.stderr(File::create(&path).unwrap()).spawn().unwrap());
     let has_said = |words| fs::read_to_string(&path).unwrap().contains(words);
     eventually("it says what it waits for", async || has_said("by a worker").then_some(())).await;
+    let (admin, warning) = (connect(&cluster).await, format!("the drain of {worker} cannot end"));
+    let warns = async || admin.status().await.warnings.iter().any(|it| it.starts_with(&warning));
+    eventually("the status says so too", async || warns().await.then_some(())).await;
 
     tagline(&cluster, &format!("drain {worker} --undo"));
     let exit = eventually("the drain ends", async || drain.0.try_wait().unwrap()).await;
