@@ -7,6 +7,7 @@
 mod agent;
 mod assignments;
 mod bootstrap;
+mod catalog_search;
 mod catalog_writer;
 mod degraded_hosts;
 mod disconnected_workers;
@@ -56,6 +57,7 @@ use stalls::Stalls;
 use task_placement::{PlacementInputs, Placer};
 use weights::Weights;
 
+pub use catalog_search::CatalogSearch;
 pub use catalog_writer::PendingEntry;
 
 /// How often [`Controller::handle_tick`] should be called.

@@ -12,11 +12,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tagline_log::{Client, NodeId, Topology};
+use tagline_log::{Client, NodeId};
 use tagline_metadata::protocol::{Reply, Request};
 use tagline_metadata::{Admin, Catalog};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use crate::catalog_search::follows;
 
 /// How long the controller puts off its first change for nodes that are silent.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
@@ -83,11 +85,6 @@ pub(super) async fn persist(admin: &Admin, node: NodeId, request: &Request) -> O
             None => sleep(PAUSE).await,
         }
     }
-}
-
-/// Whether `catalog` has grown from the one whose topology is `own`, and not beside it.
-pub(super) fn follows(catalog: &Catalog, own: &Topology) -> bool {
-    catalog.topology_version() >= own.version && !catalog.topology().conflicts_with(own)
 }
 
 #[cfg(test)]
