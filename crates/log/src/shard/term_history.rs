@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::position::{CommitPoint, LogEnd};
 
-/// How many terms are remembered. Nothing can be said of a history that parted before them.
+/// How many terms are remembered. A replica from before them is copied anew.
 const KEPT_TERMS: usize = 4096;
 
 /// The first entry of a term.
@@ -70,6 +70,11 @@ impl TermHistory {
         self.0.iter().rfind(|start| start.index <= entry.end.index).is_some_and(|&start| {
             !start.may_be(TermStart { term: entry.end.term, id: entry.term_id, ..start })
         })
+    }
+
+    /// Whether `entry` is from before the terms that it remembers, and so may be of another history.
+    pub fn has_forgotten(&self, entry: CommitPoint) -> bool {
+        self.0.len() >= KEPT_TERMS && (1..self.0[0].index).contains(&entry.end.index)
     }
 
     /// The outline of a log with these terms, which is applied up to `applied` and ends at `end`.
@@ -144,6 +149,17 @@ mod tests {
         assert!(!conflict((&[A, A, A, A], 2), (&[A, A, (2, 20), (2, 20)], 4)));
         // Figure 8 of the Raft paper: an entry of term 1 commits in term 3, past a leader of term 2.
         assert!(!conflict((&[A, A, A], 3), (&[A, A, (2, 20)], 2)));
+    }
+
+    #[test]
+    fn an_entry_of_another_history_is_ruled_out_or_known_to_be_forgotten() {
+        let foreign = CommitPoint { end: LogEnd { term: 2, index: 25 }, term_id: Some(99) };
+        let mut lineage = TermHistory::default();
+        for term in 1..2 * KEPT_TERMS as u64 {
+            lineage.push(TermStart { term, index: 10 * term, id: Some(0) });
+            let is_ruled_out = lineage.rules_out(LogEnd { term, index: 10 * term + 9 }, foreign);
+            assert!(term == 1 || is_ruled_out != lineage.has_forgotten(foreign), "{term}");
+        }
     }
 
     #[test]

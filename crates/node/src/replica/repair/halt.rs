@@ -195,7 +195,9 @@ impl Replica {
 
     /// Whether a peer's state can take the place of this replica's, with the slices that are here.
     pub(crate) fn may_adopt(&mut self, state: &ShardState, end: LogEnd, cx: &mut Context) -> bool {
-        if let Some(past) = self.rejoin.past().filter(|&past| state.lineage.rules_out(end, past)) {
+        let may_be_foreign =
+            |&past: &_| state.lineage.rules_out(end, past) || state.lineage.has_forgotten(past);
+        if let Some(past) = self.rejoin.past().filter(may_be_foreign) {
             self.halt(Halt::Diverged { index: past.end.index }, cx);
         }
         let is_news = |index: &&u64| !self.state.skipped.contains(index);

@@ -1,0 +1,18 @@
+# What was left after data directories are copied back
+
+N20 to N23 were found by reading, and listed on 2027-01-08. All need most of a shard's disks to be rolled back, which the guarantees assume does not happen. None was staged on real processes.
+
+## Fixed
+
+- **A stamp could repeat (N20, N21).** With clocks behind the copy's, stamps only count on. Two starts from one copy then gave different records, or two fences, the same position, and a task could miss the rollback. A shard's first entry after a cold start now skips a random part of a millisecond, so that happens once in a million times. The test is `disks_that_are_copied_back_twice_under_slow_clocks_give_no_stamp_out_twice`.
+- **A disk from over 4,096 terms ago was trusted (N21).** Nothing could show that it was of another history, so its slices were kept. Such a replica is now copied anew. The test is `an_entry_of_another_history_is_ruled_out_or_known_to_be_forgotten`, which covers the rule but not the copy.
+
+## No bug
+
+- **A partition that a task had never read (N20).** The task's state owes nothing to the lost records, so it is exact for the input that is left.
+- **A topology from over 256 branches ago (N21).** Its node takes the cluster's topology, as it would if it knew of the conflict. It then deletes replicas that it should not hold, where it would have exited. Those are of the undone history. The replicas that it keeps are judged by their terms.
+
+## No fix is possible
+
+- **An undone disk's catalog is believed while the control shard is down (N22).** Until a controller has branched, the restored disks are exactly what they would be if their nodes had merely been off. The other disk is then the only current one, and must be believed.
+- **A worker goes over to a raw copy of its cluster (N23).** The copy has the same bytes and answers at addresses that the cluster had, while the cluster is silent. The worker gets the same messages as if its own cluster's directories had been copied back, which it must follow. `tagline restore` gives a copy an id of its own, which workers refuse.
