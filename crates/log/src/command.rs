@@ -495,8 +495,12 @@ impl TagInfo {
     /// This home's state and the next one's, as if the tag had had one home all along.
     pub fn followed_by(self, mut later: Self) -> Self {
         later.gaps.merge(&self.gaps);
-        // The later home may still be waiting for it.
-        let survivors = if later.last.is_some() { later.survivors.take() } else { self.survivors };
+        // The later home may still be waiting for it, or point to a copy that this one has lost in a recovery.
+        let is_inherited =
+            |it: &crate::Survivors| self.moved_to.is_some_and(|to| to != it.tag.anchor());
+        let knows_best =
+            later.last.is_some() && !later.survivors.as_deref().is_some_and(is_inherited);
+        let survivors = if knows_best { later.survivors.take() } else { self.survivors };
         Self {
             last: later.last.or(self.last),
             total_bytes: later.total_bytes.max(self.total_bytes),

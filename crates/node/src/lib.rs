@@ -240,10 +240,21 @@ impl Node {
                 if unmade.is_some_and(|it| shard >= it) && placement.founders.contains(&cx.me) {
                     replica.note_first_incarnation();
                 }
-            } else if let Some(mut replica) = self.replicas.remove(&shard) {
-                tracing::info!(%shard, "the shard has moved away; deleting its replica");
-                delete(shard, &mut replica, cx);
             }
+        }
+        self.delete_moved_replicas();
+    }
+
+    fn delete_moved_replicas(&mut self) {
+        let cx = &mut self.context;
+        let moved = self.replicas.extract_if(.., |shard, replica| {
+            let placement = cx.topology.shards.get(shard);
+            placement.is_some_and(|it| it.holders().all(|it| it != cx.me))
+                && !replica.is_only_recovered_voter(cx.me)
+        });
+        for (shard, mut replica) in Vec::from_iter(moved) {
+            tracing::info!(%shard, "the shard has moved away; deleting its replica");
+            delete(shard, &mut replica, cx);
         }
     }
 
@@ -293,6 +304,9 @@ impl Node {
         {
             tracing::info!("all that the damaged folder may have lost is made up for");
             cx.store.regain_track();
+        }
+        if !cx.store.is_read_only() {
+            self.delete_moved_replicas();
         }
         self.tick_recoveries();
     }

@@ -203,10 +203,10 @@ impl<L: Log> Round<'_, L> {
         // This shard may not have been told of changes that were made before the partition came.
         let is_resident = !has_left && self.catalog.home(here.tag) == self.shard;
         if is_resident
-            && let Some(plan) = self.plan(stream, whole, known).await?
+            && let Some(plan) = self.plan(stream, here, whole, known).await?
             && let Some(copy) = self.pass(stream, whole, plan).await?
         {
-            self.switch(&newest_catalog(), stream, whole, copy).await?;
+            self.switch(&newest_catalog(), stream, here, whole, copy).await?;
         }
         Ok(())
     }

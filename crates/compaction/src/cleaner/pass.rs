@@ -186,6 +186,7 @@ impl<L: Log> Round<'_, L> {
         &self,
         newest: &Catalog,
         stream: &Stream,
+        here: &TagInfo,
         info: &TagInfo,
         new: Survivors,
     ) -> Result<(), Failure> {
@@ -195,7 +196,10 @@ impl<L: Log> Round<'_, L> {
             && newest.format() == self.catalog.format()
             && new.through <= newest.read_by_all(stream, info);
         let version = if agrees { newest.version } else { self.catalog.version };
-        let switch = Compact { version, tag, old: info.live_survivors().cloned(), new: Some(new) };
+        // A pointer that came with a move may not be the one that its earlier home has now.
+        let inherited = here.survivors.as_deref().filter(|it| it.tag.anchor() != self.shard);
+        let own = info.live_survivors().filter(|it| it.tag.anchor() == self.shard);
+        let switch = Compact { version, tag, old: own.or(inherited).cloned(), new: Some(new) };
         self.call(Command::Compact(switch.into())).await?;
         tracing::debug!(stream = stream.name, partition = tag.index(), bytes, end, "compacted");
         Ok(())

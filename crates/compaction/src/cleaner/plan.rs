@@ -34,6 +34,7 @@ impl<L: Log> Round<'_, L> {
     pub(super) async fn plan<'a>(
         &mut self,
         stream: &Stream,
+        here: &TagInfo,
         info: &TagInfo,
         known: &'a mut Known,
     ) -> Result<Option<Plan<'a>>, Error> {
@@ -41,7 +42,7 @@ impl<L: Log> Round<'_, L> {
         if let Some(old) = info.survivors.as_deref()
             && (copy.is_none() || self.was_let_go(old).await?)
         {
-            let old = Some(old.clone());
+            let old = here.survivors.as_deref().cloned();
             self.call(Command::Compact(Compact { version, tag, old, new: None }.into())).await?;
             if let Some(Survivors { offsets, .. }) = copy {
                 let (stream, partition) = (&stream.name, tag.index());

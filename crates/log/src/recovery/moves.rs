@@ -71,14 +71,17 @@ pub(crate) struct Departure {
     /// Survivors on a later home stand for the offsets below this, so those are not lost.
     #[serde(with = "FieldSince::<21>")]
     pub(crate) compacted_below: u64,
+    /// The stamp through which they do.
+    #[serde(with = "FieldSince::<21>")]
+    pub(crate) compacted_through: Stamp,
 }
 
 /// Every move that any source knows of, by item and old home. No item is on a shard twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KnownMoves {
     hops: BTreeMap<MovedItem, BTreeMap<ShardId, Hop>>,
-    /// The offset below which each home has compacted each tag that it was given.
-    compacted_below: BTreeMap<(MovedItem, ShardId), u64>,
+    /// The offset below which, and the stamp through which, each home has compacted each tag that it was given.
+    compacted_below: BTreeMap<(MovedItem, ShardId), (u64, Stamp)>,
 }
 
 impl KnownMoves {
@@ -87,17 +90,19 @@ impl KnownMoves {
         let mut moves = Self::default();
         for log in surveys.iter().flat_map(|it| &it.logs) {
             moves.extend(log.hops.iter().copied());
-            log.compacted_below
-                .iter()
-                .for_each(|&(tag, end)| moves.note_compacted(tag, log.shard, end));
+            for (&(tag, end), &(_, through)) in
+                log.compacted_below.iter().zip(&log.compacted_arrivals)
+            {
+                moves.note_compacted(tag, log.shard, end, through);
+            }
         }
         moves
     }
 
-    /// Notes that survivors on `home` stand for a tag's offsets below `end`.
-    pub(crate) fn note_compacted(&mut self, tag: Tag, home: ShardId, end: u64) {
+    /// Notes that survivors on `home` stand for a tag's offsets below `end`, and its slices through a stamp.
+    pub(crate) fn note_compacted(&mut self, tag: Tag, home: ShardId, end: u64, through: Stamp) {
         let known = self.compacted_below.entry((MovedItem::Tag(tag), home)).or_default();
-        *known = end.max(*known);
+        *known = (end, through).max(*known);
     }
 
     /// Adds what another source knows.
@@ -125,9 +130,17 @@ impl KnownMoves {
             let offsets = arrival.map_or(0, |it| it.offset)..offset;
             let copies =
                 trail[nth..].iter().filter_map(|it| self.compacted_below.get(&(item, it.to)));
-            let (came_from, compacted_below) =
-                (arrival.map(|it| it.from), *copies.max().unwrap_or(&0));
-            Some(Departure { item, came_from, to, stamp, offsets, compacted_below })
+            let (came_from, (compacted_below, compacted_through)) =
+                (arrival.map(|it| it.from), copies.max().copied().unwrap_or_default());
+            Some(Departure {
+                item,
+                came_from,
+                to,
+                stamp,
+                offsets,
+                compacted_below,
+                compacted_through,
+            })
         };
         self.trails().filter_map(departure).collect()
     }

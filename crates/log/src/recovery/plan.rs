@@ -260,7 +260,7 @@ impl ShardPlan {
                 || lacks_commit_point(answers)
                 || furthest_known > best.survivor.end,
             undecodable: best.undecodable.clone(),
-            is_damaged: status.damaged > 0,
+            is_damaged: status.damaged > 0 || best.is_trimmed_ahead,
             end_ms: best.end_ms,
             compacted_arrivals: best.compacted_arrivals.iter().copied().collect(),
             highest_term: answers

@@ -57,6 +57,9 @@ pub struct LogSurvey {
     /// For the compacted arrivals, the offset after the last one that their survivors stand for.
     #[serde(with = "FieldSince::<21>")]
     pub compacted_below: Vec<(Tag, u64)>,
+    /// Whether it lacks old slices because its peers had trimmed them, and the later entries that made up for those.
+    #[serde(with = "FieldSince::<21>")]
+    pub is_trimmed_ahead: bool,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

@@ -32,6 +32,17 @@ impl Losses {
         self.0.dedup();
     }
 
+    /// Adds slices that a store has beyond the end of a recovered log. Readers must pass over them, but their
+    /// offsets are a gap, and no loss. An empty range at the end of each says so.
+    pub(super) fn add_unlogged(&mut self, ranges: Vec<SliceRange>, tags: &Tags) {
+        let marked = ranges.into_iter().flat_map(|it| [it, SliceRange { after: it.through, ..it }]);
+        self.add(marked.collect(), tags);
+    }
+
+    fn is_unlogged(&self, range: &SliceRange) -> bool {
+        self.0.binary_search(&SliceRange { after: range.through, ..*range }).is_ok()
+    }
+
     pub(super) fn of(&self, tag: Tag) -> impl Iterator<Item = &SliceRange> {
         let from = self.0.partition_point(|it| it.tag < tag);
         self.0[from..].iter().take_while(move |it| it.tag == tag)
@@ -45,7 +56,8 @@ impl Losses {
     /// Fills in [`TagInfo::first_lost`].
     pub fn annotate(&self, mut infos: Vec<TagInfo>) -> Vec<TagInfo> {
         for info in &mut infos {
-            let first = self.of(info.tag).find(|it| it.through > info.trimmed);
+            let first =
+                self.of(info.tag).find(|it| it.through > info.trimmed && !self.is_unlogged(it));
             info.first_lost = first.map(|it| it.after.max(info.trimmed).plus(1));
         }
         infos

@@ -161,10 +161,12 @@ impl<K: Copy + Eq + Hash> MoveTable<K> {
         (self.0.len() + new <= MAX_STAYS).then_some(()).ok_or(Refusal::NoRoom(ShardLimit::Stays))
     }
 
-    fn expect(&mut self, key: K, from: ShardId, number: u64) {
+    fn expect(&mut self, key: K, from: ShardId, number: u64, is_arrival_lost: bool) {
         let (from, expected_by) = (Some(from), Some(number));
         let new = MoveRecord { from, is_awaited: true, expected_by, left: None };
-        self.0.entry(key).or_insert(new).expected_by.take_if(|it| *it != number);
+        let record = self.0.entry(key).or_insert(new);
+        record.expected_by =
+            expected_by.filter(|_| is_arrival_lost || record.expected_by == expected_by);
     }
 
     fn withdraw(&mut self, number: u64) {
@@ -177,15 +179,14 @@ impl<K: Copy + Eq + Hash> MoveTable<K> {
         left.get_or_insert((to, stamp)).1 == stamp
     }
 
-    /// Records a departure that the shard has lost. False if it has not lost it.
-    fn restore_departure(&mut self, key: K, departure: &Departure, stamp: Stamp) -> bool {
+    /// Records a departure that the shard has lost, if it has.
+    fn restore_departure(&mut self, key: K, departure: &Departure, stamp: Stamp) {
         let record = self.0.entry(key).or_default();
-        let is_lost = record.left.is_none();
-        if is_lost {
+        if record.left.is_none() {
             let (from, left) = (record.from.or(departure.came_from), Some((departure.to, stamp)));
-            *record = MoveRecord { from, left, is_awaited: false, ..*record };
+            let expected_by = record.expected_by.filter(|_| !record.is_awaited);
+            *record = MoveRecord { from, left, is_awaited: false, expected_by };
         }
-        is_lost
     }
 
     fn is_awaited(&self, key: K, from: ShardId) -> bool {
@@ -211,7 +212,8 @@ impl ShardState {
                 MovedItem::Writer(_) => Default::default(),
             };
             if let Some(from) = record.from.filter(|_| !record.is_awaited) {
-                hops.push(Hop { item, from, to: self.shard, stamp, offset, is_adopted: true });
+                let is_adopted = self.lost_arrival(item, from).is_none();
+                hops.push(Hop { item, from, to: self.shard, stamp, offset, is_adopted });
             }
             if let Some((to, stamp)) = record.left {
                 let offset = offset.max(last.end_offset());
@@ -219,6 +221,25 @@ impl ShardState {
             }
         }
         hops
+    }
+
+    /// The item's record, if a recovery has restored its departure but lost its arrival. The shard must then adopt it
+    /// again, though it stays gone. Otherwise a repeat of its next move would hand nothing over.
+    fn lost_arrival(&self, item: MovedItem, from: ShardId) -> Option<MoveRecord> {
+        let (record, is_blank) = match item {
+            MovedItem::Writer(id) => (self.writers.stays.get(id), !self.writers.has(id)),
+            MovedItem::Tag(tag) => {
+                let ((arrival, _), last) = self.tags.arrival_and_last(tag);
+                (self.tags.stays.get(tag), arrival.max(last.stamp) == Stamp::ZERO)
+            }
+        };
+        let has_passed = |it: &MoveRecord| it.from == Some(from) && it.left.is_some();
+        record.filter(|it| self.format >= 21 && is_blank && has_passed(it))
+    }
+
+    /// Until then, a mover may still be offering what a lost seal returned.
+    fn is_expected_again(&self, item: MovedItem, from: ShardId) -> bool {
+        self.lost_arrival(item, from).is_some_and(|it| it.expected_by.is_some())
     }
 
     /// The tags that were moved here and have their survivors here, with those.
@@ -252,10 +273,13 @@ impl ShardState {
                 self.writers.stays.restore_departure(id, &departure, stamp);
             }
             MovedItem::Tag(tag) if !self.tags.retired().has(tag) => {
-                stamp = stamp.max(self.tags.last_stamp(tag).plus(1));
-                if self.tags.stays.restore_departure(tag, &departure, stamp) {
-                    self.tags.skip_lost(tag, departure.offsets, departure.compacted_below);
+                if self.tags.moved(tag).is_none() {
+                    let through = departure.compacted_through.min(stamp.previous());
+                    let compacted = (departure.compacted_below, through);
+                    self.tags.skip_lost(tag, departure.offsets.clone(), compacted);
                 }
+                stamp = stamp.max(self.tags.last_stamp(tag).plus(1));
+                self.tags.stays.restore_departure(tag, &departure, stamp);
             }
             MovedItem::Writer(_) | MovedItem::Tag(_) => {}
         }
@@ -280,8 +304,14 @@ impl ShardState {
             self.given_up.judge(what.number, self.check_arrival(&what))?;
         }
         let Move { number, from, writers, tags, .. } = what;
-        writers.into_iter().for_each(|writer| self.writers.stays.expect(writer, from, number));
-        tags.into_iter().for_each(|tag| self.tags.stays.expect(tag, from, number));
+        for writer in writers {
+            let is_lost = self.lost_arrival(MovedItem::Writer(writer), from).is_some();
+            self.writers.stays.expect(writer, from, number, is_lost);
+        }
+        for tag in tags {
+            let is_lost = self.lost_arrival(MovedItem::Tag(tag), from).is_some();
+            self.tags.stays.expect(tag, from, number, is_lost);
+        }
         Ok(())
     }
 
@@ -371,7 +401,10 @@ impl ShardState {
             handover;
         if let Some((Move { mut tags, .. }, _)) = rest {
             // A tag that has arrived may have been written since, so a late piece must not touch it.
-            tags.retain(|&tag| self.tags.stays.is_awaited(tag, from));
+            tags.retain(|&tag| {
+                self.tags.stays.is_awaited(tag, from)
+                    || self.is_expected_again(MovedItem::Tag(tag), from)
+            });
             if !tags.is_empty() {
                 let is_awaited = |tag| tags.binary_search(&tag).is_ok();
                 let now_ms = self.clock.uptime_ms();
@@ -379,8 +412,13 @@ impl ShardState {
             }
             return;
         }
-        writers.retain(|&(writer, _)| self.writers.stays.arrive(writer, from));
-        tags.retain(|&(tag, _)| self.tags.stays.arrive(tag, from));
+        writers.retain(|&(writer, _)| {
+            self.writers.stays.arrive(writer, from)
+                || self.is_expected_again(MovedItem::Writer(writer), from)
+        });
+        tags.retain(|&(tag, _)| {
+            self.tags.stays.arrive(tag, from) || self.is_expected_again(MovedItem::Tag(tag), from)
+        });
         if writers.is_empty() && tags.is_empty() {
             return;
         }

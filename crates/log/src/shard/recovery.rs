@@ -54,8 +54,12 @@ impl ShardState {
             let (after, through) = (self.tags.last_stamp(tag), newest.max(trimmed));
             unlogged.extend((through > after).then_some(SliceRange { tag, after, through }));
         }
+        self.tags.forget_trimmed_survivors();
         let stamp = self.next_stamp();
         self.tags.retire(retired, stamp).expect("the shard had room to retire them before");
-        self.losses.add(unlogged, &self.tags);
+        match self.format {
+            21.. => self.losses.add_unlogged(unlogged, &self.tags),
+            _ => self.losses.add(unlogged, &self.tags),
+        }
     }
 }

@@ -176,12 +176,31 @@ impl Tags {
     }
 
     /// Makes a gap of those of the tag's `offsets` on this shard whose slices a recovery has lost.
-    /// A later home has survivors for those below `kept_below`.
-    pub(super) fn skip_lost(&mut self, tag: Tag, offsets: std::ops::Range<u64>, kept_below: u64) {
+    ///
+    /// A later home has survivors for those below `kept_below`, whose stamps end with `through`. If any of
+    /// those is lost, they all count as trimmed, since only a trim sends a reader to the survivors.
+    pub(super) fn skip_lost(
+        &mut self,
+        tag: Tag,
+        offsets: std::ops::Range<u64>,
+        (kept_below, through): (u64, Stamp),
+    ) {
         let state = self.states.entry(tag).or_default();
         state.arrival.1 = state.arrival.1.max(offsets.start);
-        let start = state.last.end_offset().max(offsets.start).max(kept_below);
-        state.gaps.add(start..offsets.end.min(crate::MAX_OFFSET_FLOOR));
+        let lost =
+            state.last.end_offset().max(offsets.start)..offsets.end.min(crate::MAX_OFFSET_FLOOR);
+        if lost.start < kept_below.min(lost.end) {
+            state.trimmed = through.max(state.last.stamp.plus(1));
+            let (stamp, offset) = (state.trimmed, kept_below.min(lost.end) - 1);
+            state.last = SliceMeta {
+                stamp,
+                offset,
+                count: 1,
+                bytes_before: state.total_bytes,
+                ..state.last
+            };
+        }
+        state.gaps.add(lost.start.max(kept_below)..lost.end);
     }
 
     /// Whether one of those who hold the tag has got to its end, or it has never had a slice.
@@ -410,7 +429,11 @@ impl Tags {
 
     pub(super) fn unpack(&mut self, tag: Tag, moved: MovedTag, stamp: Stamp) {
         let state = self.states.entry(tag).or_default();
-        (state.last, state.total_bytes, state.gaps) = (moved.last, moved.total_bytes, moved.gaps);
+        let lost_here = std::mem::replace(&mut state.gaps, moved.gaps);
+        if self.stays.get(tag).is_some_and(|it| it.left.is_some()) {
+            state.gaps.merge(&lost_here);
+        }
+        (state.last, state.total_bytes) = (moved.last, moved.total_bytes);
         state.survivors = moved.survivors;
         state.arrival = (stamp, moved.last.end_offset());
         moved.holds.into_iter().for_each(|(holder, above)| self.hold(tag, holder, above));
@@ -436,6 +459,20 @@ impl Tags {
         let through = self.trim_point(tag, wanted)?;
         self.states.get_mut(&tag)?.trimmed = through;
         Some(through)
+    }
+
+    /// Gives up each compacted copy that was trimmed while it was in use. Its partition could never be read otherwise.
+    pub(super) fn forget_trimmed_survivors(&mut self) {
+        let is_broken = |copy: &&Survivors| {
+            let is_held = self.holds(copy.tag).iter().any(|it| it.0 == Survivors::HOLDER);
+            is_held && self.trimmed(copy.tag) >= copy.first
+        };
+        let broken = |&tag| Some((tag, self.survivors(tag).filter(is_broken)?.clone()));
+        for (tag, copy) in Vec::from_iter(self.states.keys().filter_map(broken)) {
+            self.set_survivors(tag, None);
+            self.release(copy.tag, Survivors::HOLDER);
+            self.trim_despite_holds(copy.tag, copy.last);
+        }
     }
 
     /// Notes a trim that has happened already.

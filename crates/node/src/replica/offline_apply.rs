@@ -1,6 +1,7 @@
 //! Applies a stopped replica's whole log without Raft, as if the replica had been elected and had
 //! committed all of it. It must change a shard's state just as [`ready`](super::write::ready) does.
 
+use raft::eraftpb::Entry;
 use tagline_log::shard::{ShardState, Stored};
 use tagline_log::{LogEnd, Placement, ShardId, StoredSnapshot};
 use tagline_store::{RecoveredShard, Store};
@@ -17,12 +18,25 @@ pub(crate) fn replay(
     disk: RecoveredShard,
     store: &mut Store,
 ) -> Option<(ShardState, LogEnd)> {
-    let (mut state, mut end) = match disk.checkpoint {
+    let (mut state, end) = match disk.checkpoint {
         Some(StoredSnapshot { end, state }) => (ShardState::decode(&state, shard)?, end),
         None => (ShardState::new(shard, &placement.founders).placed(placement), LogEnd::default()),
     };
     let entries = Vec::from_iter(disk.entries.into_iter().map(message::from_stored));
-    for entry in &entries {
+    let end = apply_entries(&mut state, end, &entries, |entry, slices| {
+        store.index(shard, entry.index, slices[0].tag, locate(slices, &entry.data));
+    })?;
+    Some((state, end))
+}
+
+/// Applies the entries that follow `end`, and gives the last of them. None if it has met one that cannot be applied.
+pub(crate) fn apply_entries(
+    state: &mut ShardState,
+    mut end: LogEnd,
+    entries: &[Entry],
+    mut index: impl FnMut(&Entry, &[Stored]),
+) -> Option<LogEnd> {
+    for entry in entries {
         if entry.term != end.term {
             state.begin_term();
             state.lineage.push(entry::start(entry));
@@ -32,16 +46,16 @@ pub(crate) fn replay(
             None if entries.iter().any(|later| entry::skips(later, entry.index)) => {}
             None => return None,
             Some(Decoded::Change(change, version)) => {
-                state.members = state.members.after(&change, version).unwrap_or(state.members);
+                if let Some(members) = state.members.after(&change, version) {
+                    state.members = members;
+                }
             }
             Some(Decoded::Payload(payload)) => {
-                apply(&mut state, payload, end, |slices| {
-                    store.index(shard, entry.index, slices[0].tag, locate(slices, &entry.data));
-                })?;
+                apply(state, payload, end, |slices| index(entry, slices))?;
             }
         }
     }
-    Some((state, end))
+    Some(end)
 }
 
 fn apply(

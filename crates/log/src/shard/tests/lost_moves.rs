@@ -1,7 +1,7 @@
 //! Recoveries that lose steps of a move.
 
 use super::*;
-use crate::recovery::{KnownMoves, LostMoves, PlanId, Recovery, Survivor};
+use crate::recovery::{Hop, KnownMoves, LostMoves, PlanId, Recovery, Survivor};
 use crate::{DiskId, LogEnd, OffsetGaps};
 
 const SHARDS: [ShardId; 3] = [HERE, ShardId(2), ShardId(3)];
@@ -12,15 +12,18 @@ struct Cluster {
     pasts: [Vec<(Vec<u8>, usize)>; 3],
     /// What each seal has returned, and for which shard. A mover may offer it at any later time.
     sealed: Vec<(ShardId, Box<MovedState>)>,
+    /// The moves that the catalog has kept.
+    listed: Vec<Hop>,
 }
 
 impl Cluster {
     /// A tag and its writer go through all three shards, and the tag is written twice on each.
     fn after_two_moves() -> Self {
-        let shards =
+        let mut shards =
             SHARDS.map(|id| Shard { state: ShardState::new(id, &[NodeId(1)]), ..Shard::new() });
+        shards.iter_mut().for_each(|it| it.state.format = 21);
         let pasts = shards.each_ref().map(|it| vec![(crate::format::encode(&it.state), 0)]);
-        let mut cluster = Self { shards, pasts, sealed: Vec::new() };
+        let mut cluster = Self { shards, pasts, sealed: Vec::new(), listed: Vec::new() };
         for (number, to) in (0..).zip(SHARDS) {
             if to != HERE {
                 let from = ShardId(to.0 - 1);
@@ -63,11 +66,12 @@ impl Cluster {
 
     fn known_moves(&self) -> KnownMoves {
         let mut moves = KnownMoves::default();
+        moves.extend(self.listed.iter().copied());
         for (home, Shard { state, .. }) in SHARDS.into_iter().zip(&self.shards) {
             moves.extend(state.hops());
             state
                 .compacted_arrivals()
-                .for_each(|(tag, it)| moves.note_compacted(tag, home, it.offsets.end));
+                .for_each(|(tag, it)| moves.note_compacted(tag, home, it.offsets.end, it.through));
         }
         moves
     }
@@ -104,10 +108,23 @@ impl Cluster {
 
 #[test]
 fn whatever_each_shard_loses_a_tag_has_one_home_and_readers_are_led_to_all_that_is_left() {
+    check_every_loss(|_| {});
+}
+
+#[test]
+fn so_they_are_if_only_the_catalog_remembers_that_it_has_passed_through_a_shard() {
+    check_every_loss(|cluster| {
+        let hops = cluster.known_moves().trails().flatten().collect::<Vec<_>>();
+        cluster.listed = hops.iter().map(|it| Hop::new(it.item, it.from, it.to)).collect();
+    });
+}
+
+fn check_every_loss(prepare: fn(&mut Cluster)) {
     let [first, second, third] = Cluster::after_two_moves().pasts.map(|it| it.len());
     for choice in 0..first * second * third {
         let kept = [choice % first, choice / first % second, choice / first / second];
         let mut cluster = Cluster::after_two_moves();
+        prepare(&mut cluster);
         cluster.recover(kept);
         for (to, sealed) in cluster.sealed.clone() {
             cluster.run(to, Command::Adopt(sealed)).unwrap();
@@ -168,6 +185,8 @@ fn offsets_that_a_later_home_has_survivors_for_become_no_gap() {
             (gaps.count(0..compacted_below), gaps.count(0..18)),
             (compacted_below, 18 - lost)
         );
+        let trimmed = cluster.shards[0].state.tags.trimmed(LOCAL);
+        assert!(Stamp::ZERO < trimmed && trimmed <= through, "no reader is sent to the survivors");
     }
 }
 
@@ -182,4 +201,37 @@ fn a_lost_move_is_made_again_although_its_writer_was_fenced_on_the_new_home_mean
     assert!(cluster.publish(home));
     assert_eq!(cluster.run(home, fence(4, 2)), Err(Refusal::StaleClaim(5)));
     cluster.run(home, fence(5, 3)).unwrap();
+}
+
+#[test]
+fn readers_go_by_the_copy_that_an_earlier_home_has_and_not_by_the_one_that_it_has_lost() {
+    let cluster = Cluster::after_two_moves();
+    let copy = |home, end| crate::Survivors {
+        tag: Tag::local(home, LOCAL.space(), 1000),
+        first: Stamp(end),
+        last: Stamp(end),
+        bytes: 1,
+        through: Stamp(end),
+        offsets: 0..end,
+        tombstones_dropped_below: 0,
+    };
+    let chosen = |pointers: [_; 2]| {
+        let [earlier, later] = [0, 1].map(|nth| crate::TagInfo {
+            survivors: Some(Box::new(crate::Survivors::clone(&pointers[nth]))),
+            ..cluster.shards[nth].state.tags.describe(LOCAL, SHARDS[nth])
+        });
+        *earlier.followed_by(later).survivors.unwrap()
+    };
+    assert_eq!(chosen([copy(HERE, 3), copy(HERE, 6)]), copy(HERE, 3));
+    assert_eq!(chosen([copy(HERE, 3), copy(SHARDS[1], 6)]), copy(SHARDS[1], 6));
+}
+
+#[test]
+fn slices_that_a_recovered_log_never_had_are_passed_over_and_are_no_loss() {
+    let Cluster { shards: [.., Shard { mut state, .. }], .. } = Cluster::after_two_moves();
+    let last = state.tags.last_stamp(LOCAL);
+    state.give_up_unlogged(vec![(LOCAL, last, last.plus(9))], &Default::default());
+    assert_eq!(state.losses.skip(LOCAL, last), last.plus(9));
+    let infos = state.losses.annotate(vec![state.tags.describe(LOCAL, SHARDS[2])]);
+    assert_eq!(infos[0].first_lost, None);
 }

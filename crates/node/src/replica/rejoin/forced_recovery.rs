@@ -3,12 +3,14 @@
 
 use rand::RngExt;
 use tagline_log::recovery::{LogSurvey, LostMoves, Progress, Recovery, Survivor};
+use tagline_log::shard::ShardState;
 use tagline_log::{Command, LogEnd};
 use tagline_store::WriteSeq;
 
 use crate::context::Context;
 use crate::peer::message::Incarnation;
 use crate::replica::Replica;
+use crate::replica::offline_apply::apply_entries;
 use crate::replica::write::entry::{self, Decoded, Payload};
 
 /// For how long a replica is held, if no recovery follows.
@@ -65,6 +67,7 @@ impl Replica {
         let mut is_usable =
             self.halted.as_ref().is_none_or(|it| !it.has_imported) && !self.has_diverged();
         let (mut hops, mut joined) = (self.state.hops(), self.state.tags.joined());
+        let mut has_compacted = false;
         for entry in self.unapplied() {
             match entry::decode(entry) {
                 None => undecodable.push(entry.index),
@@ -84,6 +87,7 @@ impl Replica {
                         match command {
                             Command::Adopt(sealed) => hops.extend(sealed.hops(self.shard)),
                             Command::Join { tags, .. } => joined.extend(tags),
+                            Command::Compact(_) => has_compacted = true,
                             _ => {}
                         }
                     }
@@ -91,7 +95,9 @@ impl Replica {
                 Some(Decoded::Payload(_)) => {}
             }
         }
-        let compacted = || self.state.compacted_arrivals();
+        // Only by applying a compaction can it tell whether the shard takes that.
+        let ahead = has_compacted.then(|| self.state_at_log_end()).flatten();
+        let compacted = || ahead.as_ref().unwrap_or(&self.state).compacted_arrivals();
         let mut compacted_below =
             Vec::from_iter(compacted().map(|(tag, it)| (tag, it.offsets.end)));
         if cx.topology.format() < 21 || self.has_diverged() {
@@ -115,7 +121,22 @@ impl Replica {
             compacted_arrivals: compacted().map(|(tag, it)| (tag, it.through)).collect(),
             joined,
             compacted_below,
+            is_trimmed_ahead: cx.topology.format() >= 21 && self.is_trimmed_ahead(cx),
         }
+    }
+
+    fn state_at_log_end(&self) -> Option<ShardState> {
+        let mut state = ShardState::decode(&self.checkpoint().state, self.shard)?;
+        let entries = Vec::from_iter(self.unapplied().cloned());
+        apply_entries(&mut state, self.applied, &entries, |_, _| {}).map(|_| state)
+    }
+
+    /// Whether the store has acted on a trim of an entry that the log lacks, as it may have at the end of a copy.
+    fn is_trimmed_ahead(&self, cx: &Context) -> bool {
+        let tags = &self.state.tags;
+        let is_ahead = |(tag, trimmed, _)| tags.last_stamp(tag).min(trimmed) > tags.trimmed(tag);
+        self.newest_effect().end > self.log_end()
+            && cx.store.extents(self.shard).into_iter().any(is_ahead)
     }
 
     /// See [`Order::Hold`](tagline_log::recovery::Order::Hold).
@@ -155,6 +176,7 @@ impl Replica {
         }
         tracing::warn!(shard = %self.shard, ?recovery, "an operator has confirmed a recovery from this replica's log");
         self.apply_whole_log(cx);
+        self.copier.deferred_trims.clear();
         self.applied = recovery.end();
         self.state.edit(|state| {
             state.give_up_unlogged(cx.store.extents(self.shard), &cx.store.retired(self.shard));
@@ -203,6 +225,13 @@ impl Replica {
     pub fn saved_recoveries(&self, cx: &Context) -> &[Recovery] {
         let is_saving = matches!(self.rejoin.recovery.hold, Some(Hold::UntilSaved(it)) if it > cx.store.synced());
         &self.state.recoveries[..self.state.recoveries.len() - usize::from(is_saving)]
+    }
+
+    /// Whether a recovery has gone on from this replica, and no other has a vote of its own since. It must then
+    /// hand the shard over before it leaves, even if a topology from before the recovery says that it has left.
+    pub fn is_only_recovered_voter(&self, me: tagline_log::NodeId) -> bool {
+        self.state.recoveries.last().is_some_and(|it| it.source.node == me)
+            && self.state.members.old_group() == [me]
     }
 
     fn lacks(&self, recovery: &Recovery) -> bool {

@@ -58,6 +58,9 @@ pub(crate) struct ReplicaFetcher {
     /// Peers leave out what they have trimmed. Until this replica has applied as much as they had,
     /// its state may claim slices that it lacks.
     trusted_from: LogEnd,
+    /// The trims that came with the offer's pages. They wait until it is installed, since a recovery before
+    /// then goes on from the old state, and needs what that has.
+    pub(crate) deferred_trims: BTreeMap<Tag, Stamp>,
 }
 
 pub(crate) struct MissingRange {
@@ -298,8 +301,15 @@ impl Replica {
         offered.into_iter().for_each(|entry| self.remember(entry, cx));
         self.expect_entry(page.applied, cx);
         // If that entry never comes, only these trims show a recovery what was left out.
-        page.trims.into_iter().for_each(|(tag, through)| cx.store.trim(self.shard, tag, through));
         let copier = &mut self.copier;
+        for (tag, through) in page.trims {
+            if is_repair {
+                cx.store.trim(self.shard, tag, through);
+            } else {
+                let deferred = copier.deferred_trims.entry(tag).or_default();
+                *deferred = through.max(*deferred);
+            }
+        }
         match is_repair {
             true => cx.store.import_lacking(self.shard, page.slices),
             false => cx.store.import(page.slices),
@@ -427,6 +437,9 @@ impl Replica {
         self.state.edit(|it| *it = offer.state);
         self.applied = offer.checkpoint.end;
         self.raft.mut_store().reset(self.applied);
+        for (tag, through) in std::mem::take(&mut self.copier.deferred_trims) {
+            cx.store.trim(self.shard, tag, through);
+        }
         cx.store.reset(self.shard, offer.checkpoint);
         self.trim_store(cx);
         self.end_halt();
