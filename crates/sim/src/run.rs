@@ -68,6 +68,8 @@ pub enum Subject {
     Recovery,
     /// A job that grows and is backed up, and whose shards are then recovered from a node that was off.
     JobRecovery,
+    /// The same under the real controller, with added nodes, and with a compacted stream that jobs read.
+    ClusterRecovery,
     /// The log or a growing job, while nodes change releases back and forth, and the format is raised.
     Upgrade,
 }
@@ -135,6 +137,11 @@ impl SeededRun {
                     Shape { nodes: rng.random_range(4..=8), shards: shards + 1, replicas: 3 };
                 World::with_bug(shape, seed, self.bug)
             }
+            Subject::ClusterRecovery => {
+                let shape =
+                    Shape { nodes: rng.random_range(3..=5), shards: shards + 1, replicas: 3 };
+                World::with_bug(shape, seed, self.bug)
+            }
             Subject::Links => World::full_size(jobs::cut_links::shape(&mut rng), seed),
             _ => World::with_bug(shape, seed, self.bug),
         };
@@ -160,6 +167,7 @@ impl SeededRun {
             Subject::Backup => jobs::live_backup::play(&mut world, false),
             Subject::Recovery => recovery::play(&mut world, &history),
             Subject::JobRecovery => jobs::recovery::play(&mut world),
+            Subject::ClusterRecovery => jobs::cluster_recovery::play(&mut world),
             Subject::Room => full_disks::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Job
             | Subject::Growth

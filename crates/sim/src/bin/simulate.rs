@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use tagline_controller::default_shards;
 use tagline_sim::{Bug, Coverage, LargeCluster, PacketCost, SeededRun, Subject, Verbosity};
 
@@ -96,7 +96,8 @@ fn main() -> ExitCode {
     print!("{coverage}");
     println!("{} of {} seeds failed, in {:.1?}", failed.len(), args.count, started.elapsed());
     let Some(seed) = failed.iter().min() else { return ExitCode::SUCCESS };
-    let subject = format!("{:?}", args.subject).to_lowercase();
+    let subject = args.subject.to_possible_value().expect("no subject is hidden");
+    let subject = subject.get_name();
     println!("replay: cargo run --release -p tagline-sim -- {subject} --seed {seed} --show story");
     ExitCode::FAILURE
 }

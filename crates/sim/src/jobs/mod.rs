@@ -8,6 +8,7 @@ mod agent;
 mod backup;
 mod cache;
 mod check;
+pub(crate) mod cluster_recovery;
 mod consumer;
 pub(crate) mod cut_links;
 mod evolving_job;

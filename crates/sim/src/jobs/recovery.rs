@@ -9,21 +9,56 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tagline_backup::MemoryFiles;
-use tagline_log::recovery::{Hop, Plan};
+use tagline_log::recovery::{Hop, KnownMoves, Plan};
 use tagline_log::{Answer, NodeId, Query, ShardId, Source, Tag};
+use tagline_metadata::JobId;
 
 use super::consumer::Consumer;
 use super::growth::Grower;
+use super::job::Payment;
 use super::producer::Producer;
 use super::trial::{Manager, draw_setup};
-use super::{Deployment, job, tags};
+use super::{Deployment, WorkerId, job, tags};
 use crate::final_check::expect;
 use crate::{
     BackupClient, Breach, MovingClient, Operator, Promise, RecordingClient, SharedHistory, Stop,
     World, ms,
 };
 
-const ACCOUNTS: u32 = 20;
+pub(super) const ACCOUNTS: u32 = 20;
+
+/// A way to let time pass.
+pub(super) trait Waiter {
+    /// Waits until `is_done`, which must not take long.
+    fn expect(
+        &mut self,
+        world: &mut World,
+        what: &str,
+        is_done: impl FnMut(&mut World) -> bool,
+    ) -> Result<(), Breach>;
+}
+
+/// Does nothing while it waits.
+struct Idle;
+
+impl Waiter for Idle {
+    fn expect(
+        &mut self,
+        world: &mut World,
+        what: &str,
+        is_done: impl FnMut(&mut World) -> bool,
+    ) -> Result<(), Breach> {
+        expect(world, what, is_done)
+    }
+}
+
+/// What the plans of a recovery mean for the job.
+pub(super) struct Outlook {
+    /// Whether any has warned of a loss.
+    pub may_stop: bool,
+    /// Whether a shard may have lost records of something that has moved away since.
+    pub has_holes: bool,
+}
 
 pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let setup = draw_setup(world);
@@ -48,7 +83,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     } else {
         victims.pop();
     }
-    back_up(world, &files)?;
+    back_up(world, &mut Idle, &files)?;
     let mut deployment = manager.finish(world);
     let sent = world.client(deployment.producer).sent.clone();
     strike(world, &mut deployment, &victims);
@@ -56,8 +91,23 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let lossy = recover(world, &deployment, &victims)?;
     let is_lost = |hop: Hop| lossy.contains(&hop.from) && !earlier_hops.contains(&hop);
     let has_holes = deployment.catalog.hops().into_iter().any(is_lost);
+    let outlook = Outlook { may_stop: !lossy.is_empty(), has_holes };
+    let workers = Vec::from_iter(deployment.duties.keys().copied());
+    let breaches = resume(world, &mut Idle, deployment, &workers, sent, outlook)?;
+    back_up(world, &mut Idle, &files).map(|()| breaches)
+}
+
+/// Starts a new producer, which goes on from the payments that were `sent`, and a new consumer. Then judges the job.
+pub(super) fn resume(
+    world: &mut World,
+    waiter: &mut impl Waiter,
+    mut deployment: Deployment,
+    workers: &[WorkerId],
+    sent: Vec<Vec<Payment>>,
+    Outlook { may_stop, has_holes }: Outlook,
+) -> Result<Vec<Breach>, Breach> {
     let inputs = tags(&deployment.job, job::PAYMENTS);
-    let kept = counts(world, &inputs)?;
+    let kept = counts(world, waiter, &inputs)?;
     deployment.producer = world.launch(|it, seed| Producer::new(it, seed, inputs, Vec::new()));
     deployment.consumer =
         world.launch(|it, seed| Consumer::new(it, seed, &deployment.job, Source::Leader));
@@ -66,8 +116,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
         true => world.client(deployment.producer).begin_after(sent),
         false => world.client(deployment.producer).resume(sent, |tag| kept[&tag]),
     }
-    let breaches = judge(world, deployment, !lossy.is_empty(), has_holes.then_some(&before))?;
-    back_up(world, &files).map(|()| breaches)
+    judge(world, waiter, deployment, workers, may_stop, has_holes.then_some(&before))
 }
 
 /// Runs the job for a while, adds shards and makes moves. Some partitions get no payments, so that not all
@@ -91,9 +140,13 @@ fn grow(world: &mut World, manager: &mut Manager) -> Result<(), Breach> {
     grower.finish(world, &mut manager.deployment)
 }
 
-fn back_up(world: &mut World, files: &MemoryFiles) -> Result<(), Breach> {
+pub(super) fn back_up(
+    world: &mut World,
+    waiter: &mut impl Waiter,
+    files: &MemoryFiles,
+) -> Result<(), Breach> {
     let client = world.launch(|it, seed| BackupClient::new(it, seed, files, BackupClient::OPTIONS));
-    expect(world, "a backup to end", |world| world.client(client).outcome.is_some())?;
+    waiter.expect(world, "a backup to end", |world| world.client(client).outcome.is_some())?;
     let backup = world.client(client).outcome.take().expect("it has ended");
     let verified = backup.and_then(|backup| backup.verify(&|_| {}));
     verified.map_err(|error| Breach { promise: Promise::Backups, story: error.to_string() })
@@ -150,25 +203,40 @@ fn recover(
         }
         operator.is_content(world)
     })?;
-    for what in make_plan(world).moves.unfinished(u64::MAX) {
+    let moves = make_plan(world).moves;
+    repeat_moves(world, &mut Idle, &moves).map(|()| lossy)
+}
+
+/// Makes the moves again that a shard has lost.
+pub(super) fn repeat_moves(
+    world: &mut World,
+    waiter: &mut impl Waiter,
+    moves: &KnownMoves,
+) -> Result<(), Breach> {
+    for what in moves.unfinished(u64::MAX) {
         let mover = world.launch(|it, seed| MovingClient::new(it, seed, what.clone()));
         world.mark(mover, "recovery: a lost move is made again", format_args!("{what:?}"));
-        expect(world, "a lost move to be made again", |world| {
+        waiter.expect(world, "a lost move to be made again", |world| {
             world.client(mover).outcome.is_some()
         })?;
         assert_eq!(world.client(mover).outcome, Some(Ok(Answer::Done)), "{what:?}");
     }
-    Ok(lossy)
+    Ok(())
 }
 
 /// How many records each tag has had, on whichever shard it is now.
-fn counts(world: &mut World, tags: &[Tag]) -> Result<BTreeMap<Tag, u64>, Breach> {
+fn counts(
+    world: &mut World,
+    waiter: &mut impl Waiter,
+    tags: &[Tag],
+) -> Result<BTreeMap<Tag, u64>, Breach> {
     let history = SharedHistory::default();
     let user = world.launch(|topology, seed| RecordingClient::new(&history, topology, seed));
     for shard in Vec::from_iter(world.topology().shards.keys().copied()) {
         world.client(user).call(shard, Query::Describe(tags.to_vec()));
     }
-    expect(world, "shards to describe the input", |world| world.client(user).is_settled())?;
+    waiter
+        .expect(world, "shards to describe the input", |world| world.client(user).is_settled())?;
     let mut counts = BTreeMap::new();
     for call in &history.borrow().calls {
         let Some((_, Ok(Answer::Tags(infos)))) = &call.answer else { continue };
@@ -180,11 +248,38 @@ fn counts(world: &mut World, tags: &[Tag]) -> Result<BTreeMap<Tag, u64>, Breach>
     Ok(counts)
 }
 
+/// Waits until a job is done, or has an error that lasts.
+pub(super) fn await_outcome(
+    world: &mut World,
+    waiter: &mut impl Waiter,
+    is_done: impl Fn(&mut World) -> bool,
+    error: impl Fn(&mut World) -> Option<String>,
+) -> Result<(), Breach> {
+    let mut sound_at = world.now();
+    waiter.expect(world, "a job to process its input, or to say why it cannot", |world| {
+        if error(world).is_some() {
+            return world.now() >= sound_at + ms(2000);
+        }
+        sound_at = world.now();
+        is_done(world)
+    })
+}
+
+/// Why a task of this job has stopped, if one has.
+pub(super) fn error(world: &mut World, workers: &[WorkerId], job: JobId) -> Option<String> {
+    workers.iter().find_map(|&worker| {
+        let reports = world.client(worker).reports.iter();
+        reports.filter(|(task, _)| task.job == job).find_map(|(_, it)| it.error.clone())
+    })
+}
+
 /// Sends each account a payment through each partition. With `doubtful`, so many payments of each partition
 /// may be missing.
 fn judge(
     world: &mut World,
+    waiter: &mut impl Waiter,
     deployment: Deployment,
+    workers: &[WorkerId],
     may_stop: bool,
     doubtful: Option<&[u64]>,
 ) -> Result<Vec<Breach>, Breach> {
@@ -201,20 +296,12 @@ fn judge(
         let payments = world.client(consumer).output.entries.values().map(|it| it.0.noted.payment);
         Vec::from_iter(payments.map(|it| (it.partition, it.number)))
     };
-    let error = |world: &mut World| {
-        let of = |&worker| {
-            world
-                .client::<super::WorkerProcess>(worker)
-                .reports
-                .values()
-                .find_map(|it| it.error.clone())
-        };
-        deployment.duties.keys().find_map(of)
-    };
-    expect(world, "the job to count every payment, or to say why it cannot", |world| {
+    let error = |world: &mut World| error(world, workers, deployment.job.id);
+    let is_done = |world: &mut World| {
         let has_windows = doubtful.is_some() || world.client(consumer).covers(due.len());
-        error(world).is_some() || has_windows && due.is_subset(&posted(world).into_iter().collect())
-    })?;
+        has_windows && due.is_subset(&posted(world).into_iter().collect())
+    };
+    await_outcome(world, waiter, is_done, error)?;
     let breach = |story| Ok(vec![Breach { promise: Promise::ExactlyOnce, story }]);
     let entries = posted(world);
     if BTreeSet::from_iter(&entries).len() < entries.len() {

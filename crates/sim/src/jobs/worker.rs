@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tagline_log::{Session, Topology};
 use tagline_metadata::{AssignedTask, AssignedTasks, TaskId, TaskReport, WorkerSession};
-use tagline_stream::{Memory, Worker};
+use tagline_stream::{Definition, Memory, Worker};
 
 use super::WorkerId;
 use super::cache::cramped_memory;
+use super::cluster_recovery::MIRROR;
 use super::evolving_job::RELEASES;
 use super::job::{AUTHOR, MOVING, PREFETCHES, TALLY};
 use super::tables::TABLES;
@@ -49,7 +50,7 @@ impl WorkerProcess {
         let (session, worker) = (
             Session::new(topology, seed),
             Threads::new(move || {
-                Worker::new(&[&[TALLY, MOVING, TABLES], &RELEASES[..]].concat())
+                Worker::new(&[&[TALLY, MOVING, TABLES, MIRROR], &RELEASES[..]].concat())
                     .with_memory(memory.clone())
             }),
         );
@@ -71,12 +72,17 @@ impl WorkerProcess {
 
     /// Starts a worker that gets its duties from the controller.
     pub(super) fn attended(world: &mut World, host: &str) -> WorkerId {
+        Self::offering(world, host, &[TALLY])
+    }
+
+    /// The same for a worker that offers to run these jobs.
+    pub(super) fn offering(world: &mut World, host: &str, codes: &[Definition]) -> WorkerId {
         let (id, now) = (world.launch(|it, seed| Self::new(it, seed, None)), world.now());
         let member = tagline_metadata::Worker {
             name: format!("worker-{}", id.number()),
             incarnation: id.number() as u64,
             host: host.into(),
-            codes: vec![TALLY.code()],
+            codes: codes.iter().map(Definition::code).collect(),
             ..Default::default()
         };
         let process = world.client(id);

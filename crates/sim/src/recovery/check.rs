@@ -15,6 +15,8 @@ use crate::{Breach, Fate, History, Promise, RecordId, World};
 pub(super) struct Allowance {
     /// A node of which the operator wrongly believes that its disk is current.
     pub old_disk: Option<NodeId>,
+    /// Whether a plan has taken nodes for lost that were running.
+    pub do_lost_nodes_run: bool,
     /// A moment at which every replica had all that was acknowledged, and each shard's last entry then.
     level: (Duration, BTreeMap<ShardId, u64>),
     shards: BTreeMap<ShardId, ShardAllowance>,
@@ -37,7 +39,13 @@ impl Allowance {
         let applied = shards
             .filter_map(|(&it, place)| Some((it, world.replica(place.replicas[0], it)?.applied)));
         let level = (world.now(), applied.collect());
-        Self { old_disk: None, level, shards: BTreeMap::new(), closed_at: Duration::MAX }
+        Self {
+            old_disk: None,
+            do_lost_nodes_run: false,
+            level,
+            shards: BTreeMap::new(),
+            closed_at: Duration::MAX,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -81,7 +89,7 @@ pub(super) fn judge(history: &History, allowance: &Allowance) -> Vec<Breach> {
     let verdicts = [
         (Promise::Durability, keeps_all_else(history, audit, allowance)),
         (Promise::Agreement, replicas_agree(history, audit)),
-        (Promise::Agreement, uses_no_offset_twice(history, allowance)),
+        (Promise::Agreement, uses_no_offset_twice(history, audit, allowance)),
         (Promise::Atomicity, keeps_whole_records(history, audit)),
     ];
     let breach =
@@ -137,7 +145,9 @@ fn replicas_agree(history: &History, audit: &Audit) -> Verdict {
 
 /// A Kafka consumer that had read the first of two such records would skip the second. The plan warns
 /// of one exception: the kept log may end in entries that the lost nodes had replaced with others.
-fn uses_no_offset_twice(history: &History, allowance: &Allowance) -> Verdict {
+/// Lost nodes that run on may still do that after the plan, but nothing that they take then is kept.
+fn uses_no_offset_twice(history: &History, audit: &Audit, allowance: &Allowance) -> Verdict {
+    let kept = kept(history, audit);
     let slices =
         history.reads.iter().flat_map(|read| read.slices()).filter(|it| !it.tag.is_shared());
     let read = slices.filter_map(|it| Some(((it.tag, it.mark.offset), RecordId::of(it)?)));
@@ -147,9 +157,17 @@ fn uses_no_offset_twice(history: &History, allowance: &Allowance) -> Verdict {
             _ => None,
         });
     let mut owners = BTreeMap::new();
-    for (place @ (_, offset), record) in read.chain(acknowledged) {
+    for (place @ (tag, offset), record) in read.chain(acknowledged) {
         let first = *owners.entry(place).or_insert(record);
-        let sent = history[first].sent.max(history[record].sent);
+        let [earlier, later] = if history[first].sent <= history[record].sent {
+            [first, record]
+        } else {
+            [record, first]
+        };
+        let went_to_lost_nodes = allowance.do_lost_nodes_run
+            && !kept.contains(&(later, tag))
+            && history[later].sent < allowance.closed_at;
+        let sent = history[if went_to_lost_nodes { earlier } else { later }].sent;
         let mut plans =
             allowance.shards.get(&history[record].home).into_iter().flat_map(|it| &it.plans);
         require!(

@@ -170,6 +170,7 @@ impl Scene {
 
     fn plan(&mut self, world: &mut World) -> Plan {
         let plan = world.plan_recovery_without(&self.partitioned);
+        self.allowance.do_lost_nodes_run |= !self.partitioned.is_empty();
         self.allowance.note(world, &plan);
         plan
     }

@@ -24,7 +24,7 @@ use crate::{ClientContext, Program, ms};
 /// Shorter than the real one, so that a run has many.
 const ROUND: Duration = ms(200);
 
-pub(super) struct Agent {
+pub(crate) struct Agent {
     /// The node's replicas that lead.
     pub led: Vec<ReplicaStatus>,
     /// Until then it keeps the catalog that it has.

@@ -4,7 +4,7 @@
 //! and removing a job. Besides the usual faults, nodes stop hearing of the catalog for a while, and
 //! a writer goes on with every stream and task that it has ever heard of.
 
-mod agent;
+pub(crate) mod agent;
 mod check;
 pub(crate) mod compaction;
 mod controller;

@@ -201,6 +201,15 @@ impl World {
         self.hosts[&id].process.as_ref().map(|process| &process.node)
     }
 
+    /// Does something to a node as its agent would, if it is running.
+    pub(crate) fn with_node(&mut self, id: NodeId, action: impl FnOnce(&mut Node)) {
+        if let Some(process) = self.process(id) {
+            action(&mut process.node);
+        }
+        self.trace.collect(self.now, id.into());
+        self.wake(id.into());
+    }
+
     /// What a running node says of one of its replicas.
     pub fn replica(&self, id: NodeId, shard: ShardId) -> Option<ReplicaStatus> {
         self.node(id)?.status().replicas.into_iter().find(|replica| replica.shard == shard)

@@ -228,6 +228,22 @@ impl World {
         self.topologies.push(Topology { version: self.topology().version + 1, ..topology });
     }
 
+    /// Makes a real controller's topology the newest, as it is.
+    pub(crate) fn adopt_topology(&mut self, topology: Topology) {
+        if topology != *self.topology() {
+            self.topologies.push(topology);
+        }
+    }
+
+    /// Adds a machine with the next id. Its node has yet to be started.
+    pub(crate) fn add_machine(&mut self) -> NodeId {
+        self.shape.nodes += 1;
+        let node = NodeId(self.shape.nodes);
+        self.hosts.insert(node, Host::new(DiskId::drawn(node.0.into()), self.rng.random()));
+        self.begin_ticking(Endpoint::Node(node));
+        node
+    }
+
     /// Forgets the topologies that a restore of all nodes undoes.
     pub fn retract_topologies_after(&mut self, version: u64) {
         self.topologies.retain(|topology| topology.version <= version);

@@ -3,10 +3,11 @@
 mod interruptions;
 mod living_lost;
 mod lost_admissions;
+mod seeds;
 mod stale_topologies;
 mod warnings;
 
-use tagline_log::{Command, NodeId, Position, ReadSpec, Role};
+use tagline_log::{Command, NodeId, Placement, Position, ReadSpec, Role, Tag};
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::full_disks::{bulk, pour};
@@ -184,9 +185,30 @@ fn a_source_that_has_copied_across_a_trim_has_no_hole() {
     stage.isolate(survivor);
     NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
     stage.kill(user);
-    stage.recover();
+    assert!(stage.recover().shards[0].is_damaged, "the plan warns only of later records");
     stage.heal();
     assert_eq!(orders(&mut stage), saved[550..]);
+}
+
+/// What made that trim safe, such as a compacted copy, is in the entries that it never gets.
+#[test]
+fn a_source_whose_copy_was_cut_short_keeps_what_its_peers_have_trimmed_meanwhile() {
+    let mut stage = Stage::group(3);
+    let (survivor, writer, user) = (NODES[2], stage.writer(HOME), stage.user());
+    let kept = stage.save_many(writer, ORDERS, 10);
+    stage.run_for(ms(500));
+    stage.stop(survivor, Stop::PowerCut);
+    let saved = stage.save_many(writer, ORDERS, 2000);
+    stage.kill(writer.user);
+    NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(100)));
+    stage.start(survivor).unwrap();
+    stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 0);
+    stage.client(user).call(HOME, Command::Trim(vec![(ORDERS, saved[300].stamp)]));
+    stage.run_for(ms(350));
+    NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    stage.kill(user);
+    assert!(stage.recover().shards[0].source.end.index < 300, "the copy was not cut short");
+    assert_eq!(orders(&mut stage), kept);
 }
 
 #[test]
@@ -251,13 +273,33 @@ fn a_recovery_is_refused_while_most_survivors_clocks_are_ahead_of_the_operators(
     assert!(stage.recoveries()[0].at_ms <= stage.node(KEEPER).unwrap().survey().wall_ms);
 }
 
-/// Here a shard is added while two of three clocks are 14 hours ahead, and the other shards are then
-/// recovered. A restore by the right time must not give their offsets out again.
+/// Here a shard is added while the clocks are 14 hours ahead, and the other shard is then
+/// recovered. A restore by the right time must not give its offsets out again.
 #[test]
 fn offsets_do_not_jump_by_the_time_of_another_shard_that_was_created_by_wrong_clocks() {
-    use tagline_sim::{SeededRun, Subject};
-    let outcome = SeededRun { subject: Subject::Backup, ..SeededRun::new(230474103717903) }.run();
-    assert!(outcome.breaches.is_empty(), "{:?}", outcome.breaches);
+    const LEAD_MS: u64 = 14 * 3_600_000;
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    save_once(&mut stage);
+    let (running, now_ms) =
+        ([NODES[0], NODES[1], NODES[3]], stage.node(KEEPER).unwrap().survey().wall_ms);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    running.iter().for_each(|&node| stage.set_clock(node, LEAD_MS as i64));
+    start(&mut stage, &running);
+    running.iter().for_each(|&node| stage.tell_of_unmade_shards(node));
+    stage.run_for(ms(10));
+    let mut topology = stage.topology().clone();
+    let added = topology.next_shard();
+    topology.shards.insert(added, Placement::new(running.to_vec()));
+    stage.announce(topology);
+    running.iter().for_each(|&node| stage.offer_topology(node));
+    let writer = stage.writer(added);
+    stage.save(writer, Tag::local(added, 100, 0));
+
+    let logs = stage.node(KEEPER).unwrap().survey().logs;
+    assert!(logs[1].logged_ms > now_ms + LEAD_MS, "the new shard's time is not ahead");
+    let plan = stage.plan_recovery();
+    assert_eq!(Vec::from_iter(plan.shards.iter().map(|it| it.shard)), [HOME]);
+    assert!(!stage.confirm(&plan));
 }
 
 /// The laggard is as empty as a replica that had left the shard and was asked back.
@@ -284,4 +326,49 @@ fn a_task_does_not_go_on_with_the_part_of_its_state_that_a_recovery_has_left() {
         let outcome = SeededRun { subject: Subject::JobRecovery, ..SeededRun::new(seed) }.run();
         assert!(outcome.breaches.is_empty(), "{seed}: {:?}", outcome.breaches);
     }
+}
+
+/// A task tells by the stamp of a record, or of a fence, whether that is the one which it has seen.
+#[test]
+fn disks_that_are_copied_back_twice_under_slow_clocks_give_no_stamp_out_twice() {
+    let mut stage = Stage::group(1);
+    save_once(&mut stage);
+    stage.run_for(ms(100));
+    let copy = stage.disk(KEEPER).snapshot();
+    stage.stop(KEEPER, Stop::Kill);
+    stage.set_clock(KEEPER, -60_000);
+    let positions = [(); 6].map(|()| {
+        stage.restart(KEEPER, |disk| disk.restore(&copy));
+        save_once(&mut stage)
+    });
+    assert_eq!(std::collections::BTreeSet::from(positions).len(), 6, "{positions:?}");
+}
+
+/// The survivor has not heard that a move to it was called off, and nor has any node that the operator reaches.
+#[test]
+fn a_source_hands_its_shard_over_although_a_later_topology_says_that_it_has_left() {
+    let mut stage = Stage::new(Shape { nodes: 2, shards: 1, replicas: 1 }, None);
+    let (survivor, saved) = (NODES[1], save_once(&mut stage));
+    stage.begin_move(&[survivor]);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.step_until(|it| {
+        it.replica(survivor, HOME).is_some_and(|it| it.learners == [survivor] && it.applied > 0)
+    });
+    stage.stop(KEEPER, Stop::PowerCut);
+    stage.recover();
+
+    let mut topology = stage.topology().clone();
+    let called_off = Placement {
+        replicas: vec![KEEPER],
+        leaving: vec![survivor],
+        ..topology.shards[&HOME].clone()
+    };
+    topology.shards.insert(HOME, called_off.after_move());
+    stage.restart(KEEPER, |disk| disk.wipe());
+    stage.offer_topology(KEEPER);
+    stage.wait_for("its new disk", |it| it.replica(KEEPER, HOME).is_some_and(|it| it.is_enrolled));
+    stage.announce(topology);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.wait_for("the survivor to leave", |it| it.replica(survivor, HOME).is_none());
+    assert_eq!(orders(&mut stage), [saved]);
 }

@@ -18,7 +18,7 @@ use tagline_log::{
 
 use crate::Program;
 
-pub(super) struct AsyncClient {
+pub(crate) struct AsyncClient {
     session: Session,
     link: Link,
     task: Option<Pin<Box<dyn Future<Output = ()>>>>,
@@ -26,7 +26,7 @@ pub(super) struct AsyncClient {
 
 /// The task's way to its session.
 #[derive(Clone, Default)]
-pub(super) struct Link(Rc<RefCell<Shared>>);
+pub(crate) struct Link(Rc<RefCell<Shared>>);
 
 /// It is repeated until it says that it is done.
 type Errand = Box<dyn FnMut(&mut Session) -> bool>;
@@ -39,7 +39,7 @@ struct Shared {
 }
 
 /// An open read, which is closed when it is dropped.
-pub(super) struct Read(Link, ReadKey);
+pub(crate) struct Read(Link, ReadKey);
 
 async fn until<T>(mut look: impl FnMut() -> Option<T>) -> T {
     poll_fn(|_| look().map_or(Poll::Pending, Poll::Ready)).await

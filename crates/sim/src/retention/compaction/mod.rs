@@ -4,7 +4,7 @@
 //! An administrator changes the stream's settings and moves its partitions. Besides the usual faults,
 //! cleaners are killed in the middle of a pass, and go on with old catalogs and shards that they have lost.
 
-mod async_client;
+pub(crate) mod async_client;
 mod check;
 mod clients;
 
@@ -44,7 +44,7 @@ const TUNING: Tuning = Tuning {
 };
 
 /// The catalog, and the replicas that a node leads, as its cleaner last heard of them.
-type View = Rc<RefCell<(Catalog, Vec<ReplicaStatus>)>>;
+pub(crate) type View = Rc<RefCell<(Catalog, Vec<ReplicaStatus>)>>;
 
 pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let first = Catalog::founded("simulated", world.topology(), Settings::default());
@@ -146,7 +146,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     ))
 }
 
-fn launch<F: Future<Output = ()> + 'static>(
+pub(crate) fn launch<F: Future<Output = ()> + 'static>(
     world: &mut World,
     task: impl FnOnce(Link, u64) -> F,
 ) -> ClientId<AsyncClient> {
@@ -181,7 +181,7 @@ fn random_edit(rng: &mut StdRng, shards: &[ShardId]) -> Edit {
     Edit::LimitStream(STREAM.into(), vec![limit])
 }
 
-async fn clean(link: Link, seed: u64, view: View) {
+pub(crate) async fn clean(link: Link, seed: u64, view: View) {
     let mut cleaners = BTreeMap::new();
     loop {
         let (catalog, led) = (|| view.borrow().0.clone(), view.borrow().1.clone());
