@@ -3,7 +3,8 @@
 `raft` 0.7.0 stays as it was published, with protobuf 2 and `fxhash` below it, and so does `humantime`. Of 293 locked crates, three have an advisory.
 Only one of those is a vulnerability, and the version that we build does not have the recursion that it describes.
 
-The count is from `cargo audit` 0.22.1, with RustSec's database of 2027-01-01. All else here comes from reading the sources, and no test was written for it.
+The count is from `cargo audit` 0.22.1, with RustSec's database of 2027-01-01. `a_change_with_a_million_nested_groups_is_refused_on_a_small_stack`, in `crates/node/src/replica/write/entry.rs`, gives the advisory's input to the one place that parses protobuf.
+All else here comes from reading the sources.
 
 ## The advisories
 

@@ -227,4 +227,18 @@ mod tests {
         let found = decode_enrolment(&Entry { data, ..Entry::default() });
         assert_eq!(found, Some((node, disk, LogEnd::default())));
     }
+
+    /// This is the only protobuf that is parsed. RUSTSEC-2024-0437 says that nested groups overflow the stack.
+    #[test]
+    fn a_change_with_a_million_nested_groups_is_refused_on_a_small_stack() {
+        const UNKNOWN_GROUP: u8 = 15 << 3 | 3;
+        let groups = vec![UNKNOWN_GROUP; 1 << 20];
+        let in_changes = [&[2 << 3 | 2, 0x80, 0x80, 0x40], &groups[..]].concat();
+        for data in [groups, in_changes] {
+            let entry_type = EntryType::EntryConfChangeV2;
+            let entry = Entry { entry_type, data: data.into(), ..Entry::default() };
+            let thread = std::thread::Builder::new().stack_size(128 << 10);
+            assert!(thread.spawn(move || decode_change(&entry).is_none()).unwrap().join().unwrap());
+        }
+    }
 }
