@@ -14,4 +14,4 @@ Other connections get a turn before each edit.
 
 **Cost.** None for real clients.
 
-**What remains.** A long list of edits to judge still keeps that thread busy, though it serves others meanwhile.
+**A later fix.** A long list of edits to judge still kept that thread busy. All such judging on a node now takes at most a quarter of one thread. `crates/kafka/src/duty_cycle.rs` has the test.

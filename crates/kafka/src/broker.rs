@@ -14,6 +14,7 @@ use tagline_metadata::{Catalog, Stream};
 
 use crate::accumulator::Accumulator;
 use crate::answer_pacer::AnswerPacer;
+use crate::duty_cycle::DutyCycle;
 use crate::groups::Coordinators;
 use crate::headroom::{BACKGROUND_BYTES, Headroom};
 use crate::host::{Host, PATIENCE};
@@ -33,6 +34,8 @@ pub struct Broker {
     pub(crate) answers: ResponseBudget,
     pub(crate) answer_pacer: AnswerPacer,
     pub(crate) requests: RequestBudget,
+    /// Paces the edits that are only judged. Those that are made wait for the log.
+    pub(crate) judging: DutyCycle,
     pub(crate) leaders: LeaderCache,
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
@@ -57,6 +60,7 @@ impl Broker {
             answers: ResponseBudget::new(),
             answer_pacer: AnswerPacer::new(),
             requests: RequestBudget::default(),
+            judging: DutyCycle::default(),
             leaders: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),
             tails: TailCache::new(host.client.clone()),

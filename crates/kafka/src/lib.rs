@@ -15,6 +15,7 @@ mod broker;
 mod cluster_survey;
 mod compat;
 mod connection;
+mod duty_cycle;
 mod error;
 mod farewell;
 mod groups;

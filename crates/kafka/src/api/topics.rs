@@ -38,7 +38,8 @@ pub async fn edit_or_judge(
         return edit(call.caller, wish).await;
     }
     check_right(call.caller, &wish).await?;
-    confirmed_catalog(call).await?.judge(&wish).map(drop).map_err(rejected)
+    let catalog = confirmed_catalog(call).await?;
+    call.broker.judging.run(|| catalog.judge(&wish).map(drop)).await.map_err(rejected)
 }
 
 async fn check_right(caller: &ClientContext<'_>, edit: &Edit) -> Result<(), ApiError> {
