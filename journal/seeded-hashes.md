@@ -10,5 +10,9 @@ claim to resist someone who can time single lookups, and a producer sees only wh
 [unreadable-state.md](unreadable-state.md).
 
 No output depends on the seeds, because entries are listed by slot or by chunk and never by the index. So the simulator still replays from
-its seed. Producer ids are in ordered maps. The log's tables that are keyed by tags, writers and request numbers are still unseeded: a Kafka
-client cannot choose those, and some are listed in an order that the simulator's replay depends on.
+its seed. Producer ids are in ordered maps.
+
+A native client could choose request numbers that collide, so that each of its subscriptions made the log's thread walk all the others. The tables that are keyed by request numbers,
+subscribed tags, producers or groups' names are now seeded or ordered, and are sorted wherever their order could show.
+The test is `request_ids_that_collide_under_an_unseeded_hash_cost_no_more_than_others`, in `crates/server/tests/cluster/many_subscriptions.rs`.
+A shard's tables of tags and writers stay unseeded. A user can write only the tags that the catalog has given to streams, and can create no writer.

@@ -15,4 +15,7 @@ In the three of those in which it was counted, the lead was lost 0, 0 and 2 time
 
 **Cost.** Such a request takes one more round of the log for every further 10,000 partitions that it names on one shard.
 
-**What remains.** A machine that is slow enough can still lose a lead over one question. So can many clients that each send one at the same moment.
+**Many clients at once.** Their questions still shared proposals, about twenty to each. An entry now takes no more operations once its queries name 10,000 tags, and at most eight entries are in flight.
+`many_wide_questions_are_not_answered_in_one_flush`, in `crates/server/tests/cluster/many_subscriptions.rs`, checks that.
+
+**What remains.** A machine that is slow enough can still lose a lead over a few questions.

@@ -69,7 +69,7 @@ pub(crate) struct Context {
 #[derive(Default)]
 pub(super) struct Connection {
     /// Each subscription's shard and number of tags.
-    pub subscriptions: FxHashMap<RequestId, (ShardId, usize)>,
+    pub subscriptions: BTreeMap<RequestId, (ShardId, usize)>,
     pub subscribed_tags: usize,
     pub is_congested: bool,
 }
@@ -90,10 +90,6 @@ impl Connection {
     pub fn forget(&mut self, id: RequestId) -> Option<ShardId> {
         let (shard, tags) = self.subscriptions.remove(&id)?;
         self.subscribed_tags -= tags;
-        // Only the subscriptions that it still has are counted against the node's budget.
-        if self.subscriptions.capacity() > 1024.max(8 * self.subscriptions.len()) {
-            self.subscriptions.shrink_to(2 * self.subscriptions.len());
-        }
         Some(shard)
     }
 }

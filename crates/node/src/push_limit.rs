@@ -36,7 +36,7 @@ pub(super) struct PushLimiter {
 
 #[derive(Default)]
 struct LimitedLink {
-    intervals: FxHashMap<RequestId, Duration>,
+    intervals: foldhash::HashMap<RequestId, Duration>,
     /// Responses that are not sent yet, in order.
     held: Vec<Response>,
     held_bytes: usize,

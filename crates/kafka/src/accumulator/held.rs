@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
-use rustc_hash::FxHashMap;
+use foldhash::HashMap;
 
 /// Whose batches must stay in order.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -19,12 +19,12 @@ pub enum Sender {
 pub struct Held<T> {
     batches: VecDeque<(Sender, T)>,
     /// How many each sender has here, if it has any.
-    counts: FxHashMap<Sender, usize>,
+    counts: HashMap<Sender, usize>,
 }
 
 impl<T> Default for Held<T> {
     fn default() -> Self {
-        Self { batches: VecDeque::new(), counts: FxHashMap::default() }
+        Self { batches: VecDeque::new(), counts: HashMap::default() }
     }
 }
 

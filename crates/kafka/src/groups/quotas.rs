@@ -6,7 +6,7 @@
 //! One node may come to lead every shard, and cannot refuse the groups that it takes over. So the
 //! more shards hold groups, the lower are the limits of each. Their number is fixed at the founding.
 
-use rustc_hash::FxHashMap;
+use foldhash::HashMap;
 
 pub const MAX_GROUPS: usize = 50_000;
 /// The memory for the offsets of all groups. A commit that takes no more is never refused for it.
@@ -41,8 +41,8 @@ pub struct Quotas {
     /// clocks may be wrong. But the clocks may be right, so some of them do not count for the limit.
     pub overdue_groups: usize,
     total: Amounts,
-    by_user: FxHashMap<u64, Amounts>,
-    by_group: FxHashMap<String, (u64, Amounts)>,
+    by_user: HashMap<u64, Amounts>,
+    by_group: HashMap<String, (u64, Amounts)>,
 }
 
 impl Quotas {

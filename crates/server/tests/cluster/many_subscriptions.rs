@@ -19,6 +19,10 @@ fn ask(trio: &mut Trio, request: Request) {
 }
 
 fn subscribe(trio: &mut Trio, count: usize) {
+    subscribe_as(trio, 1..=count as u64);
+}
+
+fn subscribe_as(trio: &mut Trio, ids: impl Iterator<Item = u64>) {
     let wish = Subscription {
         shard: SHARD,
         tags: vec![(TAG, None)],
@@ -27,7 +31,7 @@ fn subscribe(trio: &mut Trio, count: usize) {
         window_bytes: 8 << 20,
         push_interval_us: 0,
     };
-    (1..=count as u64).for_each(|id| ask(trio, Request::Subscribe(RequestId(id), wish.clone())));
+    ids.for_each(|id| ask(trio, Request::Subscribe(RequestId(id), wish.clone())));
 }
 
 fn publication() -> Command {
@@ -126,4 +130,37 @@ fn the_checksums_of_an_opening_count_towards_a_leaders_backlog() {
     let call = Request::Call(RequestId(0), SHARD, Command::Publish(vec![item]).into());
     (0..2).for_each(|_| ask(&mut trio, call.clone()));
     assert!(flush(&mut trio).iter().any(is_busy), "both went into one entry");
+}
+
+#[test]
+fn many_wide_questions_are_not_answered_in_one_flush() {
+    let mut trio = Trio::tuned(tagline_node::Tuning::default());
+    trio.call(Command::Advance(Stamp::ZERO));
+    let wide = Query::Describe((0..10_000).map(|index| Tag::local(SHARD, 100, index)).collect());
+    (0..100)
+        .for_each(|id| ask(&mut trio, Request::Call(RequestId(id), SHARD, wide.clone().into())));
+    let is_answer = |it: &&Response| matches!(it, Response::Answer(_, Ok(Answer::Tags(_))));
+    let answers =
+        Vec::from_iter((0..1000).map(|_| flush(&mut trio).iter().filter(is_answer).count()));
+    assert_eq!(answers.iter().sum::<usize>(), 100);
+    assert_eq!(answers.iter().find(|&&it| it > 8), None, "no heartbeat is sent meanwhile");
+}
+
+#[test]
+fn request_ids_that_collide_under_an_unseeded_hash_cost_no_more_than_others() {
+    /// FxHash multiplies by this, and then moves the top 26 bits to the bottom.
+    const FACTOR: u64 = 0xf135_7aea_2e62_a9c5;
+    let inverse =
+        (0..6).fold(FACTOR, |it, _| it.wrapping_mul(2_u64.wrapping_sub(FACTOR.wrapping_mul(it))));
+    let [ordinary, colliding] = [1, inverse].map(|step| {
+        let mut trio = Trio::new();
+        trio.call(Command::Advance(Stamp::ZERO));
+        let start = std::time::Instant::now();
+        subscribe_as(&mut trio, (1..50_000_u64).map(|it| it.wrapping_mul(step)));
+        start.elapsed()
+    });
+    assert!(
+        colliding < 10 * ordinary + std::time::Duration::from_secs(5),
+        "{colliding:?} against {ordinary:?}"
+    );
 }

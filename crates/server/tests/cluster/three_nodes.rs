@@ -25,6 +25,7 @@ pub struct Trio {
     pub bulk: Option<Vec<(NodeId, NodeId, Envelope)>>,
     tick: u32,
     last_id: u64,
+    tuning: Tuning,
 }
 
 fn identity(node: NodeId) -> Identity {
@@ -39,10 +40,15 @@ fn publication(text: &str) -> Command {
 impl Trio {
     /// Returns once the first node leads.
     pub fn new() -> Self {
+        Self::tuned(Tuning::tiny())
+    }
+
+    pub fn tuned(tuning: Tuning) -> Self {
         let disks = NODES.map(|node| (node, MemoryDisk::new(node.0.into()))).into();
         let (nodes, responses, network) =
             (BTreeMap::new(), Vec::new(), Box::new(|_, _: &mut _| true));
-        let mut trio = Self { nodes, disks, responses, network, bulk: None, tick: 0, last_id: 0 };
+        let mut trio =
+            Self { nodes, disks, responses, network, bulk: None, tick: 0, last_id: 0, tuning };
         NODES.into_iter().for_each(|node| trio.start(node));
         trio.wait_for("the first node to lead", |trio| trio.leader() == Some(NODES[0]));
         trio
@@ -66,7 +72,7 @@ impl Trio {
             shards: shards.into(),
             ..Topology::default()
         });
-        let (store, tuning) = (StoreConfig::tiny(), Tuning::tiny());
+        let (store, tuning) = (StoreConfig::tiny(), self.tuning.clone());
         let config = NodeConfig { identity: identity(node), topology, store, tuning };
         self.last_id += 1;
         let disk = Arc::new(self.disks[&node].clone());

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use foldhash::HashMap;
 use tagline_log::packed_slices::{PackedEnd, PackedSlices};
 use tagline_log::protocol::{Delivery, EndReason, MAX_WINDOW_BYTES, Response, Subscription};
 use tagline_log::shard::{ShardState, Stored};
@@ -26,8 +26,9 @@ const MAX_GATHERED_BYTES: i64 = 64 << 20;
 
 pub(crate) struct Subscriptions {
     shard: ShardId,
-    subscribers: FxHashMap<ClientRequest, Subscriber>,
-    listeners: FxHashMap<Tag, TagSubscribers>,
+    /// Clients choose the keys of these two, so their hashes are random. Nothing may depend on their order.
+    subscribers: HashMap<ClientRequest, Subscriber>,
+    listeners: HashMap<Tag, TagSubscribers>,
     /// Subscribers that have something to be sent.
     due: Vec<ClientRequest>,
     /// Subscribers that wait to be told of a frontier.
@@ -148,7 +149,7 @@ impl Subscriptions {
         cx: &mut Context,
     ) {
         let affected = self.subscribers.iter().filter(|(_, it)| is_affected(it.leader_only));
-        for asker in affected.map(|(&asker, _)| asker).collect::<Vec<_>>() {
+        for asker in affected.map(|(&asker, _)| asker).collect::<BTreeSet<_>>() {
             self.end(asker, EndReason::Moved(leader), cx);
         }
     }

@@ -13,7 +13,7 @@
 use std::num::NonZeroU32;
 
 use bytes::Buf;
-use rustc_hash::FxHashMap;
+use foldhash::HashMap;
 use tagline_log::{Command, ProducerBatch, ProducerSequence, PublishItem, Tag, format, varint};
 
 /// The format that has this packing.
@@ -81,7 +81,7 @@ pub(super) fn pack(lists: &[Vec<PublishItem>], output: &mut Vec<u8>) {
 #[derive(Default)]
 struct Producers {
     /// By source: its last number, and all of a part that is not packed each time.
-    latest: FxHashMap<u64, (u64, ProducerBatch)>,
+    latest: HashMap<u64, (u64, ProducerBatch)>,
     count: u64,
 }
 

@@ -28,6 +28,9 @@ use crate::tuning::Tuning;
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
 const CEILING_MARGIN: u64 = 2_000_000_000;
+/// An entry takes no more operations once its queries describe so many tags. They are answered in one
+/// step, in which the leader sends no heartbeat.
+const MAX_DESCRIBED_TAGS: usize = 10_000;
 
 pub(super) struct Proposer {
     shard: ShardId,
@@ -199,11 +202,16 @@ impl Proposer {
         }
         let (mut askers, mut commands, mut queries) = (Vec::new(), Vec::new(), Vec::new());
         let (mut bytes, key) = (0, self.next_value_log_key(&cx.tuning));
+        let mut described = 0;
         while bytes < cx.tuning.proposal_bytes
+            && described < MAX_DESCRIBED_TAGS
             && self.next_value_log_key(&cx.tuning) == key
             && let Some((asker, operation, weight, left_out)) = self.queue.pop_front()
         {
             bytes += weight;
+            if let Operation::Query(Query::Describe(tags)) = &operation {
+                described += tags.len();
+            }
             match operation {
                 Operation::Query(query) => queries.push((asker, query)),
                 Operation::Command(command) => {
