@@ -10,6 +10,8 @@ Members' metadata and assignments had the same flaw, with a limit for each group
 
 One user could still use up any of these limits, or the number of groups, and so shut all others out. The journal now records who founded each group, and a user who holds under a sixteenth of a limit may go beyond it. All such users together get a quarter more.
 
+Five users together could use that up too. So half of it is now divided equally among the accounts, and the test in `crates/kafka/src/groups/quotas.rs` has all the others take what they can.
+
 **Test.** `crates/kafka/src/groups/size_tests.rs`.
 
-**Cost.** A shard holds about 1,200,000 offsets of large groups, and about 200,000 ordinary members. The journal has one more kind of change, in format 17. Five users who act together can still use up the room, as can any client of a cluster that is not secured. One group is never split between pieces.
+**Cost.** A shard holds about 1,200,000 offsets of large groups, and about 200,000 ordinary members. The journal has one more kind of change, in format 17. Any client of a cluster that is not secured can still use up the room. Nothing tells its clients apart, and each may delete the others' groups anyway. One group is never split between pieces.

@@ -83,6 +83,11 @@ impl Coordinator {
         this
     }
 
+    /// Keeps some room for each of so many users.
+    pub fn handle_accounts(&mut self, accounts: usize) {
+        self.room.accounts = accounts;
+    }
+
     /// Keeps to this shard's part of the limits, if so many shards hold groups.
     pub fn among(mut self, shards: usize) -> Self {
         self.room.shards = shards;

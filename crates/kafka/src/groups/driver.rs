@@ -121,6 +121,7 @@ impl Coordinators {
         coordinator.handle_jump(Duration::ZERO, floor, moment);
         coordinator.handle_moment(Duration::ZERO, moment);
         coordinator.check_assignments(Duration::ZERO, |it| Some(seen.stream(it)?.partitions()));
+        coordinator.handle_accounts(seen.accounts.len());
         let seat = Arc::new(CoordinatorHandle {
             desk: Mutex::new(Some(CoordinatorState { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
@@ -146,6 +147,7 @@ impl Coordinators {
                     resized(&seen, &catalog).for_each(|it| coordinator.handle_resize(now, it));
                     seen = catalog;
                     coordinator.handle_format(seen.format());
+                    coordinator.handle_accounts(seen.accounts.len());
                     coordinator.handle_tick(now);
                     next_tick = now + TICK;
                 }

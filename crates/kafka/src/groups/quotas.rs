@@ -1,7 +1,8 @@
 //! What the groups of one shard may take together, and each user's part of that.
 //!
 //! Whoever comes first may use up a limit. So that this shuts nobody else out, a user who holds
-//! little may go somewhat beyond it. A group counts for the user who founded it.
+//! little may go somewhat beyond it. Half of that excess is divided equally among the cluster's
+//! accounts, so that no set of users can take another's part. A group counts for the user who founded it.
 //!
 //! One node may come to lead every shard, and cannot refuse the groups that it takes over. So the
 //! more shards hold groups, the lower are the limits of each. Their number is fixed at the founding.
@@ -37,6 +38,8 @@ pub type Amounts = [usize; 3];
 pub struct Quotas {
     /// How many shards hold groups.
     pub shards: usize,
+    /// How many users the cluster has.
+    pub accounts: usize,
     /// How many groups would have lapsed if outages and pauses counted. They are kept, since the
     /// clocks may be wrong. But the clocks may be right, so some of them do not count for the limit.
     pub overdue_groups: usize,
@@ -58,8 +61,14 @@ impl Quotas {
         let uncounted = [self.overdue_groups.min(limit / EXCESS), 0, 0][resource as usize];
         let total = self.total[resource as usize].saturating_sub(uncounted);
         let own = self.by_user.get(&user).map_or(0, |it| it[resource as usize]);
-        let excess = (limit + limit / EXCESS).saturating_sub(total);
-        limit.saturating_sub(total + reserved).max(excess.min((limit / LITTLE).saturating_sub(own)))
+        let half_excess = limit / EXCESS / 2;
+        let within = |excess: usize, share: usize| {
+            (limit + excess)
+                .saturating_sub(total)
+                .min(share.min(limit / LITTLE).saturating_sub(own))
+        };
+        let assured = within(2 * half_excess, (half_excess / self.accounts.max(1)).max(1));
+        limit.saturating_sub(total + reserved).max(within(half_excess, usize::MAX)).max(assured)
     }
 
     /// Notes what a group takes now.
@@ -83,6 +92,27 @@ impl Quotas {
         self.total = std::array::from_fn(|at| change(self.total[at], at));
         if *own == Amounts::default() {
             self.by_user.remove(&user);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_has_room_however_much_all_the_others_have_taken() {
+        for accounts in [6, 100, 5000] {
+            let mut quotas = Quotas { accounts, ..Quotas::default() };
+            for user in 0..accounts as u64 {
+                let all = [Resource::Groups, Resource::OffsetBytes, Resource::MemberBytes];
+                let left = all.map(|it| quotas.left(user, it, 0));
+                assert!(
+                    left[0] > 0 && left[1].min(left[2]) >= (32 << 20) / accounts,
+                    "{user} of {accounts}"
+                );
+                quotas.count(&user.to_string(), user, left);
+            }
         }
     }
 }
