@@ -14,3 +14,5 @@
 
 **A regression.** After the first fix, one table's 501 made `tagline job state --key` drop what other tables had, so it failed for a job whose tables have different types of key. It now passes over
 such a table if another has the key. `crates/stream/src/cli/lookup.rs` has the test.
+
+**Not a bug.** The same test saw a variant `B(())` shown as `"b"`, where serde gives `{"b":null}`. Its stored bytes and shape are those of a unit variant, and a lookup shows a value as it is stored. No other value has that text.

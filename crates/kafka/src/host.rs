@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_log::net::local::LocalNode;
-use tagline_log::{Client, NodeId, ShardId, Stamp};
+use tagline_log::{Client, NodeId, NodeMemory, ShardId, Stamp};
 use tagline_metadata::protocol::JobLatency;
 use tagline_metadata::{Admin, AdminError, Catalog, ConfirmedCatalog};
 use tagline_security::Authenticator;
@@ -28,6 +28,8 @@ pub struct Host {
     pub local: LocalNode,
     /// Where the broker's work runs.
     pub threads: Threads,
+    /// What the broker's budgets follow.
+    pub memory: NodeMemory,
     /// The shards that the node leads, and in which term.
     pub leading: watch::Receiver<BTreeMap<ShardId, u64>>,
     /// The node's copy of the catalog.

@@ -9,9 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use tagline_log::NodeMemory;
 use tokio::sync::oneshot;
 
 const MAX_BYTES: usize = 512 << 20;
+/// However small the node, the longest request must fit.
+const LEAST_BYTES: usize = 96 << 20;
 /// A connection that holds no more than this is not counted.
 const SMALL_BYTES: usize = 16 << 10;
 /// The size of all open produce requests, beyond which only connections that hold little are read.
@@ -21,6 +24,7 @@ const REQUEST_BYTES: usize = 1 << 10;
 
 #[derive(Default)]
 pub struct RequestBudget {
+    memory: NodeMemory,
     state: Mutex<State>,
     producing_bytes: AtomicUsize,
 }
@@ -42,6 +46,10 @@ pub struct Share<'a> {
 }
 
 impl RequestBudget {
+    pub fn new(memory: NodeMemory) -> Self {
+        Self { memory, ..Self::default() }
+    }
+
     pub fn share(&self) -> Share<'_> {
         Share { budget: self, counted: None, is_evicted: false, producing_bytes: 0 }
     }
@@ -67,7 +75,7 @@ impl Share<'_> {
             state.staying_bytes += bytes;
             self.counted = Some((key, eviction));
         }
-        while state.staying_bytes > MAX_BYTES {
+        while state.staying_bytes > self.budget.memory.budget(MAX_BYTES).max(LEAST_BYTES) {
             let ((bytes, _), _) = state.staying.pop_last().expect("its bytes are counted");
             state.staying_bytes -= bytes;
         }
@@ -84,7 +92,8 @@ impl Share<'_> {
     /// Whether the connection may open another produce request.
     pub fn may_produce(&self) -> bool {
         self.producing_bytes <= SMALL_BYTES
-            || self.budget.producing_bytes.load(Ordering::Relaxed) < MAX_PRODUCING_BYTES
+            || self.budget.producing_bytes.load(Ordering::Relaxed)
+                < self.budget.memory.budget(MAX_PRODUCING_BYTES)
     }
 
     /// Ends if the connection must close.
@@ -139,5 +148,15 @@ mod tests {
         assert_eq!(are_evicted, [false, true, false, false]);
         drop(shares);
         assert_eq!(budget.state.lock().staying_bytes, 0);
+    }
+
+    #[test]
+    fn a_small_node_keeps_fewer_requests() {
+        let budget = RequestBudget::new(NodeMemory::new(3 << 30));
+        let mut shares = [(); 8].map(|()| budget.share());
+        shares.iter_mut().for_each(|it| it.set(MAX_BYTES / 8));
+        assert_eq!(budget.state.lock().staying_bytes, MAX_BYTES / 4);
+        shares[0].set_producing(1, MAX_PRODUCING_BYTES / 4);
+        assert!(!shares[0].may_produce());
     }
 }

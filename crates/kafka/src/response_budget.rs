@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, poll_fn};
 use parking_lot::Mutex;
-use tagline_log::ShardId;
+use tagline_log::{NodeMemory, ShardId};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 const MAX_UNREAD_BYTES: usize = 512 << 20;
@@ -20,11 +20,13 @@ const SMALL_BYTES: usize = 16 << 10;
 /// The size of a fetch's answer while memory is short. Its first batch may exceed that.
 const SHORT_FETCH_BYTES: usize = 256 << 10;
 /// What all the fetches that are reading from the log may expect to get.
-const MAX_READING_BYTES: u32 = 256 << 20;
+const MAX_READING_BYTES: usize = 256 << 20;
 /// How long a large copy waits for its coordinator, whose shard may hang while others need the turn.
 pub const COPY_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct ResponseBudget {
+    max_unread_bytes: usize,
+    max_reading_bytes: usize,
     state: Mutex<State>,
     /// Has a permit for each byte. Whoever holds some waits only for the log.
     reading: Semaphore,
@@ -53,10 +55,19 @@ pub struct ResponsePermit<'a> {
 }
 
 impl ResponseBudget {
-    pub fn new() -> Self {
-        let reading = Semaphore::new(MAX_READING_BYTES as usize);
+    pub fn new(memory: NodeMemory) -> Self {
+        let [max_unread_bytes, max_reading_bytes] =
+            [MAX_UNREAD_BYTES, MAX_READING_BYTES].map(|it| memory.budget(it));
+        let reading = Semaphore::new(max_reading_bytes);
         let copying = Semaphore::new(1);
-        Self { state: Mutex::default(), reading, copying, doubted: Mutex::default() }
+        Self {
+            max_unread_bytes,
+            max_reading_bytes,
+            state: Mutex::default(),
+            reading,
+            copying,
+            doubted: Mutex::default(),
+        }
     }
 
     /// Counts an answer that is about to be written, unless it is small.
@@ -70,7 +81,7 @@ impl ResponseBudget {
         state.staying.insert(id, (bytes, sender));
         state.staying_bytes += bytes;
         state.held_bytes += bytes;
-        while state.staying_bytes > MAX_UNREAD_BYTES {
+        while state.staying_bytes > self.max_unread_bytes {
             let (_, (bytes, _)) = state.staying.pop_first().expect("its bytes are counted");
             state.staying_bytes -= bytes;
         }
@@ -82,7 +93,7 @@ impl ResponseBudget {
     pub async fn within<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         poll_fn(|cx| {
-            if self.state.lock().held_bytes <= MAX_UNREAD_BYTES {
+            if self.state.lock().held_bytes <= self.max_unread_bytes {
                 return work.as_mut().poll(cx);
             }
             cx.waker().wake_by_ref();
@@ -102,7 +113,8 @@ impl ResponseBudget {
 
     /// How much of `wanted` a fetch may gather now.
     pub async fn fetch_bytes(&self, wanted: usize) -> usize {
-        let is_short = self.within(async { self.state.lock().held_bytes > MAX_UNREAD_BYTES / 2 });
+        let is_short =
+            self.within(async { self.state.lock().held_bytes > self.max_unread_bytes / 2 });
         if is_short.await { wanted.min(SHORT_FETCH_BYTES) } else { wanted }
     }
 
@@ -138,7 +150,7 @@ impl ResponseBudget {
 
     /// Waits for a turn to read about so much from the log.
     async fn turn_to_read(&self, bytes: u64) -> SemaphorePermit<'_> {
-        let permits = bytes.min(MAX_READING_BYTES.into()) as u32;
+        let permits = bytes.min(self.max_reading_bytes as u64) as u32;
         self.reading.acquire_many(permits).await.expect("it is never closed")
     }
 }
@@ -171,7 +183,8 @@ mod tests {
 
     #[test]
     fn fetches_that_wait_for_a_hung_shard_leave_the_turns_to_those_of_other_shards() {
-        let (budget, hung, sound) = (&ResponseBudget::new(), ShardId(1), ShardId(2));
+        let (budget, hung, sound) =
+            (&ResponseBudget::new(NodeMemory::default()), ShardId(1), ShardId(2));
         let fetch = |shard, answer: Option<bool>| {
             Box::pin(async move {
                 let answers = |_| async move {
@@ -195,7 +208,7 @@ mod tests {
 
     #[test]
     fn large_copies_are_made_one_at_a_time_and_small_ones_do_not_wait() {
-        let budget = ResponseBudget::new();
+        let budget = ResponseBudget::new(NodeMemory::default());
         let first = budget.turn_to_copy(LARGE).now_or_never().expect("it is the first");
         assert!(budget.turn_to_copy(LARGE).now_or_never().is_none());
         assert!(budget.turn_to_copy(SMALL_BYTES).now_or_never().is_some());
@@ -205,7 +218,7 @@ mod tests {
 
     #[tokio::test]
     async fn fetches_shrink_and_then_the_oldest_unread_answer_makes_room() {
-        let budget = ResponseBudget::new();
+        let budget = ResponseBudget::new(NodeMemory::default());
         let mut answers = Vec::from_iter((0..4).map(|_| budget.hold(LARGE)));
         assert_eq!(budget.fetch_bytes(LARGE).await, SHORT_FETCH_BYTES);
         assert!(answers.iter_mut().all(|it| evicted(it).now_or_never().is_none()));
@@ -216,5 +229,15 @@ mod tests {
         assert_eq!(budget.fetch_bytes(LARGE).now_or_never(), None);
         answers.drain(..3);
         assert_eq!(budget.fetch_bytes(LARGE).await, LARGE);
+    }
+
+    #[test]
+    fn a_small_node_keeps_fewer_unread_answers() {
+        let budget = ResponseBudget::new(NodeMemory::new(3 << 30));
+        let mut answers = [(); 2].map(|()| budget.hold(LARGE));
+        assert_eq!(
+            answers.each_mut().map(|it| evicted(it).now_or_never().is_some()),
+            [true, false]
+        );
     }
 }

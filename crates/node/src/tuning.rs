@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_log::ProducerLimits;
+use tagline_log::{NodeMemory, ProducerLimits};
 
 /// Limits on what a node gathers, keeps and sends.
 #[derive(Clone, Debug)]
@@ -39,6 +39,8 @@ pub struct Tuning {
     pub quiesce_after_ticks: u64,
     /// The size of the producer table of each shard that the node founds.
     pub producers: ProducerLimits,
+    /// What the budgets for its clients follow.
+    pub memory: NodeMemory,
     /// The newest format that the node can work in.
     pub newest_format: u32,
 }
@@ -60,6 +62,7 @@ impl Default for Tuning {
             comparison_ticks: 1000,
             quiesce_after_ticks: 150,
             producers: ProducerLimits::default(),
+            memory: NodeMemory::default(),
             newest_format: tagline_log::format::newest(),
         }
     }
@@ -83,6 +86,7 @@ impl Tuning {
             comparison_ticks: 100,
             quiesce_after_ticks: 10,
             producers: ProducerLimits::default(),
+            memory: NodeMemory::default(),
             newest_format: tagline_log::format::newest(),
         }
     }

@@ -48,6 +48,7 @@ const LOCAL: &str = "this process";
 pub(crate) struct Channels {
     pub identity: Identity,
     pub started: Instant,
+    pub memory: tagline_log::NodeMemory,
     pub offers: watch::Receiver<Topology>,
     pub lacks_controller: watch::Receiver<bool>,
     pub topology: watch::Sender<Topology>,
@@ -421,12 +422,18 @@ impl Driver {
             let bytes = subscription_bytes(subscriptions, tags);
             subscribed.push(Holding { connection, is_visitor, bytes, blame: bytes as u128 });
         }
-        for connection in client_budget::excess(subscribed, client_budget::MAX_SUBSCRIPTION_BYTES) {
+        for connection in client_budget::excess(
+            subscribed,
+            self.wiring.memory.budget(client_budget::MAX_SUBSCRIPTION_BYTES),
+        ) {
             let from = &self.clients[&connection].from;
             tracing::warn!(from, "ended a client's subscriptions, since the node has too many");
             self.node.refuse_subscriptions(connection);
         }
-        for connection in client_budget::excess(unread, client_budget::MAX_UNREAD_BYTES) {
+        for connection in client_budget::excess(
+            unread,
+            self.wiring.memory.budget(client_budget::MAX_UNREAD_BYTES),
+        ) {
             let reason = "the node holds too many unread responses";
             tracing::warn!(from = self.clients[&connection].from, reason, "closed a connection");
             self.disconnect(connection);

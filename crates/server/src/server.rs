@@ -61,7 +61,7 @@ impl Server {
     pub fn start(
         ServerConfig { dir, listener, membership, uses_io_uring, node: config }: ServerConfig,
     ) -> Result<Self, StartError> {
-        let identity = config.identity.clone();
+        let (identity, memory) = (config.identity.clone(), config.tuning.memory);
         let started = std::time::Instant::now();
         let disk = FileDisk::open(&dir)?.with_wal_cache(config.store.wal_cache_bytes);
         let mut node = Node::open(Arc::new(disk), config, rand::random(), now(started))?;
@@ -82,6 +82,7 @@ impl Server {
         let wiring = Channels {
             identity: identity.clone(),
             started,
+            memory,
             offers,
             lacks_controller,
             topology: topology_in,

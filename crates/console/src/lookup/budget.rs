@@ -3,26 +3,34 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-pub(super) const MAX_MEMORY_MIB: usize = 1024;
+use tagline_log::NodeMemory;
+
+const MAX_MEMORY_MIB: usize = 1024;
 
 /// One copy's part of the total. It is given back when this is dropped.
 #[derive(Default)]
 pub(super) struct MemoryShare {
+    memory: NodeMemory,
     total_bytes: Rc<Cell<usize>>,
     own_bytes: usize,
 }
 
 impl MemoryShare {
+    /// The first share on a node with this memory.
+    pub fn new(memory: NodeMemory) -> Self {
+        Self { memory, total_bytes: Rc::default(), own_bytes: 0 }
+    }
+
     /// An empty share of the same total.
     pub fn another(&self) -> Self {
-        Self { total_bytes: self.total_bytes.clone(), own_bytes: 0 }
+        Self { memory: self.memory, total_bytes: self.total_bytes.clone(), own_bytes: 0 }
     }
 
     /// Notes the copy's size. False if it has grown beyond what the others leave.
     pub fn resize(&mut self, bytes: usize) -> bool {
         let before = std::mem::replace(&mut self.own_bytes, bytes);
         self.total_bytes.update(|total| total - before + bytes);
-        bytes <= before || self.total_bytes.get() <= MAX_MEMORY_MIB << 20
+        bytes <= before || self.total_bytes.get() <= self.memory.budget(MAX_MEMORY_MIB << 20)
     }
 }
 

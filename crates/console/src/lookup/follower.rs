@@ -12,7 +12,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reply;
-use super::budget::{MAX_MEMORY_MIB, MemoryShare};
+use super::budget::MemoryShare;
 use super::ends::EndFinder;
 use super::rounds::Rounds;
 use crate::Problem;
@@ -94,8 +94,8 @@ fn too_much_changelog() -> Problem {
 }
 
 fn no_room() -> Problem {
-    let why = format!(
-        "with this table, the node's copies would take over {MAX_MEMORY_MIB} MiB; ask another"
-    );
+    let why =
+        "with this table, the node's copies would take over their part of its memory; ask another"
+            .into();
     Problem(StatusCode::SERVICE_UNAVAILABLE, why)
 }

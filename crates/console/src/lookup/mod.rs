@@ -18,7 +18,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use tagline_dataflow::inspect::{Found, TableReplica};
-use tagline_log::Client;
+use tagline_log::{Client, NodeMemory};
 use tagline_metadata::Job;
 use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot};
@@ -48,7 +48,7 @@ pub struct Lookups(mpsc::UnboundedSender<Request>);
 
 impl Lookups {
     /// Starts the thread. `connect` is called within its runtime.
-    pub fn start(connect: impl FnOnce() -> Client) -> io::Result<Self> {
+    pub fn start(memory: NodeMemory, connect: impl FnOnce() -> Client) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let client = {
             let _inside = runtime.enter();
@@ -56,7 +56,9 @@ impl Lookups {
         };
         let (sender, requests) = mpsc::unbounded_channel();
         let thread = std::thread::Builder::new().name("lookups".into());
-        thread.spawn(move || LocalSet::new().block_on(&runtime, dispatch(client, requests)))?;
+        thread.spawn(move || {
+            LocalSet::new().block_on(&runtime, dispatch(client, memory, requests))
+        })?;
         Ok(Self(sender))
     }
 
@@ -75,9 +77,13 @@ impl Lookups {
 }
 
 /// Hands each request to the follower of its table, which is replaced when the job is.
-async fn dispatch(client: Client, mut requests: mpsc::UnboundedReceiver<Request>) {
+async fn dispatch(
+    client: Client,
+    memory: NodeMemory,
+    mut requests: mpsc::UnboundedReceiver<Request>,
+) {
     let mut followers = BTreeMap::<_, (u32, Keys)>::new();
-    let memory = budget::MemoryShare::default();
+    let memory = budget::MemoryShare::new(memory);
     while let Some(Request { job, table, key, reply }) = requests.recv().await {
         let name = (job.id, table);
         if !followers.get(&name).is_some_and(|it| it.0 >= job.revision && !it.1.is_closed()) {

@@ -83,6 +83,7 @@ pub struct Accumulator {
     headroom: Arc<Mutex<Headroom>>,
     job_latencies: Mutex<JobLatencies>,
     inboxes: Mutex<FxHashMap<QueueKey, Inbox>>,
+    max_waiting_bytes: usize,
     bulk_bytes: Arc<AtomicUsize>,
     other_bytes: Arc<AtomicUsize>,
 }
@@ -91,7 +92,16 @@ impl Accumulator {
     pub fn new(host: &Host, headroom: Arc<Mutex<Headroom>>) -> Arc<Self> {
         let (node, threads) = (host.local.clone(), host.threads.clone());
         let (job_latencies, inboxes, bulk_bytes, other_bytes) = Default::default();
-        Arc::new(Self { node, threads, headroom, job_latencies, inboxes, bulk_bytes, other_bytes })
+        Arc::new(Self {
+            node,
+            threads,
+            headroom,
+            job_latencies,
+            inboxes,
+            max_waiting_bytes: host.memory.budget(MAX_WAITING_BYTES),
+            bulk_bytes,
+            other_bytes,
+        })
     }
 
     /// Queues one or more batches of one stream for a shard. The result gives their fates.
@@ -121,9 +131,9 @@ impl Accumulator {
 
     fn make_room(&self, submission: &Submission) -> Option<Room> {
         let (waiting, limit) = match (submission.priority, submission.batches[0].is_input) {
-            (Priority::Bulk, _) => (&self.bulk_bytes, MAX_WAITING_BYTES),
-            (_, true) => (&self.other_bytes, MAX_WAITING_BYTES + INPUT_RESERVE_BYTES),
-            _ => (&self.other_bytes, MAX_WAITING_BYTES),
+            (Priority::Bulk, _) => (&self.bulk_bytes, self.max_waiting_bytes),
+            (_, true) => (&self.other_bytes, self.max_waiting_bytes + INPUT_RESERVE_BYTES),
+            _ => (&self.other_bytes, self.max_waiting_bytes),
         };
         let bytes = submission.batches.iter().map(ProducedBatch::weight).sum();
         let fits = waiting.fetch_add(bytes, Relaxed) + bytes <= limit;

@@ -83,6 +83,12 @@ impl Coordinator {
         this
     }
 
+    /// Keeps to the limits of a node with this memory.
+    pub fn within(mut self, memory: tagline_log::NodeMemory) -> Self {
+        self.room.memory = memory;
+        self
+    }
+
     /// Keeps some room for each of so many users.
     pub fn handle_accounts(&mut self, accounts: usize) {
         self.room.accounts = accounts;

@@ -114,8 +114,9 @@ impl Coordinators {
         let (mut journal, ledger) = GroupLog::take_over(client, shard, term).await?;
         let shards = self.host.catalog.borrow().first_shards().len();
         let (floor, moment) = (journal.offset_floor().await?, journal.moment().await?);
-        let mut coordinator =
-            Coordinator::resume(Duration::ZERO, journal.instance(), ledger).among(shards);
+        let mut coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger)
+            .among(shards)
+            .within(self.host.memory);
         let mut seen = self.host.catalog.borrow().clone();
         coordinator.handle_format(seen.format());
         coordinator.handle_jump(Duration::ZERO, floor, moment);

@@ -8,6 +8,7 @@
 //! more shards hold groups, the lower are the limits of each. Their number is fixed at the founding.
 
 use foldhash::HashMap;
+use tagline_log::NodeMemory;
 
 pub const MAX_GROUPS: usize = 50_000;
 /// The memory for the offsets of all groups. A commit that takes no more is never refused for it.
@@ -38,6 +39,7 @@ pub type Amounts = [usize; 3];
 pub struct Quotas {
     /// How many shards hold groups.
     pub shards: usize,
+    pub memory: NodeMemory,
     /// How many users the cluster has.
     pub accounts: usize,
     /// How many groups would have lapsed if outages and pauses counted. They are kept, since the
@@ -51,7 +53,8 @@ pub struct Quotas {
 impl Quotas {
     /// What one of the limits comes to on this shard.
     pub fn share_of(&self, limit: usize) -> usize {
-        limit * WHOLE_SHARDS / self.shards.clamp(WHOLE_SHARDS, MAX_DIVISOR)
+        let share = self.memory.budget(limit) * WHOLE_SHARDS / self.shards.max(WHOLE_SHARDS);
+        share.max(limit * WHOLE_SHARDS / MAX_DIVISOR)
     }
 
     /// How much more the groups of `user` may take, if a part of the limit is `reserved` for others.
@@ -114,5 +117,13 @@ mod tests {
                 quotas.count(&user.to_string(), user, left);
             }
         }
+    }
+
+    #[test]
+    fn a_small_node_holds_less_for_groups_but_still_one_of_the_largest() {
+        let memory = NodeMemory::new(3 << 30);
+        let share =
+            |shards| Quotas { shards, memory, ..Quotas::default() }.share_of(MAX_MEMBER_BYTES);
+        assert_eq!([4, 1000].map(share), [64 << 20, 16 << 20]);
     }
 }

@@ -113,7 +113,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };
     let store = StoreConfig { is_read_only: !is_confirmed, ..store };
-    let config = NodeConfig { identity, topology, store, tuning: Tuning::default() };
+    let memory = tagline_log::NodeMemory::new(tagline_stream::cli::machine_memory_bytes());
+    let config =
+        NodeConfig { identity, topology, store, tuning: Tuning { memory, ..Tuning::default() } };
     let mut server = Server::start(ServerConfig {
         dir: args.dir.clone(),
         listener,
@@ -134,7 +136,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let connections = server.take_foreign_connections().expect("a new server has them");
     let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
-    let lookups = tagline_console::Lookups::start(|| server.client())?;
+    let lookups = tagline_console::Lookups::start(memory, || server.client())?;
     let topologies = server.topology();
     let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_SURVEYS);
     let mut agent = Agent::start(server, &cluster, args.dir, node.clone(), survey_sender);
@@ -164,6 +166,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         client,
         local,
         threads,
+        memory,
         leading,
         catalog,
         job_latencies: agent.job_latencies(),
