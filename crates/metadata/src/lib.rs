@@ -17,6 +17,7 @@ mod reassignment;
 mod report;
 mod rolling_restart;
 pub mod status;
+pub mod stopped_jobs;
 mod survey_request;
 pub mod ticker;
 mod viewer;

@@ -7,6 +7,7 @@
 mod catalog_follower;
 mod catalog_log;
 mod commit_points;
+mod follow_ups;
 mod mover;
 mod new_shards;
 mod read_back;

@@ -22,8 +22,9 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use super::catalog_follower::{Gap, Progress};
 use super::catalog_log::CatalogLog;
+use super::follow_ups::FollowUp;
 use super::read_back::ReadBack;
-use super::{Leading, offer, redial, revocations};
+use super::{Leading, offer, redial};
 use crate::retention::Sizes;
 use crate::{Asker, TICK};
 
@@ -73,8 +74,8 @@ pub(super) struct RequestHandler {
     office: Option<CatalogLog>,
     /// Questions that are parked, or that the controller has yet to answer.
     open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
-    /// Those of them that take a user's access away.
-    revoking: BTreeSet<Asker>,
+    /// What must follow some of their edits, before those are confirmed.
+    follow_ups: BTreeMap<Asker, FollowUp>,
     /// Beats that wait for this node to become the controller, oldest first.
     parked: VecDeque<(Instant, Asker, WorkerHeartbeat)>,
     /// The controller's last question on each connection, whether or not it has been answered.
@@ -110,7 +111,7 @@ impl RequestHandler {
             was_heard,
             office: None,
             open: BTreeMap::new(),
-            revoking: BTreeSet::new(),
+            follow_ups: BTreeMap::new(),
             parked: VecDeque::new(),
             lines: BTreeMap::new(),
             reached: BTreeMap::new(),
@@ -227,9 +228,11 @@ impl RequestHandler {
         {
             return self.call_back(beat.id, Question { connection, presence, body, reply });
         }
-        if self.office.is_some() && request.as_ref().is_some_and(revocations::is_revocation) {
-            self.revoking.retain(|it| self.open.contains_key(it));
-            self.revoking.insert(asker);
+        if self.office.is_some()
+            && let Some(follow_up) = request.as_ref().and_then(FollowUp::of)
+        {
+            self.follow_ups.retain(|it, _| self.open.contains_key(it));
+            self.follow_ups.insert(asker, follow_up);
         }
         match self.answer(asker, request) {
             Some(answer) => drop(reply.send(encode(&answer))),
@@ -363,11 +366,13 @@ impl RequestHandler {
 
     fn reply(&mut self, asker: Asker, answer: &Reply) {
         let Some(reply) = self.open.remove(&asker) else { return };
-        let (true, &Reply::Edited(Ok(version))) = (self.revoking.remove(&asker), answer) else {
+        let (Some(follow_up), &Reply::Edited(Ok(version))) =
+            (self.follow_ups.remove(&asker), answer)
+        else {
             return drop(reply.send(encode(answer)));
         };
-        let topology = self.catalogs.live.borrow().topology();
-        let confirmed = revocations::confirm(self.client.clone(), self.id, topology, version);
+        let catalog = self.catalogs.live.borrow().clone();
+        let confirmed = follow_up.run(self.client.clone(), self.id, catalog, version);
         tokio::spawn(async move { drop(reply.send(encode(&confirmed.await))) });
     }
 }

@@ -4,10 +4,9 @@ use std::io::{IsTerminal, Write, stderr, stdin};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::join_all;
-use tagline_log::Command;
+use tagline_log::{Failure, Refusal};
 use tagline_metadata::status::{JobStatus, Status};
-use tagline_metadata::{Admin, AdminError, Edit};
+use tagline_metadata::{Admin, AdminError, Edit, stopped_jobs};
 use tagline_sql::{PLAN_PARAM, QUERY_PARAM};
 use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 use tokio::time::{sleep, timeout};
@@ -96,22 +95,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Has the log refuse the commits of a worker that has not heard of the stop, which made this `version`. Claims
-/// are versions too, so a later start is not hindered.
+/// Tries until the tasks are fenced, for the stop that made this `version`.
 async fn fence_tasks(admin: &Admin, name: &str, version: u64) -> anyhow::Result<()> {
     let token = rand::random();
     loop {
         let catalog = &admin.catalog_with(version).await?;
-        let job = catalog.job(name).filter(|it| !it.running && it.plan.connector.is_none());
-        let Some(job) = job else { return Ok(()) };
-        let outgoing = catalog.outgoing(job);
-        let fences = outgoing.iter().chain([&**job]).flat_map(|job| {
-            job.tasks().map(move |(task, _)| {
-                let fence = Command::Fence { writer: task.writer(), claim: version, token };
-                admin.client().call(catalog.home(job.changelog(task.index)), fence)
-            })
-        });
-        if join_all(fences).await.iter().all(Result::is_ok) {
+        let fenced = stopped_jobs::fence(admin.client(), catalog, name, version, token).await;
+        // For a user, who may not fence, the controller has done so before it confirmed the edit.
+        if let Ok(()) | Err((_, Failure::Refused(Refusal::Forbidden))) = fenced {
             return Ok(());
         }
         sleep(FENCE_PAUSE).await;

@@ -4,6 +4,7 @@ mod command_line;
 mod expiry;
 mod harness;
 mod http;
+mod jobs;
 mod kafka;
 mod native;
 mod options;

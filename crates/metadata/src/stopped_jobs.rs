@@ -1,0 +1,29 @@
+//! Fencing the tasks of a job that has been stopped. Only a member of the cluster may do that.
+
+use futures::TryFutureExt;
+use futures::future::join_all;
+use tagline_log::{Client, Command, Failure, ShardId};
+
+use crate::Catalog;
+
+/// Has the log refuse the commits of a worker that has not heard of the stop, which made this `version`.
+/// Claims are versions too, so a later start is not hindered. An error names a shard that has not confirmed.
+pub async fn fence(
+    client: &Client,
+    catalog: &Catalog,
+    name: &str,
+    version: u64,
+    token: u64,
+) -> Result<(), (ShardId, Failure)> {
+    let job = catalog.job(name).filter(|it| !it.running && it.plan.connector.is_none());
+    let Some(job) = job else { return Ok(()) };
+    let mut fences = Vec::new();
+    for job in catalog.outgoing(job).iter().chain([&**job]) {
+        for (task, _) in job.tasks() {
+            let shard = catalog.home(job.changelog(task.index));
+            let fence = Command::Fence { writer: task.writer(), claim: version, token };
+            fences.push(client.call(shard, fence).map_err(move |failure| (shard, failure)));
+        }
+    }
+    join_all(fences).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+}
