@@ -3,6 +3,7 @@
 //!
 //! `SINK_SEEDS=7..8 cargo test -p tagline-connect` replays a seed.
 
+mod keyed;
 mod model;
 
 use std::cell::RefCell;
@@ -30,15 +31,14 @@ fn seeds() -> Range<u64> {
 async fn run_task(
     member: Member<'_>,
     claim: u64,
-    has_rejects: bool,
+    [has_key, has_rejects]: [bool; 2],
     errors: &RefCell<Vec<String>>,
 ) {
     let limit = RowLimit::default();
     loop {
         let fence = member.world.borrow_mut().rng.random();
         let owner = Owner { cluster: member.cluster.to_string(), claim, fence };
-        let policy =
-            Policy { has_key: false, has_rejects, rewind: Duration::from_millis(REWIND_MS) };
+        let policy = Policy { has_key, has_rejects, rewind: Duration::from_millis(REWIND_MS) };
         let Err(stop) =
             attempt(&member, Connection::open(member.world, fence), &owner, policy, &limit).await;
         errors.borrow_mut().push(stop.to_string());
@@ -122,7 +122,7 @@ fn play(seed: u64, bad_share: f64, has_rejects: bool, has_restore: bool) -> (Wor
         if needs_task {
             let member = Member { world: &world, cluster, report: RefCell::default() };
             tasks.push((
-                run_task(member, u64::from(step) + 1, has_rejects, &errors).boxed_local(),
+                run_task(member, u64::from(step) + 1, [false, has_rejects], &errors).boxed_local(),
                 0,
                 cluster,
             ));

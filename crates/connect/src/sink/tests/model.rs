@@ -30,6 +30,8 @@ pub struct Partition {
     pub gaps: OffsetGaps,
     pub trimmed: Stamp,
     pub held: Stamp,
+    pub compacted_below: u64,
+    pub tombstones_dropped_below: u64,
 }
 
 #[derive(Clone, Default)]
@@ -76,7 +78,7 @@ impl Partition {
 }
 
 impl World {
-    fn slice(&mut self, offset: u64, count: u32, data: Bytes) -> Slice {
+    pub fn slice(&mut self, offset: u64, count: u32, data: Bytes) -> Slice {
         self.now_ms += 1;
         let mark = SliceMeta { stamp: Stamp(self.now_ms), offset, count, ..SliceMeta::default() };
         Slice { tag: TAG, shard: TAG.anchor(), mark, data }
@@ -153,6 +155,8 @@ impl Cluster for Member<'_> {
             trimmed: it.trimmed,
             gaps: it.gaps.clone(),
             held: Some(it.held),
+            compacted: 0..it.compacted_below,
+            tombstones_dropped_below: it.tombstones_dropped_below,
             ..Extent::default()
         };
         self.on_log(|log| (0..).zip(log.partitions.iter().map(extent)).collect()).await
@@ -171,15 +175,18 @@ impl Cluster for Member<'_> {
     fn read(
         &self,
         partition: u32,
-        _: Range<u64>,
+        Range { end: compacted_end, .. }: Range<u64>,
         after: Stamp,
     ) -> impl Stream<Item = Result<Batch, Stop>> {
         futures::stream::try_unfold(after, move |after| async move {
             let next = self.on_log(|log| {
-                let Partition { slices, gaps, trimmed, .. } = &log.partitions[partition as usize];
-                let slices =
+                let Partition { slices, gaps, trimmed, compacted_below, .. } =
+                    &log.partitions[partition as usize];
+                let slices: Vec<Slice> =
                     slices.iter().filter(|it| it.mark.stamp > after).take(3).cloned().collect();
-                (*trimmed <= after).then(|| Batch {
+                let is_overtaken = *compacted_below > compacted_end
+                    && slices.first().is_some_and(|it| it.mark.offset < *compacted_below);
+                (*trimmed <= after && !is_overtaken).then(|| Batch {
                     slices,
                     gaps: vec![(TAG, gaps.clone())],
                     ..Batch::default()
@@ -379,7 +386,9 @@ impl Table for Connection<'_> {
 
     async fn write(&mut self, rows: &[Row]) -> Result<Result<(), Misfit>, Stop> {
         self.run(|_| Some(())).await?;
-        let text = |row: &Row| String::from_utf8_lossy(row.value.as_ref().unwrap()).into_owned();
+        let text = |row: &Row| {
+            String::from_utf8_lossy(row.value.as_ref().or(row.key.as_ref()).unwrap()).into_owned()
+        };
         if rows.iter().any(|row| text(row).starts_with("bad")) {
             return Ok(Err(Misfit("it is bad".into())));
         }
