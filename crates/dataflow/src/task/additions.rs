@@ -31,23 +31,23 @@ pub(super) fn separate_feeds(inputs: &mut Inputs, binding: &Binding, graph: &Gra
     }
 }
 
-/// The senders of a shuffle that have partitions only of those of its inputs that upgrades have added.
+/// The senders of a shuffle that have partitions of inputs that upgrades have added, each with how many inputs those are.
 pub(super) fn revived_senders(
     planned: &PlannedJob,
     binding: &Binding,
     graph: &Graph,
     shuffle: &Shuffle,
-) -> BTreeSet<u32> {
-    let readers = |is_added: bool| {
-        let inlets = graph.inlets.iter().zip(&graph.source_clocks);
-        let feeding = inlets.filter(|it| shuffle.from == 0 && shuffle.sent.follows(it.1));
-        let streams = feeding
-            .map(|it| &it.0.stream)
-            .filter(|it| binding.input_added_at(it).is_some() == is_added);
-        let widest = streams.map(|it| planned.partitions_of(it)).max().unwrap_or(0);
-        BTreeSet::from_iter(planned.layout.stages[0].owners.iter().copied().take(widest as usize))
-    };
-    &readers(true) - &readers(false)
+) -> BTreeMap<u32, u32> {
+    let inlets = graph.inlets.iter().zip(&graph.source_clocks);
+    let feeding = inlets.filter(|it| shuffle.from == 0 && shuffle.sent.follows(it.1));
+    let mut revived = BTreeMap::new();
+    for stream in feeding.map(|it| &it.0.stream).filter(|it| binding.input_added_at(it).is_some()) {
+        let owners = planned.layout.stages[0].owners.iter().copied();
+        for reader in BTreeSet::from_iter(owners.take(planned.partitions_of(stream) as usize)) {
+            *revived.entry(reader).or_default() += 1;
+        }
+    }
+    revived
 }
 
 /// The stores with which a task receives shuffles.

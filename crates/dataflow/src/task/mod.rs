@@ -172,7 +172,7 @@ impl Task {
                     number,
                     Watermark::least(sent),
                     grain,
-                    revived.contains(&number),
+                    revived.get(&number).copied().unwrap_or(0),
                 );
                 let [senders, receivers] =
                     [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);

@@ -7,14 +7,15 @@
 //! Each slice reaches every receiver. So if no result waits for a watermark, as with a process that has no
 //! timers, all senders together announce it at a fixed rate, however many tasks the job has.
 //!
-//! A sender without a partition says that its time has ended, and an upgrade may then give it a partition of a new
-//! input. Such a *revived* sender has an earlier end of time, so that receivers can ignore what it said before.
+//! A sender whose partitions have ended, or that has none, says that its time has ended. An upgrade may then give it a
+//! partition of a new input. Such a *revived* sender has an earlier end of time for each such input, so that receivers
+//! can ignore what it said before.
 //!
 //! ```text
 //! slice = sender, watermark
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_log::Tag;
@@ -32,8 +33,14 @@ const MAX_STAGGER: Duration = Duration::from_secs(2);
 const UNAWAITED_PAIR_TIME: Duration = Duration::from_millis(1);
 /// A job with no more pairs than this announces every watermark as often as its commits allow.
 const FEW_PAIRS: u64 = 100;
-/// What a revived sender announces for the end of time.
+/// A watermark from here on means that time has ended. Lateness can put it a little below `Time::MAX`.
+pub(super) const ENDED: Time = Time::MAX / 4;
 const REVIVED_END: Time = Time::MAX / 2;
+
+/// What a sender announces for the end of time, if it has been revived so often.
+fn end_of_time(revivals: u32) -> Time {
+    if revivals == 0 { Time::MAX } else { REVIVED_END - Time::from(revivals) }
+}
 
 /// How long a sender waits before it passes on the end of a window. Each has a message for every
 /// receiver then, so in a large job they go one after another. A small job does not wait.
@@ -63,13 +70,13 @@ pub(super) struct WatermarkSender {
 }
 
 impl WatermarkSender {
-    pub fn new(tag: Tag, sender: u32, clock: Watermark, grain: Time, is_revived: bool) -> Self {
+    pub fn new(tag: Tag, sender: u32, clock: Watermark, grain: Time, revivals: u32) -> Self {
         Self {
             tag,
             sender,
             clock,
             grain,
-            end: if is_revived { REVIVED_END } else { Time::MAX },
+            end: end_of_time(revivals),
             reached: Time::MIN,
             announced: Time::MIN,
             period: Duration::ZERO,
@@ -109,7 +116,7 @@ impl WatermarkSender {
 /// The watermarks of all senders of one shuffle, and the clock that shows the least of them.
 pub(super) struct WatermarkMerger {
     senders: u32,
-    revived: BTreeSet<u32>,
+    revived: BTreeMap<u32, u32>,
     latest: Table<u32, Time>,
     /// How many senders are at each watermark.
     census: BTreeMap<Time, u32>,
@@ -117,7 +124,7 @@ pub(super) struct WatermarkMerger {
 }
 
 impl WatermarkMerger {
-    pub fn new(senders: u32, revived: BTreeSet<u32>, clock: Watermark) -> Self {
+    pub fn new(senders: u32, revived: BTreeMap<u32, u32>, clock: Watermark) -> Self {
         Self { senders, revived, latest: Table::new(), census: BTreeMap::new(), clock }
     }
 
@@ -127,10 +134,11 @@ impl WatermarkMerger {
 
     /// The watermark that a sender's announcement stands for.
     fn meaning(&self, sender: u32, announced: Time) -> Time {
-        match announced {
-            _ if announced < REVIVED_END || !self.revived.contains(&sender) => announced,
-            REVIVED_END => Time::MAX,
-            _ => Time::MIN,
+        match self.revived.get(&sender) {
+            _ if announced < ENDED => announced,
+            Some(&revivals) if announced > end_of_time(revivals) => Time::MIN,
+            _ if announced <= REVIVED_END => Time::MAX,
+            _ => announced,
         }
     }
 
@@ -160,8 +168,10 @@ impl WatermarkMerger {
 
     pub fn note(&mut self, step: &mut OperatorContext, sender: u32, announced: Time) {
         let before = self.latest.get(&sender).map_or(Time::MIN, |it| *it);
+        // This task may be upgraded after the sender, which will not say that again.
+        let has_ended_again = (ENDED..=REVIVED_END).contains(&announced) && announced < before;
         let [before, watermark] = [before, announced].map(|it| self.meaning(sender, it));
-        if watermark > before {
+        if watermark > before || has_ended_again {
             self.latest.insert(&sender, announced);
             self.shift(step, before, watermark);
         }

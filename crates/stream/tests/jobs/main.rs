@@ -4,6 +4,7 @@ mod aged_timers;
 mod batches;
 mod clock_leaps;
 mod deferred_timers;
+mod ended_partitions;
 mod evolving_state;
 mod evolving_types;
 mod fingerprints;

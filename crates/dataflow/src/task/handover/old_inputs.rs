@@ -20,6 +20,7 @@ use crate::graph::forward::{ItemHeader, ItemKind};
 use crate::plan::PlannedJob;
 use crate::task::forwarding::Channel;
 use crate::task::inputs::Input;
+use crate::task::watermarks::ENDED;
 use crate::task::{Origin, Task};
 
 /// What each old sender has said last, in each tag of watermarks or ages. It is not saved: the new senders
@@ -194,6 +195,10 @@ impl Task {
             (self.lanes[0].graph.shuffles[shuffle].from, self.lanes[0].graph.shuffles[shuffle].to);
         let (ancestry, known) =
             (self.wiring.ancestry.as_ref().ok_or(DecodeError)?, &mut self.handover.old_senders);
+        // The sender may have been revived, or its child have gained a partition. If not, that soon says the same.
+        if from == 0 && time >= ENDED && tag != ancestry.old.ages(shuffle, to) {
+            return Ok(());
+        }
         known.entry((tag, sender)).and_modify(|it| *it = time.max(*it)).or_insert(time);
         for &child in ancestry.children[from].get(sender as usize).ok_or(DecodeError)? {
             let parents = ancestry.parents[from][child as usize].iter().copied();

@@ -3,7 +3,7 @@
 //! Each partition decides which of its events are late. One that started with no watermark would take an event
 //! for a closed window as punctual, and the window would be written again. So a task that closes saves the
 //! watermarks of its partitions, and a new partition starts at the least that its task's parents had in the
-//! same stream. No receiver's watermark has passed that.
+//! same stream. No receiver's watermark has passed that. If all of those have ended, it starts with none after all.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use tagline_state::Time;
 use super::parents::Parent;
 use crate::task::Task;
 use crate::task::inputs::Input;
+use crate::task::watermarks::ENDED;
 use crate::watermark::Watermark;
 
 /// A partition's key in [`Task::received`]. No stream has space 0, so it is above the number of any shuffle.
@@ -56,7 +57,8 @@ impl Task {
             }
         }
         for tag in self.source_clocks().into_keys() {
-            let time = saved.get(&key(tag)).copied().or_else(|| *least.get(&tag.space())?);
+            let inherited = || least.get(&tag.space())?.filter(|&it| it < ENDED);
+            let time = saved.get(&key(tag)).copied().or_else(inherited);
             time.into_iter().for_each(|time| self.received.insert(&key(tag), time));
         }
     }

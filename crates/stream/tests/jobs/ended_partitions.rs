@@ -1,0 +1,74 @@
+//! A partition that is added beside one that has ended must still hold time back.
+
+use std::time::Duration;
+
+use tagline_stream::{
+    Decoded, Definition, Job, Rehearsal, RescaleSpec, Sink, Source, Stream, Time, Window,
+};
+
+use crate::rehearse;
+
+/// A record is a time, and says whether it is an event.
+fn read(job: &mut Job, stream: &str) -> Stream<u32> {
+    job.read(Source::new(stream, |message| {
+        let (time, is_event) = serde_json::from_slice(message.value.unwrap()).unwrap();
+        Ok(if is_event { Decoded::Event(7, time) } else { Decoded::Heartbeat(time) })
+    }))
+}
+
+const STREAMS: [&str; 3] = ["a", "b", "c"];
+
+fn count<const INPUTS: usize, const IS_SESSION: bool>(job: &mut Job) {
+    let events = STREAMS[..INPUTS].iter().map(|it| read(job, it)).reduce(Stream::merge).unwrap();
+    let (keyed, span) = (events.key_by(u32::clone), Duration::from_millis(100));
+    let rows =
+        if IS_SESSION { keyed.sessions(span).count("n") } else { keyed.tumbling(span).count("n") };
+    rows.write(Sink::json("out"));
+}
+
+fn send(job: &mut Rehearsal, stream: &str, partition: u32, record: (Time, bool)) {
+    job.send_batch(stream, partition, [(None, Some(&serde_json::to_vec(&record).unwrap()[..]))]);
+    job.run();
+}
+
+/// Has each partition in turn get an event and pass its window, which must give one row in the end.
+fn assert_all_hold_time(job: &mut Rehearsal, stream: &str, partitions: &[u32], time: Time) {
+    for &partition in partitions {
+        assert!(job.take_records("out").is_empty(), "a window closed before {stream} {partition}");
+        send(job, stream, partition, (time, true));
+        send(job, stream, partition, (time + 500, false));
+    }
+    let rows = job.take::<Window<u32, usize>>("out");
+    assert_eq!(Vec::from_iter(rows.iter().map(|it| it.value)), [partitions.len()]);
+}
+
+#[test]
+fn a_partition_that_a_rescale_adds_is_not_born_ended() {
+    for define in [count::<1, false>, count::<1, true>] {
+        for (tasks, ended) in [(4, 0), (4, 1), (2, 1), (1, 0)] {
+            let mut job = rehearse(define, 2, tasks);
+            send(&mut job, "a", ended, (Time::MAX, false));
+            assert_all_hold_time(&mut job, "a", &[1 - ended], 1_000);
+            let spec = RescaleSpec { input_partitions: Some(4), ..RescaleSpec::tasks(tasks) };
+            job.rescale_with(&spec).unwrap();
+            for time in [2_000, 3_000] {
+                assert_all_hold_time(&mut job, "a", &[1 - ended, 2, 3], time);
+                job.crash();
+            }
+        }
+    }
+}
+
+#[test]
+fn each_input_that_is_added_beside_ended_partitions_holds_windows_open() {
+    let windows: [fn(&mut Job); 3] = [count::<1, false>, count::<2, false>, count::<3, false>];
+    for versions in [windows, [count::<1, true>, count::<2, true>, count::<3, true>]] {
+        let mut job = rehearse(versions[0], 3, 6);
+        for at in 1..3 {
+            (1..3).for_each(|it| send(&mut job, STREAMS[at - 1], it, (Time::MAX, false)));
+            job.upgrade(Definition::new("test", versions[at]).version(1 + at as u32)).unwrap();
+            send(&mut job, STREAMS[at - 1], 0, (Time::MAX, false));
+            assert_all_hold_time(&mut job, STREAMS[at], &[0, 1, 2], 1_000 * at as Time);
+        }
+    }
+}
