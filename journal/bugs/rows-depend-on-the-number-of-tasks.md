@@ -22,3 +22,11 @@ the log's order breaks ties, and the last events of a quiet stream would otherwi
 **Tests.** The three excused tests in `stream/tests/jobs/outages` now compare all rows across rescales, and between 2 and 10 tasks. They failed before, as did the last two of `side_by_side.rs`.
 
 **What remains,** by reading. A timer of one side may set a timer of the other for a time that the other's watermark has passed. Another key's event can then change which of two timers fires first.
+
+## The number of tasks at the start
+
+Five of 180 generated jobs gave other rows with 19 tasks than with one. In each, some events were only relayed through a middle stage, which made others. The next sorter breaks ties by sender, and within a sender by arrival,
+so a key's order depended on whether its task was also the relay's. Ranking relayed events by their partition would need that in every shuffled event, and another shape. So the planner now gives such a stage one task, unless the job
+calls `unordered()` there. Running jobs keep their tasks, and so their rows. The test is `generated_jobs_that_start_with_other_numbers_of_tasks`.
+
+A window's rows for different keys that tie, and are then given one key, still come in an order that is fixed for each job but depends on its number of tasks. No order between those keys is promised.

@@ -209,6 +209,7 @@ impl<T: 'static> Stream<T> {
     /// To keep that order, a stage whose events are shuffled again has only one task. With this it has
     /// many, and events stay in order only if they had the same key at each shuffle.
     pub fn unordered(self) -> Self {
+        self.graph.borrow_mut().unordered_stages.insert(self.stage);
         Self { is_spread: false, ..self }
     }
 

@@ -77,8 +77,23 @@ impl Graph {
         })
     }
 
+    /// A sorter breaks ties by sender, so the order of relayed events among others would depend on which share a
+    /// task. This is no part of the shape, because jobs of earlier releases keep the tasks that they have.
+    fn relays_to_sorter(&self, stage: usize) -> bool {
+        let sorted =
+            self.shuffles.iter().filter(|it| it.from == stage && it.received.needs_order());
+        let mut relays = self.shuffles.iter().filter(|it| it.to == stage && !it.is_keyed);
+        !self.unordered_stages.contains(&stage)
+            && relays.any(|relay| sorted.clone().any(|it| it.sent.follows(&relay.received)))
+    }
+
     /// Why a stage can have only one task, if that is so.
     pub fn why_narrow(&self, stage: usize) -> Option<&'static str> {
+        if !self.narrow_stages.contains(&stage) && self.relays_to_sorter(stage) {
+            return Some(
+                "some events only pass through it on their way to timers, and only one task can fix their order among the others",
+            );
+        }
         let sends_serially = self.shuffles.iter().any(|it| it.from == stage && it.is_serial);
         self.narrow_stages.contains(&stage).then_some(match sends_serially {
             true => {

@@ -245,6 +245,8 @@ pub struct Graph {
     /// The stages that have only one task, since events pass through them between two shuffles, or since they
     /// send a serial one.
     pub narrow_stages: BTreeSet<usize>,
+    /// The stages in which the job has given up the order between tasks.
+    pub(crate) unordered_stages: BTreeSet<usize>,
     /// The stages in which the job takes events to be partitioned by a key, without shuffling them by it.
     pub(crate) rekeyed_stages: BTreeSet<usize>,
     /// One for each sink.

@@ -139,7 +139,9 @@ impl<'a> Planner<'a> {
         // The first stage cannot use more tasks than it has partitions, so later ones get the rest.
         let first = tasks - (stages - 1) * later(tasks);
         let partitions = partitions.unwrap_or(first);
-        let narrow = &self.graph.narrow_stages;
+        let narrow = BTreeSet::from_iter(
+            (0..self.graph.stages()).filter(|&it| self.graph.why_narrow(it).is_some()),
+        );
         let first = if narrow.contains(&0) { 1 } else { first.min(partitions.max(inputs)) };
         let rest = tasks - first;
         if stages == 1 && rest > 0 {

@@ -137,3 +137,14 @@ fn generated_jobs_across_crashes_and_rescales() {
         }
     }
 }
+
+/// In the first five, events pass through a middle stage that makes others.
+#[test]
+fn generated_jobs_that_start_with_other_numbers_of_tasks() {
+    let env = |name| std::env::var(name).map_or(0, |it| it.parse().unwrap());
+    for seed in [28, 126, 132, 139, 161].into_iter().chain(env("FIRST_SEED")..env("END_SEED")) {
+        let tree = Tree::draw(&mut SmallRng::seed_from_u64(seed), 3);
+        let [one, many] = [1, 19].map(|tasks| rows(&tree, (3, tasks), 150, Timing::Live));
+        assert!(many.is_none() || many == one, "the rows differ for seed {seed}: {tree:?}");
+    }
+}
