@@ -120,7 +120,11 @@ impl<K: Key> YoungTimers<K> {
     }
 
     /// Queues those of a parent's next timers whose keys have a hash that `has` accepts. Says whether it has no more.
-    pub fn inherit(own: &dyn Any, parent: &dyn Any, has: &dyn Fn(u32) -> bool) -> bool {
+    pub fn inherit(own: &dyn Any, parents: &[&dyn Any], has: &dyn Fn(u32) -> bool) -> bool {
+        parents.iter().all(|&parent| Self::inherit_from(own, parent, has))
+    }
+
+    fn inherit_from(own: &dyn Any, parent: &dyn Any, has: &dyn Fn(u32) -> bool) -> bool {
         let [mut own, mut parent] = [own, parent].map(|it| {
             it.downcast_ref::<RefCell<Self>>().expect("the graphs are alike").borrow_mut()
         });

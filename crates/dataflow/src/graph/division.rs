@@ -10,18 +10,18 @@ use super::{Graph, InputGroup};
 
 /// Gives the hash by which an entry's events are shuffled, from the entry's encoded key.
 pub type KeyHasher = Rc<dyn Fn(&[u8]) -> u32>;
-/// Adds to a task's own piece of state those entries of a parent's whose hashes pass the test.
-type Merger = fn(&dyn Any, &dyn Any, &dyn Fn(u32) -> bool);
-/// The same for the parent's next few entries. Says whether that was all of them.
-type StepMerger = fn(&dyn Any, &dyn Any, &dyn Fn(u32) -> bool) -> bool;
+/// Adds to a task's own piece of state those of its parents' next few entries whose hashes pass the test. Says
+/// whether that was all of them.
+type StepMerger = fn(&dyn Any, &[&dyn Any], &dyn Fn(u32) -> bool) -> bool;
+/// How much of the waiting events such a step looks at.
+pub(crate) const STEP_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
 pub enum Division {
     /// Each entry goes to the task that has its key.
     ByKey(KeyHasher),
-    /// Its stored form cannot be merged. This function reads the parent's once that has closed.
-    AtHandover(Rc<dyn Any>, Merger),
-    /// The same for state that may not fit in memory, so that commits must come between the calls.
+    /// Its stored form cannot be merged. This function reads the parents' once those have closed, with commits
+    /// between the calls.
     InSteps(Rc<dyn Any>, StepMerger),
     /// The function of another store rebuilds it.
     Derived,

@@ -93,6 +93,7 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
                 input: events.clock,
                 output,
                 outlet: delayed,
+                inherited: 0.into(),
             });
             let (entrance, timers) = (line.clone(), state.timers(&format!("{name} expiries")));
             events.outlet.attach_in_order(move |step, event| entrance.push(step, event));

@@ -4,7 +4,7 @@
 //! sees just what it would have seen without the wait.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use tagline_state::encoding::{partition_hash, spell};
 use tagline_state::{Data, Key, Queues, Time};
 
 use crate::graph::blocked_events::MAX_DEFERRED_DUE;
-use crate::graph::division::Division;
+use crate::graph::division::{Division, STEP_BYTES};
 use crate::graph::{Downstream, Due, Graph, Operator, OperatorContext, Origin};
 use crate::watermark::Watermark;
 
@@ -38,6 +38,8 @@ pub(super) struct DelayLine<K, T> {
     pub output: Watermark,
     /// Takes each event with its *horizon*, the position below which it is to see the table.
     pub outlet: Downstream<(T, Time)>,
+    /// In a parent's copy: how many of its events the child has looked at.
+    pub inherited: Cell<u64>,
 }
 
 impl<K: Key, T: Data + Clone> DelayLine<K, T> {
@@ -49,7 +51,7 @@ impl<K: Key, T: Data + Clone> DelayLine<K, T> {
             graph.stores[place].division = match self.output.needs_order() {
                 // Events that a slow parent had yet to read would leave behind those of a fast one.
                 true => Division::Impossible("keeps events in the order of their watermarks"),
-                false => Division::AtHandover(self, Self::inherit),
+                false => Division::InSteps(self, Self::inherit),
             };
         }));
     }
@@ -73,24 +75,36 @@ impl<K: Key, T: Data + Clone> DelayLine<K, T> {
         self.first(|it| it.settled_age).unwrap_or(Time::MAX)
     }
 
-    /// Adds those of a parent's events whose keys have a hash that `has` accepts.
-    fn inherit(own: &dyn Any, parent: &dyn Any, has: &dyn Fn(u32) -> bool) {
-        let [own, parent] =
-            [own, parent].map(|it| it.downcast_ref::<Self>().expect("the graphs are alike"));
-        let (mut inherited, mut text) = (Vec::new(), Vec::new());
-        parent.queue.borrow().items.for_each(|((), number), it| {
-            spell(&mut text, &(own.key_of)(&it.event));
+    /// Adds those of its parents' next events whose keys have a hash that `has` accepts, merged by their watermarks.
+    fn inherit(own: &dyn Any, parents: &[&dyn Any], has: &dyn Fn(u32) -> bool) -> bool {
+        let line = |it| <dyn Any>::downcast_ref::<Self>(it).expect("the graphs are alike");
+        let heads = parents.iter().filter_map(|&it| Some((line(it), line(it).next_to_inherit()?)));
+        let (own, mut heads) = (line(own), Vec::from_iter(heads));
+        let (mut queue, mut bytes, mut text) = (own.queue.borrow_mut(), 0, Vec::new());
+        while bytes < STEP_BYTES
+            && let Some(at) = (0..heads.len()).min_by_key(|&at| heads[at].1.watermark)
+        {
+            let settled_age = heads.iter().fold(Time::MAX, |age, it| age.min(it.1.settled_age));
+            heads[at].0.inherited.update(|it| it + 1);
+            let delayed = match heads[at].0.next_to_inherit() {
+                Some(next) => std::mem::replace(&mut heads[at].1, next),
+                None => heads.remove(at).1,
+            };
+            bytes += postcard::experimental::serialized_size(&delayed).unwrap_or(1);
+            spell(&mut text, &(own.key_of)(&delayed.event));
             if has(partition_hash(&text)) {
-                inherited.push((number, Delayed { event: it.event.clone(), ..*it }));
+                queue.push(&(), Delayed { settled_age, ..delayed });
             }
-        });
-        inherited.sort_unstable_by_key(|&(number, _)| number);
-        let mut queue = own.queue.borrow_mut();
-        let mut all = Vec::from_iter(std::iter::from_fn(|| queue.pop_if(&(), |_| true)));
-        all.extend(inherited.into_iter().map(|(_, it)| it));
-        all.sort_by_key(|it| it.watermark);
-        let settled_age = all.iter().map(|it| it.settled_age).min().unwrap_or_default();
-        all.into_iter().for_each(|it| queue.push(&(), Delayed { settled_age, ..it }));
+        }
+        queue.items.evict_surplus();
+        heads.is_empty()
+    }
+
+    fn next_to_inherit(&self) -> Option<Delayed<T>> {
+        let mut queue = self.queue.borrow_mut();
+        let number = queue.numbers(&()).nth(self.inherited.get() as usize)?;
+        let next = queue.get(&(), number).expect("a span has no gaps");
+        Some(Delayed { event: next.event.clone(), ..*next })
     }
 
     fn len(&self) -> u64 {

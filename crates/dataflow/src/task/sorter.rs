@@ -21,6 +21,7 @@ use super::census::Census;
 use super::ranks::{EventBytes, Events, Head, Place, Rank, Ranks, Times};
 use super::sweep::{Readiness, Sweep};
 use crate::graph::Graph;
+use crate::graph::division::STEP_BYTES;
 use crate::graph::key_warmer::KeyWarmer;
 use crate::watermark::Watermark;
 
@@ -112,6 +113,8 @@ pub(super) struct Sorter {
     marked: (usize, u64),
     /// Whether every event has its sender's own watermark for every member.
     has_one_carrier: bool,
+    /// In a parent's copy: the events that the child has yet to look at, latest first.
+    uninherited: Option<Vec<Place>>,
 }
 
 impl Sorter {
@@ -142,6 +145,7 @@ impl Sorter {
             next_arrival: 0,
             marked: (0, 0),
             has_one_carrier,
+            uninherited: None,
         }
     }
 
@@ -158,25 +162,41 @@ impl Sorter {
         self.group.members.iter().find(|it| it.shuffle == shuffle).map(|it| &it.announced)
     }
 
-    /// Before it resumes, takes those of a parent's waiting events that pass a test of their shuffle, their
-    /// sender and their bytes.
+    /// Drops what it has inherited so far.
+    pub fn clear(&mut self) {
+        self.stores().iter().for_each(|store| store.borrow_mut().clear());
+    }
+
+    /// Before it resumes, takes those of a parent's next waiting events that pass a test of their shuffle, their
+    /// sender and their bytes. Says whether that was all of them.
     pub fn inherit(
         &mut self,
-        parent: &Self,
+        parent: &mut Self,
         mut is_own: impl FnMut(usize, u32, &[u8]) -> Result<bool, DecodeError>,
-    ) -> Result<(), DecodeError> {
-        let mut events = std::collections::BTreeMap::new();
-        parent
-            .group
-            .waiting
-            .for_each(|arrival, waiting| events.extend([(arrival, waiting.clone())]));
-        for waiting in events.into_values() {
+    ) -> Result<bool, DecodeError> {
+        let (theirs, mut bytes) = (&mut parent.group.waiting, 0);
+        let places = parent.uninherited.get_or_insert_with(|| {
+            let mut places = Vec::new();
+            theirs.for_each_hinted(|arrival, _, hint| {
+                ProgressCounter::beat();
+                places.push((arrival, hint));
+            });
+            places.sort_unstable_by_key(|it| std::cmp::Reverse(it.0));
+            places
+        });
+        while bytes < STEP_BYTES
+            && let Some((arrival, hint)) = places.pop()
+        {
+            let waiting =
+                theirs.read_hinted(&arrival, hint, Waiting::clone).expect("it was listed");
+            bytes += size_of::<Waiting>() + waiting.event.0.len();
             if is_own(waiting.shuffle, waiting.sender.1, &waiting.event.0)? {
                 self.group.waiting.insert_new(&self.next_arrival, waiting);
                 self.next_arrival += 1;
             }
         }
-        Ok(())
+        self.group.waiting.evict_surplus();
+        Ok(places.is_empty())
     }
 
     /// About how much memory it takes beside its stores.

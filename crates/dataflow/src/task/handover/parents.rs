@@ -105,6 +105,7 @@ impl Task {
         let ancestry = wiring.ancestry.as_ref().ok_or(TaskError::Lost(self.changelog()))?;
         let states = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
         states.flat_map(NamedStore::inherited_parts).for_each(|store| store.borrow_mut().clear());
+        self.lanes.iter_mut().flat_map(|lane| &mut lane.sorters).for_each(|it| it.clear());
         let (stages, number) = wiring.locate(self.id.index);
         let parents = stages.flat_map(|stage| {
             let first = ancestry.old.layout.stages[stage].first_task;

@@ -1,8 +1,9 @@
 //! The one commit by which a new task goes on from its parents' closing markers.
 //!
 //! The job's state is in place by then. What is left is the engine's own: how far each input has been read,
-//! watermarks, ages, and events that wait to be sorted. Where parents differ, the task takes what holds time
-//! back, so that for the keys of a parent that was ahead it is as if time had stood still for a moment.
+//! watermarks and ages. Events that wait are copied in the commits just before.
+//! Where parents differ, the task takes what holds time back,
+//! so that for the keys of a parent that was ahead it is as if time had stood still for a moment.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -52,18 +53,21 @@ impl Task {
     }
 
     pub(super) fn take_over(&mut self, now: Duration) -> Result<(), TaskError> {
-        if !self.handover.parents.iter().all(|it| self.merge_next_step(&it.task)) {
+        let mut parents = std::mem::take(&mut self.handover.parents);
+        let count = parents.len() - usize::from(self.watermark_donor().is_some());
+        if !(self.merge_next_step(&parents[..count])
+            && self.merge_sorters(&mut parents[..count])?)
+        {
+            self.handover.parents = parents;
             self.step.outbox.state_bytes = self.changelog.pending_bytes();
             return Ok(());
         }
-        let mut parents = std::mem::take(&mut self.handover.parents);
         self.inherit_source_watermarks(&parents);
         parents.pop_if(|_| self.watermark_donor().is_some());
         let tasks = Vec::from_iter(parents.iter().map(|parent| &parent.task));
         let mut saved = Saved { ancestors: self.take_over_arenas(&parents)?, ..Saved::default() };
         finish_copies(&parents);
         for parent in &tasks {
-            self.merge_lanes(parent)?;
             self.step.read_to = self.step.read_to.max(position_of(parent.last_replayed.stamp));
             saved.closings.extend(parent.handover.store.read(|it| it.closings.clone()));
         }
@@ -91,44 +95,38 @@ impl Task {
         Ok(())
     }
 
-    /// Takes some more of a parent's state that is merged in steps. Says whether it has all of that.
-    fn merge_next_step(&self, parent: &Task) -> bool {
+    /// Takes some more of its parents' state that is merged in steps. Says whether it has all of that.
+    fn merge_next_step(&self, parents: &[Parent]) -> bool {
         let (_, number) = self.wiring.locate(self.id.index);
-        parent.lanes.iter().filter(|lane| self.is_regrouped(lane.stage)).all(|lane| {
-            let Some(heir) = self.heir_of(lane) else { return true };
+        self.lanes.iter().filter(|lane| self.is_regrouped(lane.stage)).all(|lane| {
             let has = |hash| self.wiring.layout.stages[lane.stage].task_for(hash) == number;
-            let mut stores = self.lanes[heir].graph.stores.iter().zip(&lane.graph.stores);
-            stores.all(|(ours, theirs)| match (&ours.division, &theirs.division) {
-                (Division::InSteps(ours, merge), Division::InSteps(theirs, _)) => {
-                    merge(&**ours, &**theirs, &has)
-                }
-                _ => true,
+            let old =
+                parents.iter().flat_map(|it| &it.task.lanes).filter(|it| it.stage == lane.stage);
+            lane.graph.stores.iter().enumerate().all(|(at, store)| {
+                let Division::InSteps(ours, merge) = &store.division else { return true };
+                let theirs = old.clone().filter_map(|it| match &it.graph.stores[at].division {
+                    Division::InSteps(theirs, _) => Some(&**theirs),
+                    _ => None,
+                });
+                merge(&**ours, &Vec::from_iter(theirs), &has)
             })
         })
     }
 
-    /// Takes its share of a parent's waiting events, and of the state that is merged only now.
-    fn merge_lanes(&mut self, parent: &Task) -> Result<(), DecodeError> {
+    /// The same for its share of the events that wait to be sorted.
+    fn merge_sorters(&mut self, parents: &mut [Parent]) -> Result<bool, DecodeError> {
         let (_, number) = self.wiring.locate(self.id.index);
-        for lane in parent.lanes.iter().filter(|lane| lane.stage > 0) {
+        let old = &self.wiring.ancestry.as_ref().expect("it has parents").old;
+        for lane in parents.iter_mut().flat_map(|it| &mut it.task.lanes).filter(|it| it.stage > 0) {
             let (Some(heir), is_whole) = (self.heir_of(lane), !self.is_regrouped(lane.stage))
             else {
                 continue;
             };
             let (own, step) = (&mut self.lanes[heir], &mut self.step);
             let has = |hash| self.wiring.layout.stages[lane.stage].task_for(hash) == number;
-            for (ours, theirs) in
-                own.graph.stores.iter().zip(&lane.graph.stores).filter(|_| !is_whole)
-            {
-                if let (Division::AtHandover(ours, merge), Division::AtHandover(theirs, _)) =
-                    (&ours.division, &theirs.division)
-                {
-                    merge(&**ours, &**theirs, &has);
-                }
-            }
-            let senders = &parent.wiring.layout.stages[lane.stage - 1];
-            for (ours, theirs) in own.sorters.iter_mut().zip(&lane.sorters) {
-                ours.inherit(theirs, |shuffle, sender, mut event| {
+            let senders = &old.layout.stages[lane.stage - 1];
+            for (ours, theirs) in own.sorters.iter_mut().zip(&mut lane.sorters) {
+                let has_all = ours.inherit(theirs, |shuffle, sender, mut event| {
                     let shuffle = &own.graph.shuffles[shuffle];
                     if !(is_whole || shuffle.is_keyed) {
                         // Such an event goes by the lane that sent it.
@@ -141,9 +139,12 @@ impl Task {
                     }
                     Ok(is_whole || has((shuffle.hash_next)(step, &mut event)?))
                 })?;
+                if !has_all {
+                    return Ok(false);
+                }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Goes on in each input from where the parent that had read the least of it was.

@@ -119,3 +119,40 @@ fn a_few_wide_pairs_of_an_interval_join_come_in_small_commits() {
         assert_eq!(assert_undisturbed(define, send_all).len() as Time, partners);
     }
 }
+
+#[test]
+fn waiting_events_are_handed_over_in_small_commits_and_a_crash_between_those_loses_none() {
+    fn wide(job: &mut Job) -> Keyed<Time, (Time, String)> {
+        read(job, "a").map(|it| (it.1, "x".repeat(500))).key_by(|it| it.0 % 10)
+    }
+    let sorted: fn(&mut Job) = |job| write(wide(job).shuffled().split_late().0.map(|it| it.0));
+    let joined: fn(&mut Job) = |job| {
+        let table = TableSource::new("b", |_| Ok(tagline_stream::Decoded::Event((0, Some(0)), 0)));
+        let table = job.read_table(table.wait_for_versions(Duration::from_secs(600)));
+        write(wide(job).left_join_as_of("n", table, AsOf::LogOrder).map(|it| it.0.0));
+    };
+    for (define, crash_at) in [sorted, joined].into_iter().flat_map(|it| [(it, 0), (it, 16)]) {
+        let sizes = Sizes { decoded_bytes: 64 << 10, ..Sizes::USUAL };
+        let memory = Memory::new(Budget::new(1 << 20), Box::<Pages>::default(), sizes, 7);
+        let mut job = rehearse(define, 2, 5).with_memory(memory);
+        (0..200).for_each(|it| send(&mut job, ("a", 0), 100 * it..100 * it + 100));
+        assert!(job.take_records("out").is_empty());
+        job.rescale(3).unwrap();
+        let (mut logged, mut steps) = (job.changelog_bytes_written(), 0);
+        while job.step() {
+            let before = std::mem::replace(&mut logged, job.changelog_bytes_written());
+            assert!(logged < before + (1 << 20), "{} bytes at once", logged - before);
+            steps += 1;
+            if steps == crash_at {
+                assert!(job.is_rescaling());
+                job.crash();
+            }
+        }
+        (0..2).for_each(|partition| send(&mut job, ("a", partition), [20_000]));
+        job.pass_age(Duration::from_secs(700));
+        let mut times = job.take::<Time>("out");
+        times.retain(|&it| it < 20_000);
+        times.sort_by_key(|it| it % 10);
+        assert!(times.into_iter().eq((0..10).flat_map(|key| (key..20_000).step_by(10))));
+    }
+}
