@@ -111,4 +111,4 @@ Part of the gain may be particular to this load, whose clicks come within 6 s of
 - A stage with `expiring_once` after a shuffle keeps its tasks. A merge would have to keep a floor for each parent's keys.
 - The controller deletes an old generation on its tasks' word, which they [check again](bugs/frozen-worker-ends-an-undone-rescale.md) after any lost connection.
 - The simulator's job has no movable state, so another partitioner and more partitions are tested only with crashes in memory, and on real processes without faults.
-- The test driver's `Scheduler` can let a trim overtake a task that is still copying. If the test then goes on with `Rehearsal::run`, that panics, where a worker would start the task again.
+- The test driver's `Scheduler` can let a trim overtake a task that is still copying. `Rehearsal::run` used to panic at that, and now starts the task again, as a worker would.

@@ -315,7 +315,7 @@ impl Rehearsal {
         let before = self.stamp;
         let mut tasks = std::mem::take(&mut self.tasks);
         for reader in &mut tasks {
-            self.follow_parents(reader, usize::MAX).unwrap_or_else(|fault| panic!("{fault}"));
+            self.catch_up_with_parents(reader).unwrap_or_else(|fault| panic!("{fault}"));
             self.offer(reader);
             supply(&self.log, &mut reader.task).unwrap_or_else(|fault| panic!("{fault}"));
             if self.turn(reader).unwrap_or_else(|fault| panic!("{fault}")) {

@@ -67,6 +67,18 @@ impl Rehearsal {
         }
     }
 
+    /// Gives a task that has yet to take over all its parents' markers. It starts again if a trim was faster.
+    pub(super) fn catch_up_with_parents(&self, reader: &mut Reader) -> Result<(), TaskError> {
+        match self.follow_parents(reader, usize::MAX) {
+            Err(TaskError::Lost(_) | TaskError::Diverged { .. }) => {
+                let task = self.follower(self.next_wiring(&reader.task), reader.task.id().index)?;
+                *reader = self.take_over(task)?;
+                self.follow_parents(reader, usize::MAX)
+            }
+            followed => followed,
+        }
+    }
+
     /// Gives a task that has yet to take over up to `most` markers of each of its parents.
     pub(super) fn follow_parents(&self, reader: &mut Reader, most: usize) -> Result<(), TaskError> {
         let task = &mut reader.task;
@@ -104,5 +116,40 @@ impl Rehearsal {
             return self.follow_parents(reader, most);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::api::{Definition, Job, Sink, Source};
+    use crate::plan::JobSpec;
+    use crate::test_driver::Rehearsal;
+
+    #[test]
+    fn a_task_starts_again_if_a_trim_overtakes_it_while_it_copies() {
+        let define = |job: &mut Job| {
+            let keyed = job.read(Source::<u32>::json("in")).key_by(|_| 0);
+            let counts = keyed.scan("n", |count: &mut u32, _, out| {
+                *count += 1;
+                out.emit(*count);
+            });
+            counts.write(Sink::json("out"));
+        };
+        let spec = JobSpec { partitions: Some(1), tasks: Some(2), ..JobSpec::default() };
+        let mut job = Rehearsal::with(Definition::new("count", define), &spec).unwrap();
+        job.send("in", "", &0);
+        job.run();
+        job.rescale(3).unwrap();
+        let mut slow = job.tasks.pop().unwrap();
+        job.follow_parents(&mut slow, usize::MAX).unwrap();
+        for _ in 0..1_000 {
+            job.send("in", "", &0);
+            job.idle(2);
+        }
+        job.tasks.push(slow);
+        job.run();
+        assert!(!job.is_rescaling());
+        job.send("in", "", &0);
+        assert!(job.take::<u32>("out").into_iter().eq(1..=1_002));
     }
 }
