@@ -1,5 +1,7 @@
 //! A session: the tables that it has been told of, its settings, and what each statement asks for.
 
+use std::collections::BTreeSet;
+
 use sqlparser::ast::{self, Ident, LimitClause, Query};
 use sqlparser::tokenizer::Span;
 use tagline_stream::JobSpec;
@@ -40,6 +42,8 @@ pub struct Insert {
     pub standbys: Option<u32>,
     /// What its author should be told.
     pub warnings: Vec<String>,
+    /// The streams in which every partition must get records, or else its windows never close.
+    pub awaited_streams: BTreeSet<String>,
     /// Its plan in the first version.
     former_plan: String,
     /// The plan that releases before format 21 made of the same query.
@@ -264,6 +268,7 @@ impl Session {
             is_upsert,
             standbys,
             warnings,
+            awaited_streams: plan.root.awaited_streams(),
             former_plan,
             released_plan,
             needs_second_version,

@@ -5,6 +5,7 @@
 
 mod explain;
 mod first_rows;
+mod partitions;
 mod prune;
 mod stored;
 mod table;
@@ -12,6 +13,7 @@ mod upsert;
 
 use serde::{Deserialize, Serialize};
 
+pub use partitions::most_written_partitions;
 pub(crate) use stored::{SECOND_VERSION_FORMAT, StoredPlan};
 pub(crate) use table::{Origin, Table};
 pub(crate) use upsert::UpsertKey;

@@ -90,3 +90,28 @@ fn a_script_with_a_hint_still_resumes_the_job_that_an_earlier_release_made_of_it
     run(&plain.replace("kept", "fresh")).unwrap();
     assert!(run(&hinted.replace("kept", "fresh")).is_err());
 }
+
+#[test]
+fn a_window_that_would_wait_for_ever_for_another_jobs_empty_partitions_is_refused() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |(key, tasks): (&str, u32), option: &str, start: &str| {
+        let columns = "(k INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)";
+        let windows = |from| {
+            format!(
+                "SELECT MAX(k), window_end FROM TUMBLE(TABLE {from}, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY {key} window_start, window_end"
+            )
+        };
+        let sql = format!(
+            "CREATE TABLE a {columns}; CREATE TABLE b {columns} WITH ('topic' = 'b{tasks}' {option}); CREATE TABLE c {columns} WITH ('topic' = 'c{tasks}');
+            SET 'partitions' = '4'; SET 'tasks' = '{tasks}'; INSERT INTO b {}; {start} {}", windows("a"), windows("b")
+        );
+        cluster.cli().run(&["sql", "-e", &sql])
+    };
+    for (job, start) in [(("k,", 6), "INSERT INTO c"), (("", 8), "INSERT INTO c"), (("k,", 6), "")]
+    {
+        let error = format!("{:?}", run(job, "", start).unwrap_err());
+        assert!(error.contains("would never close"), "{error}");
+    }
+    run(("k,", 6), ", 'scan.watermark.idle-timeout' = '30s'", "INSERT INTO c").unwrap();
+    run(("k,", 8), "", "INSERT INTO c").unwrap();
+}
