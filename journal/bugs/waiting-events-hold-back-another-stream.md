@@ -20,6 +20,8 @@ Without the sink, the window asks for both streams to be sorted, which makes the
 
 **What remains.** If one input feeds both a sorted and an unsorted shuffle of a group, and another input feeds only the unsorted one, all still wait, since that input's order must be kept.
 Windows behind that shape close when the sorted input's watermark next rises. No result is wrong.
-The expected failure is `known_issue_sessions_stay_open_if_one_input_feeds_both_a_sorted_and_an_unsorted_shuffle`. No fix was built for it, since each option above changes a running job's shape or lets timing decide results.
+The expected failure is `known_issue_sessions_stay_open_if_one_input_feeds_both_a_sorted_and_an_unsorted_shuffle`.
+We built the second option for it: a waiting event held an unsorted shuffle's watermark only at its own time. That closed the session promptly, but gave wrong rows. The waiting event is punctual by its sender's watermark,
+and a later step may give it an earlier time, so one session of four came out as three rows. `an_event_that_waits_in_such_a_job_may_yet_extend_the_session` now guards against that. The event cannot leave early either, since its input's order must be kept.
 
 **Tests.** `outages/partly_sorted.rs`.

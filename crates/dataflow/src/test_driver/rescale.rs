@@ -129,8 +129,8 @@ mod tests {
     fn a_task_starts_again_if_a_trim_overtakes_it_while_it_copies() {
         let define = |job: &mut Job| {
             let keyed = job.read(Source::<u32>::json("in")).key_by(|_| 0);
-            let counts = keyed.scan("n", |count: &mut u32, _, out| {
-                *count += 1;
+            let counts = keyed.scan("n", |(count, ballast): &mut (u32, String), _, out| {
+                (*count, *ballast) = (*count + 1, "x".repeat(50_000));
                 out.emit(*count);
             });
             counts.write(Sink::json("out"));

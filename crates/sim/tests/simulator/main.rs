@@ -24,6 +24,7 @@ mod majorities;
 mod membership_changes;
 mod moves;
 mod one_way_cuts;
+mod order_after_failover;
 mod overload;
 mod overrides;
 mod packets;

@@ -61,9 +61,9 @@ fn a_partition_that_a_rescale_adds_is_not_born_ended() {
 
 #[test]
 fn each_input_that_is_added_beside_ended_partitions_holds_windows_open() {
-    let windows: [fn(&mut Job); 3] = [count::<1, false>, count::<2, false>, count::<3, false>];
-    for versions in [windows, [count::<1, true>, count::<2, true>, count::<3, true>]] {
-        let mut job = rehearse(versions[0], 3, 6);
+    let versions: [fn(&mut Job); 3] = [count::<1, false>, count::<2, false>, count::<3, false>];
+    for tasks in [6, 4] {
+        let mut job = rehearse(versions[0], 3, tasks);
         for at in 1..3 {
             (1..3).for_each(|it| send(&mut job, STREAMS[at - 1], it, (Time::MAX, false)));
             job.upgrade(Definition::new("test", versions[at]).version(1 + at as u32)).unwrap();

@@ -17,7 +17,7 @@ pub(super) use windows::WindowValues;
 /// An aggregate's sets are large once they take more than this.
 const MAX_SET_BYTES: usize = 4 << 10;
 /// Each value is stored with its key, so the sets of a larger key are large so many times sooner.
-const USUAL_KEY_BYTES: usize = 1 << 10;
+const USUAL_KEY_BYTES: usize = 128;
 
 pub(super) fn is_large<A, V>(
     sets: &Sets<A, V>,

@@ -19,7 +19,8 @@ fn write<T: serde::Serialize + 'static>(rows: Stream<T>) {
 /// The events have one time, are close, are far apart or come newest first. A second partition is quiet meanwhile.
 fn assert_linear_in(streams: &[&str], define: fn(&mut Job)) {
     for stride in [0, 1, 50, -50] {
-        assert_linear(2_000, |events| {
+        // A smaller backlog may pass within one commit, and so log no state at all.
+        assert_linear(10_000, |events| {
             let mut job = rehearse(define, 2, 2);
             for first in (0..events).step_by(100) {
                 for stream in streams {
@@ -32,8 +33,7 @@ fn assert_linear_in(streams: &[&str], define: fn(&mut Job)) {
             }
             let cost = cost_of(&mut job);
             assert!(!job.take_records("out").is_empty());
-            // A small backlog may pass within one commit, and so log no state at all.
-            Cost { logged_bytes: cost.logged_bytes.max(4 * events as u64), ..cost }
+            cost
         });
     }
 }

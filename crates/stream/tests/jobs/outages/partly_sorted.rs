@@ -126,3 +126,25 @@ fn windows_that_are_merged_with_sessions_of_the_same_stream() {
         sessions.merge(counts(again)).write(Sink::json("out"));
     });
 }
+
+#[test]
+fn an_event_that_waits_in_such_a_job_may_yet_extend_the_session() {
+    let define = |job: &mut Job| {
+        let (left, again) = read(job, "left").branch(Event::clone);
+        let timed = by_key(left).process(Witness::new).filter(|_| false);
+        let others = by_key(again.merge(read(job, "right"))).scan("none", |_: &mut u8, it, out| {
+            if it.0 == 3 { out.emit_at(110, (1, 110)) } else { out.emit(it) }
+        });
+        let (both, copy) = timed.merge(others).branch(Event::clone);
+        copy.write(Sink::json("copy"));
+        by_key(both).sessions(Duration::from_millis(40)).count("n").write(Sink::json("out"));
+    };
+    let mut job = rehearse(define, 2, 6);
+    let left = ["[1,100]", "[2,5000]", "[3,5000]"].map(|it| ("left", it));
+    for (stream, event) in left.into_iter().chain([("right", "[2,5100]"), ("left", "[2,5001]")]) {
+        (0..2).for_each(|it| job.send_batch(stream, it, [(None, Some(event.as_bytes()))]));
+        job.run();
+    }
+    let rows = job.take::<tagline_stream::Window<u32, u32>>("out");
+    assert_eq!(Vec::from_iter(rows.iter().map(|it| it.value)), [4]);
+}
