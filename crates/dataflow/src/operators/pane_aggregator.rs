@@ -48,6 +48,8 @@ pub(crate) struct PaneAggregator<K, T, A, F> {
     input: Watermark,
     /// The watermark of the closed panes.
     output: Watermark,
+    /// Whether `add` may set [parts](super::distinct::EarlyPanes) aside, which must not pile up for a whole turn.
+    pub sheds: bool,
 }
 
 impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregator<K, T, A, F> {
@@ -59,7 +61,18 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregat
         is_prompt: bool,
         [input, output]: [Watermark; 2],
     ) -> Self {
-        Self { panes, width, key_of, add, batch: None, is_prompt, last_pane: 0..0, input, output }
+        Self {
+            panes,
+            width,
+            key_of,
+            add,
+            batch: None,
+            is_prompt,
+            last_pane: 0..0,
+            input,
+            output,
+            sheds: false,
+        }
     }
 
     /// The end of the pane that has this time.
@@ -114,6 +127,7 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> PaneAggregat
         if self.batch.is_some() {
             self.advance(step);
         }
+        step.may_have_due |= self.sheds;
         let (mut panes, mut folded) = (self.panes.borrow_mut(), 0);
         let origin = step.origin.as_mut().expect("a partition is being read");
         while let Some(row) = rows.as_slice().first().filter(|row| row.offset < end) {
@@ -156,6 +170,7 @@ impl<K: Key, T: 'static, A: Data + Default, F: Fn(&mut A, Time, T)> Operator
 
     fn advance(&mut self, step: &mut OperatorContext) {
         let Some(mut batch) = self.batch.take() else { return };
+        step.may_have_due |= self.sheds;
         let (mut panes, current) = (self.panes.borrow_mut(), step.origin);
         panes.prefetch(&mut batch.keys);
         for (number, (event, time, origin)) in batch.events.drain(..).enumerate() {

@@ -119,7 +119,8 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let (add, clocks) = (Rc::new(add), [input.clock.clone(), panes.clock.clone()]);
         let add_late = add.clone();
         let (parts, part_key) = (Rc::new(RefCell::new(Vec::new())), key_of.clone());
-        if shed.is_some() {
+        let sheds = shed.is_some();
+        if sheds {
             let early = EarlyPanes { parts: parts.clone(), outlet: panes.outlet.clone() };
             let early = Rc::new(RefCell::new(early));
             stream.graph.borrow_mut().operators.insert(place, (stream.stage, early));
@@ -134,7 +135,8 @@ impl<K: Key, T: 'static> Keyed<K, T> {
             }
             _ => add(partial, time, event),
         };
-        let folder = PaneAggregator::new(agenda, width, key_of.clone(), add, is_prompt, clocks);
+        let mut folder = PaneAggregator::new(agenda, width, key_of.clone(), add, is_prompt, clocks);
+        folder.sheds = sheds;
         let folder = Rc::new(RefCell::new(folder));
         stream.graph.borrow_mut().operators.insert(place, (stream.stage, folder.clone()));
         let (clock, output, late) =

@@ -17,10 +17,9 @@ fn write<T: serde::Serialize + 'static>(rows: Stream<T>) {
 }
 
 /// The events have one time, are close, are far apart or come newest first. A second partition is quiet meanwhile.
-fn assert_linear_in(streams: &[&str], define: fn(&mut Job)) {
+fn assert_linear_from(size: Time, streams: &[&str], define: fn(&mut Job)) {
     for stride in [0, 1, 50, -50] {
-        // A smaller backlog may pass within one commit, and so log no state at all.
-        assert_linear(10_000, |events| {
+        assert_linear(size, |events| {
             let mut job = rehearse(define, 2, 2);
             for first in (0..events).step_by(100) {
                 for stream in streams {
@@ -38,6 +37,15 @@ fn assert_linear_in(streams: &[&str], define: fn(&mut Job)) {
     }
 }
 
+fn assert_linear_in(streams: &[&str], define: fn(&mut Job)) {
+    assert_linear_from(2_000, streams, define);
+}
+
+/// A smaller backlog passes a window within one commit, and so logs no state at all.
+fn assert_windows_are_linear(define: fn(&mut Job)) {
+    assert_linear_from(10_000, &["a"], define);
+}
+
 #[test]
 fn a_scan_behind_a_shuffle_or_forwarding() {
     fn count(events: Keyed<u32, Event>) {
@@ -52,13 +60,13 @@ fn a_scan_behind_a_shuffle_or_forwarding() {
 
 #[test]
 fn tumbling_and_hopping_windows() {
-    assert_linear_in(&["a"], |job| write(keyed(job, "a").tumbling(SPAN).count("n")));
-    assert_linear_in(&["a"], |job| write(keyed(job, "a").hopping(3 * SPAN, SPAN).count("n")));
+    assert_windows_are_linear(|job| write(keyed(job, "a").tumbling(SPAN).count("n")));
+    assert_windows_are_linear(|job| write(keyed(job, "a").hopping(3 * SPAN, SPAN).count("n")));
 }
 
 #[test]
 fn sessions() {
-    assert_linear_in(&["a"], |job| write(keyed(job, "a").sessions(SPAN).count("n")));
+    assert_windows_are_linear(|job| write(keyed(job, "a").sessions(SPAN).count("n")));
 }
 
 #[test]
