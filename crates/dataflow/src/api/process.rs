@@ -93,7 +93,7 @@ pub trait Process: 'static {
 
 /// Takes the events that a [`Process`] makes.
 pub struct Out<'a, T> {
-    pub(super) step: &'a mut OperatorContext,
+    pub(crate) step: &'a mut OperatorContext,
     outlet: &'a Downstream<T>,
     input: &'a Watermark,
     /// How far time has come for the timer that is being handled, if one is.

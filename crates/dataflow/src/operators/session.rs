@@ -146,7 +146,7 @@ impl<K: Key, A: Data + Default, V: Data + Clone> Process for Sessionize<K, A, V>
     type In = (K, Run<A>);
     type Out = Window<K, A>;
 
-    fn on_event(&mut self, key: &K, (_, mut run): Self::In, _: &mut Out<'_, Self::Out>) {
+    fn on_event(&mut self, key: &K, (_, mut run): Self::In, out: &mut Out<'_, Self::Out>) {
         let (mut open, start, end) = (self.open.entry(key), run.start, run.end);
         for other in open.extract_if(.., |other| other.start < end && start < other.end) {
             run.cover(other.start, other.end);
@@ -154,6 +154,7 @@ impl<K: Key, A: Data + Default, V: Data + Clone> Process for Sessionize<K, A, V>
         }
         if let Some(values) = &mut self.values {
             values.relieve(key, run.start..run.end, &mut run.value);
+            out.step.outbox.state_bytes += std::mem::take(&mut values.uncounted_bytes);
         }
         self.ends.set(key, run.settled_at(self.width));
         open.push(run);
@@ -166,6 +167,7 @@ impl<K: Key, A: Data + Default, V: Data + Clone> Process for Sessionize<K, A, V>
         if let Some(values) = &mut self.values
             && settled.any(|run| values.count_some(key, run.start..run.end, &mut run.value))
         {
+            out.step.outbox.state_bytes += std::mem::take(&mut values.uncounted_bytes);
             self.ends.set(key, reached);
             return self.open.insert(key, open);
         }

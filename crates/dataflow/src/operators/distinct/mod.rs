@@ -19,13 +19,16 @@ const MAX_SET_BYTES: usize = 4 << 10;
 /// Each value is stored with its key, so the sets of a larger key are large so many times sooner.
 const USUAL_KEY_BYTES: usize = 128;
 
+fn key_bytes(key: &impl serde::Serialize) -> usize {
+    postcard::experimental::serialized_size(key).unwrap_or(0)
+}
+
 pub(super) fn is_large<A, V>(
     sets: &Sets<A, V>,
     key: &impl serde::Serialize,
     aggregate: &A,
 ) -> bool {
-    let key_bytes = postcard::experimental::serialized_size(key).unwrap_or(0);
-    sets.size_bytes(aggregate) > MAX_SET_BYTES / (1 + key_bytes / USUAL_KEY_BYTES)
+    sets.size_bytes(aggregate) > MAX_SET_BYTES / (1 + key_bytes(key) / USUAL_KEY_BYTES)
 }
 
 /// How a window gets at the sets in an aggregate `A`, whose values are of type `V`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tagline_state::{Data, Key, ProgressCounter, Table, Time};
 
-use super::{Sets, is_large};
+use super::{Sets, is_large, key_bytes};
 use crate::api::{SortedLists, State};
 use crate::graph::annex::AnnexGate;
 
@@ -20,6 +20,8 @@ pub(crate) struct SessionValues<K, A, V> {
     names: SortedLists<K, ChunkName>,
     sets: Sets<A, V>,
     gate: AnnexGate,
+    /// The bytes of the keys that it has logged, until the process counts them towards a full commit.
+    pub uncounted_bytes: usize,
 }
 
 impl<K: Key, A, V: Data + Clone> SessionValues<K, A, V> {
@@ -30,6 +32,7 @@ impl<K: Key, A, V: Data + Clone> SessionValues<K, A, V> {
             names: state.annexed_lists(host),
             sets,
             gate: state.annex_gate(),
+            uncounted_bytes: 0,
         }
     }
 
@@ -53,6 +56,7 @@ impl<K: Key, A, V: Data + Clone> SessionValues<K, A, V> {
             is_new
         });
         for chunk in values.chunks(CHUNK_VALUES) {
+            self.uncounted_bytes += (chunk.len() + 2) * key_bytes(key);
             let last = self.names.last_of(key, |it| it.0 <= session.start);
             let name = (session.start, last.map_or(0, |it| it.1 + 1));
             self.names.insert(key, name, ChunkName::le);
@@ -66,7 +70,9 @@ impl<K: Key, A, V: Data + Clone> SessionValues<K, A, V> {
         let Some(name) = first.filter(|it| it.0 < session.end) else { return false };
         self.take_values(key, &session, aggregate);
         self.names.remove(key, |it| it.cmp(&name));
-        for value in self.chunks.remove(&(key.clone(), name)).expect("the chunk is listed") {
+        let chunk = self.chunks.remove(&(key.clone(), name)).expect("the chunk is listed");
+        self.uncounted_bytes += (chunk.len() + 2) * key_bytes(key);
+        for value in chunk {
             let entry = (key.clone(), value);
             let mut times = self.times.remove(&entry).unwrap_or_default();
             if times.extract_if(.., |it| session.contains(it)).count() > 0 {
