@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tagline_log::{Client, NodeId};
 use tagline_metadata::protocol::{Reply, Request};
-use tagline_metadata::{Catalog, Edit, stopped_jobs};
+use tagline_metadata::{Catalog, Edit, Rejection, stopped_jobs};
 
 use super::revocations;
 
@@ -25,19 +25,27 @@ impl FollowUp {
         }
     }
 
-    /// Gives the reply to the edit, which is in this `version`. The `catalog` is no older.
-    pub async fn run(self, client: Client, me: NodeId, catalog: Catalog, version: u64) -> Reply {
-        match self {
-            Self::AwaitRevocation => {
-                revocations::confirm(client, me, catalog.topology(), version).await
+    /// Gives what is said in place of the controller's `reply`. The `catalog` is no older than that.
+    pub async fn run(self, client: Client, me: NodeId, catalog: Catalog, reply: Reply) -> Reply {
+        let await_nodes =
+            |version| revocations::confirm(client.clone(), me, catalog.topology(), version);
+        match (self, &reply) {
+            (Self::AwaitRevocation, &Reply::Edited(Ok(version))) => await_nodes(version).await,
+            // The user or the right may be gone only by an earlier edit that is not confirmed yet.
+            (Self::AwaitRevocation, Reply::Edited(Err(Rejection::InvalidUser(_)))) => {
+                match await_nodes(catalog.version).await {
+                    unconfirmed @ Reply::Unconfirmed(_) => unconfirmed,
+                    _ => reply,
+                }
             }
-            Self::Fence(job) => {
+            (Self::Fence(job), &Reply::Edited(Ok(version))) => {
                 let client = client.with_patience(FENCE_PATIENCE);
                 match stopped_jobs::fence(&client, &catalog, &job, version, rand::random()).await {
-                    Ok(()) => Reply::Edited(Ok(version)),
+                    Ok(()) => reply,
                     Err((shard, _)) => Reply::Unconfirmed(shard),
                 }
             }
+            _ => reply,
         }
     }
 }

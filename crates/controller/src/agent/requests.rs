@@ -366,13 +366,11 @@ impl RequestHandler {
 
     fn reply(&mut self, asker: Asker, answer: &Reply) {
         let Some(reply) = self.open.remove(&asker) else { return };
-        let (Some(follow_up), &Reply::Edited(Ok(version))) =
-            (self.follow_ups.remove(&asker), answer)
-        else {
+        let Some(follow_up) = self.follow_ups.remove(&asker) else {
             return drop(reply.send(encode(answer)));
         };
         let catalog = self.catalogs.live.borrow().clone();
-        let confirmed = follow_up.run(self.client.clone(), self.id, catalog, version);
+        let confirmed = follow_up.run(self.client.clone(), self.id, catalog, answer.clone());
         tokio::spawn(async move { drop(reply.send(encode(&confirmed.await))) });
     }
 }

@@ -1,11 +1,13 @@
 //! DeleteAcls: revokes the rights whose [ACLs](super::acls) match.
 
+use kafka_protocol::ResponseError::{RequestTimedOut, SecurityDisabled};
 use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
 use kafka_protocol::messages::delete_acls_response::{
     DeleteAclsFilterResult, DeleteAclsMatchingAcl,
 };
 use kafka_protocol::messages::{DeleteAclsRequest, DeleteAclsResponse};
 use tagline_metadata::{Catalog, Edit, UserEdit};
+use tokio::sync::OnceCell;
 
 use super::acls::{self, ALLOW, Filter, USER, WILDCARD};
 use super::{ApiError, RequestContext, topics};
@@ -13,25 +15,39 @@ use super::{ApiError, RequestContext, topics};
 pub async fn serve(call: &RequestContext<'_>, request: DeleteAclsRequest) -> DeleteAclsResponse {
     let (catalog, mut results) = (acls::catalog_for(call.caller).await, Vec::new());
     let mut catalog = catalog.map(|confirmed| confirmed.clone());
+    let earlier = OnceCell::new();
     for filter in &request.filters {
-        let deleted = match &mut catalog {
-            Ok(catalog) => Ok(delete(call, catalog, filter).await),
-            Err(ApiError(code, message)) => Err(ApiError(*code, message.clone())),
+        let (deleted, mut outcome) = match &mut catalog {
+            Ok(catalog) => delete(call, catalog, filter).await,
+            Err(error) => (Vec::new(), Err(error.clone())),
         };
-        let (code, message) = ApiError::of(&deleted);
+        if deleted.is_empty() && outcome.is_ok() {
+            outcome = earlier.get_or_init(|| confirm_earlier(call)).await.clone();
+        }
+        let (code, message) = ApiError::of(&outcome);
         let result =
             DeleteAclsFilterResult::default().with_error_code(code).with_error_message(message);
-        results.push(result.with_matching_acls(deleted.unwrap_or_default()));
+        results.push(result.with_matching_acls(deleted));
     }
     DeleteAclsResponse::default().with_filter_results(results)
 }
 
+/// A filter may match nothing only by a deletion that was not confirmed. To revoke no right changes
+/// nothing, and is confirmed only with all earlier edits.
+async fn confirm_earlier(call: &RequestContext<'_>) -> Result<(), ApiError> {
+    let login = call.caller.login.as_ref().ok_or(SecurityDisabled)?;
+    let nothing = Edit::User(login.account().name.clone(), UserEdit::Revoke(Vec::new()));
+    let confirmed = call.broker.host.admin.edit(nothing).await;
+    confirmed.map(drop).map_err(|error| ApiError::new(RequestTimedOut, error))
+}
+
 /// Also takes the rights out of `catalog`, so that the request's later filters do not match them.
+/// If one is not confirmed, the whole filter fails, since some clients look no further.
 async fn delete(
     call: &RequestContext<'_>,
     catalog: &mut Catalog,
     filter: &DeleteAclsFilter,
-) -> Vec<DeleteAclsMatchingAcl> {
+) -> (Vec<DeleteAclsMatchingAcl>, Result<(), ApiError>) {
     let filter = Filter {
         resource_type: filter.resource_type_filter,
         pattern_type: filter.pattern_type_filter,
@@ -43,7 +59,7 @@ async fn delete(
     };
     // Each filter looks at every grant, and a request can have many.
     tokio::task::yield_now().await;
-    let mut deleted = Vec::new();
+    let (mut deleted, mut whole) = (Vec::new(), Ok(()));
     for (user, grant) in filter.grants(catalog) {
         let (resource_type, pattern_type, name, operation) = acls::binding(&grant);
         let revoke = Edit::User(user.clone(), UserEdit::Revoke(vec![grant.clone()]));
@@ -65,6 +81,9 @@ async fn delete(
                 .with_operation(operation)
                 .with_permission_type(ALLOW),
         );
+        if let Err(ApiError(RequestTimedOut, _)) = outcome {
+            whole = outcome;
+        }
     }
-    deleted
+    (deleted, whole)
 }

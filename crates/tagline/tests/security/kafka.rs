@@ -20,7 +20,7 @@ fn framed<R: Request>(version: i16, request: &R) -> Vec<u8> {
     [&(body.len() as u32).to_be_bytes(), &body[..]].concat()
 }
 
-fn call<R: Request>(tls: &mut Tls, version: i16, request: &R) -> io::Result<R::Response> {
+pub fn call<R: Request>(tls: &mut Tls, version: i16, request: &R) -> io::Result<R::Response> {
     tls.write_all(&framed(version, request))?;
     let mut len = [0; 4];
     tls.read_exact(&mut len)?;
@@ -38,7 +38,7 @@ fn log_in(mut tls: Tls, user: &str, password: &str) -> (Tls, i16) {
     (tls, answer.unwrap().error_code)
 }
 
-fn session(rig: &Harness, user: &str) -> Tls {
+pub fn session(rig: &Harness, user: &str) -> Tls {
     let (tls, code) = log_in(rig.tls(&rig.addresses[0], None), user, PASSWORD);
     assert_eq!(code, 0);
     tls
