@@ -1,4 +1,6 @@
 //! DeleteRecords: raises a partition's first offset, but never past what a job has yet to read.
+//!
+//! Any node takes it, because librdkafka does not look for another leader if this request is refused.
 
 use futures::StreamExt;
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower, OffsetOutOfRange, PolicyViolation};
@@ -11,7 +13,7 @@ use tagline_metadata::Right;
 
 use super::{RequestContext, code_of};
 use crate::broker::{Broker, Found, tag_of};
-use crate::partitions::log_start;
+use crate::partitions::{START_REFRESH, log_start};
 
 /// The offset that stands for the partition's end.
 const END: i64 = -1;
@@ -21,7 +23,7 @@ pub async fn serve(
     call: &RequestContext<'_>,
     request: DeleteRecordsRequest,
 ) -> DeleteRecordsResponse {
-    let mut topics = Vec::new();
+    let (mut topics, mut is_any_led_elsewhere) = (Vec::new(), false);
     for topic in request.topics {
         let stream = &call.caller.stream(Right::Admin, &topic.name);
         let deletions = topic.partitions.into_iter().map(|partition| async move {
@@ -32,11 +34,18 @@ pub async fn serve(
                 .with_error_code(code_of(&start))
                 .with_low_watermark(start.map_or(-1, |it| it as i64))
         });
-        let partitions =
+        let partitions: Vec<DeleteRecordsPartitionResult> =
             futures::stream::iter(deletions).buffered(CONCURRENT_DELETIONS).collect().await;
+        let deleted = partitions.iter().filter(|it| it.error_code == 0);
+        let mut tags = deleted.flat_map(|it| tag_of(stream, it.partition_index));
+        is_any_led_elsewhere |= tags.any(|tag| !call.broker.leads(call.broker.home(tag)));
         topics.push(
             DeleteRecordsTopicResult::default().with_name(topic.name).with_partitions(partitions),
         );
+    }
+    if is_any_led_elsewhere {
+        // The leader serves the deleted records from its cache until it has next asked for the start.
+        tokio::time::sleep(2 * START_REFRESH).await;
     }
     DeleteRecordsResponse::default().with_topics(topics)
 }
@@ -78,8 +87,7 @@ async fn delete(
     let start = log_start(client, &whole).await?;
     if offset > start {
         let home = catalog.home(tag);
-        // As in Kafka, only the leader deletes. Its cache of the partition must learn of that.
-        if homes.last() != Some(&home) || !broker.host.leading.borrow().contains_key(&home) {
+        if homes.last() != Some(&home) {
             return Err(NotLeaderOrFollower);
         } else if touched > catalog.read_by_all(stream, &whole) {
             return Err(PolicyViolation);

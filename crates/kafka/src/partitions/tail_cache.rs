@@ -36,7 +36,7 @@ const SWEEP: Duration = Duration::from_secs(1);
 /// A tail that nobody has looked at for this many sweeps keeps nothing.
 const IDLE_SWEEPS: u32 = 10;
 /// How often a feed asks where its partitions start. The log does not push that.
-const START_REFRESH: Duration = Duration::from_secs(1);
+pub const START_REFRESH: Duration = Duration::from_secs(1);
 /// A start that has moved is not told to consumers for this many sweeps. librdkafka seeks to the beginning
 /// by the start that it was last told, and goes to the end if that has expired. Without one, it asks.
 const SETTLING_SWEEPS: u32 = 10;

@@ -122,6 +122,15 @@ fn a_moved_partition_serves_no_deleted_record_and_names_no_start_that_is_gone() 
     cluster.with_leader(|wire| Model { offsets: vec![0, 1, 2], deleted: 2, next: 3 }.check(wire));
 }
 
+#[test]
+fn records_that_are_deleted_at_a_follower_are_gone_from_the_leaders_cache() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    cluster.with_leader(|wire| consume(wire, 0));
+    until(|| Ok(delete(&mut cluster.connect((cluster.leader_index() + 1) % 3), 2)? == 2));
+    cluster.with_leader(|wire| Model { offsets: vec![0, 1, 2], deleted: 2, next: 3 }.check(wire));
+}
+
 /// librdkafka would seek to it later, find it gone, and go to the end.
 #[test]
 fn fetches_do_not_name_a_start_that_is_on_the_move() {
