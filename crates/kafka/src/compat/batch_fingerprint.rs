@@ -71,7 +71,7 @@ impl Fingerprint {
 
     /// KafkaJS gives each try new timestamps and never takes a new epoch, so its first batch too must be known by its
     /// keys and values. Those that give sequence 0 to other records are told from it: franz-go by its
-    /// leader epoch, and Sarama because it does so only in later epochs.
+    /// leader epoch, and Sarama because it does so only in later epochs. So Sarama's very first batch is known in this way too.
     pub fn allow_for_kafkajs(&mut self, batch: Batch) {
         if self.is_by_first_record && !self.begins_epoch && batch.leader_epoch() == 0 {
             // From zero, a batch of one record would get the same checksum twice.

@@ -12,6 +12,7 @@ mod fetch;
 mod fuzz;
 mod harness;
 mod idle;
+mod kafkajs;
 mod large_cluster;
 mod leaders;
 mod lost_quorum;

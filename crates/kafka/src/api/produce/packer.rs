@@ -74,7 +74,7 @@ impl<'a, 'f> Packer<'a, 'f> {
             library: *library,
             owner: caller.user(),
             via,
-            is_like_kafkajs: request.is_like_kafkajs(),
+            is_like_kafkajs: request.has_version_of_kafkajs(),
             ..Validator::default()
         };
         let topics =

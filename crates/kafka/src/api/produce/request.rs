@@ -37,11 +37,9 @@ impl<'a> Request<'a> {
         request.ok_or_else(|| undecodable("it is no produce request of version 3 to 10"))
     }
 
-    /// Whether it is sent as KafkaJS sends one, with the default client id or the default timeout.
-    pub fn is_like_kafkajs(&self) -> bool {
+    /// Whether it has the version in which KafkaJS, aiokafka and Sarama send one.
+    pub fn has_version_of_kafkajs(&self) -> bool {
         self.version == 7
-            && self.client_id != b"sarama"
-            && (self.client_id == b"kafkajs" || self.timeout_ms == 30_000)
     }
 
     /// It counts topics and partitions in `things`, and stops at too many.

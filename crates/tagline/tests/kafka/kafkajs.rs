@@ -1,0 +1,57 @@
+//! Producers that give each try new timestamps and never take a new epoch, as KafkaJS does.
+
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::ProduceRequest;
+use tagline_batch::{BatchBuilder, Compression, Producer, set_leader_epoch};
+
+use crate::harness::{Cluster, persist};
+use crate::wire::*;
+
+/// One with a client id of its own.
+struct Sender<'a> {
+    cluster: &'a Cluster,
+    wire: Wire,
+    producer: Producer,
+    timeout_ms: i32,
+    time_ms: i64,
+}
+
+impl<'a> Sender<'a> {
+    fn new(cluster: &'a Cluster, timeout_ms: i32) -> Self {
+        let producer = cluster.with_leader(Wire::new_producer);
+        Self { cluster, wire: cluster.leader(), producer, timeout_ms, time_ms: 0 }
+    }
+
+    /// Tries until it has an answer that a client would not retry.
+    fn send(&mut self, sequence: i32, value: &str) -> Outcome<i64> {
+        persist(|| {
+            let (mut builder, mut batch) = (BatchBuilder::new(Compression::None), Vec::new());
+            self.time_ms += 1;
+            builder.push(self.time_ms, None, Some(value.as_bytes()));
+            builder.finish(Some(Producer { sequence, ..self.producer }), &mut batch);
+            set_leader_epoch(&mut batch, 0);
+            let frame = encode(7, &produce([(0, batch)]).with_timeout_ms(self.timeout_ms)).unwrap();
+            let sent = self.wire.send_frame(&frame);
+            let answer = sent.and_then(|()| self.wire.receive_version::<ProduceRequest>(7));
+            match answer.map_err(lost).and_then(|it| offsets(it)[0]) {
+                Err(NotEnoughReplicas) => Err(NotEnoughReplicas),
+                Err(error) if error.is_retriable() => {
+                    self.wire = self.cluster.leader();
+                    Err(error)
+                }
+                outcome => Ok(outcome),
+            }
+        })
+    }
+}
+
+#[test]
+fn the_retry_of_a_first_batch_is_recognised_whatever_its_client_id_and_timeout() {
+    let cluster = Cluster::start(&[]);
+    let mut sender = Sender::new(&cluster, 5_000);
+    assert_eq!([sender.send(0, "a"), sender.send(0, "a")], [Ok(0); 2]);
+    assert_eq!([sender.send(0, "b"), sender.send(1, "b")], [Err(OutOfOrderSequenceNumber), Ok(1)]);
+    sender.producer.epoch = 1;
+    sender.wire = cluster.leader();
+    assert_eq!(sender.send(0, "a"), Err(UnknownServerError), "Sarama's retry would be doubled");
+}
