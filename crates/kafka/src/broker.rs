@@ -39,6 +39,10 @@ pub struct Broker {
     pub(crate) leaders: LeaderCache,
     /// Of each shard, the last term that this node has led and leads no more.
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
+    /// Of each shard that this node has led, its last term, and the catalog's next space when that began.
+    pub(crate) lead_starts: Mutex<BTreeMap<ShardId, (u64, u32)>>,
+    /// The lowest space that is dead, and the version of the catalog in which it was sought.
+    first_dead_space: Mutex<(Option<u32>, u64)>,
     pub(crate) tails: TailCache,
     pub(crate) survivors: SurvivorReads,
     pub(crate) cursors: Arc<Cursors>,
@@ -63,6 +67,8 @@ impl Broker {
             judging: DutyCycle::default(),
             leaders: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),
+            lead_starts: Mutex::default(),
+            first_dead_space: Mutex::default(),
             tails: TailCache::new(host.client.clone()),
             survivors: SurvivorReads::default(),
             cursors: Cursors::start(),
@@ -114,6 +120,19 @@ impl Broker {
 
     pub(crate) fn leads(&self, shard: ShardId) -> bool {
         self.host.leading.borrow().contains_key(&shard)
+    }
+
+    /// Whether a partition's topic may have replaced another, and no other node has ever led the partition.
+    pub(crate) fn may_be_remade_under_own_lead(&self, tag: Tag) -> bool {
+        let start = self.lead_starts.lock().get(&tag.anchor()).copied();
+        let is_new = start.is_some_and(|(term, space)| {
+            tag.space() >= space && self.host.leading.borrow().get(&tag.anchor()) == Some(&term)
+        });
+        let (catalog, mut dead) = (self.host.catalog.borrow(), self.first_dead_space.lock());
+        if dead.1 != catalog.version {
+            *dead = (catalog.dead_spaces().ranges().first().map(|it| it.start), catalog.version);
+        }
+        is_new && catalog.times_moved(tag) == 0 && dead.0.is_some_and(|it| it < tag.space())
     }
 
     /// Ends once this node does not lead `shard`.

@@ -277,6 +277,10 @@ pub struct ProducerBatch {
     /// then taken for a retry only on the evidence of checksums, as long as the shard has any.
     #[serde(with = "crate::FieldSince::<19>")]
     pub may_reuse_numbers: bool,
+    /// Set if its source never takes a new epoch, and has to go on in a tag that has none of its earlier parts.
+    /// One of those may yet come under other numbers, so for a while no retry of that source is acknowledged.
+    #[serde(with = "crate::FieldSince::<21>")]
+    pub may_begin_midway: bool,
 }
 
 impl ProducerBatch {
@@ -292,6 +296,7 @@ impl ProducerBatch {
             settled: None,
             exact_before: None,
             may_reuse_numbers: false,
+            may_begin_midway: false,
         }
     }
 }

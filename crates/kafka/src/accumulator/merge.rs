@@ -43,6 +43,8 @@ pub struct ProducedBatch {
     pub may_restart: bool,
     /// See [`ProducerBatch::may_reuse_numbers`].
     pub may_reuse_numbers: bool,
+    /// See [`ProducerBatch::may_begin_midway`].
+    pub may_begin_midway: bool,
     /// See [`ProducerBatch::via`].
     pub via: Option<ProducerConnection>,
     /// See [`ProducerBatch::settled`].
@@ -89,6 +91,7 @@ impl ProducedBatch {
             settled,
             exact_before: self.exact_before,
             may_reuse_numbers: self.may_reuse_numbers,
+            may_begin_midway: self.may_begin_midway,
         })
     }
 

@@ -32,6 +32,7 @@ pub(super) fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         via: None,
         settled: None,
         exact_before: None,
+        may_begin_midway: false,
         opening: None,
         plausible_ms: None,
         serial: Some(ProducerSequence { source, epoch: 0, first: 0, owner: 0 }),

@@ -118,16 +118,20 @@ fn guess(broker: &Broker, catalog: &Catalog, shard: ShardId) -> Option<(NodeId, 
     Some((*heir, LeaderTerm::After(term)))
 }
 
-/// Notes each lead that the node loses, and starts on what its clients are about to ask.
+/// Notes each lead that the node gains or loses, and starts on what its clients are about to ask.
 pub async fn watch_leads(
     broker: Weak<Broker>,
     mut leading: watch::Receiver<BTreeMap<ShardId, u64>>,
 ) {
-    let mut before = leading.borrow_and_update().clone();
+    let mut before = BTreeMap::new();
+    leading.mark_changed();
     while leading.changed().await.is_ok()
         && let Some(broker) = broker.upgrade()
     {
         let now = leading.borrow_and_update().clone();
+        let next_space = broker.host.catalog.borrow().next_space();
+        let begun = now.iter().filter(|&(id, term)| before.get(id) != Some(term));
+        broker.lead_starts.lock().extend(begun.map(|(&id, &term)| (id, (term, next_space))));
         let ended =
             Vec::from_iter(before.into_iter().filter(|(id, term)| now.get(id) != Some(term)));
         if !ended.is_empty() {

@@ -113,6 +113,7 @@ pub struct ClientContext<'a> {
     sequence_errors:
         Mutex<Option<oneshot::Receiver<Box<crate::compat::sequence_errors::SequenceErrors>>>>,
     settled: Mutex<crate::compat::acknowledged_batches::AcknowledgedBatches>,
+    midway_starts: Mutex<crate::compat::midway_starts::MidwayStarts>,
     silent_shards: Mutex<silent_shards::SilentShards>,
 }
 
@@ -154,6 +155,7 @@ impl<'a> ClientContext<'a> {
             widths,
             sequence_errors,
             settled: Mutex::default(),
+            midway_starts: Mutex::default(),
             silent_shards: Mutex::default(),
         }
     }

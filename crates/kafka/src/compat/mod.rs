@@ -4,6 +4,7 @@ pub(crate) mod acknowledged_batches;
 mod batch_answer;
 pub(crate) mod batch_fingerprint;
 mod library;
+pub(crate) mod midway_starts;
 pub(crate) mod misrouted_clients;
 pub(crate) mod sequence_errors;
 

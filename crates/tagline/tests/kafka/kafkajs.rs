@@ -1,7 +1,7 @@
 //! Producers that give each try new timestamps and never take a new epoch, as KafkaJS does.
 
 use kafka_protocol::ResponseError::*;
-use kafka_protocol::messages::ProduceRequest;
+use kafka_protocol::messages::{DeleteTopicsRequest, ProduceRequest};
 use tagline_batch::{BatchBuilder, Compression, Producer, set_leader_epoch};
 
 use crate::harness::{Cluster, persist};
@@ -54,4 +54,34 @@ fn the_retry_of_a_first_batch_is_recognised_whatever_its_client_id_and_timeout()
     sender.producer.epoch = 1;
     sender.wire = cluster.leader();
     assert_eq!(sender.send(0, "a"), Err(UnknownServerError), "Sarama's retry would be doubled");
+}
+
+/// One that has changed its timeout too is not known for KafkaJS, and is refused once.
+#[test]
+fn a_producer_goes_on_with_its_count_in_a_topic_that_was_made_again() {
+    let cluster = Cluster::start(&[]);
+    for (timeout_ms, refusals) in [(30_000, 0), (5_000, 1)] {
+        let outcomes = persist(|| {
+            let (term, mut sender) = (cluster.term(), Sender::new(&cluster, timeout_ms));
+            sender.send(0, "old").unwrap();
+            let deletion = DeleteTopicsRequest::default().with_topic_names(vec![topic()]);
+            let deleted = cluster.leader().call(&deletion).map_err(lost)?;
+            outcome(deleted.responses[0].error_code, ())?;
+            cluster.cli().run(&["stream", "create", TOPIC]).unwrap();
+            let mut outcomes = Vec::from_iter((0..=refusals).map(|_| sender.send(1, "a")));
+            outcomes.push(sender.send(2, "b"));
+            // After an election, it would take a minute.
+            (cluster.term() == term).then_some(outcomes).ok_or(NotLeaderOrFollower)
+        });
+        assert_eq!(outcomes[refusals..], [Ok(0), Ok(1)]);
+        assert_eq!(cluster.read_all(), rows(0, &["a", "b"]));
+    }
+}
+
+#[test]
+fn a_second_batch_does_not_overtake_the_first_where_no_topic_was_deleted() {
+    let cluster = Cluster::start(&[]);
+    let mut sender = Sender::new(&cluster, 30_000);
+    assert_eq!([1, 1].map(|it| sender.send(it, "b")), [Err(OutOfOrderSequenceNumber); 2]);
+    assert_eq!(sender.send(0, "a"), Ok(0));
 }

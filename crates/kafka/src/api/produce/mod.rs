@@ -184,6 +184,7 @@ async fn encode_failure(
     correlation_id: i32,
     version: i16,
 ) -> Result<Rope, CloseReason> {
+    caller.midway_starts.lock().note(&answers.batches, Instant::now().into_std());
     let mut response = answers.into_response();
     leader_hints::add_to_produce(caller, version, &mut response).await;
     super::encode(correlation_id, version, &response).map(Rope::from)

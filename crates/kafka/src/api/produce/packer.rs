@@ -1,6 +1,7 @@
 //! Sorting a request's batches by stream and shard, and refusing those that cannot go to the log.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -19,7 +20,7 @@ use super::{MAX_BATCH_BYTES, keyless_records};
 use crate::accumulator::ProducedBatch;
 use crate::api::{ApiError, ClientContext};
 use crate::broker::{Found, tag_of};
-use crate::compat::{BatchAnswer, BatchSequence};
+use crate::compat::{BatchAnswer, BatchSequence, Library};
 use crate::headroom::BACKGROUND_BYTES;
 
 /// After decompressing this much, other connections get a turn.
@@ -193,6 +194,12 @@ impl<'a, 'f> Packer<'a, 'f> {
             (batch.settled, batch.exact_before) =
                 self.caller.settled.lock().hints(numbers, self.validator.library);
         }
+        if let Some((numbers, _)) = answer.numbers
+            && self.validator.is_like_kafkajs
+            && self.validator.library == Library::Other
+        {
+            batch.may_begin_midway = may_begin_midway(self.caller, self.request, data, numbers);
+        }
         let Some(objection) = objection else { return Ok(()) };
         (batch.is_repeat, batch.data, batch.mergeable_bytes) = (true, Bytes::new(), None);
         Err(objection)
@@ -220,6 +227,21 @@ impl<'a, 'f> Packer<'a, 'f> {
             self.parcels.len() - 1
         })
     }
+}
+
+fn may_begin_midway(
+    caller: &ClientContext<'_>,
+    request: &Request<'_>,
+    batch: &[u8],
+    numbers: BatchSequence,
+) -> bool {
+    let is_kafkajs = request.has_default_of_kafkajs()
+        && Batch::parse(batch).is_ok_and(|it| it.leader_epoch() == 0);
+    let is_remade = || caller.broker.may_be_remade_under_own_lead(numbers.tag);
+    // Neither KafkaJS nor aiokafka has a second request open on a connection.
+    Arc::strong_count(&caller.producing) <= 2
+        && caller.midway_starts.lock().allows(numbers, is_kafkajs, is_remade, Instant::now())
+        && caller.broker.host.catalog.borrow().format() >= 21
 }
 
 fn max_batch_bytes(stream: &Stream) -> usize {

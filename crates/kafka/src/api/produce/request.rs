@@ -42,6 +42,11 @@ impl<'a> Request<'a> {
         self.version == 7
     }
 
+    /// Whether it has KafkaJS's default client id or its default timeout.
+    pub fn has_default_of_kafkajs(&self) -> bool {
+        self.client_id == b"kafkajs" || self.timeout_ms == 30_000 && self.client_id != b"sarama"
+    }
+
     /// It counts topics and partitions in `things`, and stops at too many.
     fn read(mut reader: Reader<'a>, things: &mut usize) -> Option<Self> {
         let (_key, version) = (reader.i16()?, reader.i16().filter(|it| VERSIONS.contains(it))?);

@@ -96,6 +96,7 @@ impl Validator {
             via: self.via,
             settled: None,
             exact_before: None,
+            may_begin_midway: false,
             opening: fingerprint.opening,
             plausible_ms,
             is_repeat: false,

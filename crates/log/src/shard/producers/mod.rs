@@ -5,7 +5,7 @@
 //! tiers. The producers that wrote last are *active*, and their retries get their first offsets. The
 //! others are *summarised*, and their retries are only told that they were stored.
 //!
-//! The table never guesses. A producer begins a tag at zero, whatever was forgotten, and an item
+//! The table never guesses. A producer begins a tag at zero unless it is declared unable to, and an item
 //! that could be the retry of a forgotten one is not stored.
 //!
 //! [`ProducerSequence`]: crate::Serial
@@ -302,6 +302,7 @@ impl Producers {
             _ if !fits => Err(Refusal::NoRoom(ShardLimit::Producers)),
             (_, 0) => Ok(Verdict::New),
             (Some(_), _) => Err(Refusal::UnknownProducer),
+            (None, _) if part.may_begin_midway => Ok(Verdict::New),
             (None, _) => Err(Refusal::OutOfOrder),
         }
     }

@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::IDLE_MS;
 use super::retry_filter::RetryFilter;
 use crate::{EpochStart, FieldSince, ProducerBatch, Published, Refusal, Tag, format};
 
@@ -42,6 +43,10 @@ pub(super) struct Window {
     /// [may reuse numbers](ProducerBatch::may_reuse_numbers). Unlike `batches`, a [`Summary`] keeps it.
     #[serde(with = "FieldSince::<19>")]
     only_batch: Option<NonZeroU32>,
+    /// Unless it is zero, the producer [began midway](ProducerBatch::may_begin_midway), and what looks like a retry
+    /// may be another batch with the same contents. That ends with the first batch stored from this logged time on.
+    #[serde(with = "FieldSince::<21>")]
+    unsure_until_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,9 +87,17 @@ impl Window {
         batches: [UNUSED; BATCHES],
         unanswered: None,
         only_batch: None,
+        unsure_until_ms: 0,
     };
 
     pub fn check(&self, part: ProducerBatch, time_ms: u64) -> Result<Verdict, Refusal> {
+        match self.check_numbers(part, time_ms) {
+            Ok(Verdict::Repeat(_)) if self.unsure_until_ms > 0 => Err(Refusal::MayBeStored),
+            verdict => verdict,
+        }
+    }
+
+    fn check_numbers(&self, part: ProducerBatch, time_ms: u64) -> Result<Verdict, Refusal> {
         let ProducerBatch { serial, count, checksum, may_restart, may_reuse_numbers, .. } = part;
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
@@ -198,6 +211,11 @@ impl Window {
         if self.epoch != serial.epoch {
             *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }
+        if part.may_begin_midway && self.stored == 0 && serial.first > 0 {
+            self.unsure_until_ms = at.logged_ms.saturating_add(IDLE_MS);
+        } else if at.logged_ms >= self.unsure_until_ms {
+            self.unsure_until_ms = 0;
+        }
         self.batches.copy_within(..BATCHES - 1, 1);
         self.batches[0] = Batch { count, checksum, second_checksum, at };
         self.only_batch = contents(part).filter(|_| self.stored == 0);
@@ -235,6 +253,8 @@ struct SequenceRange {
     stored: u32,
     #[serde(with = "FieldSince::<19>")]
     only_batch: Option<NonZeroU32>,
+    #[serde(with = "FieldSince::<21>")]
+    unsure_until_ms: u64,
 }
 
 impl Summary {
@@ -289,10 +309,13 @@ impl Summary {
 
 fn encode(windows: &[(Tag, Window)]) -> Bytes {
     let mut previous = 0;
-    let ranges = windows.iter().map(|&(tag, Window { epoch, next, stored, only_batch, .. })| {
-        let tag_step = tag.to_bits().wrapping_sub(std::mem::replace(&mut previous, tag.to_bits()));
-        SequenceRange { tag_step, epoch, next, stored, only_batch }
-    });
+    let ranges = windows.iter().map(
+        |&(tag, Window { epoch, next, stored, only_batch, unsure_until_ms, .. })| {
+            let tag_step =
+                tag.to_bits().wrapping_sub(std::mem::replace(&mut previous, tag.to_bits()));
+            SequenceRange { tag_step, epoch, next, stored, only_batch, unsure_until_ms }
+        },
+    );
     format::encode(&Vec::from_iter(ranges)).into_boxed_slice().into()
 }
 
@@ -300,8 +323,12 @@ fn encode(windows: &[(Tag, Window)]) -> Bytes {
 fn decode(chunk: &[u8], peak_ms: u64) -> impl Iterator<Item = (Tag, Window)> + use<> {
     let ranges: Vec<SequenceRange> = format::decode(chunk).unwrap_or_default();
     let mut bits = 0u64;
-    ranges.into_iter().map(move |SequenceRange { tag_step, epoch, next, stored, only_batch }| {
+    ranges.into_iter().map(move |range| {
+        let SequenceRange { tag_step, epoch, next, stored, only_batch, unsure_until_ms } = range;
         bits = bits.wrapping_add(tag_step);
-        (Tag::from_bits(bits), Window { epoch, next, stored, peak_ms, only_batch, ..Window::EMPTY })
+        (
+            Tag::from_bits(bits),
+            Window { epoch, next, stored, peak_ms, only_batch, unsure_until_ms, ..Window::EMPTY },
+        )
     })
 }

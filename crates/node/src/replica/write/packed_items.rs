@@ -97,7 +97,7 @@ impl Producers {
             varint::put(number << 2 | flags, output);
         } else {
             varint::put(self.count << 2 | flags, output);
-            format::append_in(SINCE_FORMAT, &rest, output);
+            format::append_in(if part.may_begin_midway { 21 } else { SINCE_FORMAT }, &rest, output);
             self.latest.insert(serial.source, (self.count, rest));
             self.count += 1;
         }
@@ -242,7 +242,7 @@ mod tests {
     fn any_part(rng: &mut SmallRng) -> ProducerBatch {
         let [source, epoch, first, owner, count, one, two] = std::array::from_fn(|_| number(rng));
         let serial = ProducerSequence { source, epoch: epoch as u16, first: first as u32, owner };
-        let [may_restart, may_reuse_numbers, a, b, c] =
+        let [may_restart, may_reuse_numbers, may_begin_midway, a, b, c] =
             std::array::from_fn(|_| rng.random_ratio(1, 9));
         ProducerBatch {
             serial,
@@ -254,6 +254,7 @@ mod tests {
             settled: b.then(|| rng.random()),
             exact_before: c.then(|| rng.random()),
             may_reuse_numbers,
+            may_begin_midway,
         }
     }
 

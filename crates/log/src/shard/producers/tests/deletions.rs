@@ -120,3 +120,23 @@ fn a_topic_that_was_made_again_takes_no_batch_for_a_retry_and_none_out_of_order(
     assert_eq!([4, 6].map(|first| send_to_new(shard, 0, first)), [Err(Refusal::OutOfOrder); 2]);
     assert_eq!(send_to_new(shard, 0, 0), Ok(0));
 }
+
+#[test]
+fn a_producer_that_began_midway_has_no_retry_acknowledged_until_its_earlier_batches_are_long_over()
+{
+    let send = |shard: &mut Shard, first| {
+        let parts = vec![ProducerBatch { may_begin_midway: true, ..part(0, first) }];
+        publish(shard, PublishItem { parts, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
+    };
+    let shard = &mut Shard::small(HERE);
+    assert_eq!([5, 6, 8].map(|it| send(shard, it)), [Ok(0), Ok(1), Err(Refusal::OutOfOrder)]);
+    // The second time, it has been summarised.
+    for others in [1..20, 20..21] {
+        shard.restart();
+        assert_eq!([0, 4].map(|it| send(shard, it)), [Err(Refusal::OutOfOrder); 2]);
+        assert_eq!([5, 6].map(|it| send(shard, it)), [Err(Refusal::MayBeStored); 2]);
+        shard.serve(others, 1);
+    }
+    shard.now_ms += IDLE_MS;
+    assert_eq!([7, 7].map(|it| send(shard, it)), [Ok(42); 2]);
+}
