@@ -73,21 +73,24 @@ pub async fn serve(
     shards.extend(is_any_unknown.then_some(ShardId::CONTROL));
     let shards = Vec::from_iter(shards);
 
+    let library = *caller.library.lock();
+    let may_hang_up =
+        !library.needs_a_first_answer() || caller.requests.load(Ordering::Relaxed) > 1;
     let ClusterSurvey { leaders, alive } = tokio::select! {
         biased;
         survey = cluster_survey::obtain(broker, &shards) => survey,
-        () = broker.leaders.cut_off() => return Err(CloseReason::CutOff),
+        () = broker.leaders.cut_off(), if may_hang_up => return Err(CloseReason::CutOff),
     };
     // A node that reaches few others may be the one that is lost. It must not make clients forget
     // the rest, and if it has nothing to offer, they should ask one of them.
     let is_outnumbered = 2 * alive.len() <= catalog.nodes.len();
-    if is_outnumbered && leaders.is_empty() && !shards.is_empty() {
+    if may_hang_up && is_outnumbered && leaders.is_empty() && !shards.is_empty() {
         return Err(CloseReason::CutOff);
     }
     let epoch_of = |tag, shard| {
         Some(leader_epoch(&catalog, tag, LeaderTerm::During(leaders.get(&shard)?.term)))
     };
-    let is_librdkafka = caller.library.lock().is_librdkafka();
+    let is_librdkafka = library.is_librdkafka();
     // By default librdkafka's producers allow topics to be created, and its consumers do not.
     let is_at_work =
         request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);

@@ -89,6 +89,8 @@ pub struct ClientContext<'a> {
     pub(crate) library: Mutex<Library>,
     /// See [`Library::was_a_member`].
     is_veteran: AtomicBool,
+    /// How many requests it has made, besides those of its handshake.
+    requests: AtomicUsize,
     /// Whether it has produced or fetched.
     moves_records: AtomicBool,
     /// The priority of the most urgent stream that it has produced to, as a number.
@@ -142,6 +144,7 @@ impl<'a> ClientContext<'a> {
             library: library.into(),
             is_veteran: AtomicBool::default(),
             epoch_checks: Mutex::default(),
+            requests: AtomicUsize::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,
             most_urgent: u8::MAX.into(),
@@ -260,6 +263,7 @@ pub async fn start<'a>(
         }
         _ => return Err(CloseReason::Unsupported { key, version }),
     };
+    caller.requests.fetch_add(usize::from(api != ApiKey::ApiVersions), Ordering::Relaxed);
     if key == PRODUCE {
         return produce::start(caller, frame).await;
     }

@@ -111,6 +111,11 @@ impl Library {
         matches!(self, Self::FranzGo | Self::Unknown)
     }
 
+    /// Whether it gives up its records if a connection ends before its first answer. It suspects missing SASL.
+    pub fn needs_a_first_answer(self) -> bool {
+        matches!(self, Self::FranzGo | Self::Unknown)
+    }
+
     /// franz-go numbers a topic from zero again, under the same epoch, once it has purged it.
     pub fn may_restart_numbering(self) -> bool {
         matches!(self, Self::FranzGo | Self::Unknown)

@@ -16,8 +16,7 @@ fn hangs_up_on_metadata(wire: &mut Wire) -> bool {
 /// franz-go takes such an end for a sign of missing SASL, and fails its records. The answer about
 /// versions is part of its handshake, and does not count.
 #[test]
-#[should_panic(expected = "a new connection is closed before its first answer")]
-fn known_issue_a_node_without_a_majority_answers_the_first_request_of_franz_go() {
+fn a_node_without_a_majority_answers_the_first_request_of_franz_go() {
     let cluster = Cluster::start(&[]);
     let (processes, mut veteran) = (cluster.processes(), cluster.connect(0));
     _ = veteran.fetch(0);
@@ -34,5 +33,6 @@ fn known_issue_a_node_without_a_majority_answers_the_first_request_of_franz_go()
             !hangs_up_on_metadata(&mut wire),
             "a new connection is closed before its first answer"
         );
+        assert!(hangs_up_on_metadata(&mut wire), "it is not sent to another node");
     }
 }
