@@ -14,5 +14,5 @@ Our copy of that case now also has a record from the future trimmed, so that it 
 **Tests.** `a_search_by_time_goes_as_far_as_it_must_after_a_late_record_was_trimmed` in `tagline/tests/kafka/fetch.rs`, the two in `time_search.rs`, and
 `a_batch_is_indexed_by_the_times_of_its_records_whatever_its_writer_declares` in `tagline/tests/security/native.rs`.
 
-**Cost, and what remains.** Such a search takes as long as reading the partition up to the answer. On a very large partition a client may time out first, and its next
-attempt starts again. A user's native publish is validated twice.
+**Cost, and what remains.** Such a search takes as long as reading the partition up to the answer. On a very large partition a client may time out first. The node remembers how far it has come,
+so the next attempt for that time or a later one goes on from there (`a_search_goes_on_from_where_one_for_no_later_time_has_found_nothing`). A search for the greatest timestamp still starts again. A user's native publish is validated twice.

@@ -3,13 +3,14 @@
 //! The log knows only the greatest timestamp so far, which may be that of a trimmed record. So the
 //! slice that it names is only where to start, and the answer may lie any distance further on.
 //! Records are therefore unpacked off the broker's thread, and a node's searches take turns at it.
+//! A client that has given up on a long search and asks again does not have it begin anew.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError::{self, NotLeaderOrFollower};
 use tagline_batch::{Batch, Unpacker};
-use tagline_log::{Client, Seek, Slice, TagInfo};
+use tagline_log::{Client, Seek, Slice, SliceMeta, Tag, TagInfo};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -19,11 +20,15 @@ use crate::host::PATIENCE;
 
 /// After unpacking this much, a search lets the others have a turn.
 const TURN_BYTES: usize = 1 << 20;
+/// The most searches whose progress is kept.
+const MAX_REMEMBERED: usize = 20_000;
 
 /// What a node's searches share.
 #[derive(Default)]
 pub struct TimeSearch {
     unpacker: Arc<Mutex<Unpacker>>,
+    /// By tag and time: a slice up to which no record is that late.
+    passed: parking_lot::Mutex<BTreeMap<(Tag, i64), SliceMeta>>,
 }
 
 impl TimeSearch {
@@ -45,6 +50,8 @@ impl TimeSearch {
             return Err(NotLeaderOrFollower);
         }
         let Some(first) = first else { return Ok(None) };
+        let first =
+            self.passed(info.tag, time_ms).filter(|it| it.stamp > first.stamp).unwrap_or(first);
         let through = first.stamp.max(info.last.unwrap_or_default().stamp);
         let mut reader = reader(client, info.tag, first, Some(through));
         // If the log is silent, or retention overtook the search, asking again will do.
@@ -75,17 +82,36 @@ impl TimeSearch {
         Ok(spawn_blocking(scan).await.or(Err(NotLeaderOrFollower))?.unwrap_or(-1))
     }
 
+    /// What holds for an earlier time holds for this one too.
+    fn passed(&self, tag: Tag, time_ms: i64) -> Option<SliceMeta> {
+        self.passed.lock().range((tag, i64::MIN)..=(tag, time_ms)).next_back().map(|it| *it.1)
+    }
+
+    fn note_passed(&self, tag: Tag, time_ms: i64, mark: SliceMeta) {
+        let mut passed = self.passed.lock();
+        if passed.len() >= MAX_REMEMBERED {
+            passed.clear();
+        }
+        let furthest = passed.entry((tag, time_ms)).or_insert(mark);
+        if mark.stamp > furthest.stamp {
+            *furthest = mark;
+        }
+    }
+
     async fn look_through(
         &self,
         mut slices: VecDeque<Slice>,
         start: u64,
         time_ms: i64,
     ) -> Result<Option<(u64, i64)>, ResponseError> {
-        let mut found = None;
+        let (mut found, last) = (None, slices.back().map(|it| (it.tag, it.mark)));
         while found.is_none() && !slices.is_empty() {
             let mut unpacker = self.unpacker.clone().lock_owned().await;
             let turn = move || (take_turn(&mut unpacker, &mut slices, start, time_ms), slices);
             (found, slices) = spawn_blocking(turn).await.map_err(|_| NotLeaderOrFollower)?;
+        }
+        if let (None, Some((tag, mark))) = (found, last) {
+            self.note_passed(tag, time_ms, mark);
         }
         Ok(found)
     }
@@ -116,7 +142,7 @@ fn take_turn(
 mod tests {
     use futures::FutureExt;
     use tagline_batch::{BatchBuilder, Compression};
-    use tagline_log::{ShardId, SliceMeta, Tag};
+    use tagline_log::ShardId;
 
     use super::*;
 
@@ -138,6 +164,17 @@ mod tests {
         let mut slices = dense_slices(3);
         assert_eq!(take_turn(&mut Unpacker::new(), &mut slices, 0, 2), None);
         assert_eq!(slices.len(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_search_goes_on_from_where_one_for_no_later_time_has_found_nothing() {
+        let (search, tag) = (TimeSearch::default(), dense_slices(1)[0].tag);
+        for count in [3, 2] {
+            assert_eq!(search.look_through(dense_slices(count), 0, 3).await, Ok(None));
+        }
+        assert_eq!(search.look_through(dense_slices(5), 0, 3).await, Ok(Some((3, 3))));
+        let passed = |time_ms| search.passed(tag, time_ms).map(|it| it.offset);
+        assert_eq!([2, 3, 4].map(passed), [None, Some(2), Some(2)]);
     }
 
     #[tokio::test]
