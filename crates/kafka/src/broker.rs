@@ -14,6 +14,7 @@ use tagline_metadata::{Catalog, Stream};
 
 use crate::accumulator::Accumulator;
 use crate::answer_pacer::AnswerPacer;
+use crate::compat::misrouted_clients::MisroutedPartitions;
 use crate::duty_cycle::DutyCycle;
 use crate::groups::Coordinators;
 use crate::headroom::{BACKGROUND_BYTES, Headroom};
@@ -43,6 +44,8 @@ pub struct Broker {
     pub(crate) lead_starts: Mutex<BTreeMap<ShardId, (u64, u32)>>,
     /// The lowest space that is dead, and the version of the catalog in which it was sought.
     first_dead_space: Mutex<(Option<u32>, u64)>,
+    /// Those of librdkafka's producers that want no answers, whose connections end at the first refusal.
+    pub(crate) hung_up_on: Mutex<MisroutedPartitions>,
     pub(crate) tails: TailCache,
     pub(crate) survivors: SurvivorReads,
     pub(crate) cursors: Arc<Cursors>,
@@ -69,6 +72,7 @@ impl Broker {
             ended_terms: Mutex::default(),
             lead_starts: Mutex::default(),
             first_dead_space: Mutex::default(),
+            hung_up_on: Mutex::default(),
             tails: TailCache::new(host.client.clone()),
             survivors: SurvivorReads::default(),
             cursors: Cursors::start(),

@@ -105,6 +105,16 @@ pub async fn serve(
     let homes: BTreeMap<_, _> = shards.iter().map(led_home).collect();
     let mut misrouted = caller.misrouted.lock();
     misrouted.forget_the_gone(Instant::now());
+    let is_any_hung_up_on = is_librdkafka && {
+        let mut hung_up_on = broker.hung_up_on.lock();
+        hung_up_on.forget_the_gone(Instant::now());
+        !hung_up_on.is_empty()
+    };
+    let mut is_stuck = |topic: &str, index| {
+        misrouted.take(topic, index)
+            || is_any_hung_up_on
+                && broker.hung_up_on.lock().take((caller.address, caller.user(), topic), index)
+    };
     // Out of touch with the control shard, this node cannot know that there is no such topic.
     let is_in_touch = leaders.contains_key(&ShardId::CONTROL);
     let if_sure = |error| if is_in_touch { error } else { LeaderNotAvailable };
@@ -113,7 +123,7 @@ pub async fn serve(
         let partitions = stream.iter().flat_map(|stream| stream.tags()).zip(0..);
         let partitions = partitions.map(|(tag, index)| {
             let shard = catalog.home(tag);
-            let told = if misrouted.take(&name, index) {
+            let told = if is_stuck(&name, index) {
                 home(&catalog, shard, None, &alive)
             } else {
                 let epoch = epoch_of(tag, shard).unwrap_or(NO_EPOCH);

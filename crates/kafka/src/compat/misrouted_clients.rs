@@ -6,7 +6,7 @@
 //! there is no leader ends that, and costs any other client one more question.
 
 use std::collections::HashMap;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::time::{Duration, Instant};
 
 /// A client that is still being refused after this long is not just slow to hear of a new leader.
@@ -16,6 +16,7 @@ const GONE: Duration = Duration::from_secs(10);
 const MAX_PARTITIONS: usize = 20_000;
 
 /// The partitions for which one connection was told to go elsewhere, by a hash of topic and index.
+/// A node has one more for all producers that it hangs up on. There, the topic comes with the client's address.
 #[derive(Default)]
 pub struct MisroutedPartitions(HashMap<u64, Refusals>);
 
@@ -26,12 +27,16 @@ struct Refusals {
 
 impl MisroutedPartitions {
     /// Notes that this node does not lead a partition that the client came to write or read.
-    pub fn refuse(&mut self, topic: &str, partition: i32, now: Instant) {
+    pub fn refuse(&mut self, topic: impl Hash, partition: i32, now: Instant) {
         let key = self.0.hasher().hash_one((topic, partition));
         let first = self.0.get(&key).filter(|it| now < it.last + GONE).map_or(now, |it| it.first);
         if self.0.len() < MAX_PARTITIONS || self.0.contains_key(&key) {
             self.0.insert(key, Refusals { first, last: now });
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Makes room, and must come before each round of [`Self::take`].
@@ -40,7 +45,7 @@ impl MisroutedPartitions {
     }
 
     /// Whether the client seems stuck here for this partition. If so, the count starts afresh.
-    pub fn take(&mut self, topic: &str, partition: i32) -> bool {
+    pub fn take(&mut self, topic: impl Hash, partition: i32) -> bool {
         let key = self.0.hasher().hash_one((topic, partition));
         let is_stuck = self.0.get(&key).is_some_and(|it| it.last >= it.first + STUBBORN);
         is_stuck && self.0.remove(&key).is_some()

@@ -46,8 +46,7 @@ fn a_client_that_keeps_coming_to_a_follower_hears_once_that_its_partition_has_no
 }
 
 #[test]
-#[should_panic(expected = "it is never shaken loose")]
-fn known_issue_a_producer_that_wants_no_answers_stays_at_a_follower() {
+fn so_does_a_producer_that_wants_no_answers_and_is_hung_up_on() {
     let cluster = Cluster::start(&["--partitions", "2"]);
     let follower = (cluster.leader_index() + 1) % 3;
     let mut wire = as_librdkafka(cluster.connect(follower));

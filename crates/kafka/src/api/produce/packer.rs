@@ -96,7 +96,7 @@ impl<'a, 'f> Packer<'a, 'f> {
                     self.admit(&mut destination, route, data, &mut answer)
                 {
                     if error == NotLeaderOrFollower {
-                        self.caller.misrouted.lock().refuse(topic.name, index, Instant::now());
+                        self.note_misrouted(topic.name, index);
                     }
                     answer.fail(error, message);
                 }
@@ -109,6 +109,16 @@ impl<'a, 'f> Packer<'a, 'f> {
         }
         self.parcels.retain(|it| !it.batches.is_empty());
         self.parcels.sort_by_key(|it| it.priority);
+    }
+
+    fn note_misrouted(&self, topic: &str, index: i32) {
+        let (caller, now) = (self.caller, Instant::now());
+        if self.request.acks == 0 && self.validator.library.is_librdkafka() {
+            let topic = (caller.address, caller.user(), topic);
+            caller.broker.hung_up_on.lock().refuse(topic, index, now);
+        } else {
+            caller.misrouted.lock().refuse(topic, index, now);
+        }
     }
 
     /// Finds each partition's route. All of the broker's threads share the catalog's lock, so it is
