@@ -36,7 +36,7 @@ Three nodes, six flurries of kills and pauses, and 24 new clients in each that s
 | after | 0 of 144 |
 
 What remains is the client's own: it goes on asking a dead node for as long as that is down, and gets timeouts. An application that
-renames librdkafka with `client.software.name` gets the answers of old.
+renames librdkafka with `client.software.name` got the answers of old, [until it was known by its greeting](bugs/renamed-librdkafka-keeps-a-dead-leader.md).
 
 Renaming it is also how the test in `tests/kafka-clients` was shown to fail, three times of three for each case. Its first version passed
 even without the fix: it called `list_topics` for the topic, after which a client keeps that topic fresh by itself.

@@ -74,6 +74,11 @@ pub async fn serve(
     let shards = Vec::from_iter(shards);
 
     let library = *caller.library.lock();
+    // By default librdkafka's producers allow topics to be created, and its consumers do not.
+    let is_at_work =
+        request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
+    let is_librdkafka =
+        library.is_librdkafka() || !is_at_work && caller.may_be_librdkafka.load(Ordering::Relaxed);
     let may_hang_up =
         !library.needs_a_first_answer() || caller.requests.load(Ordering::Relaxed) > 1;
     let ClusterSurvey { leaders, alive } = tokio::select! {
@@ -90,10 +95,6 @@ pub async fn serve(
     let epoch_of = |tag, shard| {
         Some(leader_epoch(&catalog, tag, LeaderTerm::During(leaders.get(&shard)?.term)))
     };
-    let is_librdkafka = library.is_librdkafka();
-    // By default librdkafka's producers allow topics to be created, and its consumers do not.
-    let is_at_work =
-        request.allow_auto_topic_creation || caller.moves_records.load(Ordering::Relaxed);
     let stand_in = (is_librdkafka && !is_at_work).then_some(&broker.host.node);
     let holders = BTreeSet::from_iter(catalog.shards.values().flat_map(|it| it.holders()));
     let brokers = catalog.nodes.iter().filter(|&(&id, _)| {

@@ -89,6 +89,8 @@ pub struct ClientContext<'a> {
     pub(crate) library: Mutex<Library>,
     /// See [`Library::was_a_member`].
     is_veteran: AtomicBool,
+    /// Whether its name is unknown, but it has greeted as librdkafka does.
+    may_be_librdkafka: AtomicBool,
     /// How many requests it has made, besides those of its handshake.
     requests: AtomicUsize,
     /// Whether it has produced or fetched.
@@ -144,6 +146,7 @@ impl<'a> ClientContext<'a> {
             library: library.into(),
             is_veteran: AtomicBool::default(),
             epoch_checks: Mutex::default(),
+            may_be_librdkafka: AtomicBool::default(),
             requests: AtomicUsize::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,

@@ -117,6 +117,15 @@ fn nor_does_one_that_is_sure_to_answer_and_that_stands_in_to_an_idle_client() {
         if leaders(&mut idler, false)? != [follower as i32] {
             return Ok(false);
         }
+        // librdkafka counts its requests from 1, and franz-go from 0.
+        for (correlation_id, leader) in [(1, follower as i32), (0, NOBODY)] {
+            let mut renamed = cluster.connect(follower as usize - 1);
+            let hello = ApiVersionsRequest::default().with_client_software_name("monitor".into());
+            let mut frame = encode(3, &hello).unwrap();
+            frame[7] = correlation_id;
+            renamed.send_frame(&frame).and_then(|()| renamed.receive_frame()).map_err(lost)?;
+            assert_eq!(leaders(&mut renamed, false)?, [leader]);
+        }
         assert_eq!(leaders(&mut producer, true)?, [NOBODY]);
         assert_eq!(leaders(&mut consumer, false)?, [NOBODY]);
         Ok(true)
