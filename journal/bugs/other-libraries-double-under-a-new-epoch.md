@@ -56,6 +56,10 @@ the pipeline as the door does, and `a_pipeline_ends_with_its_connection_and_with
 - None of its timestamps is later than those of the batches in the filter. Those have at least fifteen batches behind them, or came before the producer was summarised. So timestamps from the clock do not meet this.
 - The filter matches. After five pipelines it does for under one batch in a hundred, and after a hundred pipelines, or a summary, for nearly all.
 
+**Why no fix is possible.** The last five batches of every closed connection may be unanswered, and Java may keep them for as long as its `delivery.timeout.ms` says, which no node is told.
+Under a new epoch, such a batch differs from a new one only by its contents. Telling the two apart without error therefore takes memory in proportion to the number of connections, and that has no bound.
+With bounded memory, some new batches look like old ones. Either those are refused, or some retries are stored twice. A longer list would only move the threshold.
+
 The expected failure is `known_issue_a_new_batch_with_old_times_is_taken_for_a_retry_after_many_pipelines`.
 The refusals [end](equal-batches-are-refused-after-a-new-epoch.md) after five for each node. A window takes about 150 bytes more in memory, which is 30 MB for a full shard, and one of Java's 55 to 190 more in a checkpoint.
 A part takes four more bytes in the log. This is part of format 18. Nothing was timed.
