@@ -344,7 +344,7 @@ fn disks_that_are_copied_back_twice_under_slow_clocks_give_no_stamp_out_twice() 
     assert_eq!(std::collections::BTreeSet::from(positions).len(), 6, "{positions:?}");
 }
 
-/// The survivor has not heard that a move to it was called off, and nor has any node that the operator reaches.
+/// The survivor has not heard that it has left the shard, and nor has any node that the operator reaches.
 #[test]
 fn a_source_hands_its_shard_over_although_a_later_topology_says_that_it_has_left() {
     let mut stage = Stage::new(Shape { nodes: 2, shards: 1, replicas: 1 }, None);
@@ -355,18 +355,16 @@ fn a_source_hands_its_shard_over_although_a_later_topology_says_that_it_has_left
         it.replica(survivor, HOME).is_some_and(|it| it.learners == [survivor] && it.applied > 0)
     });
     stage.stop(KEEPER, Stop::PowerCut);
+    stage.begin_move(&[KEEPER]);
+    stage.offer_topology(survivor);
     stage.recover();
 
-    let mut topology = stage.topology().clone();
-    let called_off = Placement {
-        replicas: vec![KEEPER],
-        leaving: vec![survivor],
-        ..topology.shards[&HOME].clone()
-    };
-    topology.shards.insert(HOME, called_off.after_move());
     stage.restart(KEEPER, |disk| disk.wipe());
     stage.offer_topology(KEEPER);
-    stage.wait_for("its new disk", |it| it.replica(KEEPER, HOME).is_some_and(|it| it.is_enrolled));
+    stage.step_until(|it| it.replica(KEEPER, HOME).is_some_and(|it| it.applied > 0));
+    assert_eq!(stage.replica(survivor, HOME).unwrap().voters, [survivor]);
+    let mut topology = stage.topology().clone();
+    topology.shards.insert(HOME, topology.shards[&HOME].after_move());
     stage.announce(topology);
     stage.nodes().for_each(|node| stage.offer_topology(node));
     stage.wait_for("the survivor to leave", |it| it.replica(survivor, HOME).is_none());
