@@ -157,10 +157,12 @@ impl Coordinators {
                     next_ageing = now + AGEING_INTERVAL;
                 }
                 let is_filling = coordinator.is_filling();
-                if journal.wants_snapshot() || is_filling && swept_version != seen.version {
-                    let catalog = self.host.catalog.borrow().clone();
+                // A catalog that was only saved on some disk may be of a history that has been undone.
+                let logged = || self.host.logged_catalog.borrow();
+                if journal.wants_snapshot() || is_filling && swept_version != logged().1.version {
+                    let catalog = logged().1.clone();
                     coordinator.forget_spaces(|space| catalog.is_dead_space(space));
-                    swept_version = seen.version;
+                    swept_version = catalog.version;
                 }
                 let first = journal.next_in_snapshot().or(journal.wants_snapshot().then_some(""));
                 let piece = first.map(|first| coordinator.ledger().piece(first));
