@@ -20,6 +20,6 @@ About 2% of the first 850 seeds [lost a compacted partition's old keys](bugs/rec
 
 ## Changes to the checkers
 
-- A job counted as visibly stopped at its first error. Some errors pass once a lost move is repeated, so an error must now last for two seconds.
+- A job counted as visibly stopped at its first error. Some errors pass once a lost move is repeated, so a task must now stay failed for two seconds.
 - `recovery` 11728165409876 gave one offset to two records. The kept log ended in records that were never acknowledged, and two nodes that were wrongly taken for lost ran on and acknowledged others there. Neither side can know of the other, and the plan warns of both halves. The checker had allowed this only if both records were sent before the plan. It now also allows a later one, if lost nodes ran on and the cluster has not kept it.
 - N105: `backup` seed 230474103717903 no longer added a shard, set a clock ahead or recovered anything. A script that asserts its scene has replaced it.

@@ -15,6 +15,7 @@ mod hold_transfer;
 mod inheritance;
 mod log_maintenance;
 pub mod process;
+mod repeat_check;
 mod run_queue;
 mod runner;
 mod running_task;

@@ -13,6 +13,7 @@ use tagline_log::{
 use super::clock_check::ClockCheck;
 use super::earliest_read::{EarliestRead, Polled};
 use super::gap_check::GapCheck;
+use super::repeat_check::RepeatCheck;
 use super::start_offset_check::StartOffsetCheck;
 use super::task_session::TaskSession;
 
@@ -38,13 +39,35 @@ struct Reading {
     due: Duration,
     /// Slices that have been taken, and wait for the log to say what came before them.
     late_start: Option<StartOffsetCheck>,
+    /// Slices that have been taken, and may repeat what a recovery has lost.
+    repeat_check: Option<RepeatCheck>,
 }
 
 impl Reading {
     fn is_ready(&self) -> bool {
-        let has_slices =
-            self.late_start.as_ref().map_or(self.is_readable, StartOffsetCheck::is_answered);
+        let has_slices = self.repeat_check.is_some()
+            || self.late_start.as_ref().map_or(self.is_readable, StartOffsetCheck::is_answered);
         has_slices && self.gap_check.is_answered() || self.gap_check.lost().is_some()
+    }
+
+    /// The feed's next slices, once no [`RepeatCheck`] holds them back.
+    fn take_checked(
+        &mut self,
+        now: Duration,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+    ) -> Result<Option<Vec<Slice>>, TaskError> {
+        if self.repeat_check.is_some() {
+            let check = self.repeat_check.take_if(|it| it.due() <= now);
+            return check.map(|it| it.finish(link, task)).transpose();
+        }
+        let Some(slices) = self.take(link, task)? else { return Ok(None) };
+        let records = self.overlap.poll_overtaken(&slices);
+        if records.is_empty() {
+            return Ok(Some(slices));
+        }
+        self.repeat_check = Some(RepeatCheck::ask(now, link, records, slices));
+        Ok(None)
     }
 
     /// The feed's next slices, if there are any yet.
@@ -154,6 +177,7 @@ impl RunningTask {
         let starts = self.readings.iter_mut().filter_map(|it| it.late_start.as_mut());
         starts.for_each(|start| start.handle_answer(link, call, result));
         for it in &mut self.readings {
+            it.repeat_check.iter_mut().for_each(|it| it.handle_answer(link, call, result));
             it.is_readable |=
                 it.earliest.as_mut().is_some_and(|it| it.handle_answer(link, call, result));
         }
@@ -165,7 +189,8 @@ impl RunningTask {
         let has_question = || task.clock_question().is_some();
         let can_check =
             self.clock_check.as_ref().map_or_else(has_question, ClockCheck::is_answered);
-        match takeable.map(|it| it.due).chain(can_check.then_some(Duration::ZERO)).min() {
+        let due = |it: &Reading| it.repeat_check.as_ref().map_or(it.due, RepeatCheck::due);
+        match takeable.map(due).chain(can_check.then_some(Duration::ZERO)).min() {
             Some(Duration::ZERO) => Some(Duration::ZERO),
             later => later.into_iter().chain(task.due()).min(),
         }
@@ -179,7 +204,7 @@ impl RunningTask {
         writer: WriterKey,
         unpacker: &mut Unpacker,
     ) -> Result<(), TaskError> {
-        self.refill(link, task)?;
+        self.refill(now, link, task)?;
         task.turn(now, unpacker)?;
         self.urgency.note_turn(now, task.outputs());
         if let Some(check) = self.clock_check.take_if(|it| it.is_answered()) {
@@ -209,10 +234,15 @@ impl RunningTask {
                 unreachable!("a marker is always a sound record, but {error}");
             }
         }
-        self.refill(link, task)
+        self.refill(now, link, task)
     }
 
-    fn refill(&mut self, link: &mut TaskSession<'_>, task: &mut Task) -> Result<(), TaskError> {
+    fn refill(
+        &mut self,
+        now: Duration,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+    ) -> Result<(), TaskError> {
         for reading in &mut self.readings {
             if !reading.is_ready() || !task.wants(reading.feed) {
                 continue;
@@ -224,7 +254,7 @@ impl RunningTask {
                 continue;
             }
             reading.due = Duration::ZERO;
-            let Some(slices) = reading.take(link, task)? else { continue };
+            let Some(slices) = reading.take_checked(now, link, task)? else { continue };
             self.urgency.note_taken(&slices);
             let firsts = task.first_slices(&slices);
             if firsts.is_empty() {
@@ -241,6 +271,7 @@ impl RunningTask {
         for reading in self.readings {
             reading.read.into_iter().for_each(|read| link.close_read(read));
             reading.gap_check.close(link);
+            reading.repeat_check.into_iter().for_each(|mut check| check.close(link));
             reading.earliest.into_iter().for_each(|mut earliest| earliest.close(link));
             reading.late_start.into_iter().for_each(|start| start.close(link));
         }
@@ -274,6 +305,7 @@ fn subscribe(link: &mut TaskSession<'_>, task: &Task, feed: InputGroup) -> Readi
         is_readable: false,
         due: Duration::ZERO,
         late_start: None,
+        repeat_check: None,
     }
 }
 

@@ -12,7 +12,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use tagline_log::{OffsetGaps, ShardId, Slice, SliceMeta, Stamp, Tag, TagInfo};
+use tagline_log::{OffsetGaps, Position, ShardId, Slice, SliceMeta, Stamp, Tag, TagInfo};
 
 use super::inputs::{InputPosition, Inputs};
 use super::{Task, TaskError};
@@ -37,9 +37,27 @@ pub struct TruncationCheck {
     by_shard: BTreeMap<ShardId, (Stamp, Tag)>,
     /// For a read of each partition from its own position, each partition's slice.
     by_partition: BTreeMap<(Tag, ShardId), Stamp>,
+    /// The shards that [`TruncationCheck::poll_overtaken`] has named.
+    overtaken: Vec<ShardId>,
 }
 
+/// No shard is recovered so soon after it has taken a record.
+const QUICKEST_RECOVERY_NS: u64 = 2_000_000_000;
+
 impl TruncationCheck {
+    /// The shuffled records that have yet to come, although these much later slices have. Each is given once.
+    pub fn poll_overtaken(&mut self, slices: &[Slice]) -> Vec<(Tag, Position)> {
+        let mut due = Vec::new();
+        for (&shard, &(stamp, tag)) in self.by_shard.iter().filter(|it| it.1.1.is_shared()) {
+            let is_much_later = |it: &Slice| it.mark.stamp > stamp.plus(QUICKEST_RECOVERY_NS);
+            if !self.overtaken.contains(&shard) && slices.iter().any(is_much_later) {
+                self.overtaken.push(shard);
+                due.push((tag, Position { stamp, shard }));
+            }
+        }
+        due
+    }
+
     /// Checks the read's next slices.
     pub fn confirm(&mut self, slices: &[Slice], task: &Task) -> Result<(), TaskError> {
         self.first_lacking(slices).map_or(Ok(()), |(tag, shard)| Err(task.diverged(tag, shard)))
@@ -88,7 +106,7 @@ impl Inputs {
             is_due.then_some(((tag, home), stamp))
         };
         let by_partition = self.partitions().filter_map(last_slice).collect();
-        TruncationCheck { by_partition, by_shard: BTreeMap::new() }
+        TruncationCheck { by_partition, ..TruncationCheck::default() }
     }
 }
 

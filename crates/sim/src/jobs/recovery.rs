@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tagline_backup::MemoryFiles;
 use tagline_log::recovery::{Hop, KnownMoves, Plan};
 use tagline_log::{Answer, NodeId, Query, ShardId, Source, Tag};
-use tagline_metadata::JobId;
+use tagline_metadata::{JobId, Phase, TaskId, TaskReport};
 
 use super::consumer::Consumer;
 use super::growth::Grower;
@@ -248,24 +248,28 @@ fn counts(
     Ok(counts)
 }
 
-/// Waits until a job is done, or has an error that lasts.
+/// Waits until a job is done, or a task has stopped for good. True in that case.
 pub(super) fn await_outcome(
     world: &mut World,
     waiter: &mut impl Waiter,
+    workers: &[WorkerId],
+    job: JobId,
     is_done: impl Fn(&mut World) -> bool,
-    error: impl Fn(&mut World) -> Option<String>,
-) -> Result<(), Breach> {
+) -> Result<bool, Breach> {
+    let has_failed =
+        |(task, it): (&TaskId, &TaskReport)| task.job == job && it.phase == Phase::Failed;
     let mut sound_at = world.now();
     waiter.expect(world, "a job to process its input, or to say why it cannot", |world| {
-        if error(world).is_some() {
+        if workers.iter().any(|&it| world.client(it).reports.iter().any(has_failed)) {
             return world.now() >= sound_at + ms(2000);
         }
         sound_at = world.now();
         is_done(world)
-    })
+    })?;
+    Ok(sound_at < world.now())
 }
 
-/// Why a task of this job has stopped, if one has.
+/// Why a task of this job has failed, if one lately has.
 pub(super) fn error(world: &mut World, workers: &[WorkerId], job: JobId) -> Option<String> {
     workers.iter().find_map(|&worker| {
         let reports = world.client(worker).reports.iter();
@@ -301,7 +305,7 @@ fn judge(
         let has_windows = doubtful.is_some() || world.client(consumer).covers(due.len());
         has_windows && due.is_subset(&posted(world).into_iter().collect())
     };
-    await_outcome(world, waiter, is_done, error)?;
+    let has_stopped = await_outcome(world, waiter, workers, deployment.job.id, is_done)?;
     let breach = |story| Ok(vec![Breach { promise: Promise::ExactlyOnce, story }]);
     let entries = posted(world);
     if BTreeSet::from_iter(&entries).len() < entries.len() {
@@ -311,11 +315,11 @@ fn judge(
         Some(error) if !may_stop => {
             return breach(format!("no plan warned of a loss, but {error}"));
         }
-        Some(error) => world.mark(consumer, "recovery: the job has stopped", error),
-        None if doubtful.is_some() => {
+        Some(error) if has_stopped => world.mark(consumer, "recovery: the job has stopped", error),
+        _ if doubtful.is_some() => {
             world.mark(consumer, "recovery: the job counts all later payments", "")
         }
-        None => {
+        _ => {
             world.mark(consumer, "recovery: the job is judged in full", "");
             return Ok(deployment.finish(world));
         }

@@ -197,14 +197,15 @@ impl Scene {
         for (mirror, may_stop) in [(&*mirror, may_stop), (&late, false)] {
             mirror.consume(world);
             let error = |world: &mut World| recovery::error(world, workers, mirror.job);
-            let waited =
-                recovery::await_outcome(world, cluster, |_| mirror.covers(&due).is_ok(), error);
+            let waited = recovery::await_outcome(world, cluster, workers, mirror.job, |_| {
+                mirror.covers(&due).is_ok()
+            });
             let verdict = mirror.has_no_doubles().and_then(|()| match error(world) {
                 Some(error) if !may_stop => {
                     Err(format!("job {} has stopped: {error}", mirror.job.0))
                 }
-                Some(_) => Ok("recovery: a copy of the prices has stopped"),
-                None => mirror.covers(&due).map(|()| "recovery: a copy of the prices is whole"),
+                _ if matches!(waited, Ok(true)) => Ok("recovery: a copy of the prices has stopped"),
+                _ => mirror.covers(&due).map(|()| "recovery: a copy of the prices is whole"),
             });
             let mark = verdict.map_err(|story| Breach { promise: Promise::Compaction, story })?;
             world.mark(workers[0], mark, mirror.job.0);

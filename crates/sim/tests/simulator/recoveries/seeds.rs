@@ -40,6 +40,11 @@ fn a_task_whose_last_two_moves_were_lost_counts_nothing_twice() {
 }
 
 #[test]
+fn a_task_does_not_take_lost_events_again_from_their_senders_next_shard() {
+    run(Subject::JobRecovery, [193610435723584]);
+}
+
+#[test]
 fn lost_nodes_that_run_on_may_use_the_offsets_of_a_tail_that_was_never_acknowledged() {
     run(Subject::Recovery, [11728165409876]);
 }
