@@ -17,12 +17,15 @@ pub fn answer<T>(reply: Reply<T>, result: Result<T, ResponseError>) {
 }
 
 /// Whether one member id was given out after another. Each ends in the number of its coordinator's
-/// instance, and that of the join.
+/// instance, and that of the join. A restore takes those back, so its mark, which comes before them, counts first.
 pub fn is_issued_after(id: &str, other: &str) -> bool {
     let issue = |id: &str| {
-        let mut numbers = id.rsplit('-').map(|it| it.parse::<u64>().ok());
-        let join = numbers.next()??;
-        Some((numbers.next()??, join))
+        let mut parts = id.rsplit('-');
+        let mut number = || parts.next()?.parse::<u64>().ok();
+        let (join, instance) = (number()?, number()?);
+        let mark = parts.next().and_then(|it| u64::from_str_radix(it.strip_prefix('r')?, 16).ok());
+        // No floor is so low. That is the end of a client's name.
+        Some((mark.filter(|&it| it > u32::MAX.into()), instance, join))
     };
     issue(id) > issue(other)
 }

@@ -489,3 +489,9 @@ fn a_new_coordinator_rebalances_a_group_only_if_its_topic_was_resized() {
         assert_eq!(scene.heartbeat(&leader), heard);
     }
 }
+
+#[test]
+fn an_id_from_after_a_restore_is_later_than_one_of_a_higher_instance_from_before_it() {
+    let ids = ["app-r2-3-1", "app-r1-5-1", "app-r10000000000-2-1", "app-r20000000000-1-1"];
+    assert!(ids.windows(2).all(|it| member::is_issued_after(it[1], it[0])));
+}
