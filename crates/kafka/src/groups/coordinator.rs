@@ -100,11 +100,21 @@ impl Coordinator {
         self
     }
 
-    /// Tells it, at the takeover, the offset to which a restore or a recovery has last made its shard jump.
-    pub fn handle_jump(&mut self, now: Duration, offset_floor: u64, moment: Moment) {
+    /// Tells it, at the takeover, the offset to which a restore or a recovery has last made its shard jump,
+    /// and which groups' rosters were logged after that.
+    pub fn handle_jump(
+        &mut self,
+        now: Duration,
+        offset_floor: u64,
+        moment: Moment,
+        has_settled_since: impl Fn(&str) -> bool,
+    ) {
         self.outlived = Outlived::above(offset_floor, moment.logged.saturating_sub(now));
         for name in self.ledger.outlived() {
             self.outlived.add(now, name);
+        }
+        for (_, roster) in self.ledger.rosters().filter(|it| has_settled_since(it.0)) {
+            roster.members.keys().for_each(|member| self.outlived.vouch_for(member));
         }
         // A group can have its members in the backup, and not yet their commits.
         let rosters = self.ledger.rosters().take_while(|_| self.outlived.is_recent(now));
@@ -139,7 +149,7 @@ impl Coordinator {
 
     fn note_caller(&mut self, now: Duration, name: &str, member: &str) {
         let is_known = || self.groups.get(name).is_some_and(|it| it.has(member));
-        if self.outlived.predates(member) && !is_known() {
+        if self.outlived.is_recent(now) && self.outlived.predates(member) && !is_known() {
             self.note_outlived(now, name);
         }
     }

@@ -119,7 +119,9 @@ impl Coordinators {
             .within(self.host.memory);
         let mut seen = self.host.catalog.borrow().clone();
         coordinator.handle_format(seen.format());
-        coordinator.handle_jump(Duration::ZERO, floor, moment);
+        let offsets = std::mem::take(&mut journal.roster_offsets);
+        let has_settled_since = move |group: &str| offsets.get(group) >= Some(&floor);
+        coordinator.handle_jump(Duration::ZERO, floor, moment, has_settled_since);
         coordinator.handle_moment(Duration::ZERO, moment);
         coordinator.check_assignments(Duration::ZERO, |it| Some(seen.stream(it)?.partitions()));
         coordinator.handle_accounts(seen.accounts.len());

@@ -1,5 +1,6 @@
 //! A shard's [`GroupStore`] in the log: a local tag of [`Change`]s, with one fenced writer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_log::{
@@ -37,6 +38,8 @@ pub enum GroupLogError {
     Format(#[from] format::DecodeError),
 }
 
+type RosterOffsets = BTreeMap<String, u64>;
+
 pub struct GroupLog {
     client: Client,
     tag: Tag,
@@ -45,6 +48,8 @@ pub struct GroupLog {
     snapshot_bytes: usize,
     /// Of a snapshot that is partly saved: where it starts, and the group that comes next.
     unfinished: Option<(Position, String)>,
+    /// The offset of the record with each group's last roster, as of the takeover.
+    pub roster_offsets: RosterOffsets,
 }
 
 impl GroupLog {
@@ -57,12 +62,20 @@ impl GroupLog {
         let tag = Tag::local(shard, SPACE, 0);
         let spec = WriterSpec { id: WRITER, home: shard, claim: term, reserved: true };
         let writer = client.writer(spec).await?;
-        let (ledger, retained_bytes) = match writer.fence().last {
+        let (ledger, retained_bytes, roster_offsets) = match writer.fence().last {
             Some(last) => replay(&client, tag, Start::Earliest, last.stamp).await?,
             None => Default::default(),
         };
         Ok((
-            Self { client, tag, writer, retained_bytes, snapshot_bytes: 0, unfinished: None },
+            Self {
+                client,
+                tag,
+                writer,
+                retained_bytes,
+                snapshot_bytes: 0,
+                unfinished: None,
+                roster_offsets,
+            },
             ledger,
         ))
     }
@@ -144,7 +157,7 @@ pub async fn read_committed(client: &Client, shard: ShardId) -> Result<GroupStor
         match replay(client, tag, from, last.stamp).await {
             // A snapshot was finished meanwhile, and it ends after `last`.
             Err(GroupLogError::Read(ReadError::Trimmed(_))) => {}
-            outcome => return outcome.map(|(store, _)| store),
+            outcome => return outcome.map(|(store, ..)| store),
         }
     }
 }
@@ -155,8 +168,9 @@ async fn replay(
     tag: Tag,
     from: Start,
     through: Stamp,
-) -> Result<(GroupStore, usize), GroupLogError> {
+) -> Result<(GroupStore, usize, RosterOffsets), GroupLogError> {
     let (mut store, mut retained_bytes) = (GroupStore::default(), 0);
+    let mut roster_offsets = RosterOffsets::new();
     let (through, order) = (Some(through), Order::Ahead);
     let mut reader = client.reader(ReadSpec { from, through, order, ..ReadSpec::new([tag]) });
     while let Some(batch) = reader.next().await? {
@@ -166,9 +180,12 @@ async fn replay(
             while !rest.is_empty() {
                 let change;
                 (change, rest) = format::take(rest)?;
+                if let Change::Roster(group, _) = &change {
+                    roster_offsets.insert(group.clone(), slice.mark.offset);
+                }
                 store.apply(change);
             }
         }
     }
-    Ok((store, retained_bytes))
+    Ok((store, retained_bytes, roster_offsets))
 }

@@ -3,14 +3,14 @@
 //! Their commits may have been undone. Without an offset, such a consumer would start at the end by default,
 //! and pass over what was written since. Its place is not known, so its group is told to start at the beginning.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_log::offset_floor;
 
 /// For how long after such a member was last heard. A consumer may wait until its next poll to join again.
 const MEMORY: Duration = Duration::from_secs(30 * 60);
-/// For how long after a jump those signs count that a group can also show for other reasons.
+/// For how long after a jump a group's signs count. It can also show them for other reasons.
 const AFTERMATH: Duration = Duration::from_secs(24 * 3600);
 const MAX_GROUPS: usize = 10_000;
 
@@ -21,6 +21,8 @@ pub(super) struct Outlived {
     floor: u64,
     /// The shard's logged time when the coordinator's own was zero.
     origin: Duration,
+    /// Members without the mark that were logged after the jump. Releases before format 21 give no marks.
+    unmarked: BTreeSet<String>,
     /// Until when each group counts.
     groups: BTreeMap<String, Duration>,
 }
@@ -29,7 +31,7 @@ impl Outlived {
     /// For a shard whose offsets have jumped to `floor`.
     pub fn above(floor: u64, origin: Duration) -> Self {
         let mark = if floor == 0 { String::new() } else { format!("-r{floor:x}") };
-        Self { mark, floor, origin, groups: BTreeMap::new() }
+        Self { mark, floor, origin, unmarked: BTreeSet::new(), groups: BTreeMap::new() }
     }
 
     pub fn mark(&self) -> &str {
@@ -42,7 +44,14 @@ impl Outlived {
 
     /// Whether a member got this id before the jump.
     pub fn predates(&self, member: &str) -> bool {
-        !member.is_empty() && !member.contains(&self.mark)
+        !member.is_empty() && !member.contains(&self.mark) && !self.unmarked.contains(member)
+    }
+
+    /// Notes a member whose group has been dealt with since the jump.
+    pub fn vouch_for(&mut self, member: &str) {
+        if self.predates(member) {
+            self.unmarked.insert(member.into());
+        }
     }
 
     /// Whether the jump is within [`AFTERMATH`]. Its floor tells its time.

@@ -123,7 +123,8 @@ impl Scene {
     fn fail_over_above(&mut self, floor: u64, logged: Duration) {
         self.fail_over();
         self.coordinator.handle_format(21);
-        self.coordinator.handle_jump(self.now, floor, Moment { uptime: self.now, logged });
+        self.coordinator
+            .handle_jump(self.now, floor, Moment { uptime: self.now, logged }, |_| false);
     }
 }
 
@@ -494,4 +495,15 @@ fn a_new_coordinator_rebalances_a_group_only_if_its_topic_was_resized() {
 fn an_id_from_after_a_restore_is_later_than_one_of_a_higher_instance_from_before_it() {
     let ids = ["app-r2-3-1", "app-r1-5-1", "app-r10000000000-2-1", "app-r20000000000-1-1"];
     assert!(ids.windows(2).all(|it| member::is_issued_after(it[1], it[0])));
+}
+
+#[test]
+fn a_member_to_which_the_last_release_gave_an_id_after_a_restore_has_lost_nothing() {
+    let (mut scene, member, _) = Scene::with_pair([None, None]);
+    scene.fail_over();
+    let moment = Moment { uptime: scene.now, logged: RESTORED_AT };
+    scene.coordinator.handle_jump(scene.now, restored_floor(), moment, |_| true);
+    scene.wait(2 * SESSION);
+    assert_eq!(scene.heartbeat(&member), Err(UnknownMemberId));
+    assert!(!scene.coordinator.may_have_lost_offsets(GROUP));
 }
