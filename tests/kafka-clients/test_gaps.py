@@ -1,8 +1,10 @@
 """Every library that the documents name reads a partition with each kind of gap in its offsets."""
 
+import contextlib
 import json
 import logging
 import os
+import re
 import subprocess
 import sys
 import time
@@ -87,31 +89,28 @@ class Gaps(unittest.TestCase):
         kinds = [kind for kind in PARTITIONS if "lost" in kind]
         for kind in kinds:
             self.send(kind, PARTITIONS[kind][0])
-        # After the first restart, the records are no longer in a Raft log that a start replays.
-        for damages in False, True:
-            self.cluster.up.terminate()
-            self.cluster.up.wait()
-            for file in Path(self.cluster.home.name, "cluster").rglob("*"):
-                if damages and file.is_file() and DOOMED in (content := file.read_bytes()):
-                    file.write_bytes(content.replace(DOOMED, DOOMED.upper()))
-            self.cluster.start()
-            if not damages:
-                self.cluster.wait_until_ready()
         left = sum(map(len, self.expected.values()))
 
         def has_given_up() -> bool:
-            try:
-                warnings = json.loads(self.cluster.run("status --json"))["warnings"]
-                # Any earlier plan would be for nodes that have yet to start.
-                if any(f"records of stream {TOPIC}" in it for it in warnings) and (plan := json.loads(self.cluster.run("recover --json"))["plan"]):
+            # A copy that was still being written is damaged in the next round.
+            self.damage_files()
+            with contextlib.suppress(subprocess.CalledProcessError):  # More damage was found meanwhile.
+                if any(f"records of stream {TOPIC}" in it for it in self.warnings()) and (plan := json.loads(self.cluster.run("recover --json"))["plan"]):
                     self.cluster.run(f"recover --confirm {plan}")
-            except subprocess.CalledProcessError:
-                return False  # More damage was found meanwhile.
-            return len(reader.values()) == left and not warnings
+            command = ["timeout", "4", "kcat", "-C", "-e", "-b", self.cluster.addresses[0], "-t", TOPIC, "-f", "%o\\n"]
+            read = subprocess.run(command, capture_output=True, check=False)
+            return read.returncode == 0 and len(read.stdout.splitlines()) == left and not self.warnings()
 
-        reader = harness.PYTHON.consume(self.cluster.addresses[0], TOPIC, "finder")
         harness.wait_until("the damaged records are given up", has_given_up)
-        self.cluster.wait_until_ready()
+
+    def warnings(self) -> list[str]:
+        return json.loads(self.cluster.run("status --json"))["warnings"]
+
+    def damage_files(self) -> None:
+        for path in Path(self.cluster.home.name, "cluster").glob("*/*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("r+b") as file:
+                for found in re.finditer(DOOMED, file.read()):
+                    os.pwrite(file.fileno(), b"?", found.start())
 
     def start_consumers(self, label: str) -> dict[str, Any]:
         return {it.name: it.consume(self.cluster.addresses[0], TOPIC, f"{it.name}-{label}") for it in LIBRARIES}
