@@ -51,6 +51,9 @@ impl Disk for Metered {
         self.read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
         self.disk.read(file, offset, buffer)
     }
+    fn drop_cached(&self, file: FileName, bytes: std::ops::Range<u64>) {
+        self.disk.drop_cached(file, bytes)
+    }
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
         self.disk.write(file, offset, data)
     }

@@ -11,7 +11,7 @@ use tagline_store::{Disk, Event, FileName, MemoryDisk, StoreConfig};
 
 use crate::harness::{Harness, tag};
 
-/// Each segment rots on the medium, which shows only once it has left the cache.
+/// Each file of data rots on the medium, which shows only once it has left the cache.
 struct HiddenRot {
     disk: MemoryDisk,
     uncached: Mutex<BTreeSet<FileName>>,
@@ -19,7 +19,7 @@ struct HiddenRot {
 
 impl Disk for HiddenRot {
     fn drop_cached(&self, file: FileName, bytes: Range<u64>) {
-        if matches!(file, FileName::Segment(_)) && bytes.contains(&0) {
+        if !matches!(file, FileName::Manifest(_)) && bytes.contains(&0) {
             self.uncached.lock().insert(file);
         }
     }

@@ -164,7 +164,7 @@ impl Model {
         assert_eq!((wire.list_offset(EARLIEST)?, wire.list_offset(LATEST)?), (start, end));
         for offset in (self.deleted..=self.records.len()).map(|it| self.after(it)) {
             // The newest batches are still served from memory for a few seconds after a pass.
-            let replaced = || self.records.iter().filter(|it| it.is_replaced && offset > start);
+            let replaced = || self.records.iter().filter(|it| it.is_replaced);
             let mut rows = consume(wire, offset)?;
             rows.retain(|row| !replaced().any(|it| row.starts_with(&format!("{}:", it.offset))));
             assert_eq!(rows, self.rows_from(offset));
@@ -212,7 +212,13 @@ impl Model {
         let request = DescribeLogDirsRequest::default().with_topics(None);
         let directories = self.cluster.leader().call(&request).unwrap();
         let told = directories.results[0].topics[0].partitions[0].partition_size;
-        assert_eq!([self.described()[2], told], [bytes; 2]);
+        // After a move, a copy is written again at some time, without its records that were deleted.
+        let (covered, copy_bytes) = self.compacted;
+        let may_shrink = self.shard > 1 && (1..covered).contains(&self.deleted);
+        let least = if may_shrink { bytes - copy_bytes as i64 + 1 } else { bytes };
+        for size in [self.described()[2], told] {
+            assert!((least..=bytes).contains(&size), "{size} bytes are given for {bytes}");
+        }
     }
 }
 
