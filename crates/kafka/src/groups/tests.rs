@@ -415,7 +415,7 @@ fn an_offset_is_deleted_unless_a_member_reads_its_topic() {
 fn only_a_member_from_before_the_last_jump_in_offsets_shows_that_commits_may_be_lost() {
     let above = |floor| {
         let mut scene = Scene::new();
-        scene.fail_over_above(floor, RESTORED_AT);
+        scene.fail_over_above(floor, Duration::ZERO);
         scene
     };
     for (before, after) in [(0, 0), (0, 1 << 40), (1 << 40, 1 << 40), (1 << 40, 1 << 41)] {
