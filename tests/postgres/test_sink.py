@@ -25,6 +25,7 @@ class SinkTest(SinkFixture):
         (expected,) = re.findall(r"```text\n(.*?)```", guide, re.DOTALL)
         self.assertIn(" ".join(expected.split()), " ".join(output.split()))
 
+        self.name = "invoices"
         ids = ["a\0", r"a\u0000", "a", r"\x61", r"\xZZ", '"\t\n', "é\U0001f600", "".join(map(chr, random.Random(1).choices(range(32), k=500)))]
         for is_escaped in (False, True):
             events = [{"click_id": it, "impression_id": f"{it}{is_escaped}", "advertiser": it, "cpc": 10**9, "ts": int(time.time() * 1000)} for it in ids]
