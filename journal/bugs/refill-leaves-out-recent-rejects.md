@@ -14,4 +14,10 @@ Trying them all would be simpler. But a record that fits at its second try, as w
 Two neighbours were found by reading, and both need a crash just after a commit. The database's list of records left out outlived the filling, and a reject that was not written
 again was in no marker. Either was then taken for a reject that a restore had lost, and repeated. The list is now cleared, if the user may delete from it, and such rejects are named again.
 
+**A second tester's finds.** In `refill-by-a-new-sink-repeats-rejects`, a sink that was created again had an empty changelog, and so did not look for old rejects. It now reads their stream once
+(`test_a_new_sink_that_fills_the_table_anew_repeats_no_reject`).
+
+`old-releases-reject-ends-up-in-the-table` stays open, and is expected to fail. A reject of the last release has no header, and is tried again after a loss of more than `--rewind`, as that release did too.
+Once its marker and the database's list are gone, nothing tells it from a reject for another table. Leaving it out would bring back the lost rows above.
+
 **Tests.** `test_a_recent_reject_is_tried_again_when_the_table_is_filled_anew` and `test_another_tables_reject_keeps_no_record_out`.

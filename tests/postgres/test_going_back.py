@@ -118,6 +118,18 @@ class GoingBackTest(SinkFixture):
         self.assertEqual([it["offset"] for it in self.rejects()], [0, 1])
         self.expect([(0,)], "(SELECT record_offset FROM tagline_sink_rejected WHERE target = 'widened'::regclass AND record_offset >= 0) t")
 
+    def test_a_new_sink_that_fills_the_table_anew_repeats_no_reject(self) -> None:
+        self.prepare("renewed", "n int")
+        command = self.command("--rejects", "renewed-rejects")
+        self.cluster.run(*command)
+        self.send((None, {"n": "bad"}), (None, {"n": 1}))
+        self.expect([(1,)])
+        self.cluster.run("sink", "remove", "renewed")
+        self.postgres.sql("TRUNCATE renewed; DELETE FROM tagline_sink_progress WHERE target = 'renewed'::regclass")
+        self.cluster.run(*command)
+        self.expect([(1,)])
+        self.assertEqual([it["offset"] for it in self.rejects()], [0])
+
     def test_another_tables_reject_keeps_no_record_out(self) -> None:
         def copy_to(table: str) -> None:
             self.cluster.run(*self.command("--rejects", "wide-rejects", table=table))

@@ -30,6 +30,12 @@ class ValueTest(SinkFixture):
         self.send((None, {"id": "end"}))
         self.expect([(b"end",)])
 
+    def test_keys_of_bytes_that_differ_by_a_backslash_name_different_rows(self) -> None:
+        self.prepare("paths", "id bytea PRIMARY KEY, n int")
+        self.cluster.run(*self.command("--key", "id"))
+        self.send((r"a\b", {"n": 1}), (r"a\\b", {"n": 2}), (r"a\\b", None), ("end", {"n": 3}))
+        self.expect([(rb"a\b", 1), (b"end", 3)])
+
     def test_a_key_from_sql_is_not_taken_for_json(self) -> None:
         self.name = "rare"
         self.cluster.run("sql", "-e", """SET 'partitions' = '1'; CREATE TABLE searches (phrase STRING); CREATE TABLE rare (phrase STRING PRIMARY KEY);

@@ -43,8 +43,8 @@ pub struct OldRejects {
 }
 
 impl OldRejects {
-    /// It reads nothing unless the cursors have gone back. It then lists each partition's last reject in
-    /// a marker, without a stamp, so that later attempts read again until they have passed that.
+    /// It reads nothing unless the sink is new or the cursors have gone back. It then lists each partition's last
+    /// reject in a marker, without a stamp, so that later attempts read again until they have passed that.
     pub async fn read<C: Cluster>(
         cluster: &C,
         changelog: &mut Changelog<'_, C>,
@@ -61,6 +61,9 @@ impl OldRejects {
         let is_ahead =
             |partition, offset| committed.get(&partition).is_some_and(|it| it.offset <= offset);
         let mut reached = changelog.highest_offsets();
+        if reached.is_empty() {
+            reached.extend(cluster.survey().await?.into_iter().map(|(at, it)| (at, it.end)));
+        }
         for &(partition, offset, _) in listed.keys().filter(|it| it.2 == Stamp::ZERO) {
             reached.entry(partition).and_modify(|it| *it = (offset + 1).max(*it));
         }

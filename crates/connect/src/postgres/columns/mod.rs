@@ -146,7 +146,9 @@ fn fill<'a>(
         if let Some(cell) = coordinate(column, row)? {
             cells[at] = cell;
         }
-        if column.is_key && cells[at] == Cell::Absent {
+        if column.is_key
+            && (cells[at] == Cell::Absent || is_only_key && repeats_key(column, &cells[at], key))
+        {
             match key {
                 Some(key) if is_only_key => cells[at] = only_key_cell(column, row, key)?,
                 _ => {
@@ -257,20 +259,25 @@ fn only_key_cell<'a>(
             Ok(Cell::Absent)
         }
         Ok(KeyValue::Text(text)) if column.is_time() || column.is_array => as_field(text),
-        // Postgres would refuse a bad hex string, so no field can have made a row of it.
-        Ok(KeyValue::Text(key)) if column.kind == Kind::Bytes && !is_bad_hex(key) => {
-            text(column.kind, key.into()).map(Cell::Text).map_err(Misfit)
-        }
+        Ok(KeyValue::Text(text)) if is_hex(text) => Ok(Cell::Text(text.into())),
         Ok(KeyValue::Text(text)) => key_cell(column, Some(text.as_bytes())),
         Ok(KeyValue::TextOrJson(_)) | Err(_) => key_cell(column, Some(unwrapped)),
     }
 }
 
-/// Whether it only begins as Postgres's usual way to write bytes does.
-fn is_bad_hex(text: &str) -> bool {
-    let is_hex =
-        |it: &str| it.len().is_multiple_of(2) && it.bytes().all(|it| it.is_ascii_hexdigit());
-    text.strip_prefix("\\x").is_some_and(|it| !it.split([' ', '\t', '\n', '\r']).all(is_hex))
+/// Whether it is Postgres's usual way to write bytes.
+fn is_hex(text: &str) -> bool {
+    text.strip_prefix("\\x").is_some_and(|it| {
+        !it.is_empty() && it.len() % 2 == 0 && it.bytes().all(|it| it.is_ascii_hexdigit())
+    })
+}
+
+/// Whether a field of bytes has just the text of its record's key. It is then read as that key is, without
+/// escapes, or the key's tombstone would name another row.
+fn repeats_key(column: &Column, cell: &Cell<'_>, key: Option<&[u8]>) -> bool {
+    column.kind == Kind::Bytes
+        && !column.is_old_key
+        && matches!(cell, Cell::Text(text) if Some(text.as_bytes()) == key)
 }
 
 fn key_cell<'a>(column: &Column, key: Option<&'a [u8]>) -> Result<Cell<'a>, Misfit> {
