@@ -41,10 +41,22 @@ pub enum TaskError {
     #[error(
         "records of {0} were lost and given up before the task had read them. To go on would skip \
          events, so the task has stopped. To do without them, remove the job, and start it with \
-         --reprocess once that part of the stream has been trimmed. If they had been compacted, \
-         upgrade the job with --param accept-losses=STREAM instead"
+         --reprocess once that part of the stream has been trimmed"
     )]
     GivenUp(String),
+    /// The same for compacted records, all below this offset.
+    #[error(
+        "compacted records of {name} were lost and given up before the task had read them. To go on would skip \
+         events, so the task has stopped. To do without them, upgrade the job with --param accept-losses={}:{end} \
+         and list any other losses after commas",
+        name.replace(" partition ", ":")
+    )]
+    SurvivorsGivenUp {
+        /// The input, as a user knows it.
+        name: String,
+        /// The end of its compacted records.
+        end: u64,
+    },
     /// Retention or compaction has taken records of a replay's period from the input with this name.
     #[error(
         "{0} no longer has all the records of the period that the job replays, so the task has \

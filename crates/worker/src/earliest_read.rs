@@ -108,11 +108,22 @@ impl EarliestRead {
                 }
                 Err(error) => return Err(error.into()),
             };
-            if matches!(taken, Err(Error::GivenUp(tag)) if task.accepts_losses(tag)) {
+            if matches!(taken, Err(Error::GivenUp(tag)) if task.reached_offset(tag) < task.accepted_losses_end(tag))
+            {
                 continue;
             }
             taken.map_err(|error| match error {
-                Error::GivenUp(tag) => TaskError::GivenUp(task.name_of(tag)),
+                Error::GivenUp(tag) => {
+                    let copy = self
+                        .partitions
+                        .iter()
+                        .find(|it| it.tag == tag)
+                        .and_then(|it| it.live_survivors());
+                    TaskError::SurvivorsGivenUp {
+                        name: task.name_of(tag),
+                        end: copy.map_or(0, |it| it.offsets.end),
+                    }
+                }
                 Error::Batch(error) => error.into(),
                 _ => tagline_batch::BatchError::Malformed("its survivors cannot be decoded").into(),
             })?;
@@ -148,11 +159,6 @@ impl EarliestRead {
             return Err(error.into());
         }
         self.partitions.iter().try_for_each(|it| task.check_period(it))?;
-        for info in &self.partitions {
-            info.live_survivors()
-                .iter()
-                .for_each(|it| task.note_survivors(info.tag, it.offsets.end));
-        }
         let skipping = self.partitions.iter().filter(|it| !it.gaps.is_empty());
         task.note_gaps(&Vec::from_iter(skipping.map(|it| (it.tag, it.gaps.clone()))));
         let reached = self.partitions.iter().map(|it| (it.clone(), task.reached_offset(it.tag)));

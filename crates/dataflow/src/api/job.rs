@@ -57,9 +57,24 @@ impl Job {
         let interval = job.duration("marker-interval", Duration::ZERO);
         job.graph.borrow_mut().marker_interval = Some(interval).filter(|it| !it.is_zero());
         job.graph.borrow_mut().history = job.duration("history", Duration::ZERO);
-        let lossy = job.param("accept-losses", String::new());
-        job.graph.borrow_mut().lossy_inputs =
-            lossy.split_terminator(',').map(String::from).collect();
+        for text in job.param("accept-losses", String::new()).split_terminator(',') {
+            let loss = || {
+                let [stream, partition, end] = Vec::from_iter(text.split(':'))[..] else {
+                    return None;
+                };
+                Some((stream.into(), partition.parse().ok()?, end.parse().ok()?))
+            };
+            let mut graph = job.graph.borrow_mut();
+            match loss() {
+                Some(loss) => graph.accepted_losses.push(loss),
+                None => {
+                    graph.refusal = Some(
+                        "accept-losses takes STREAM:PARTITION:OFFSET, as the task's error gives it"
+                            .into(),
+                    )
+                }
+            }
+        }
         job
     }
 

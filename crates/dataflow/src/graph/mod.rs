@@ -275,8 +275,8 @@ pub struct Graph {
     pub marker_interval: Option<Duration>,
     /// How long changelogs are kept after a takeover has stopped needing them.
     pub history: Duration,
-    /// The compacted streams whose given-up survivors an operator has agreed to do without.
-    pub(crate) lossy_inputs: Vec<String>,
+    /// Each a stream, a partition, and the offset below which an operator has agreed to do without lost records.
+    pub(crate) accepted_losses: Vec<(String, u32, u64)>,
     /// How old state must be, beyond its lifetime, before it is let go.
     pub grace: Grace,
     /// Age is sent through shuffles as far as this stage.

@@ -79,8 +79,6 @@ pub(super) struct Inputs {
     pub gaps: BTreeMap<Tag, OffsetGaps>,
     /// For the partitions that this instance has started: records below this offset had been deleted.
     pub first_offsets: BTreeMap<Tag, u64>,
-    /// The end of the survivors of each partition among which records may be missing.
-    pub lossy_ends: BTreeMap<Tag, u64>,
 }
 
 impl Inputs {
@@ -98,7 +96,6 @@ impl Inputs {
             is_rewound: false,
             gaps,
             first_offsets: BTreeMap::new(),
-            lossy_ends: BTreeMap::new(),
         }
     }
 

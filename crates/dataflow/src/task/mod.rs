@@ -493,17 +493,13 @@ impl Task {
         }
     }
 
-    /// Whether it is to pass over the survivors of this partition that were given up.
-    pub fn accepts_losses(&self, tag: Tag) -> bool {
+    /// The offset below which it is to pass over the records of this partition that were given up.
+    pub fn accepted_losses_end(&self, tag: Tag) -> Option<u64> {
         let graph = &self.lanes[0].graph;
-        matches!(self.inputs.roles.get(&tag), Some(&(_, Input::Source { inlet, .. }))
-            if graph.lossy_inputs.contains(&graph.inlets[inlet].stream))
-    }
-
-    /// Notes that a partition is about to be read from its survivors, up to this offset.
-    pub fn note_survivors(&mut self, tag: Tag, end: u64) {
-        if self.accepts_losses(tag) {
-            self.inputs.lossy_ends.insert(tag, end);
-        }
+        let own = graph.accepted_losses.iter().filter(|(stream, partition, _)| {
+            matches!(self.inputs.roles.get(&tag), Some(&(_, Input::Source { inlet, .. }))
+                if *stream == graph.inlets[inlet].stream && *partition == tag.index())
+        });
+        own.map(|it| it.2).max()
     }
 }

@@ -151,8 +151,8 @@ impl Task {
             }
             None => self.inputs.skip_gap(tag, 0),
         };
-        let start = match self.inputs.lossy_ends.get(&tag) {
-            Some(&end) => start.max(mark.offset.min(self.inputs.skip_gap(tag, end))),
+        let start = match self.accepted_losses_end(tag) {
+            Some(end) => start.max(mark.offset.min(self.inputs.skip_gap(tag, end))),
             None => start,
         };
         if start >= mark.end_offset() {

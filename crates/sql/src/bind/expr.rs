@@ -275,7 +275,7 @@ fn like(text: Typed, pattern: &Typed, escape: Option<Typed>) -> Checked {
             .parse()
             .map_err(|_| String::from("ESCAPE takes one character"))
     });
-    let pattern = Pattern::like(functions::constant_text(pattern)?, escape.transpose()?)?;
+    let pattern = Pattern::like(&functions::constant_text(pattern)?, escape.transpose()?)?;
     uniform(Function::Text(TextFunction::Matches(pattern)), vec![text], Type::Text, Type::Boolean)
 }
 

@@ -53,7 +53,7 @@ pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
             Ok(Typed::new(ms.cast(Type::BIGINT).expr, Type::Timestamp))
         }
         ("DATE_FORMAT", [time, pattern]) => {
-            let pattern = time::strftime_pattern(constant_text(pattern)?).map_err(|part| {
+            let pattern = time::strftime_pattern(&constant_text(pattern)?).map_err(|part| {
                 format!("a pattern may have yyyy, yy, MM, dd, HH, mm, ss and SSS, but not {part}")
             })?;
             uniform(Function::FormatTime(pattern), vec![time.clone()], Type::Timestamp, Type::Text)
@@ -75,7 +75,7 @@ fn call_on_text(name: &str, args: &[Typed]) -> Checked {
             ty,
         ))
     };
-    let pattern = || Pattern::try_from(String::from(constant_text(&args[1])?));
+    let pattern = || Pattern::try_from(constant_text(&args[1])?);
     match (name, args.len()) {
         ("CONCAT", 1..) => call(TextFunction::Concat, args, args.len(), Type::Text),
         ("UPPER", 1) => call(TextFunction::Upper, args, 1, Type::Text),
@@ -108,7 +108,7 @@ fn call_on_text(name: &str, args: &[Typed]) -> Checked {
             Type::Text,
         ),
         ("JSON_VALUE", 2) => {
-            let path = json_path(constant_text(&args[1])?)
+            let path = json_path(&constant_text(&args[1])?)
                 .ok_or("a path is written like '$.items[0].price'")?;
             call(TextFunction::JsonValue(path), &args[..1], 1, Type::Text)
         }
@@ -133,9 +133,10 @@ fn json_path(path: &str) -> Option<Vec<String>> {
     steps.map(step).collect()
 }
 
-pub(super) fn constant_text(arg: &Typed) -> Checked<&str> {
-    match &arg.expr {
-        Expr::Literal(Value::Text(text)) => Ok(text),
+pub(super) fn constant_text(arg: &Typed) -> Checked<String> {
+    let value = arg.expr.columns().is_empty().then(|| arg.expr.eval(&[]).ok()).flatten();
+    match value.as_deref() {
+        Some(Value::Text(text)) => Ok(text.to_string()),
         _ => Err("a pattern or a path must be a constant in single quotes".into()),
     }
 }

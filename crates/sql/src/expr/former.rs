@@ -76,7 +76,9 @@ impl Expr {
     pub fn fold_as_formerly(&mut self) {
         self.use_former_functions();
         self.visit_mut(&mut |expr| {
-            if let Self::Call(_, args) = expr
+            // A join's conditions, of which there may be none, were never folded together.
+            if let Self::Call(function, args) = expr
+                && *function != Function::And
                 && args.iter().all(|it| matches!(it, Self::Literal(_)))
                 && let Some(value) = expr.former_constant()
             {

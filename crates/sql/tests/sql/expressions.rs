@@ -198,3 +198,9 @@ fn an_aggregate_that_nothing_reads_rejects_no_row() {
         assert_eq!(crate::harness::select(&sql, &records), ["3"]);
     }
 }
+
+#[test]
+fn a_pattern_may_be_made_of_a_constant_whose_function_was_corrected() {
+    let sql = "CREATE TABLE t (s STRING); SELECT s FROM t WHERE s LIKE CAST(1e7 AS STRING) || '%'";
+    assert_eq!(crate::harness::select(sql, &[("t", 0, r#"{"s": "1.0E7!"}"#)]), ["1.0E7!"]);
+}
