@@ -14,3 +14,5 @@ connections breaks. Its report of the failure went with the old claim. Until it 
 
 **What remains.** A task of the old revision that needs a new claim during a halted rollout gets the failing revision with it, as after its worker's death. If its worker lacks that code,
 it waits until the job is rolled back or upgraded.
+That is no bug. The guarantees say that no task is started with an older version once an upgrade is accepted, and a new claim is a new start.
+`a_task_that_loses_its_worker_during_a_rollout_goes_only_to_the_new_version` requires it, and `a_rollout_halts_while_the_new_version_fails_and_can_be_rolled_back` shows the way out.
