@@ -332,8 +332,11 @@ fn a_task_does_not_go_on_with_the_part_of_its_state_that_a_recovery_has_left() {
 #[test]
 fn disks_that_are_copied_back_twice_under_slow_clocks_give_no_stamp_out_twice() {
     let mut stage = Stage::group(1);
-    save_once(&mut stage);
+    let (saved, user) = (save_once(&mut stage), stage.user());
+    // As after a promise to a reader, stamps are ahead of the logged time too.
+    stage.client(user).call(HOME, Command::Advance(saved.stamp.plus(2_000_000_000)));
     stage.run_for(ms(100));
+    stage.kill(user);
     let copy = stage.disk(KEEPER).snapshot();
     stage.stop(KEEPER, Stop::Kill);
     stage.set_clock(KEEPER, -60_000);
