@@ -2,8 +2,8 @@
 
 The simulator found `recovered-replica-is-deleted-by-a-later-topology` on 2027-01-09, with `recovery` seed 11728165419087. A move to a node had been called off, and the shard was recovered from that node before it had heard so. When it did, it deleted the only copy. That takes every node that knows the later topology to be silent during `recover`. It was not staged on real processes.
 
-**Fix.** A recovery's source keeps its replica for as long as it is the only voter. It hands the shard over to the wanted nodes, and deletes its copy then.
+**Fix.** A recovery's source keeps its replica for as long as it is the only voter. It hands the shard over to the wanted nodes, and deletes its copy then. With only that, a new disk did not find the source (seed 192983689527450). So a replica that finds no log among its peers also asks the nodes that have left, and heeds one that leads.
 
 **Test.** `a_source_hands_its_shard_over_although_a_later_topology_says_that_it_has_left`.
 
-**What remains.** If a wanted node gets its new disk only after that topology, it does not find the source. The copy is then kept, but not handed over. By reading, several survivors that the later topology all removes would still delete their copies.
+**What remains.** By reading, several survivors that the later topology all removes would still delete their copies.

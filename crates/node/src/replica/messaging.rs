@@ -35,6 +35,9 @@ impl Replica {
                 self.send(from, Message::Introduce, cx)
             }
             _ if self.is_in_conflict(from) => {}
+            Message::Conflict if self.former_addressees(cx).contains(&from) => {}
+            Message::Report { report, .. }
+                if !report.is_leader && self.former_addressees(cx).contains(&from) => {}
             Message::Conflict => self.note_conflict(from),
             Message::Report { report, .. } if self.conflicts_with(&report.outline) => {
                 self.note_conflict(from);

@@ -362,13 +362,12 @@ fn a_source_hands_its_shard_over_although_a_later_topology_says_that_it_has_left
     stage.offer_topology(survivor);
     stage.recover();
 
-    stage.restart(KEEPER, |disk| disk.wipe());
-    stage.offer_topology(KEEPER);
-    stage.step_until(|it| it.replica(KEEPER, HOME).is_some_and(|it| it.applied > 0));
-    assert_eq!(stage.replica(survivor, HOME).unwrap().voters, [survivor]);
     let mut topology = stage.topology().clone();
     topology.shards.insert(HOME, topology.shards[&HOME].after_move());
     stage.announce(topology);
+    stage.disk(KEEPER).wipe();
+    let newest = stage.topology().clone();
+    stage.start_with(KEEPER, Some(newest)).unwrap();
     stage.nodes().for_each(|node| stage.offer_topology(node));
     stage.wait_for("the survivor to leave", |it| it.replica(survivor, HOME).is_none());
     assert_eq!(orders(&mut stage), [saved]);

@@ -26,9 +26,23 @@ impl Replica {
     pub(crate) fn send_polls(&self, cx: &mut Context) {
         let (round, least_term) =
             (self.rejoin.standing.poll().round, self.rejoin.standing.poll().least_term);
-        for peer in self.rejoin.standing.addressees(&self.state.members, cx.placement(self.shard)) {
+        let peers = self.rejoin.standing.addressees(&self.state.members, cx.placement(self.shard));
+        for peer in peers.into_iter().chain(self.former_addressees(cx)) {
             self.send(peer, Message::Poll { round, least_term, outline: self.outline() }, cx);
         }
+    }
+
+    /// A stranded replica also polls the nodes that have left, since a recovery may have gone on from one of
+    /// them. Only a leader's answer counts.
+    pub(crate) fn former_addressees(&self, cx: &Context) -> Vec<NodeId> {
+        let (standing, placement) = (&self.rejoin.standing, cx.placement(self.shard));
+        if !standing.is_polling() || standing.disk != super::enrolment::DiskStanding::Stranded {
+            return Vec::new();
+        }
+        let asked = standing.addressees(&self.state.members, placement);
+        let is_new =
+            |it: &NodeId| *it != cx.me && cx.topology.nodes.contains_key(it) && !asked.contains(it);
+        placement.former.iter().copied().filter(is_new).collect()
     }
 
     pub(crate) fn answer_poll(
