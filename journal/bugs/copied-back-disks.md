@@ -4,7 +4,7 @@ N20 to N23 were found by reading, and listed on 2027-01-08. All need most of a s
 
 ## Fixed
 
-- **A stamp could repeat (N20, N21).** While a copy's stamps are ahead of both the clocks and its logged time, they only count on. Two starts from one copy then gave different records, or two fences, the same position, and a task could miss the rollback. A shard's first entry after a cold start now skips a random part of a millisecond, so that happens once in a million times. The test is `disks_that_are_copied_back_twice_under_slow_clocks_give_no_stamp_out_twice`.
+- **A stamp could repeat (N20, N21).** While a copy's stamps are ahead of both the clocks and its logged time, they only count on. Two starts from one copy then gave different records, or two fences, the same position, and a task could miss the rollback. From format 21 on, a cold start skips a random part of a millisecond, so that happens once in a million times. Having the leader propose the skip failed, since it may not have applied its log by then. The test is `disks_that_are_copied_back_twice_under_slow_clocks_give_no_stamp_out_twice`.
 - **A disk from over 4,096 terms ago was trusted (N21).** Nothing could show that it was of another history, so its slices were kept. Such a replica is now copied anew. The test is `an_entry_of_another_history_is_ruled_out_or_known_to_be_forgotten`, which covers the rule but not the copy.
 - **A group lost its offsets (N22).** While the control shard was down, a coordinator forgot the offsets in a stream that only an undone catalog had deleted. It now forgets offsets only by a catalog from the log. The test is the case `undone-catalog-loses-group-offsets`.
 

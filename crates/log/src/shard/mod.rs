@@ -222,7 +222,15 @@ impl ShardState {
     }
 
     /// Every replica has restarted or is new, perhaps after a restore from a backup.
+    ///
+    /// Stamps that are ahead of the clocks only count on. Two starts from one copy of the disks would then give
+    /// other records the same stamps, so each skips a part of a millisecond, by its leader's random id.
     pub fn start_cold(&mut self) {
+        if self.format >= 21
+            && let Some(id) = self.lineage.name(Default::default()).term_id
+        {
+            self.last_stamp = self.last_stamp.plus(u64::from(id) % 1_000_000);
+        }
         self.writers.interrupt_all();
     }
 

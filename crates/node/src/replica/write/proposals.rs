@@ -241,9 +241,7 @@ impl Proposer {
         }
         let proposal = Proposal { floor, ceiling, clock, commands };
         let payload = match key {
-            _ if std::mem::take(&mut self.owes_cold_start) => {
-                Payload::ColdStart(Proposal { floor: cold_start_floor(floor, state), ..proposal })
-            }
+            _ if std::mem::take(&mut self.owes_cold_start) => Payload::ColdStart(proposal),
             Some(space) => Payload::Values(space, proposal),
             None => Payload::Proposal(proposal),
         };
@@ -378,12 +376,4 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
         Operation::Query(Query::List) => tuning.proposal_bytes / 4,
         Operation::Query(_) => 0,
     }
-}
-
-/// If the clock is behind the shard's stamps, those only count on. Two starts from one copy of the disks would then
-/// give other records the same stamps, so each skips a random part of a millisecond.
-fn cold_start_floor(floor: Stamp, state: &ShardState) -> Stamp {
-    let counted = state.last_stamp.max(state.clock.stamp());
-    let term_id = state.lineage.name(Default::default()).term_id.unwrap_or(0);
-    floor.max(counted.plus(u64::from(term_id) % 1_000_000))
 }
