@@ -6,6 +6,7 @@
 
 **Cause.** `trusted_time_ns` takes the slower of two clocks if the node has logged no time on any shard.
 
-**Fix.** None has been tried. The new shard's placement could carry the controller's logged time.
+**Fix.** A node that has logged no time asks the control shard's nodes for their clocks, once a minute. While a founder of its first shard is unheard, it takes the median of all the clocks that it knows.
+The question is a probe that every release answers, so this needs no new format, as a time in the shard's placement would have.
 
-**Test.** The case is expected to fail.
+**Test.** `one_wrong_clock_does_not_set_the_time_of_a_shard_whose_founders_hold_no_other`.

@@ -29,6 +29,9 @@ const GONE_TICKS: u64 = 500;
 const CLOCK_TOLERANCE_NS: u64 = 2_000_000_000;
 /// A clock that is up to this far behind the logged time is preferred to one that is further ahead of it.
 const MAX_CLOCK_LAG_NS: u64 = 60_000_000_000;
+/// How often a node without a logged time asks for a peer's clock, once the last reading is so old.
+const CLOCK_ASK_TICKS: u64 = 25;
+const STALE_CLOCK_TICKS: u64 = 6000;
 /// A node is told the time at every tick. After a longer gap it was paused, or its clock has jumped.
 const MAX_GAP: Duration = Duration::from_secs(3);
 /// While the store has so many reads to do, a connection may have only a few queries among them.
@@ -206,12 +209,18 @@ impl Context {
     ///
     /// When the clocks that were heard are evenly split, the shard's last logged time decides:
     /// the slower half is right unless it is behind even that. A new shard goes by the node's others.
+    /// If there are none, and a holder has not been heard, the clocks of all other peers count too.
     pub fn trusted_time_ns(&self, shard: ShardId, logged_ms: u64) -> u64 {
         let logged_ms = if logged_ms == 0 { self.latest_logged_ms } else { logged_ms };
         let (own, since_zero) = (self.now.wall_ns, self.running_time.as_nanos() as u64);
-        let peers = self.placement(shard).holders().filter_map(|node| self.peers.get(&node));
-        let mut clocks: Vec<_> =
-            peers.map(|peer| peer.epoch_ns.saturating_add(since_zero)).chain([own]).collect();
+        let holders = || self.placement(shard).holders().filter(|&it| it != self.me);
+        let clock_of = |peer: &Peer| peer.epoch_ns.saturating_add(since_zero);
+        let mut clocks = vec![own];
+        if logged_ms == 0 && holders().any(|it| !self.peers.contains_key(&it)) {
+            clocks.extend(self.peers.values().map(clock_of));
+        } else {
+            clocks.extend(holders().filter_map(|it| self.peers.get(&it)).map(clock_of));
+        }
         clocks.sort_unstable();
         let (slower, faster) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
         let logged_ns = logged_ms.saturating_mul(1_000_000);
@@ -220,6 +229,20 @@ impl Context {
         let is_behind = slower.saturating_add(allowed_ns) < logged_ns;
         let median = if is_behind { faster } else { slower };
         if own.abs_diff(median) <= CLOCK_TOLERANCE_NS { own } else { median }
+    }
+
+    /// A node that has logged no time hears from nobody, so it asks the control shard's nodes for their
+    /// clocks. It will need them for its first shard's [time](Self::trusted_time_ns).
+    pub(super) fn ask_for_clocks(&mut self, has_replicas: bool) {
+        let is_founding = has_replicas && self.topology.is_as_founded();
+        if self.latest_logged_ms == 0 && !is_founding && self.ticks.is_multiple_of(CLOCK_ASK_TICKS)
+        {
+            for node in self.wanted(ShardId::CONTROL).to_vec() {
+                if self.silence_ticks(node) > STALE_CLOCK_TICKS {
+                    self.ask_for_echo(node);
+                }
+            }
+        }
     }
 
     /// How much room a peer has, as it last said.

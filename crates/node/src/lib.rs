@@ -290,6 +290,7 @@ impl Node {
         }
         cx.send_probes();
         cx.latest_logged_ms = self.replicas.values().map(Replica::logged_ms).max().unwrap_or(0);
+        cx.ask_for_clocks(!self.replicas.is_empty());
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
         let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
         for (shard, mut replica) in Vec::from_iter(diverged) {

@@ -1,7 +1,7 @@
 //! All nodes' clocks are wrong at once. That must not age a record, or log one at a wrong time.
 
-use tagline_log::{Answer, ClockSkew, Query, ReadSpec, Slice, Stamp};
-use tagline_sim::{Fate, Stop, ms};
+use tagline_log::{Answer, ClockSkew, NodeId, Query, ReadSpec, Slice, Stamp};
+use tagline_sim::{Fate, Shape, Stop, ms};
 
 use crate::clean_stops::stop_cleanly;
 use crate::disk_ids::add_shard;
@@ -340,6 +340,25 @@ fn a_new_shard_does_not_take_its_time_from_one_slow_clock_while_a_founder_is_dow
         stage.run_for(ms(1000));
 
         stage.start(NODES[2]).unwrap();
+        stage.run_for(ms(15_000));
+        let leader = stage.leader(shard).unwrap();
+        assert_eq!(stage.replica(leader, shard).unwrap().clock_skew, None);
+    }
+}
+
+#[test]
+fn one_wrong_clock_does_not_set_the_time_of_a_shard_whose_founders_hold_no_other() {
+    let founders = [4, 5, 6].map(NodeId);
+    for (wrong, error_ms) in [(0, -DAY_MS), (1, -DAY_MS), (0, DAY_MS)] {
+        let mut stage = Stage::new(Shape { nodes: 6, shards: 1, replicas: 3 }, None);
+        stage.set_clock(founders[wrong], error_ms);
+        stage.run_for(ms(1000));
+        stage.stop(founders[2], Stop::PowerCut);
+        let shard = add_shard(&mut stage, &founders, &founders[..2]);
+        stage.wait_for("the new shard's leader", |it| it.leader(shard).is_some());
+        stage.run_for(ms(1000));
+
+        stage.start(founders[2]).unwrap();
         stage.run_for(ms(15_000));
         let leader = stage.leader(shard).unwrap();
         assert_eq!(stage.replica(leader, shard).unwrap().clock_skew, None);

@@ -9,6 +9,8 @@ use crate::harness::{NODES, Stage};
 #[test]
 fn nodes_that_were_off_lead_a_survey_to_those_that_were_added_meanwhile() {
     let mut stage = Stage::new(Shape { nodes: 5, shards: 1, replicas: 3 }, None);
+    // A spare node calls on the others until it has heard their clocks.
+    stage.run_for(ms(1000));
     let (stale, newcomer, mut topology) = (&NODES[2..4], NODES[4], stage.topology().clone());
     let address = topology.nodes.remove(&newcomer).unwrap();
     topology.lineage.push(Timeline { since: topology.version + 1, id: 7 });
