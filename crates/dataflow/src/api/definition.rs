@@ -106,6 +106,7 @@ impl Definition {
             shape,
             first_outputs,
             wiring: Vec::new(),
+            input_roles: None,
         })
     }
 

@@ -252,8 +252,11 @@ impl<K: Key> State<K> {
         let mut graph = self.graph.borrow_mut();
         graph.read_age(self.stage);
         let inlets = graph.inlets.iter_mut().filter(|it| self.clock.follows(&it.clock));
-        if let inlets @ [_, _, ..] = &mut Vec::from_iter(inlets)[..] {
-            inlets.iter_mut().for_each(|it| it.is_joined = true);
+        let inlets = Vec::from_iter(inlets);
+        let are_joined = inlets.len() > 1;
+        for inlet in inlets {
+            inlet.feeds_aged_state = true;
+            inlet.is_joined |= are_joined;
         }
     }
 

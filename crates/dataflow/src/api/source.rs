@@ -220,6 +220,7 @@ impl<T: 'static> Source<T> {
             stated_priority: priority,
             is_awaited: false,
             is_joined: false,
+            feeds_aged_state: false,
         }
     }
 }

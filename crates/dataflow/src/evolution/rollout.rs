@@ -49,7 +49,7 @@ impl Rollout {
         let rewiring = Rewiring::new(&planned, &graph, known);
         // Asking for a release from before format 21 again changes nothing, or is a rollback.
         if release != *now && job.previous.as_ref() != Some(&release) {
-            release.wiring = rewiring.wiring().to_bytes(format);
+            release = rewiring.wiring().record(&graph, release, format);
         }
         let refusals = rewiring.refusals(!release.wiring.is_empty());
         check_late_events(now, &release).map_err(misfit)?;

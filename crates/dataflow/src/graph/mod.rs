@@ -110,6 +110,8 @@ pub struct SourceNode {
     pub is_awaited: bool,
     /// Whether the events of another input wait for its own, but only for the grace.
     pub is_joined: bool,
+    /// Whether any events do, as its own may in a self-join or in a search for duplicates.
+    pub feeds_aged_state: bool,
 }
 
 impl SourceNode {

@@ -16,7 +16,7 @@ mod repartition;
 mod rescale;
 pub(crate) mod wiring;
 
-use tagline_metadata::{Access, Catalog, Plan, Release, StreamUse, TaskPlan};
+use tagline_metadata::{Access, Catalog, Plan, StreamUse, TaskPlan};
 use tagline_state::encoding::put;
 
 use crate::api::Definition;
@@ -76,7 +76,7 @@ impl Definition {
     /// A job's state makes sense only under its first plan, which planning may not arrive at again.
     fn resume(&self, spec: &JobSpec, stored: &Plan) -> Result<Plan, PlanError> {
         let (graph, release) = (self.build(&spec.params)?, self.release(&spec.params)?);
-        let release = Release { wiring: stored.release.wiring.clone(), ..release };
+        let release = release.recorded_as(&stored.release);
         let mut plan = Plan { release, standbys: spec.standbys, ..stored.clone() };
         for used in &mut plan.streams {
             let inlet = graph.inlets.iter().find(|inlet| inlet.stream == used.name);
@@ -154,13 +154,14 @@ impl Definition {
             let priority = inlet.map(|inlet| inlet.priority()).unwrap_or_default();
             StreamUse { name: name.into(), access: *access, homes, priority }
         };
-        let wiring = match catalog.job(name) {
-            Some(job) => job.plan.release.wiring.clone(),
-            None => Wiring::new(&graph).to_bytes(catalog.format()),
+        let release = self.release(&spec.params)?;
+        let release = match catalog.job(name) {
+            Some(job) => release.recorded_as(&job.plan.release),
+            None => Wiring::new(&graph).record(&graph, release, catalog.format()),
         };
         Ok(Plan {
             name: name.into(),
-            release: Release { wiring, ..self.release(&spec.params)? },
+            release,
             streams: planner.streams.iter().map(stream).collect(),
             spaces: 1 + 2 * graph.shuffles.len() as u32,
             tasks,

@@ -64,7 +64,7 @@ pub(super) fn change_partitioner(
 ) -> Result<Release, PlanError> {
     let (job, now) = (&old.job.plan.name, &old.job.plan.release);
     let params = definition.inherit(&now.params, vec![(name.clone(), value.clone())]);
-    let release = Release { wiring: now.wiring.clone(), ..definition.release(&params)? };
+    let release = definition.release(&params)?.recorded_as(now);
     let rest = |release: &Release| {
         let (mut shape, mut fixed) = (release.shape.clone(), release.fixed.clone());
         (_, _) = (shape.remove(Release::FORWARDING), fixed.remove(name));

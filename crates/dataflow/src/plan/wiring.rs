@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tagline_log::format;
-use tagline_metadata::Release;
+use tagline_metadata::{InputRoles, Release};
 use tagline_state::encoding::DecodeError;
 
 use crate::graph::Graph;
@@ -72,8 +72,17 @@ impl Wiring {
         bytes.map(|bytes| format::decode(bytes).map_err(|_| DecodeError)).transpose()
     }
 
-    /// What a release has of it, in a cluster that uses this format.
-    pub fn to_bytes(&self, cluster_format: u32) -> Vec<u8> {
-        if cluster_format >= FIRST_FORMAT { format::encode(self) } else { Vec::new() }
+    /// Adds it and the roles of the graph's inputs to a release, if a cluster of this format can store them.
+    pub fn record(&self, graph: &Graph, release: Release, cluster_format: u32) -> Release {
+        if cluster_format < FIRST_FORMAT {
+            return release;
+        }
+        let awaited = graph.inlets.iter().filter(|it| it.feeds_aged_state);
+        let awaited = awaited.map(|it| it.stream.clone()).collect();
+        Release {
+            wiring: format::encode(self),
+            input_roles: Some(InputRoles { awaited }),
+            ..release
+        }
     }
 }

@@ -222,9 +222,16 @@ impl Job {
 
     /// Whether its other records may wait for those of the stream with this space, but only for its grace.
     pub fn may_join(&self, space: u32) -> bool {
+        let Release { code, input_roles, .. } = &self.plan.release;
+        let is_awaited = |used: &StreamUse| match input_roles {
+            _ if used.priority != Priority::Bulk => true,
+            Some(roles) => roles.awaited.contains(&used.name),
+            // Of the releases that do not say, only the built-in job is known to join no bulk input.
+            None => code.kind != "billing",
+        };
         let mut uses = self.plan.streams.iter().zip(&self.stream_spaces);
         uses.any(|(used, &its_space)| {
-            (its_space, used.access) == (space, Access::Read) && used.priority != Priority::Bulk
+            (its_space, used.access) == (space, Access::Read) && is_awaited(used)
         })
     }
 

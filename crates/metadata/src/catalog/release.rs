@@ -50,6 +50,16 @@ pub struct Release {
     /// It is empty if the release was made before format 21.
     #[serde(with = "FieldSince::<21>")]
     pub wiring: Vec<u8>,
+    /// None if the release was made before format 21.
+    #[serde(with = "FieldSince::<21>")]
+    pub input_roles: Option<InputRoles>,
+}
+
+/// What a job's inputs mean for its [age clock](crate::ticker).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputRoles {
+    /// Those for whose records some state waits, but only for the grace.
+    pub awaited: BTreeSet<String>,
 }
 
 impl Release {
@@ -57,6 +67,11 @@ impl Release {
     pub const FORWARDING: &str = "forwarding";
     /// The subject that a job has if it forwards events to state that could not have followed them.
     pub const IMMOVABLE_STATE: &str = "forwarding to state that cannot move";
+
+    /// The same, with what was recorded of `stored` when the cluster took that.
+    pub fn recorded_as(self, stored: &Self) -> Self {
+        Self { wiring: stored.wiring.clone(), input_roles: stored.input_roles.clone(), ..self }
+    }
 
     /// Whether `next` can go on from what this release has committed, or else what stops it.
     ///

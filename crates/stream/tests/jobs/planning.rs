@@ -352,6 +352,26 @@ fn no_input_of_a_join_is_bulk() {
     assert!(graph.inlets.iter().all(|inlet| inlet.priority() == Priority::Normal));
 }
 
+#[test]
+fn holding_back_a_bulk_input_stops_age_if_the_job_joins_it_to_itself_or_does_not_say() {
+    fn define(job: &mut Job) {
+        let (left, right) = job.read(Source::<u32>::json("both")).branch(u32::clone);
+        let pairs = left.key_by(u32::clone).interval_join("pairs", right.key_by(u32::clone), 0..=9);
+        let all = pairs.map(|_| 0).merge(job.read(Source::<u32>::json("counted")));
+        let windows = all.key_by(|_| 0).tumbling(Duration::from_secs(1));
+        windows.count("counts").write(Sink::json("counts"));
+    }
+    for (format, expected) in [(21, [true, false]), (20, [true, true])] {
+        let mut catalog = cluster(1, &[]);
+        catalog.apply(&Change::Format(format));
+        let plan = Definition::new("joined", define).plan(&JobSpec::default(), &catalog).unwrap();
+        let (input_retention, keeps_standbys, reprocess) = (None, false, false);
+        edit(&mut catalog, Edit::StartJob { plan, input_retention, keeps_standbys, reprocess });
+        let may_join = |name| catalog.job("joined").unwrap().may_join(catalog.stream(name).unwrap().space);
+        assert_eq!(["both", "counted"].map(may_join), expected);
+    }
+}
+
 /// How many shards have tasks of the first stage, of the second, and of both.
 fn shards_of_stages(spec: &JobSpec, catalog: &mut Catalog) -> [usize; 3] {
     let plan = JOIN.plan(spec, catalog).unwrap();
