@@ -6,6 +6,6 @@
 
 **Cause.** The check counted only trims that had expired records, which compaction does not. `--until` alone was not checked.
 
-**Fix.** `InputSpan::shortfall` judges both, for the command and for the tasks. A stream that is read as a table is exempt, since a replay reads the whole of it.
+**Fix.** `InputSpan::shortfall` judges both, for the command and for the tasks. A stream that is read as a table was exempt at first, so a replay joined its events to later rows or to none. It is now judged like any other.
 
 **Test.** `a_replay_is_refused_once_compaction_has_passed_either_of_its_ends`.

@@ -8,7 +8,6 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tagline_log::TagInfo;
 use tagline_state::Time;
 
-use crate::graph::{Graph, SourceNode};
 
 pub(crate) const FROM: &str = "replay.from";
 pub(crate) const UNTIL: &str = "replay.until";
@@ -78,13 +77,6 @@ impl InputSpan {
     #[inline]
     pub(crate) fn has_ended_by(self, logged_ms: u64) -> bool {
         self.until.is_some_and(|until| logged_ms as Time >= until)
-    }
-}
-
-impl Graph {
-    /// What the job takes of one of its inputs. It reads the whole of a table.
-    pub fn span_of(&self, inlet: &SourceNode) -> InputSpan {
-        if inlet.frontier.is_some() { InputSpan::default() } else { self.span }
     }
 }
 

@@ -24,7 +24,7 @@ impl Task {
         if let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&tag)
             && let graph = &self.lanes[lane].graph
             && self.reached_offset(tag).is_none()
-            && graph.span_of(&graph.inlets[inlet]).shortfall(partition).is_some()
+            && graph.span.shortfall(partition).is_some()
             && !SchemaHistory::of(&self.wiring.job)?
                 .is_some_and(|it| it.added_inputs.contains_key(&graph.inlets[inlet].stream))
         {

@@ -100,7 +100,7 @@ pub(super) async fn find_shortfall(
 ) -> anyhow::Result<Option<String>> {
     for inlet in graph.inlets.iter().filter(|_| graph.span.from.or(graph.span.until).is_some()) {
         let Some(stream) = catalog.stream(&inlet.stream) else { continue };
-        let (name, span) = (&stream.name, graph.span_of(inlet));
+        let (name, span) = (&stream.name, graph.span);
         let mut trails = admin.client().trace(&Vec::from_iter(stream.tags())).await?;
         trails.retain(|homes| {
             let mut holds = homes.iter().flat_map(|it| &it.1.holds);
