@@ -2,14 +2,27 @@
 
 **Who found it.** [A review of changed tests](../reviews/changed-tests-for-format-19.md), which saw that the two `silent-clicks-*` cases had been given a short grace and pauses to avoid it.
 
-**How it shows.** In `young-state-fills-the-disk-for-good`, which CI expects to fail, no click is taken two graces after a burst has filled the disk.
+**How it showed.** In `young-state-fills-the-disk-for-good`, no click was taken two graces after a burst had filled the disk.
 
 **Cause.** By rule 6, age leaves out the time in which the log could not have taken a record's partner. A full disk refuses clicks, so no impression grows old enough to go.
 
-**It is still open.** These cures were considered, and none was built.
+**Fix.** Nearly full disks go on taking clicks. Impressions age meanwhile, and clicks do not, which is just what rule 6 says. It needs format 21, and a release of the job that was made in it.
 
-| Cure | Why not |
+1. Billing's release names `clicks` as the input to keep open. When a shard says that it is full, the ticker asks every leader to take that stream (`node/src/replica/disk_full/open_inputs.rs`).
+2. The clock runs for as long as no batch of it is refused, and those ticks are marked as one-sided.
+3. Each task saves the marked spells, and hands them on in a rescale (`dataflow/src/task/aging/one_sided.rs`). Clicks' timers leave them out of the grace.
+
+| Other cure | Why not |
 | --- | --- |
 | Let age run while producers are refused. | Impressions would go while their clicks were still being refused, which loses charges. |
-| Refuse impressions before clicks. | The clicks of refused impressions would age, as they did [under push-back](lasting-push-back-loses-clicks.md). |
-| Do that, and give each side of a join an age of its own. | This should work, but changes the ticks, every stored birth and what shuffles announce. |
+| Only refuse or slow impressions before clicks. | The clicks of refused impressions would age, as they did [under push-back](lasting-push-back-loses-clicks.md). |
+| Keep two clocks. | It changes every stored birth and what tasks announce. One clock and a list of spells change neither. |
+
+**Tests.** The case, and `while_full_disks_take_only_clicks_impressions_age_and_clicks_do_not`.
+
+**Cost.** Clicks can use the first half of the room for markers, which is at most 341 MiB on a node. A click is held up to about ten seconds longer for each spell.
+Impressions now go while others are refused. So those of a producer that was already `attribution` behind the rest can come to fall under rule 6's exception, as they would if it stayed away for as long.
+
+**What remains, and why no fix is possible.** If clicks use that room up before the oldest impression may go, they are refused too, and an operator must act as before.
+By rule 6, an impression may go only after the log has taken clicks for `attribution + grace`. Each click whose impression is being refused must be kept until the log has taken impressions for `grace`.
+So nothing may go until those clicks are stored, and for any disk there is a rate at which they do not fit.

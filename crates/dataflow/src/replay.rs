@@ -8,7 +8,6 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tagline_log::TagInfo;
 use tagline_state::Time;
 
-
 pub(crate) const FROM: &str = "replay.from";
 pub(crate) const UNTIL: &str = "replay.until";
 pub(crate) const SUFFIX: &str = "replay.output-suffix";
