@@ -46,7 +46,7 @@ pub enum Subject {
     Releases,
     /// One of those jobs, which is given more or fewer tasks again and again.
     Rescale,
-    /// A job whose rescales also change its partitioner, so that its state moves between partitions.
+    /// A job whose rescales also change its partitioner and add partitions, so that its state moves.
     Repartition,
     /// Idempotent producers, on shards that soon forget them.
     Producers,

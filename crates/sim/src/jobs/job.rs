@@ -58,6 +58,11 @@ pub(super) struct Payment {
     pub recalls: u64,
 }
 
+/// The amount of the payment with this number.
+pub(super) fn amount_of(partition: u32, number: u64) -> u64 {
+    1 + (number * 7919 + u64::from(partition)) % 1000
+}
+
 /// What the first stage knew of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Noted {
@@ -207,11 +212,18 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     let payments = if is_late { late_payments(job) } else { payments };
     let payments =
         if job.param("deadlines", false) { with_deadlines(job, payments) } else { payments };
-    let noted =
+    let noted = if job.param("growing", false) {
+        // A job with state that is tied to partitions cannot be given more of them.
+        payments.map(|payment| {
+            let recalled = Some(amount_of(payment.partition, payment.recalls));
+            Noted { payment, seen: payment.number, recalled }
+        })
+    } else {
         payments.key_by(|payment| payment.partition).already_partitioned().process(|state| Clerk {
             seen: state.table("seen"),
             amounts: state.expiring("amounts").on_demand(),
-        });
+        })
+    };
     let mut by_account = if is_late { paired(noted) } else { noted }.key_by(payer);
     if forwards {
         by_account = by_account.partitioned_by(Partitioner::Crc32).shuffled().key_by(payer);

@@ -13,7 +13,7 @@ use tagline_log::{
 };
 use tagline_stream::Time;
 
-use super::job::{MEMORY_MS, Payment};
+use super::job::{MEMORY_MS, Payment, amount_of};
 use crate::{Program, ms};
 
 const BATCH_PAYMENTS: usize = 700;
@@ -74,8 +74,22 @@ impl Producer {
         let (number, account) = (sent.len() as u64, Some(account));
         // The oldest that must still be remembered is the likeliest to have been lost.
         let recalls = sent.partition_point(|it| it.time + MEMORY_MS < time) as u64;
-        let amount = 1 + (number * 7919 + u64::from(partition)) % 1000;
+        let amount = amount_of(partition, number);
         sent.push(Payment { partition, number, account, amount, time, recalls });
+    }
+
+    /// Takes up the partitions that the payments have gained. The job must read no copies.
+    pub fn grow_to(&mut self, tags: impl Iterator<Item = Tag>) {
+        for tag in tags.skip(self.sent.len()) {
+            self.sent.push(Vec::new());
+            self.partitions.push(Partition {
+                tag,
+                saved: 0,
+                batch: None,
+                is_sending: false,
+                base: 0,
+            });
+        }
     }
 
     /// Forgets all but the first payments of a partition, as its shard has.

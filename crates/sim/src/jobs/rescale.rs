@@ -14,14 +14,23 @@ use tagline_stream::{Definition, Partitioner, RescaleSpec};
 
 use super::Deployment;
 use super::evolving_job::RELEASES;
-use super::job::{MOVING, TALLY};
+use super::job::{MOVING, PAYMENTS, TALLY};
 use super::tables::TABLES;
 use crate::final_check::expect;
 use crate::{Breach, ClientId, Program, World};
 
+/// The most that an input grows to.
+const MAX_PARTITIONS: u32 = 16;
+
 impl Deployment {
+    /// How many partitions take payments.
+    pub(super) fn partitions(&self, world: &mut World) -> u32 {
+        world.client(self.producer).sent.len() as u32
+    }
+
     /// Starts a rescale to so many tasks, unless the job cannot have those or must wait. The new tasks go to
-    /// any workers, and a job whose state can move gets any partitioner. Nobody is told yet.
+    /// any workers, and a job whose state can move gets any partitioner, and more partitions if it
+    /// can have them. Nobody is told yet.
     pub fn rescale(&mut self, world: &mut World, tasks: u32) -> bool {
         let code = &self.job.plan.release.code;
         let definition = Definition::find(
@@ -33,16 +42,18 @@ impl Deployment {
             let next = Partitioner::ALL.choose(&mut world.rng).expect("there are some");
             ("partitioner".into(), next.to_string())
         });
+        let input_partitions = (self.job.plan.release.params.contains_key("growing"))
+            .then(|| (self.partitions(world) + world.rng.random_range(0..=2)).min(MAX_PARTITIONS));
         let rescaling = definition.expect("it is a simulated job").rescale(
             &self.job,
-            &RescaleSpec { partitioner, ..RescaleSpec::tasks(tasks) },
+            &RescaleSpec { partitioner, input_partitions, ..RescaleSpec::tasks(tasks) },
             &self.catalog,
         );
         let Some(changes) = rescaling.ok().and_then(|it| self.catalog.judge(&it.edit?).ok()) else {
             return false;
         };
         self.former_jobs.push(self.job.clone());
-        self.change_generations(&changes);
+        self.change_generations(world, &changes);
         for (task, _) in self.job.clone().tasks() {
             let &worker = self.duties.keys().choose(&mut world.rng).expect("there are workers");
             self.assign(task, worker);
@@ -62,7 +73,7 @@ impl Deployment {
             .filter_map(|(worker, task)| Some((task, self.report(world, worker, task)?.handover?)));
         let reports = BTreeMap::from_iter(reports);
         let changes = self.catalog.advance_rescale(&self.job, |task| reports.get(&task));
-        self.change_generations(&changes);
+        self.change_generations(world, &changes);
         !changes.is_empty()
     }
 
@@ -76,12 +87,18 @@ impl Deployment {
         self.job.lineage.rescale.as_ref().is_some_and(|it| !it.is_handed_over)
     }
 
-    fn change_generations(&mut self, changes: &[Change]) {
+    fn change_generations(&mut self, world: &mut World, changes: &[Change]) {
         if changes.is_empty() {
             return;
         }
         changes.iter().for_each(|change| self.catalog.apply(change));
         self.job = self.catalog.job(&self.job.plan.name).expect("it is never removed").clone();
+        if let Some(payments) = self.catalog.stream(PAYMENTS)
+            && payments.homes.len() > self.partitions(world) as usize
+        {
+            world.client(self.producer).grow_to(payments.tags());
+            world.mark(self.producer, "rescale: more partitions", payments.homes.len());
+        }
         for duties in self.duties.values_mut() {
             duties.retain(|task, _| self.catalog.jobs.contains_key(&task.job));
         }

@@ -54,7 +54,8 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         Subject::Forwarding => Deployment::with_forwarding(world, setup),
         Subject::Releases => Deployment::with_releases(world, setup),
         Subject::Repartition => {
-            Deployment::planned_from(world, super::job::MOVING, setup, None, |_| {})
+            let variant = world.rng.random_ratio(2, 3).then_some("growing");
+            Deployment::planned_from(world, super::job::MOVING, setup, variant, |_| {})
         }
         Subject::Grace => Deployment::planned(world, setup, Some("late"), |_| {}),
         _ => Deployment::new(world, setup),
@@ -90,7 +91,8 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         }
         // A burst takes a task several turns, so commits fall in the middle of slices.
         let most = if world.rng.random_bool(0.002) { 1200 } else { 4 };
-        let partition = world.rng.random_range(0..setup.partitions);
+        let partitions = manager.deployment.partitions(world);
+        let partition = world.rng.random_range(0..partitions);
         for _ in 0..world.rng.random_range(0..most) {
             let account = world.rng.random_range(0..accounts);
             manager.deployment.pay(world, partition, account);
