@@ -79,7 +79,6 @@ class History:
     commits: list = field(default_factory=list)  # of a group: (offset, whether it was saved, the offset fetched afterwards)
     accounts: list = field(default_factory=list)  # (advertiser, seq, total), as `job state` showed them
     outages: list = field(default_factory=list)  # (from, to, why): no shard could rightly save anything
-    leaps: list = field(default_factory=list)  # (when all nodes' clocks were set ahead, the latest time that they then showed)
     met: dict = field(default_factory=dict)  # mechanism: how much of it was seen at work
     troubles: list = field(default_factory=list)  # (promise, what): hangs, crashes and clients' fatal errors
 

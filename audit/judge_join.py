@@ -107,9 +107,7 @@ class Holding:
                 if row["read"] < passed or self._age_s(click, row["read"]) <= history.grace_ms / 1000:
                     return "rule 2 too early"
                 limit_ms = click.ts + history.grace_ms
-                # The log's time never goes back, so it stays where wrong clocks have put it.
-                logged = max([click.latest, *(shown for began, shown in history.leaps if began < click.latest)])
-                may_be_late = logged * 1000 + history.clock_error_ms > limit_ms
+                may_be_late = click.latest * 1000 + history.clock_error_ms > limit_ms
                 may_be_prompt = click.earliest * 1000 - history.clock_error_ms <= limit_ms
                 if not (may_be_late if row.get("late") is True else may_be_prompt):
                     return "rule 6 late"

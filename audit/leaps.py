@@ -38,7 +38,6 @@ class Leaps:
 
     @contextlib.contextmanager
     def _ahead(self):
-        began = time.time()
         for node in self.nodes:
             self._add(node, "clock", AHEAD_S)
         try:
@@ -47,7 +46,6 @@ class Leaps:
         finally:
             for node in self.nodes:
                 self._add(node, "clock", -AHEAD_S)
-            self.history.leaps.append((began, time.time() + AHEAD_S))
 
     def boot_ahead(self):
         with contextlib.ExitStack() as wrong, contextlib.ExitStack() as off:
