@@ -56,4 +56,5 @@ Neither checker caught five other mutations in 600 runs of `log`:
 
 - An acceptance holds whatever the clocks now show, or always sets the time that was confirmed. The clock's own tests catch both.
 - An acceptance sets the time back although the clocks are not in doubt. The clock's tests missed that too, and `accepting_clocks_that_are_not_in_doubt_does_not_set_the_logged_time_back` now catches it.
-- The logged time follows the wall clocks back as a doubt ends, or is not raised for a tag that arrives from another shard. These were not pursued.
+- The logged time follows the wall clocks back as a doubt ends, or is not raised for a tag that arrives from another shard. `the_logged_time_does_not_follow_the_clocks_back_as_a_doubt_ends` and
+  `a_partitions_logged_time_does_not_go_back_when_it_moves_to_a_shard_with_slower_clocks` now cover these.

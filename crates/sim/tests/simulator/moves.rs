@@ -378,3 +378,18 @@ fn a_partition_moves_with_more_producers_than_one_message_can_carry() {
     assert_eq!(fates.pop().unwrap().map(|at| at.offset), Ok(110_000), "a retry was stored");
     assert!(fates.iter().all(|it| matches!(it, Ok(_) | Err(Refusal::AlreadyStored))));
 }
+
+#[test]
+fn a_partitions_logged_time_does_not_go_back_when_it_moves_to_a_shard_with_slower_clocks() {
+    let mut stage = Stage::new(Shape { nodes: 2, shards: 2, replicas: 1 }, None);
+    stage.set_clock(NODES[0], 50_000);
+    let clerk = stage.clerk(1);
+    stage.save(clerk, ORDERS);
+    stage.relocate(HOME, SECOND);
+    let clerk = stage.clerk(2);
+    stage.save(clerk, ORDERS);
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.wait_for("both records", |it| it.seen(read).len() == 2);
+    let times = Vec::from_iter(stage.history.borrow()[read].slices().map(|it| it.mark.logged_ms));
+    assert!(times.is_sorted(), "{times:?}");
+}

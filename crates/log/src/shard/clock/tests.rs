@@ -247,3 +247,10 @@ fn known_issue_an_absurd_event_time_that_is_also_the_kafka_timestamp_holds_its_p
     let verdict = started().check_producer((START + DAY) * 60_000);
     assert!(verdict.is_ok(), "the event waits, and gets no reject");
 }
+
+#[test]
+fn the_logged_time_does_not_follow_the_clocks_back_as_a_doubt_ends() {
+    let mut clock = started();
+    assert_eq!(read(&mut clock, START - DAY, Some(1)), (START + 1, false));
+    assert_eq!(read(&mut clock, START - 20, Some(0)), (START + 1, true));
+}
