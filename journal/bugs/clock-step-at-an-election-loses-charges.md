@@ -10,4 +10,4 @@
 
 **Test.** `an_election_excuses_only_as_much_of_a_step_as_the_new_leader_saw_go_by`.
 
-**What remains.** A node that starts during the step has only its wall clock, so it believes up to two minutes if it is elected before any other leader has seen the step.
+A node that started during the step [still believed it](clocks-a-minute-ahead-at-a-boot-are-believed.md) at first.

@@ -57,6 +57,8 @@ pub(crate) struct Context {
     pub unflushed_entry_bytes: u64,
     pub(super) now: Now,
     pub(super) running_time: Duration,
+    /// The first tick after the last gap in the running time.
+    pub(super) gap_tick: u64,
     /// The latest logged time of any of this node's shards, as of the last tick.
     pub(super) latest_logged_ms: u64,
     pub(super) outputs: VecDeque<Output>,
@@ -136,6 +138,8 @@ impl Context {
         let gap = now.monotonic.saturating_sub(self.now.monotonic);
         if gap <= MAX_GAP {
             self.running_time += gap;
+        } else {
+            self.gap_tick = self.ticks + 1;
         }
         self.now = now;
     }
@@ -219,7 +223,13 @@ impl Context {
         if logged_ms == 0 && holders().any(|it| !self.peers.contains_key(&it)) {
             clocks.extend(self.peers.values().map(clock_of));
         } else {
-            clocks.extend(holders().filter_map(|it| self.peers.get(&it)).map(clock_of));
+            let peers = || holders().filter_map(|it| self.peers.get(&it));
+            // A peer that is dead after a pause has a clock that lacks the pause. A majority can do without it.
+            let is_current = |it: &&Peer| {
+                it.heard_tick >= self.gap_tick || self.ticks < self.gap_tick + GONE_TICKS
+            };
+            let needs_all = 2 * (1 + peers().filter(is_current).count()) <= 1 + holders().count();
+            clocks.extend(peers().filter(|it| needs_all || is_current(it)).map(clock_of));
         }
         clocks.sort_unstable();
         let (slower, faster) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);

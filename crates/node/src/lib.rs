@@ -146,6 +146,7 @@ impl Node {
             unflushed_entry_bytes: 0,
             now,
             running_time: Duration::ZERO,
+            gap_tick: 0,
             latest_logged_ms: 0,
             paused_ages: Default::default(),
             outputs: Default::default(),

@@ -139,7 +139,7 @@ impl Replica {
         self.release_held(None, cx);
         let committed = self.raft.raft.raft_log.committed;
         write::deferred_sends::fit_windows(self.raft.raft.mut_prs(), committed);
-        self.proposal_age.measure(self.shard, self.logged_ms(), cx);
+        self.proposal_age.measure(self.logged_ms(), cx);
         self.tick_stopping(cx);
         self.tick_witness(cx);
         self.tick_hold(cx);

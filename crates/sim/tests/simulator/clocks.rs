@@ -364,3 +364,26 @@ fn one_wrong_clock_does_not_set_the_time_of_a_shard_whose_founders_hold_no_other
         assert_eq!(stage.replica(leader, shard).unwrap().clock_skew, None);
     }
 }
+
+#[test]
+fn clocks_that_are_only_a_little_ahead_at_a_boot_are_not_believed_at_once() {
+    let mut stage = Stage::group(3);
+    stage.produce().unwrap();
+    stage.reboot_all(100_000);
+    stage.produce().unwrap();
+    assert_eq!(stage.leads_in_minutes(2), [[0, 0], [2, 2]]);
+}
+
+#[test]
+fn a_dead_peer_and_one_slow_clock_do_not_hold_the_time_back_after_a_pause() {
+    const PAUSE_MS: i64 = 2 * 3_600_000;
+    let mut stage = Stage::group(3);
+    let before_ms = stage.produce().unwrap();
+    stage.stop(NODES[2], Stop::PowerCut);
+    for (node, error_ms) in [(NODES[0], 0), (NODES[1], -DAY_MS)] {
+        stage.set_clock(node, PAUSE_MS + error_ms);
+        stage.jump_monotonic_clock(node, ms(PAUSE_MS as u64));
+    }
+    stage.run_for(ms(15_000));
+    assert!(stage.produce().is_some_and(|logged_ms| logged_ms > before_ms + PAUSE_MS));
+}

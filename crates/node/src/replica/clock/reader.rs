@@ -15,22 +15,21 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 /// Well above what a change from one node's clock to another's amounts to.
 const STEP: Duration = Duration::from_secs(10);
 
-/// How long ago a replica's logged time last moved. A later step of the wall clocks does not change that.
+/// For how long a replica has seen its logged time stand still. What came before its process started
+/// is left out, since only the wall clocks could tell that, and they may have stepped at the boot.
 #[derive(Default)]
 pub(crate) struct ProposalAge {
     logged_ms: u64,
-    /// When that time was first seen, and how old it was then.
-    seen: (Duration, Duration),
+    first_seen: Duration,
 }
 
 impl ProposalAge {
     /// Call it at every tick.
-    pub fn measure(&mut self, shard: ShardId, logged_ms: u64, cx: &Context) -> Duration {
+    pub fn measure(&mut self, logged_ms: u64, cx: &Context) -> Duration {
         if std::mem::replace(&mut self.logged_ms, logged_ms) != logged_ms {
-            let wall = Duration::from_nanos(cx.trusted_time_ns(shard, logged_ms));
-            self.seen = (cx.time(), wall.saturating_sub(Duration::from_millis(logged_ms)));
+            self.first_seen = cx.time();
         }
-        cx.time().saturating_sub(self.seen.0) + self.seen.1
+        cx.time().saturating_sub(self.first_seen)
     }
 }
 

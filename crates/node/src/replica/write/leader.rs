@@ -201,7 +201,7 @@ impl Replica {
             }
             self.end_leadership(cx);
             self.leadership = term.map(|term| {
-                let gap = self.proposal_age.measure(self.shard, self.logged_ms(), cx);
+                let gap = self.proposal_age.measure(self.logged_ms(), cx);
                 Leadership::new(term, Proposer::new(self.shard, self.is_cold(), &self.state, gap))
             });
         }
