@@ -8,4 +8,4 @@
 
 **Fix.** `InputSpan::shortfall` judges both, for the command and for the tasks. A stream that is read as a table was exempt at first, so a replay joined its events to later rows or to none. It is now judged like any other.
 
-**Test.** `a_replay_is_refused_once_compaction_has_passed_either_of_its_ends`.
+**Test.** `a_replay_is_refused_once_compaction_has_passed_either_of_its_ends` and `a_replay_is_refused_once_compaction_of_a_table_has_passed_its_start`.

@@ -80,14 +80,13 @@ impl InputSpan {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use tagline_log::{ShardId, SliceMeta, Stamp, Survivors, Tag};
 
     use super::*;
 
-    #[test]
-    fn a_replay_is_refused_once_compaction_has_passed_either_of_its_ends() {
-        let (tag, at) = (Tag::local(ShardId(1), 1, 0), |ms: u64| Stamp(ms * 1_000_000));
+    pub(crate) fn compacted_through_50_ms(tag: Tag) -> TagInfo {
+        let at = |ms: u64| Stamp(ms * 1_000_000);
         let survivors = Survivors {
             tag,
             first: at(60),
@@ -97,7 +96,7 @@ mod tests {
             offsets: 0..10,
             tombstones_dropped_below: 0,
         };
-        let partition = TagInfo {
+        TagInfo {
             tag,
             last: Some(SliceMeta { stamp: at(90), ..SliceMeta::default() }),
             total_bytes: 100,
@@ -111,7 +110,12 @@ mod tests {
             expired_below: 0,
             gaps: Default::default(),
             survivors: Some(survivors.into()),
-        };
+        }
+    }
+
+    #[test]
+    fn a_replay_is_refused_once_compaction_has_passed_either_of_its_ends() {
+        let partition = compacted_through_50_ms(Tag::local(ShardId(1), 1, 0));
         let lacks = |from, until| InputSpan { from, until }.shortfall(&partition).is_some();
         assert!(lacks(Some(50), None) && lacks(None, Some(50)) && lacks(Some(40), Some(70)));
         assert!(!lacks(Some(51), None) && !lacks(None, Some(51)) && !lacks(None, None));

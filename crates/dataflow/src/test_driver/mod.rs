@@ -7,6 +7,8 @@ mod lookup;
 mod rescale;
 mod scheduler;
 mod services;
+#[cfg(test)]
+mod table_replay_tests;
 mod turn;
 mod upgrade;
 
