@@ -49,7 +49,7 @@ impl OneSidedSpells {
             let key = (self.ticks, u32::MAX - place);
             match ends.next() {
                 Some(age) if saved.get(&key).is_some_and(|it| *it == age) => {}
-                Some(age) => _ = saved.insert(&key, age),
+                Some(age) => saved.insert(&key, age),
                 None => _ = saved.remove(&key),
             }
         }
