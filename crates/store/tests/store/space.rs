@@ -395,6 +395,7 @@ fn trim_what_came_after_the_last_cut(size_bytes: u64) {
     rig.store.trim(SHARD, tag(0), Stamp(rig.applied));
     rig.settle();
     assert!(!rig.store.is_stuck(), "the trim has freed nothing");
+    assert!(disk.free_bytes().unwrap() > 20_000, "most of the 40,000 bytes are still in use");
 }
 
 #[test]
