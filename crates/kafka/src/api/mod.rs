@@ -152,7 +152,11 @@ impl<'a> ClientContext<'a> {
             moves_records,
             most_urgent: u8::MAX.into(),
             feeds_job,
-            backlog: ProducerBacklog::new(tokio::time::Instant::now()).into(),
+            backlog: ProducerBacklog::new(
+                tokio::time::Instant::now(),
+                std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64),
+            )
+            .into(),
             codecs: Mutex::default(),
             producing,
             misrouted,

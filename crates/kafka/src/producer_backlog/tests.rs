@@ -25,10 +25,15 @@ const SLOW: Scene = Scene {
     timestamp: |it| it,
 };
 
+fn partition(index: u32) -> Tag {
+    Tag::local(tagline_log::ShardId(1), SPACE, index)
+}
+
 /// When the input was said to wait, and when the last record that had waited for over 2 s was stored.
 fn run(scene: Scene) -> (Vec<u64>, u64) {
     let start = Instant::now();
-    let (mut backlog, mut reports, mut caught_up_ms) = (ProducerBacklog::new(start), Vec::new(), 0);
+    let (mut backlog, mut reports, mut caught_up_ms) =
+        (ProducerBacklog::new(start, 0), Vec::new(), 0);
     let (mut made, mut open) = (VecDeque::new(), VecDeque::new());
     for now_ms in 0..60_000 {
         let now = start + Duration::from_millis(now_ms);
@@ -41,7 +46,7 @@ fn run(scene: Scene) -> (Vec<u64>, u64) {
             && let Some(first_ms) = made.pop_front()
         {
             let rest = if scene.fills_requests { made.drain(..).next_back() } else { None };
-            backlog.note_batch(now, SPACE, (scene.timestamp)(rest.unwrap_or(first_ms)));
+            backlog.note_batch(now, partition(0), (scene.timestamp)(rest.unwrap_or(first_ms)));
             let commit_ms = if SLOW_MS.contains(&now_ms) { scene.slow_commit_ms } else { 2 };
             open.push_back((first_ms, now_ms + commit_ms));
         }
@@ -82,9 +87,42 @@ fn a_producer_that_keeps_up_never_stops_age_whatever_its_timestamps() {
 #[test]
 fn a_refusal_is_reported_once_even_if_the_producer_then_backs_off() {
     let start = Instant::now();
-    let mut backlog = ProducerBacklog::new(start);
-    backlog.note_batch(start, SPACE, 0);
+    let mut backlog = ProducerBacklog::new(start, 0);
+    backlog.note_batch(start, partition(0), 0);
     backlog.note_refusal();
     assert_eq!(backlog.update(backlog.due().unwrap(), 0, false), [SPACE]);
     assert_eq!(backlog.due(), None);
+}
+
+/// When a producer with one request at a time was said to wait, in a minute. Its requests go
+/// to two partitions in turn, whose lags follow from the time.
+fn reports_of(commit_ms: usize, lags_ms: fn(u64) -> [u64; 2]) -> Vec<u64> {
+    let (start, wall_ms) = (Instant::now(), 1 << 40);
+    let mut backlog = ProducerBacklog::new(start, wall_ms as i64);
+    // It once had more requests open.
+    backlog.update(start, 5, false);
+    Vec::from_iter((0..60_000).step_by(commit_ms).filter(|&now_ms| {
+        let now = start + Duration::from_millis(now_ms);
+        let waiting = backlog.update(now, 0, false);
+        let index = now_ms as usize / commit_ms % 2;
+        backlog.note_batch(now, partition(index as u32), wall_ms + now_ms - lags_ms(now_ms)[index]);
+        backlog.update(now, 1, false);
+        waiting == [SPACE]
+    }))
+}
+
+#[test]
+fn a_backlog_is_seen_in_one_partition_alone_and_from_an_earlier_connection() {
+    let lags: [fn(u64) -> [u64; 2]; 3] = [|it| [it / 2; 2], |it| [0, it / 2], |_| [15_000; 2]];
+    for reports in lags.map(|lags_ms| reports_of(600, lags_ms)) {
+        assert!(reports.first().is_some_and(|&it| it <= 4_000), "{reports:?}");
+        assert!(reports.is_sorted_by(|a, b| b - a <= 1_000) && reports.last() > Some(&59_000));
+    }
+}
+
+#[test]
+fn a_step_of_the_producers_clock_stops_age_only_under_slow_commits_and_only_for_a_while() {
+    let step = |now_ms| [if now_ms < 5_000 { 0 } else { 2_000 }; 2];
+    assert_eq!(reports_of(5, step), [0; 0]);
+    assert!(reports_of(100, step).last().is_some_and(|&it| it < 30_000));
 }

@@ -140,10 +140,10 @@ async fn submit(
         if let Some(turns) = &mut turns {
             turns.wait(&broker.headroom, batches.iter().map(|it| it.data.len()).sum()).await;
         }
-        let (now, first) = (Instant::now(), &batches[0]);
-        if first.is_input {
-            let times = batches.iter().map(|it| it.plausible_ms.unwrap_or(it.max_timestamp_ms));
-            caller.backlog.lock().note_batch(now, first.tag.space(), times.fold(0, u64::max));
+        let now = Instant::now();
+        for batch in batches.iter().filter(|it| it.is_input) {
+            let timestamp_ms = batch.plausible_ms.unwrap_or(batch.max_timestamp_ms);
+            caller.backlog.lock().note_batch(now, batch.tag, timestamp_ms);
         }
         let is_mixed = caller.most_urgent.load(Relaxed) < priority as u8;
         let submission = Submission {
