@@ -52,7 +52,7 @@ class SlowSite(Site):
             for n in range(shown, shown + BURST):
                 show(n, json.dumps({"impression_id": f"slow-{n}", "advertiser": "acme", "cpc": 1000, "ts": now_ms(), "user": os.urandom(500).hex()}))
             tracker.produce("clicks", json.dumps({"click_id": f"slow-{shown}", "impression_id": f"slow-{shown}", "ts": now_ms()}),
-                            on_delivery=lambda error, _: error or saved.append(1))
+                            on_delivery=lambda error, _: None if error else saved.append(1))
             if shown % RATE == 0:
                 each_second(shown // RATE)
                 for stream in "bids", "impressions", "clicks":
