@@ -40,3 +40,4 @@ It takes the same range damaged on every replica, and an operator's confirmation
 ## A click that was stored twice, and a reading that ended out of range
 
 Neither can be proven now, since the marathon kept no acknowledgement and [the reading](../bugs/last-reading-races-retention.md) gave no offsets. Both checkers have since been changed to tell their own mistake from the system's.
+`tagline chaos --grow --seed 7312003` was run once more, on a machine with a load of about 90, and passed.

@@ -1,6 +1,6 @@
 //! Two processes that run as one node never both count.
 
-use tagline_log::{NodeId, ReadSpec, Role};
+use tagline_log::{NodeId, Placement, ReadSpec, Role, ShardId};
 use tagline_sim::{Bug, Fate, Shape, Stop, ms};
 
 use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
@@ -201,4 +201,30 @@ fn a_node_whose_clock_was_set_back_runs_on_when_it_hears_of_its_predecessor() {
     assert_eq!(stage.coverage().count("exited"), 0);
     assert_eq!(stage.coverage().count("polling again"), 1);
     stage.finish();
+}
+
+/// A node's machine is cloned with its disk, and each of its peers can reach only one of the two.
+#[test]
+#[should_panic(expected = "both sides lead the new shard")]
+fn known_issue_two_processes_on_copies_of_one_disk_both_found_a_new_shard() {
+    let (mut stage, [first, second, ..], new) = (Stage::group(3), NODES, ShardId(1));
+    stage.nodes().for_each(|node| stage.tell_of_unmade_shards(node));
+    stage.run_for(ms(100));
+    separate(&mut stage, &[first], &[second, REPLACED]);
+    stage.move_address(REPLACED);
+    let old = stage.twin(REPLACED);
+    separate(&mut stage, &[old], &[second, REPLACED]);
+    stage.disk(REPLACED).restore(&stage.disk(old).snapshot());
+    stage.start(REPLACED).unwrap();
+    stage.run_for(ms(1000));
+    stage.tell_of_unmade_shards(REPLACED);
+    stage.run_for(ms(100));
+    let mut topology = stage.topology().clone();
+    topology.shards.insert(new, Placement::new(NODES[..3].to_vec()));
+    stage.announce(topology);
+    [first, second, old, REPLACED].into_iter().for_each(|it| stage.offer_topology(it));
+    stage.run_for(ms(8000));
+    let leads = |machine| stage.node(machine).is_some_and(|it| it.leading().any(|it| it.0 == new));
+    let sides = [[first, old], [second, REPLACED]].map(|side| side.into_iter().any(leads));
+    assert_ne!(sides, [true; 2], "both sides lead the new shard");
 }
