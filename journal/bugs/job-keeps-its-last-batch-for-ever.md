@@ -13,3 +13,6 @@ Each partition must still deliver its last slice first, unless that has expired.
 **Cost.** A task whose last slice has expired asks its partitions' homes a few questions as it starts. If data directories are copied back, it notices that by that partition's offsets and its end alone.
 
 **Tests.** `a_job_lets_go_of_a_last_batch_that_it_has_read_and_resumes_without_it` and `partitions_that_go_on_from_separate_positions_must_each_deliver_their_last_slice_first`.
+
+**A regression.** An independent test of this fix found that a second trim in one instance's life stopped the task as diverged. The read began again at the positions of the first, and the check expected the present ones.
+Each attempt now takes its starts from the task. The test is the case `rescaled-job-stops-when-read-input-is-deleted`.

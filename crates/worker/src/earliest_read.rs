@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use tagline_compaction::{CatchUp, Error};
+use tagline_dataflow::graph::InputGroup;
 use tagline_dataflow::task::{Task, TaskError};
 use tagline_log::{
     Answer, CallId, Failure, Query, ReadError, ReadKey, ReadSpec, ShardId, Slice, Tag, TagInfo,
@@ -15,6 +16,7 @@ use super::gap_check::GapCheck;
 use super::task_session::TaskSession;
 
 pub(super) struct EarliestRead {
+    feed: InputGroup,
     spec: ReadSpec,
     /// The questions that are open, each with what the partition's earlier homes have said.
     questions: Vec<(CallId, Tag, ShardId, Option<TagInfo>)>,
@@ -35,19 +37,19 @@ pub(super) enum Polled {
 }
 
 impl EarliestRead {
-    pub fn start(link: &mut TaskSession<'_>, spec: ReadSpec) -> Self {
+    pub fn start(link: &mut TaskSession<'_>, feed: InputGroup, spec: ReadSpec) -> Self {
         let ask = |&tag: &Tag| {
             (link.query(tag.anchor(), Query::Describe(vec![tag])), tag, tag.anchor(), None)
         };
         let questions = spec.tags.iter().filter(|tag| !tag.is_shared()).map(ask).collect();
-        Self { spec, questions, partitions: Vec::new(), earlier: None, catch_up: None }
+        Self { feed, spec, questions, partitions: Vec::new(), earlier: None, catch_up: None }
     }
 
     /// Begins again because of `error`. If no partition has changed meanwhile, that error is final.
     pub fn restart(&mut self, link: &mut TaskSession<'_>, error: ReadError) {
         self.close(link);
         let earlier = Some((std::mem::take(&mut self.partitions), error));
-        *self = Self { earlier, ..Self::start(link, self.spec.clone()) };
+        *self = Self { earlier, ..Self::start(link, self.feed, self.spec.clone()) };
     }
 
     /// Whether it is reading by what its partitions' homes have said.
@@ -161,6 +163,8 @@ impl EarliestRead {
         self.partitions.iter().try_for_each(|it| task.check_period(it))?;
         let skipping = self.partitions.iter().filter(|it| !it.gaps.is_empty());
         task.note_gaps(&Vec::from_iter(skipping.map(|it| (it.tag, it.gaps.clone()))));
+        // The task may have gone on since an earlier attempt.
+        self.spec.tag_starts = task.partition_starts(self.feed).collect();
         let reached = self.partitions.iter().map(|it| (it.clone(), task.reached_offset(it.tag)));
         let catch_up = CatchUp::new(self.spec.clone(), &Vec::from_iter(reached));
         let reads = catch_up.reads().map(|spec| link.read(spec)).collect();

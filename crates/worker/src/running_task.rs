@@ -92,10 +92,9 @@ impl Reading {
                     match earliest {
                         Some(earliest) => earliest.restart(link, error),
                         None => {
-                            let (from, tag_starts) =
-                                (Start::Earliest, task.partition_starts(self.feed).collect());
-                            let spec = ReadSpec { from, tag_starts, ..spec(link, task, self.feed) };
-                            *earliest = Some(EarliestRead::start(link, spec).into());
+                            let spec =
+                                ReadSpec { from: Start::Earliest, ..spec(link, task, self.feed) };
+                            *earliest = Some(EarliestRead::start(link, self.feed, spec).into());
                         }
                     }
                 }
