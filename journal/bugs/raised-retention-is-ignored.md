@@ -18,6 +18,7 @@ catalog (`sim/tests/simulator/retention.rs`). `controller/tests/controller/polic
 than its shard's policy trims nothing until it has caught up. The shard's state, the catalog and both protocols have new fields or messages.
 
 **What remains.** An edit that ends as "cannot be confirmed" is in the catalog at once, but the old limit may apply until the shard has taken the policy. `stream describe` used to show the new limit as if it were in force, and now marks it as unconfirmed (`crates/tagline/src/commands/stream/mod.rs` has the test). Kafka's `DescribeConfigs` has no place for such a mark. So it waits up to 5 s for the shard, and then gives `REQUEST_TIMED_OUT` for that topic (`a_raised_limit_is_not_shown_while_a_shard_may_still_delete_by_the_old_one`).
+At first it decided by the node's own catalog whether to wait, and so could fail at once, as an independent test showed with the case `describe-configs-times-out-at-once`.
 The deletion itself cannot be prevented: a shard that the news has not reached cannot tell that there is any, and the edit's author was told that it is not confirmed.
 
 `paused-node-trims-by-old-retention` now gets to its fifth pause of one node, after which that node is kept from the lead for 32 s ([flapping](../flapping.md)).

@@ -12,7 +12,7 @@ use kafka_protocol::messages::describe_configs_response::{
 };
 use kafka_protocol::messages::{DescribeConfigsRequest, DescribeConfigsResponse};
 use tagline_metadata::{Catalog, Subject};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::topic_settings::{self, Setting};
 use super::{ApiError, RequestContext, topics};
@@ -33,17 +33,10 @@ pub async fn serve(
     let mut seen = BTreeSet::new();
     let mut resources = request.resources;
     resources.retain(|it| seen.insert((it.resource_type, it.resource_name.clone())));
-    let topics = resources.iter().filter(|it| it.resource_type == topics::TOPIC);
-    let names = topics.map(|it| &it.resource_name).filter(|it| call.caller.may_see(it));
-    let unconfirmed =
-        Vec::from_iter(names.filter(|it| check_confirmed(&call.broker.catalog(), it).is_err()));
-    let are_confirmed =
-        |catalog: &Catalog| unconfirmed.iter().all(|it| check_confirmed(catalog, it).is_ok());
-    let mut catalogs = call.broker.host.catalog.clone();
-    drop(timeout(CONFIRMATION_PATIENCE, catalogs.wait_for(are_confirmed)).await);
+    let deadline = Instant::now() + CONFIRMATION_PATIENCE;
     let mut results = Vec::new();
     for resource in resources {
-        let settings = settings(call, &resource).await;
+        let settings = settings(call, &resource, deadline).await;
         let (code, message) = ApiError::of(&settings);
         let keys = resource.configuration_keys.unwrap_or_default();
         let is_wanted = |it: &Setting| keys.is_empty() || keys.iter().any(|key| key == it.name);
@@ -67,6 +60,7 @@ pub async fn serve(
 async fn settings(
     call: &RequestContext<'_>,
     resource: &DescribeConfigsResource,
+    deadline: Instant,
 ) -> Result<Vec<Setting>, ApiError> {
     // The broker without a name stands for what has been set for all of them.
     if resource.resource_type == BROKER && !resource.resource_name.is_empty() {
@@ -77,7 +71,14 @@ async fn settings(
     let name = &resource.resource_name;
     let stream = topics::confirmed_stream(call, name).await?;
     let catalog = topics::confirmed_catalog(call).await?;
-    check_confirmed(catalog, name)?;
+    if let Err(error) = check_confirmed(catalog, name) {
+        let mut later = call.broker.host.catalog.clone();
+        let confirms =
+            |it: &Catalog| it.version > catalog.version && check_confirmed(it, name).is_ok();
+        if !matches!(timeout_at(deadline, later.wait_for(confirms)).await, Ok(Ok(_))) {
+            return Err(error);
+        }
+    }
     Ok(topic_settings::settings(&stream, catalog))
 }
 
