@@ -10,14 +10,14 @@ The backup's position would spare such a consumer the older records. But a consu
 That first fix left three holes, which were found by reading.
 
 - The note was only in memory, and a member drops its id once it has been refused. From format 21 on, the note is logged before that answer is given, so the next coordinator has it.
-- A group can have its members in the backup, but not yet their commits. A later independent test showed that too, with `member-in-the-backup-skips-after-a-restore`. A coordinator that takes over within a day of the jump now counts every group that has such a member.
+- A group can have its members in the backup, but not yet their commits. A later independent test showed that too, with `member-in-the-backup-skips-after-a-restore`. Such a group now counts once one of those members is heard. At first it counted at once, which rewound new consumers (`restarted-consumer-is-rewound-after-a-restore`).
 - librdkafka drops its id when its session runs out during the outage (`expired-member-skips-records-after-a-restore`). Its JoinGroup is then that of a newcomer, but its correlation ids go on from the old cluster.
-  Within a day of the jump, a librdkafka that has sent six requests to coordinators counts, if its group is not known. Java and the other libraries keep their ids until they are refused.
+  Within a day of the jump, a librdkafka that has sent six requests to coordinators counts. At first that took an unknown group and librdkafka's usual name (`expired-member-of-a-known-group-skips-after-a-restore`). Java and the other libraries keep their ids until they are refused.
 
 Giving every group without an offset the beginning, for some time after a restore, would need no sign at all. It was rejected because a new consumer that asks for the latest records would then get old ones.
 A consumer whose process was restarted is such a new one: no fact, in the backup or in its requests, says that its group ever existed.
 
-**Cost.** A new librdkafka consumer that is turned away by coordinators twice, on the day after a restore, may read from the beginning. So does a running group that rebalances
+**Cost.** A new librdkafka consumer that is turned away by coordinators twice, or loses its session, on the day after a restore, may read from the beginning. So does a running group that rebalances
 soon after a recovery, on a partition for which it has never committed, even if the recovery lost nothing.
 
 **Tests.** `only_a_member_from_before_the_last_jump_in_offsets_shows_that_commits_may_be_lost`, `the_next_coordinator_knows_of_a_member_that_outlived_a_restore_until_that_lapses`,

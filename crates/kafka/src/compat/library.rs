@@ -55,7 +55,7 @@ impl Library {
     /// its group before. librdkafka counts its requests to all coordinators in one series. It takes six to
     /// get an assignment and its offsets, and at most five to log in and be sent to another coordinator.
     pub fn was_a_member(self, first_correlation_id: i32) -> bool {
-        self.is_librdkafka() && first_correlation_id > 6
+        matches!(self, Self::Librdkafka | Self::Unknown) && first_correlation_id > 6
     }
 
     /// Whether it may give up a committed offset that lies beyond the latest, without trying a fetch.

@@ -116,12 +116,6 @@ impl Coordinator {
         for (_, roster) in self.ledger.rosters().filter(|it| has_settled_since(it.0)) {
             roster.members.keys().for_each(|member| self.outlived.vouch_for(member));
         }
-        // A group can have its members in the backup, and not yet their commits.
-        let rosters = self.ledger.rosters().take_while(|_| self.outlived.is_recent(now));
-        let older = rosters.filter(|it| it.1.members.keys().any(|id| self.outlived.predates(id)));
-        for name in Vec::from_iter(older.map(|it| it.0.clone())) {
-            self.note_outlived(now, &name);
-        }
     }
 
     /// Tells it the cluster's format, which limits what it may log.
@@ -139,18 +133,21 @@ impl Coordinator {
         self.outlived.includes(name)
     }
 
-    /// Notes a consumer without a member id that has had long dealings with a coordinator. If its group
-    /// is not known here, a jump has undone those, and it has dropped its id meanwhile.
+    /// Notes a consumer without a member id that has had long dealings with a coordinator. Soon after
+    /// a jump, it has probably dropped its id during the outage.
     pub fn note_veteran(&mut self, now: Duration, name: &str) {
-        if self.outlived.is_recent(now) && !self.groups.contains_key(name) {
+        if self.outlived.is_recent(now) {
             self.note_outlived(now, name);
         }
     }
 
+    /// A member counts even if its group has it, since a backup can have a join and lack the commits.
     fn note_caller(&mut self, now: Duration, name: &str, member: &str) {
-        let is_known = || self.groups.get(name).is_some_and(|it| it.has(member));
-        if self.outlived.is_recent(now) && self.outlived.predates(member) && !is_known() {
+        if self.outlived.is_recent(now) && self.outlived.predates(member) {
             self.note_outlived(now, name);
+            if self.groups.get(name).is_some_and(|it| it.has(member)) {
+                self.outlived.vouch_for(member);
+            }
         }
     }
 

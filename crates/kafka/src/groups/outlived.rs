@@ -21,7 +21,7 @@ pub(super) struct Outlived {
     floor: u64,
     /// The shard's logged time when the coordinator's own was zero.
     origin: Duration,
-    /// Members without the mark that were logged after the jump. Releases before format 21 give no marks.
+    /// Members without the mark that were logged or heard after the jump. Releases before format 21 give no marks.
     unmarked: BTreeSet<String>,
     /// Until when each group counts.
     groups: BTreeMap<String, Duration>,

@@ -459,8 +459,11 @@ fn the_next_coordinator_knows_of_a_member_that_outlived_a_restore_until_that_lap
 fn members_in_a_backup_and_veterans_without_an_id_count_only_soon_after_a_restore() {
     for (hours, counts) in [(1, true), (25, false)] {
         let logged = RESTORED_AT + Duration::from_secs(hours * 3600);
-        let (mut backed_up, mut unknown) = (Scene::with_pair([None, None]).0, Scene::new());
+        let ((mut backed_up, member, _), mut unknown) =
+            (Scene::with_pair([None, None]), Scene::new());
         backed_up.fail_over_above(restored_floor(), logged);
+        assert!(!backed_up.coordinator.may_have_lost_offsets(GROUP), "it may never return");
+        assert_eq!(backed_up.heartbeat(&member), Ok(()));
         assert_eq!(backed_up.coordinator.may_have_lost_offsets(GROUP), counts);
         unknown.fail_over_above(restored_floor(), logged);
         unknown.coordinator.note_veteran(unknown.now, GROUP);
@@ -470,7 +473,7 @@ fn members_in_a_backup_and_veterans_without_an_id_count_only_soon_after_a_restor
     scene.fail_over_above(restored_floor(), RESTORED_AT);
     drop(scene.join(""));
     scene.coordinator.note_veteran(scene.now, GROUP);
-    assert!(!scene.coordinator.may_have_lost_offsets(GROUP), "it was founded after the restore");
+    assert!(scene.coordinator.may_have_lost_offsets(GROUP), "a newcomer was only quicker");
 }
 
 #[test]
