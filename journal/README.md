@@ -204,3 +204,6 @@ These pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 - [fixes-that-await-ci.md](fixes-that-await-ci.md): fixes that await a full CI run
 - [recorded-wiring.md](recorded-wiring.md): a job's wiring is recorded
 - [time-in-handovers.md](time-in-handovers.md): time in handovers
+- [ballast.md](ballast.md): a ballast file for disks that another program fills
+- [simulated-cluster-recovery.md](simulated-cluster-recovery.md): recoveries under the real controller
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes since 41a63c04 cost

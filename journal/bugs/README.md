@@ -20,7 +20,9 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [An added input did not hold windows open](added-input-does-not-hold-windows-open.md)
 - [An added output reset totals](added-output-resets-totals.md)
 - [An added window skipped input that read ahead](added-window-skips-input-that-reads-ahead.md)
+- [An administrator could not finish a recovery in format 20](administrator-cannot-finish-a-recovery.md)
 - [An administrator who had logged in could vouch for a node, but not give up its lost records](administrator-cannot-give-up-lost-records.md)
+- [An administrator could not stop a job](administrator-cannot-stop-a-job.md)
 - [Aged timers fired early after an upgrade](aged-timers-fire-early-after-an-upgrade.md)
 - [An idle worker lost its cluster when all the nodes were replaced](an-idle-worker-follows-the-cluster.md)
 - [A disk of a history that a restore had undone could hand on its slices, and keep its trims](an-undone-disk-leaked-slices-and-trims.md)
@@ -30,6 +32,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [An attached partition rejected a good record](attached-partition-rejects-a-good-record.md)
 - [The audit demanded records of a shard whose disks it kept full](audit-demands-records-of-full-disks.md)
 - [A backlog took events for punctual that idleness had made late](backlog-hides-late-events-after-idleness.md)
+- [The first rule for a backlog inside a producer was wrong in five ways](backlog-is-unseen-after-a-quiet-spell.md)
 - [A backlog never fitted a statement timeout](backlog-never-fits-a-statement-timeout.md)
 - [The backlogs of several shards, arriving together, filled a follower's disk, and trims could not commit](backlogs-of-many-shards-fill-a-follower.md)
 - [A backup gave an administrator password hashes](backup-gives-an-administrator-secrets.md)
@@ -42,6 +45,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A bare SELECT took an outage for idleness](bare-select-takes-an-outage-for-idleness.md)
 - [A batch SELECT chased a compacted table](batch-select-chases-a-compacted-table.md)
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
+- [A join's bulk input was held back while its partners aged](bulk-input-of-a-join-is-held-back.md)
 - [What went wrong](cancelled-rescale-undoes-the-standbys.md)
 - [A catalog record that named a wrong version was skipped in silence](catalog-record-with-a-wrong-base-is-skipped.md)
 - [Nothing warned before certificates expired](certificates-expire-without-warning.md)
@@ -50,11 +54,14 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [After a full restart, one shard without a leader put consumers out of their groups](checked-commits-hold-up-heartbeats.md)
 - [The simulator's checker of time did not allow for a jump of the monotonic clock just before an acceptance](checker-misses-a-jump-before-an-acceptance.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
+- [`clock accept` went by old readings](clock-accept-goes-by-old-readings.md)
 - [`clock accept` took a time that the operator had not been shown](clock-accept-takes-an-unseen-time.md)
 - [A clock step at an election lost charges](clock-step-at-an-election-loses-charges.md)
 - [Clocks that were ahead for two seconds at an election or a boot left all later clicks unbilled](clock-step-during-failover.md)
+- [Clocks that were a minute ahead at a boot were believed](clocks-a-minute-ahead-at-a-boot-are-believed.md)
 - [After an outage in which the nodes' clocks stood still, valid events were acknowledged and then rejected for good](clocks-stand-still.md)
 - [A command whose output was closed stopped halfway, and exited 0](closed-pipe-cuts-a-command-short.md)
+- [Cold copies were refused after a crash in `shard add`](cold-copies-are-refused-after-a-crash-in-shard-add.md)
 - [Cold copies that were made seconds apart were accepted](cold-copies-made-seconds-apart-are-accepted.md)
 - [Cold copies on a read-only disk were refused](cold-copies-on-a-read-only-disk-are-refused.md)
 - [Commands printed other bytes than were stored](commands-print-other-bytes-than-were-stored.md)
@@ -69,15 +76,19 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)
 - [A consumer that slept after it was refused was served unchecked](consumer-sleeps-through-its-refusal.md)
 - [A copy of the control shard filled a disk to the brim if that shard held more than the catalog](control-shard-copy-fills-the-disk.md)
+- [What was left after data directories are copied back](copied-back-disks.md)
 - [What went wrong](copy-of-billing-holds-impressions-past-the-grace.md)
 - [A replica never caught up if its shard's state took a while to cross the link](copy-waits-behind-its-own-snapshots.md)
 - [What went wrong](crash-while-state-moves-drops-charges-from-spend.md)
 - [A leader kept the lead although the only majority that it reached had a hung disk](cut-off-leader-beside-a-hung-disk.md)
 - [A node that was cut off answered 404 for a new job](cut-off-node-answers-404-for-a-new-job.md)
+- [Clicks went unbilled when a rack was cut off](cut-off-rack-loses-no-charge.md)
 - [After a power cut, all three replicas waited for a dead node that had never had a vote](dead-newcomer-stops-the-old-replicas.md)
+- [A dead peer and one slow clock held a shard's time back after a pause](dead-peer-holds-the-time-back-after-a-pause.md)
 - [Debezium's interval was a million times too long](debeziums-interval-is-a-million-times-too-long.md)
 - [A full follower that put off its copy let one failure lose records or stop a shard for good](deferred-copy-loses-records.md)
 - [Timers behind an event that waited for its state all fired in one commit.](deferred-timers-make-a-huge-commit.md)
+- [librdkafka's DeleteRecords kept failing after a change of leader](delete-records-fails-after-a-move.md)
 - [A deleted ACL stayed in force](deleted-acl-stays-in-force.md)
 - [Deleted records were served after two moves](deleted-records-are-served-after-two-moves.md)
 - [A deleted topic kept its room in the producer table, and could have a producer forgotten early](deleted-topics-crowd-the-producer-table.md)
@@ -90,6 +101,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [`deploy/cluster` overwrote the options that an operator had added](deploy-overwrites-an-operators-options.md)
 - [`deploy/cluster`, run without its state folder, broke the cluster](deploy-without-its-state-breaks-the-cluster.md)
 - [A window's distinct values were one stored value, and each hopping window had a copy](distinct-count-logs-its-whole-set-at-each-commit.md)
+- [The distinct values of a large key made large commits](distinct-values-of-a-large-key.md)
 - [A replica whose state has diverged serves wrong answers until digests are compared](diverged-replica-serves.md)
 - [Draining a dead node waited for `--heal-after`](drain-of-a-dead-node-waits-for-heal-after.md)
 - [Dropping an idle timeout gave one table another's entries](dropping-an-idle-timeout-mixes-up-state.md)
@@ -118,14 +130,17 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The retry of a forgotten producer was stored twice](forgotten-producer-doubles.md)
 - [Founders whose disks are all unmounted create a new cluster, whose records are then stranded](founders-on-empty-folders.md)
 - [franz-go fails its records while most nodes are dead (open)](franz-go-fails-records-without-a-majority.md)
+- [A node with a frozen catalog gave wrong answers](frozen-catalog-gives-wrong-answers.md)
 - [A frozen sink and an ALTER blocked the table](frozen-sink-and-an-alter-block-the-table.md)
 - [A frozen sink with a role blocked its successor](frozen-sink-with-a-role-blocks-its-successor.md)
 - [A frozen worker committed for a stopped job](frozen-worker-commits-for-a-stopped-job.md)
+- [A frozen worker could end a rescale that a rollback had undone](frozen-worker-ends-an-undone-rescale.md)
 - [A disk with no byte left cannot free what was written since its last cut (open)](full-disk-keeps-what-follows-its-last-cut.md)
 - [A follower that had filled to the brim could not free the room of deleted streams](full-follower-cannot-make-room.md)
 - [A shard stopped if it lost a node while another of its replicas was too full to catch up](full-follower-is-needed.md)
 - [Two full followers kept even a deletion from committing](full-followers-lock-the-cluster.md)
 - [A leader whose disk alone was full refused appends for ever](full-leader-keeps-its-lead.md)
+- [A full node lost whole replicas, and kept copies that could not end](full-mark-evicts-a-whole-replica.md)
 - [After a power cut, one missing replica of the control shard stopped every stream](full-stop-without-one-control-node.md)
 - [Seven expressions differed from Flink](functions-differ-from-flink-unlisted.md)
 - [Once one producer with timestamps in the future was forgotten, older producers of its user were refused for good](future-timestamps-shut-producers-out.md)
@@ -145,12 +160,15 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A leader whose syncs hung led on beside a slow disk](hung-leader-stays-beside-a-slow-disk.md)
 - [Fetches from a shard that hung held up the consumers of sound shards](hung-shard-holds-up-other-fetches.md)
 - [Beside an idle timeout, a lookup read another table](idle-timeout-makes-lookups-read-another-table.md)
+- [An input that was added beside an ended partition held no window open](input-added-beside-an-ended-partition-holds-nothing-open.md)
 - [`log explain` and `job state --at` could call a retained position gone](inspection-overtaken-by-a-trim.md)
 - [An interrupted `restore --node` waited for ever when it was run again](interrupted-node-restore-waits-for-ever.md)
+- [An interval join committed 256 pairs together, however wide](interval-join-commits-wide-pairs-together.md)
 - [When a Java producer's batch expired, the unanswered batches behind it were stored twice](java-doubles-behind-an-expired-batch.md)
 - [A Java producer stalled for two minutes after a quick failover, and reported stored records as failed](java-producer-stuck-after-a-pause.md)
 - [A job keeps a quiet input's last batch for ever](job-keeps-its-last-batch-for-ever.md)
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
+- [A job stopped again at losses that had been accepted](job-stops-again-after-accepted-losses.md)
 - [A new job stops for good at survivors that were given up](job-stops-for-good-at-given-up-survivors.md)
 - [A join of format 20 could swap its sides](join-from-the-last-release-swaps-its-sides.md)
 - [A join of a hot key stalled after a takeover](join-of-a-hot-key-stalls-after-a-takeover.md)
@@ -168,6 +186,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md)
 - [A leader counts on a follower that cannot write, although another could serve](leader-counts-on-a-follower-that-cannot-write.md)
 - [A leader counted on a follower whose disk hung, although a full one could serve](leader-counts-on-a-follower-whose-disk-hangs.md)
+- [Old librdkafka stopped following leaders once the log's time was put back](leader-epochs-after-a-setback.md)
 - [A librdkafka consumer deadlocks if every node seems down while it checks its position](librdkafka-deadlocks-in-a-check.md)
 - [librdkafka can stay on a node that does not lead, with `acks=0` or while that node is down](librdkafka-stays-on-the-wrong-node.md)
 - [A loading coordinator killed consumers](loading-coordinator-kills-a-java-consumer.md)
@@ -175,8 +194,10 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A restarted node that had heard no peer said that its disk was full](lone-node-says-its-disk-is-full.md)
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
 - [A lookup was stale after a rescale that its node had missed](lookup-is-stale-after-a-missed-rescale.md)
+- [A lookup of a table with JSON keys needs the whole object](lookup-of-a-json-key-needs-the-object.md)
 - [Lookups denied IP addresses and the empty key](lookups-deny-addresses-and-the-empty-key.md)
 - [Lookups missed keys whose state was moving](lookups-miss-keys-whose-state-moves.md)
+- [Lost events came again from another shard, and were counted twice](lost-events-come-again-from-another-shard.md)
 - [Consumers could not pass a partition's first or last record after it was given up](lost-first-record-loops-consumers.md)
 - [A task's lost move could not be made again](lost-move-of-a-task-cannot-be-made-again.md)
 - [A record that every replica had lost stopped its shard's retention, with no warning and no way out](lost-record-stops-retention-in-silence.md)
@@ -204,11 +225,14 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A node on a new disk waits across a cut link](new-disk-waits-across-a-cut-link.md)
 - [When the rest of a stored batch no longer fitted in one, librdkafka's new epoch stored it twice](new-epoch-cuts-a-stored-batch.md)
 - [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
+- [A partition that a rescale added was born ended](new-partition-is-born-ended.md)
 - [A node that was off while all its peers were replaced ran on alone](node-outlives-all-its-peers.md)
 - [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
 - [Unused consumer groups never lapsed if their coordinator changed within a week, until no new group fitted](old-groups-never-lapse.md)
 - [An old job's deletions were rejected by its own table](old-jobs-deletions-are-rejected-by-its-own-table.md)
 - [An old job's statement no longer resumed it](old-jobs-statement-no-longer-resumes-it.md)
+- [An old job with a plain join was not resumed by its statement](old-join-is-not-resumed-by-its-statement.md)
+- [A member from the last release passed for one that had outlived a restore](old-member-is-rewound-after-the-upgrade.md)
 - [A group was given its offset in a deleted topic for the new topic of that name](old-offset-in-a-topic-made-again.md)
 - [An older database doubled the rejects](older-database-doubles-rejects.md)
 - [An older database kept deleted rows](older-database-keeps-deleted-rows.md)
@@ -237,6 +261,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A stranger could test guesses at a password offline](password-is-guessed-offline.md)
 - [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
 - [A payment waits too long beside a cut link](payment-waits-beside-a-cut-link.md)
+- [A replica takes over 30 s to catch up during rescales (open)](peers-refuse-a-copy-during-rescales.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [A product of wide decimals rejected small amounts](product-of-wide-decimals-rejects-small-amounts.md)
 - [The first event after a pause saw expired entries](punctual-event-sees-an-expired-entry.md)
@@ -251,6 +276,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The README's SQL example never ended](readme-sql-example-never-ends.md)
 - [A record could command the operator's terminal](record-commands-the-operators-terminal.md)
 - [Records that were deleted during a backup stayed for good](records-deleted-during-a-backup-stay-for-good.md)
+- [A later topology deleted the only recovered replica](recovered-replica-is-deleted-by-a-later-topology.md)
 - [A recovered shard kept an old policy](recovered-shard-keeps-an-old-policy.md)
 - [A recovery banned running nodes that it had never asked](recovery-bans-running-nodes-that-it-never-asked.md)
 - [A recovery before `upgrade finish` hid a task's output](recovery-before-upgrade-finish-hides-a-tasks-output.md)
@@ -258,12 +284,15 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A recovery forgot newer nodes and their shard](recovery-forgets-newer-nodes-and-their-shard.md)
 - [A recovery from a half-copied replica left holes](recovery-from-a-half-copied-replica-leaves-holes.md)
 - [A recovery hid a moved task's output](recovery-hides-a-moved-tasks-output.md)
+- [A recovery lost a compacted partition's old keys](recovery-loses-a-compacted-partitions-old-keys.md)
 - [A recovery that lost a move left the partition broken](recovery-loses-a-move.md)
 - [A recovery made a compacted topic unreadable for jobs](recovery-makes-a-compacted-topic-unreadable-for-jobs.md)
 - [A recovery made a voter of a node that was about to delete its replica](recovery-makes-a-departed-node-a-voter.md)
 - [A recovery could give a forgotten stream's space to a new one](recovery-reuses-a-forgotten-streams-space.md)
 - [A recovery trusted the slower of two clocks](recovery-trusts-the-slower-of-two-clocks.md)
+- [A table lacked records that another filling had rejected](refill-leaves-out-recent-rejects.md)
 - [A refused command added partitions for good](refused-command-adds-partitions-for-good.md)
+- [An INSERT that was refused for its user's rights left the stream compacted](refused-insert-makes-a-stream-compacted.md)
 - [A refused script started its first job](refused-script-starts-its-first-job.md)
 - [Nodes refused producers before they freed their waste, and logged nothing](refuses-producers-before-it-reclaims.md)
 - [Rejected rows raised no warning](rejected-rows-raise-no-warning.md)
@@ -273,20 +302,24 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A removed node that was switched on enrolled itself again](removed-node-enrols-again.md)
 - [A removed user keeps access at a node that is cut off](removed-user-keeps-access-at-a-cut-off-node.md)
 - [A librdkafka producer with a software name of its own got a fatal error for an ordinary retry](renamed-librdkafka-dies-at-a-retry.md)
+- [A renamed librdkafka that only asks for offsets stuck for a quarter of an hour](renamed-librdkafka-keeps-a-dead-leader.md)
 - [Any broken connection made a failing task forget its failure, which is all that halts a rollout](renewed-claim-lifts-a-halt.md)
 - [A stored batch that came again under a new epoch was called refused, if its topic had closed meanwhile](renumbered-retry-is-called-refused.md)
 - [Reordered operators got each other's events](reordered-operators-get-each-others-events.md)
 - [Repairs after failed reads filled a node's disk, and producers were then refused](repairs-fill-the-disk.md)
 - [What went wrong](repartition-restarts-the-grace-of-waiting-clicks.md)
 - [A repeated lookup gave an old value](repeated-lookup-gives-an-old-value.md)
+- [A revocation that was asked again was confirmed too soon](repeated-revocation-is-confirmed-too-soon.md)
 - [A repeated rollback brought the bad upgrade back](repeated-rollback-brings-the-upgrade-back.md)
 - [Two processes could act as one node, and each form a majority](replaced-node-comes-back.md)
 - [A replacement on an unmounted disk takes itself for new, on the word of the machine that it replaced](replacement-takes-itself-for-new.md)
+- [A replay was refused although its whole period was retained](replay-is-refused-for-a-quiet-partition.md)
 - [A replay of a compacted input lacked its period](replay-of-a-compacted-input-lacks-its-period.md)
 - [A replay lacked the start of its period](replay-silently-lacks-the-start-of-its-period.md)
 - [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
 - [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
 - [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)
+- [A rescale copied all waiting events in one commit](rescale-copies-waiting-events-at-once.md)
 - [A rescale loaded all young aged timers at once](rescale-loads-all-aged-timers.md)
 - [The rescale of a busy job never ended](rescale-of-a-busy-job-never-ends.md)
 - [An operator's reset of a group with kafka-python was reported as done, and was not](reset-by-kafka-python-is-undone.md)
@@ -298,6 +331,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A restore turned five replicas into three](restore-turns-five-replicas-into-three.md)
 - [Consumers skipped records after a restore that took less than a second](restore-within-a-second.md)
 - [A restored cluster forgot its racks](restored-cluster-forgets-its-racks.md)
+- [A resumed sink missed deletions in silence](resumed-sink-misses-deletions-in-silence.md)
 - [A run of `simulate retention` could end before it had seen what the streams keep](retention-run-ends-before-its-survey.md)
 - [Retention stalled on a partition with records that were given up](retention-stalls-at-a-loss.md)
 - [A stored batch was called out of order where its producer's numbers had wrapped to zero](retry-at-the-wrap-is-refused.md)
@@ -313,6 +347,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [After Sarama had read for a group, its successor read the same records again](sarama-commits-an-inherited-epoch.md)
 - [A gap in offsets misled consumers](sarama-skips-new-records-after-a-restore.md)
 - [A script with a refused SELECT started its job](script-with-a-refused-select-starts-its-job.md)
+- [Scrubbing checked the page cache, and not the disk](scrubbing-reads-the-page-cache.md)
 - [A second newcomer hid a full spare](second-newcomer-hides-a-full-spare.md)
 - [A second call of `rejects` silenced the first](second-rejects-call-silences-the-first.md)
 - [What went wrong](second-repartition-charges-old-input-again.md)
@@ -326,6 +361,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A task that kept restarting never trimmed its changelog, so each restore was longer](short-lives-never-trim-the-changelog.md)
 - [What went wrong](shortened-grace-frees-nothing-after-a-long-one.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
+- [The simulator shrank a disk below what it held](simulated-disk-shrinks-below-its-contents.md)
 - [A sink missed rows after a second restore](sink-misses-rows-after-a-second-restore.md)
 - [A sink that was moved aside reset the totals of a job of format 20](sink-moved-aside-resets-totals-of-an-old-job.md)
 - [A sink never left a frozen primary](sink-never-leaves-a-frozen-primary.md)
@@ -352,8 +388,10 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A standby that had caught up could seem to be restoring for ever](standby-seems-to-restore-for-ever.md)
 - [A standby that began just before a restore never caught up](standby-waits-for-an-undone-marker.md)
 - [Starved workers made the controller doubt itself](starved-workers-make-the-controller-doubt-itself.md)
+- [A second restore fenced a static consumer](static-consumer-is-fenced-by-a-second-restore.md)
 - [A restarted static consumer kept an assignment that no longer suited it](static-consumer-keeps-its-old-topics.md)
 - [A static member was fenced although no other process had its instance id](static-member-fenced-by-nobody.md)
+- [Three wrong answers of `status`](status-calls-a-distant-cluster-down.md)
 - [The status showed a rejected record to any user](status-shows-records-to-any-user.md)
 - [A clock step of under a minute was believed as soon as it was undone](step-under-a-minute-is-believed-once-undone.md)
 - [On a full disk, a session could report a batch as refused although it was stored](stored-batch-is-called-refused.md)
@@ -379,11 +417,15 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The simulator's check of logged time failed on runs that were right](time-check-fails-on-records-in-doubt.md)
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
+- [A tombstone missed a bytea key with backslashes](tombstone-misses-a-bytea-key-with-backslashes.md)
 - [Tombstones expired after compaction was turned off](tombstones-go-after-compaction-is-turned-off.md)
 - [Tombstones missed their rows](tombstones-miss-their-rows.md)
 - [An upgrade could not add or drop a `top_n`](top-n-cannot-be-added.md)
 - [A top-N of a large table logged more with each row that it held](top-n-of-a-large-table-crawls.md)
 - [Behind a damaged write, a last write whose values were torn was taken as synced](torn-batch-taken-as-whole.md)
+- [A trim that followed a backup could split a commit](trim-behind-a-backup-splits-a-commit.md)
+- [After two lost moves, the last home was handed nothing](two-lost-moves-hand-nothing-over.md)
+- [Two processes of one node could both found a new shard](two-processes-found-one-shard.md)
 - [A shard that was added on two nodes that were still making up for lost disks did not start](two-wiped-founders-stop-a-new-shard.md)
 - [After a record of the catalog that could not be decoded, nodes took the catalog before it for the current one](undecodable-record-leaves-an-old-catalog.md)
 - [An entry or a record that nobody can decode stops its shard, task, controller or coordinator](undecodable-record-stops-work.md)
@@ -393,6 +435,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Two spare nodes whose disks were not mounted founded a new shard, and its records went with their folders](unmounted-spare-nodes-found-a-shard.md)
 - [Clients that did not read their answers could take all of a node's memory](unread-answers-take-all-memory.md)
 - [Writes that waited for a sync stopped counting against a node's room](unsynced-writes-not-counted-against-room.md)
+- [An aggregate that nothing reads rejected rows](unused-aggregate-rejects-rows.md)
 - [`up` could not resume after a node had been removed](up-cannot-resume-after-a-node-is-removed.md)
 - [`up` could fail when it resumed a cluster with more log nodes](up-resumes-with-more-log-nodes.md)
 - [`tagline up` never got ready, and started no workers, if a full follower had been left behind](up-waits-for-a-full-follower.md)
@@ -429,11 +472,13 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
 - [Workers did not learn that an upgrade was finished](window-is-written-twice-after-a-finished-upgrade.md)
 - [What went wrong](window-is-written-twice-after-more-partitions.md)
+- [A window over another job's output never closed](window-over-a-jobs-output-never-closes.md)
 - [A file with CRLF deleted no key](windows-file-deletes-no-key.md)
 - [A trim cannot commit if it needs a wiped follower that has no room for its copy](wiped-follower-has-no-room-for-its-copy.md)
 - [Two wiped replicas stay out of sync while their leader stays in office](wiped-majority-under-a-leader.md)
 - [A worker that could not reach one leader kept its tasks, and the job stalled](worker-cut-off-from-one-node.md)
 - [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)
+- [A worker stayed on a node that could not hear it, if their link was slow](worker-stays-on-a-deaf-node-over-a-slow-link.md)
 - [A worker that could reach no node said that it was ready](worker-without-a-cluster-is-ready.md)
 - [Workers that ran through a restore waited for ever for a shard that the restore had undone](workers-keep-shards-that-a-restore-undid.md)
 - [A user who may only write a stream could not describe it](writer-cannot-describe-its-stream.md)
