@@ -4,6 +4,8 @@ use super::*;
 use crate::recovery::{Hop, KnownMoves, LostMoves, PlanId, Recovery, Survivor};
 use crate::{DiskId, LogEnd, OffsetGaps};
 
+/// A shard has format 0 until it is first raised.
+const FORMATS: [u32; 2] = [0, 21];
 const SHARDS: [ShardId; 3] = [HERE, ShardId(2), ShardId(3)];
 
 /// Three shards, each with every state that it has been in, and how many slices it had then.
@@ -18,10 +20,10 @@ struct Cluster {
 
 impl Cluster {
     /// A tag and its writer go through all three shards, and the tag is written twice on each.
-    fn after_two_moves() -> Self {
+    fn after_two_moves(format: u32) -> Self {
         let mut shards =
             SHARDS.map(|id| Shard { state: ShardState::new(id, &[NodeId(1)]), ..Shard::new() });
-        shards.iter_mut().for_each(|it| it.state.format = 21);
+        shards.iter_mut().for_each(|it| it.state.format = format);
         let pasts = shards.each_ref().map(|it| vec![(crate::format::encode(&it.state), 0)]);
         let mut cluster = Self { shards, pasts, sealed: Vec::new(), listed: Vec::new() };
         for (number, to) in (0..).zip(SHARDS) {
@@ -108,22 +110,22 @@ impl Cluster {
 
 #[test]
 fn whatever_each_shard_loses_a_tag_has_one_home_and_readers_are_led_to_all_that_is_left() {
-    check_every_loss(|_| {});
+    FORMATS.into_iter().for_each(|format| check_every_loss(format, |_| {}));
 }
 
 #[test]
 fn so_they_are_if_only_the_catalog_remembers_that_it_has_passed_through_a_shard() {
-    check_every_loss(|cluster| {
+    check_every_loss(21, |cluster| {
         let hops = cluster.known_moves().trails().flatten().collect::<Vec<_>>();
         cluster.listed = hops.iter().map(|it| Hop::new(it.item, it.from, it.to)).collect();
     });
 }
 
-fn check_every_loss(prepare: fn(&mut Cluster)) {
-    let [first, second, third] = Cluster::after_two_moves().pasts.map(|it| it.len());
+fn check_every_loss(format: u32, prepare: fn(&mut Cluster)) {
+    let [first, second, third] = Cluster::after_two_moves(format).pasts.map(|it| it.len());
     for choice in 0..first * second * third {
         let kept = [choice % first, choice / first % second, choice / first / second];
-        let mut cluster = Cluster::after_two_moves();
+        let mut cluster = Cluster::after_two_moves(format);
         prepare(&mut cluster);
         cluster.recover(kept);
         for (to, sealed) in cluster.sealed.clone() {
@@ -158,54 +160,64 @@ fn check_every_loss(prepare: fn(&mut Cluster)) {
 
 #[test]
 fn offsets_that_a_later_home_has_survivors_for_become_no_gap() {
-    for (compacted_below, lost) in [(3, 9), (9, 3), (12, 0), (18, 0)] {
-        let (mut cluster, home) = (Cluster::after_two_moves(), SHARDS[2]);
-        let tag = Tag::local(home, LOCAL.space(), 1000);
-        cluster.run(home, Command::Publish(vec![PublishItem::new(tag, 1, None, b"x")])).unwrap();
-        let [last, through] = [tag, LOCAL].map(|it| cluster.shards[2].state.tags.last_stamp(it));
-        let (offsets, tombstones_dropped_below) = (0..compacted_below, 0);
-        let new = Some(crate::Survivors {
-            tag,
-            first: last,
-            last,
-            bytes: 1,
-            through,
-            offsets,
-            tombstones_dropped_below,
-        });
-        let compact = crate::Compact { version: 0, tag: LOCAL, old: None, new };
-        cluster.run(home, Command::Compact(compact.into())).unwrap();
+    for format in FORMATS {
+        for (compacted_below, lost) in [(3, 9), (9, 3), (12, 0), (18, 0)] {
+            let (mut cluster, home) = (Cluster::after_two_moves(format), SHARDS[2]);
+            let tag = Tag::local(home, LOCAL.space(), 1000);
+            cluster
+                .run(home, Command::Publish(vec![PublishItem::new(tag, 1, None, b"x")]))
+                .unwrap();
+            let [last, through] =
+                [tag, LOCAL].map(|it| cluster.shards[2].state.tags.last_stamp(it));
+            let (offsets, tombstones_dropped_below) = (0..compacted_below, 0);
+            let new = Some(crate::Survivors {
+                tag,
+                first: last,
+                last,
+                bytes: 1,
+                through,
+                offsets,
+                tombstones_dropped_below,
+            });
+            let compact = crate::Compact { version: 0, tag: LOCAL, old: None, new };
+            cluster.run(home, Command::Compact(compact.into())).unwrap();
 
-        cluster.recover([0, 0, cluster.pasts[2].len() - 1]);
-        let mut gaps = OffsetGaps::default();
-        for (id, shard) in SHARDS.into_iter().zip(&cluster.shards) {
-            gaps.merge(&shard.state.tags.gaps(LOCAL, id));
+            cluster.recover([0, 0, cluster.pasts[2].len() - 1]);
+            let mut gaps = OffsetGaps::default();
+            for (id, shard) in SHARDS.into_iter().zip(&cluster.shards) {
+                gaps.merge(&shard.state.tags.gaps(LOCAL, id));
+            }
+            assert_eq!(
+                (gaps.count(0..compacted_below), gaps.count(0..18)),
+                (compacted_below, 18 - lost)
+            );
+            let trimmed = cluster.shards[0].state.tags.trimmed(LOCAL);
+            assert!(
+                Stamp::ZERO < trimmed && trimmed <= through,
+                "no reader is sent to the survivors"
+            );
         }
-        assert_eq!(
-            (gaps.count(0..compacted_below), gaps.count(0..18)),
-            (compacted_below, 18 - lost)
-        );
-        let trimmed = cluster.shards[0].state.tags.trimmed(LOCAL);
-        assert!(Stamp::ZERO < trimmed && trimmed <= through, "no reader is sent to the survivors");
     }
 }
 
 #[test]
 fn a_lost_move_is_made_again_although_its_writer_was_fenced_on_the_new_home_meanwhile() {
-    let (mut cluster, home) = (Cluster::after_two_moves(), SHARDS[2]);
-    cluster.recover([cluster.pasts[0].len() - 1, cluster.pasts[1].len() - 1, 0]);
-    cluster.shards[2].state.format = 21;
-    let fence = |claim, token| Command::Fence { writer: WRITER, claim, token };
-    cluster.run(home, fence(5, 1)).unwrap();
-    cluster.known_moves().unfinished(9).into_iter().for_each(|it| cluster.relocate(it));
-    assert!(cluster.publish(home));
-    assert_eq!(cluster.run(home, fence(4, 2)), Err(Refusal::StaleClaim(5)));
-    cluster.run(home, fence(5, 3)).unwrap();
+    for format in FORMATS {
+        let (mut cluster, home) = (Cluster::after_two_moves(format), SHARDS[2]);
+        cluster.recover([cluster.pasts[0].len() - 1, cluster.pasts[1].len() - 1, 0]);
+        cluster.shards[2].state.format = 21;
+        let fence = |claim, token| Command::Fence { writer: WRITER, claim, token };
+        cluster.run(home, fence(5, 1)).unwrap();
+        cluster.known_moves().unfinished(9).into_iter().for_each(|it| cluster.relocate(it));
+        assert!(cluster.publish(home));
+        assert_eq!(cluster.run(home, fence(4, 2)), Err(Refusal::StaleClaim(5)));
+        cluster.run(home, fence(5, 3)).unwrap();
+    }
 }
 
 #[test]
 fn readers_go_by_the_copy_that_an_earlier_home_has_and_not_by_the_one_that_it_has_lost() {
-    let cluster = Cluster::after_two_moves();
+    let cluster = Cluster::after_two_moves(21);
     let copy = |home, end| crate::Survivors {
         tag: Tag::local(home, LOCAL.space(), 1000),
         first: Stamp(end),
@@ -228,7 +240,7 @@ fn readers_go_by_the_copy_that_an_earlier_home_has_and_not_by_the_one_that_it_ha
 
 #[test]
 fn slices_that_a_recovered_log_never_had_are_passed_over_and_are_no_loss() {
-    let Cluster { shards: [.., Shard { mut state, .. }], .. } = Cluster::after_two_moves();
+    let Cluster { shards: [.., Shard { mut state, .. }], .. } = Cluster::after_two_moves(21);
     let last = state.tags.last_stamp(LOCAL);
     state.give_up_unlogged(vec![(LOCAL, last, last.plus(9))], &Default::default());
     assert_eq!(state.losses.skip(LOCAL, last), last.plus(9));
