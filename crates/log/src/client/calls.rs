@@ -34,7 +34,7 @@ pub(super) enum Purpose {
         tags: Vec<Tag>,
     },
     Nudge,
-    Move,
+    Move(Box<Move>),
     Withdrawal(Refusal),
 }
 
@@ -67,8 +67,9 @@ impl Session {
     /// got to the end, its writers and producers may have to wait. Ends with [`Event::Answered`].
     /// A move that is refused is refused to everyone from then on, and leaves nothing behind.
     pub fn relocate(&mut self, what: Move) -> CallId {
-        let (to, expect) = (what.to, Command::Expect(what).into());
-        self.refuse_invalid(&expect).unwrap_or_else(|| self.start_call(to, expect, Purpose::Move))
+        let (to, expect) = (what.to, Command::Expect(what.clone()).into());
+        self.refuse_invalid(&expect)
+            .unwrap_or_else(|| self.start_call(to, expect, Purpose::Move(what.into())))
     }
 
     /// Sends `operation` to `node` once. Such calls to one node take effect in the order made.
@@ -157,8 +158,8 @@ impl Session {
         result: Result<Answer, Failure>,
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
-        if let (Purpose::Move, Some(done)) = (&call.purpose, &call.operation)
-            && let Some((shard, next, purpose)) = next_step(done, &result)
+        if let (Purpose::Move(what), Some(done)) = (&call.purpose, &call.operation)
+            && let Some((shard, next, purpose)) = next_step(what, done, &result)
         {
             (call.shard, call.operation, call.purpose) = (shard, Some(next.into()), purpose);
             return self.retry(Work::Call(id), true);
@@ -186,7 +187,7 @@ impl Session {
         }
         let Call { shard, purpose, doubtful, .. } = self.calls.remove(&id).expect("found above");
         match purpose {
-            Purpose::User | Purpose::WhileConnected | Purpose::Move => {
+            Purpose::User | Purpose::WhileConnected | Purpose::Move(_) => {
                 let result = if doubtful { after_doubt(result) } else { result };
                 self.events.push_back(Event::Answered { call: id, result });
             }
@@ -203,18 +204,24 @@ impl Session {
 }
 
 fn next_step(
+    what: &Move,
     done: &Operation,
     result: &Result<Answer, Failure>,
 ) -> Option<(ShardId, Command, Purpose)> {
     use Refusal::{GivenUp, NoRoom, Unmovable};
     let Operation::Command(done) = done else { return None };
     match (done, result) {
-        (Command::Expect(it), Ok(_)) => Some((it.from, Command::Seal(it.clone()), Purpose::Move)),
-        (Command::Seal(it) | Command::SealRest { what: it, .. }, Ok(Answer::Sealed(handover))) => {
-            Some((it.to, Command::Adopt(handover.clone()), Purpose::Move))
+        (Command::Expect(it), Ok(_)) => {
+            Some((it.from, Command::Seal(it.clone()), Purpose::Move(what.clone().into())))
         }
-        (Command::Adopt(handover), Ok(_)) => {
-            handover.next_step().map(|(shard, next)| (shard, next, Purpose::Move))
+        (Command::Seal(it) | Command::SealRest { what: it, .. }, Ok(Answer::Sealed(handover))) => {
+            Some((it.to, Command::Adopt(handover.clone()), Purpose::Move(what.clone().into())))
+        }
+        (Command::Adopt(handover), Ok(_)) => handover
+            .next_step()
+            .map(|(shard, next)| (shard, next, Purpose::Move(what.clone().into()))),
+        (Command::Adopt(_), Err(Failure::Refused(GivenUp))) => {
+            Some((what.to, Command::Expect(what.clone()), Purpose::Move(what.clone().into())))
         }
         // These are the shard's own verdicts, so no attempt has sealed it or ever will.
         (Command::Seal(it), Err(Failure::Refused(why @ (GivenUp | NoRoom(_) | Unmovable)))) => {

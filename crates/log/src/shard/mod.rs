@@ -347,7 +347,10 @@ impl ShardState {
             Command::SealRest { what, first_producer } => {
                 return Ok(Answer::Sealed(self.seal(what, first_producer, effects)?.into()));
             }
-            Command::Adopt(handover) => self.adopt(*handover, effects),
+            Command::Adopt(handover) => {
+                self.check_expected(&handover)?;
+                self.adopt(*handover, effects)
+            }
             Command::Backup((id, step)) => return self.step_backup(id, step, &mut effects.others),
             Command::SkipOffsets(floor) => {
                 self.tags.skip_offsets(floor);

@@ -396,6 +396,16 @@ impl ShardState {
         })
     }
 
+    /// Refuses a handover that a recovery has made this shard stop expecting. Its mover must start again.
+    pub(super) fn check_expected(&self, handover: &MovedState) -> Result<(), Refusal> {
+        let (writers, tags) = (&self.writers, &self.tags);
+        let knows_writer = |id| writers.stays.get(id).is_some() || writers.is_retired(id);
+        let knows_tag = |tag| tags.stays.get(tag).is_some() || tags.retired().has(tag);
+        let is_known = handover.writers.iter().all(|it| knows_writer(it.0))
+            && handover.tags.iter().all(|it| knows_tag(it.0));
+        (is_known || self.format < 21).then_some(()).ok_or(Refusal::GivenUp)
+    }
+
     pub(super) fn adopt(&mut self, handover: MovedState, effects: &mut Effects) {
         let MovedState { from, stamp, logged_ms, mut writers, mut tags, producers, rest } =
             handover;
