@@ -24,3 +24,5 @@ Each record that is acknowledged must be kept for its stream's retention, since 
 
 **The cases' workloads.** For a while both had a grace of 2 s and paused between bursts, so that young state never filled the disks. They now have no pauses, and a grace of 30 s.
 Their first workloads had short ids and large unused fields. Those were run again, and no longer fill a disk, because billing now reads on beside a silent partition.
+
+The fix that gave clicks more room [was taken out again](young-state-fills-the-disk-for-good.md#the-fix-was-taken-out-again), and with it went the harder workloads of both cases.

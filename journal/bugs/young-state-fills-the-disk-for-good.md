@@ -26,3 +26,9 @@ Impressions now go while others are refused. So those of a producer that was alr
 **What remains, and why no fix is possible.** If clicks use that room up before the oldest impression may go, they are refused too, and an operator must act as before.
 By rule 6, an impression may go only after the log has taken clicks for `attribution + grace`. Each click whose impression is being refused must be kept until the log has taken impressions for `grace`.
 So nothing may go until those clicks are stored, and for any disk there is a rate at which they do not fit.
+
+## The fix was taken out again
+
+An independent test of it on 2027-01-09 found that it loses charges. Its case is `refused-impressions-fall-below-the-floor`, in which 489 of 8,118 clicks went unbilled, and none without the fix.
+Impressions aged and were let go while the log refused others. That raised the floor above the refused ones, which then counted as old. A stop that loses nothing is better, so the bug is open again.
+Leaving those spells out of the floor's reckoning has not been tried.

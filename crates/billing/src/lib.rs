@@ -39,8 +39,6 @@ const DROPPED_STATES: [&str; 4] =
 
 fn billing(job: &mut Job) {
     _ = billing_with(job, |_| ());
-    // Rule 6: impressions age for as long as the log takes clicks, and clicks while it takes impressions.
-    job.keep_open_on_full_disks("clicks");
 }
 
 /// All of billing, for a later version to add to. Gives a stream of what `derive` takes from each click that

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{JobSpec, Rehearsal, RescaleSpec};
+use tagline_stream::{JobSpec, Rehearsal};
 
 /// Longer than the default attribution and grace together.
 const LONG: Duration = Duration::from_secs(2 * 3600);
@@ -70,42 +70,5 @@ fn either_side_waits_through_crashes_for_the_other_and_every_click_is_charged_on
         amounts.sort_unstable();
         assert!(amounts.into_iter().eq(0..EVENTS), "{streams:?} gave {} charges", charges.len());
         assert!(job.take::<Value>("unbilled").is_empty());
-    }
-}
-
-#[test]
-fn while_full_disks_take_only_clicks_impressions_age_and_clicks_do_not() {
-    const LATER: u64 = 3_000_000;
-    let minutes = Duration::from_mins;
-    let changes: [fn(&mut Rehearsal); 4] = [
-        |_| {},
-        Rehearsal::crash,
-        |job| _ = job.rescale(5).unwrap(),
-        |job| {
-            let wider = RescaleSpec { input_partitions: Some(7), ..RescaleSpec::tasks(9) };
-            job.rescale_with(&wider).unwrap();
-        },
-    ];
-    for change in changes {
-        let mut job = start(3, 2);
-        send(&mut job, "impressions", 100, 0);
-        (0..40).for_each(|number| send(&mut job, "clicks", number, 1_000));
-        crate::placement::heartbeats(&mut job, LATER as i64);
-        for _ in 0..2 {
-            job.pass_age(minutes(20));
-            job.pass_one_sided_age(minutes(45));
-            job.run();
-        }
-        change(&mut job);
-        job.run();
-        job.pass_age(minutes(19));
-        assert!(job.take::<Value>("unbilled").is_empty());
-
-        send(&mut job, "clicks", 100, 0);
-        (0..20).for_each(|number| send(&mut job, "impressions", number, 1_000));
-        let charges = job.take::<Value>("charges");
-        assert!(charges.len() == 20 && charges.iter().all(|it| it["amount"] != 100));
-        job.pass_age(minutes(4));
-        assert_eq!(job.take::<Value>("unbilled").len(), 20);
     }
 }

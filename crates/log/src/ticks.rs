@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldSince, Stamp};
+use crate::Stamp;
 
 /// The argument of [`Command::Tick`](crate::Command::Tick).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,10 +20,6 @@ pub struct Tick<B> {
     pub time_ms: u64,
     /// Its slice. If this is empty, nothing is stored.
     pub data: B,
-    /// The space of a stream that the leader should go on taking for some seconds, although its disks are
-    /// nearly full. The answer's [`Intake::closed_ms`] is then about that stream alone.
-    #[serde(with = "FieldSince::<21>")]
-    pub keeps_open: Option<u32>,
 }
 
 /// A shard's answer to a [`Tick`].
@@ -49,7 +45,4 @@ pub struct Intake {
     pub refused_ahead_ms: Option<u64>,
     /// It took a job's [input](crate::PublishItem::is_input).
     pub took_input_ms: Option<u64>,
-    /// Its disks had no room for producers.
-    #[serde(with = "FieldSince::<21>")]
-    pub full_ms: Option<u64>,
 }

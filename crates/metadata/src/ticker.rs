@@ -5,10 +5,6 @@
 //! The least of those times is added to the clock. So age stands still while any producer of the job is
 //! locked out, and no producer and no wall clock can advance it.
 //!
-//! Full disks would thus keep their state for good. So a job may have one input
-//! [kept open](crate::InputRoles::kept_open) on them. The clock then runs for as long as that one is taken, and
-//! its ticks are marked as [one-sided](ONE_SIDED), so that what waits for the other inputs can leave that time out.
-//!
 //! Every tick is stamped above all ticks of the round before. So whatever was logged, on any shard,
 //! in the time that a tick counts comes before that tick in the total order.
 //!
@@ -40,9 +36,6 @@ const ROUNDS_TO_COUNT: u64 = 3;
 const TRIM_ROUNDS: u64 = 256;
 /// This is early, since a ticker may not last long.
 const FIRST_TRIM_ROUND: u64 = 4;
-
-/// Follows the [`Reading`] in a tick if the clock may run on to its bound while only one input is taken.
-pub const ONE_SIDED: &[u8] = &[1];
 
 /// What a tick says, in milliseconds since the job started. Neither figure is a time of day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,10 +77,6 @@ struct Clock {
     reading: Option<Reading>,
     /// Whether the last round has changed it.
     has_changed: bool,
-    /// Whether some shard had no room for producers in the last round.
-    is_full: bool,
-    /// The space of the only input that must be taken for this round to count.
-    keeps_open: Option<u32>,
     /// The highest stamp of any tick so far.
     stamp: Stamp,
     rounds: u64,
@@ -161,8 +150,6 @@ impl Clock {
             }
             self.homes_at_zero = homes;
         }
-        let keeps_open = kept_open(job).filter(|_| self.is_full);
-        self.has_changed |= std::mem::replace(&mut self.keeps_open, keeps_open) != keeps_open;
         self.round = Round::default();
         for (_, what) in
             catalog.moves().filter(|(_, it)| inputs().any(|tag| it.tags.contains(&tag)))
@@ -184,13 +171,11 @@ impl Clock {
     fn tick(&self, job: &Job, shard: ShardId) -> Tick<Bytes> {
         // A clock that stands still, as on a full disk, stores nothing.
         let news = self.reading.filter(|_| self.has_changed || !self.earlier.contains_key(&shard));
-        let mark = if self.keeps_open.is_some() { ONE_SIDED } else { &[] };
         Tick {
             space: job.ticks().space(),
             after: self.stamp,
             time_ms: news.map_or(0, |it| it.passed_ms),
-            data: news.map(|it| [&encode(&it), mark].concat().into()).unwrap_or_default(),
-            keeps_open: self.keeps_open,
+            data: news.map(|it| encode(&it)).unwrap_or_default(),
         }
     }
 
@@ -212,7 +197,6 @@ impl Clock {
             self.reading = peak_ms.filter(|_| !self.round.has_failed).map(|it| self.reading_at(it));
             return;
         };
-        self.is_full = self.has_happened(|it| it.intake.full_ms);
         let has_input = self.has_happened(|it| it.intake.took_input_ms);
         // If all producers are ahead of the log, it may well be the log's time that is wrong.
         let is_closed = self.round.has_failed
@@ -246,12 +230,6 @@ impl Clock {
         });
         gains.min().unwrap_or(0)
     }
-}
-
-/// The space of the input that the job wants taken even on nearly full disks.
-fn kept_open(job: &Job) -> Option<u32> {
-    let name = job.plan.release.input_roles.as_ref()?.kept_open.as_ref()?;
-    Some(job.tag(name, 0)?.space())
 }
 
 /// The periods from one round to the next.

@@ -3,8 +3,7 @@
 //! Any one producer can move a watermark, so a watermark alone lets nothing go. That also takes *age*:
 //! milliseconds on a clock that only the log advances. It starts at zero, and never goes back.
 
-use std::cell::{Cell, RefCell};
-use std::ops::Range;
+use std::cell::Cell;
 use std::rc::Rc;
 
 use crate::encoding::Time;
@@ -23,13 +22,7 @@ pub struct Age {
 /// A job's grace, in milliseconds. Clones are the same, so a job may set it after
 /// it has made its stores.
 #[derive(Clone)]
-pub struct Grace(Rc<SharedGrace>);
-
-struct SharedGrace {
-    ms: Cell<Time>,
-    /// The ages that [`Grace::start`] does not count, in order and apart.
-    left_out: RefCell<Vec<Range<Time>>>,
-}
+pub struct Grace(Rc<Cell<Time>>);
 
 impl Default for Grace {
     fn default() -> Self {
@@ -40,36 +33,18 @@ impl Default for Grace {
 impl Grace {
     /// A grace of so many milliseconds.
     pub fn of(ms: Time) -> Self {
-        Self(Rc::new(SharedGrace { ms: ms.into(), left_out: RefCell::default() }))
+        Self(Rc::new(Cell::new(ms)))
     }
 
     /// Its length in milliseconds.
     #[inline]
     pub fn get(&self) -> Time {
-        self.0.ms.get()
+        self.0.get()
     }
 
     /// Changes it for all clones.
     pub fn set(&self, ms: Time) {
-        self.0.ms.set(ms);
-    }
-
-    /// The age one grace before `age`, not counting the spells that are [left out](Self::leave_out).
-    #[inline]
-    pub fn start(&self, age: Time) -> Time {
-        let mut start = age.saturating_sub(self.get());
-        for spell in self.0.left_out.borrow().iter().rev().filter(|it| it.start < age) {
-            if spell.end < start {
-                break;
-            }
-            start = start.saturating_sub(spell.end.min(age) - spell.start);
-        }
-        start
-    }
-
-    /// Says in which spells of age some inputs were refused. They must be in order and apart.
-    pub fn leave_out(&self, spells: &[Range<Time>]) {
-        spells.clone_into(&mut self.0.left_out.borrow_mut());
+        self.0.set(ms);
     }
 }
 

@@ -183,7 +183,7 @@ fn odd_traffic_is_billed_by_the_contract_in_any_schedule() {
 
 #[test]
 fn odd_traffic_is_billed_by_the_contract_through_any_number_of_rescales() {
-    play_side_by_side(100..109, true);
+    play_side_by_side(104..109, true);
 }
 
 #[test]

@@ -150,7 +150,7 @@ impl<K: Key> YoungTimers<K> {
     /// Takes the lane's settled age, and says whether the first timer is old enough at that.
     #[inline]
     pub fn poll(&mut self, age: Time) -> bool {
-        self.grace_start = Birth(self.grace.start(age));
+        self.grace_start = Birth(age.saturating_sub(self.grace.get()));
         if self.next_birth < self.grace_start {
             self.next_birth = self.first_birth().unwrap_or(Birth(Time::MAX));
         }

@@ -158,14 +158,6 @@ impl Job {
         self.graph.borrow().grace.set(millis(grace));
     }
 
-    /// Has nearly full disks go on taking this input, and lets the job's state age meanwhile, so that it
-    /// frees room. Only the aged timers of the first stage then wait for the inputs that are refused. So all
-    /// other state that is held for the grace must wait for this input alone.
-    #[doc(hidden)]
-    pub fn keep_open_on_full_disks(&mut self, input: &str) {
-        self.graph.borrow_mut().kept_open = Some(input.into());
-    }
-
     /// The events of a stream. It is created when the job starts, if it does not exist.
     pub fn read<T: 'static>(&mut self, source: Source<T>) -> Stream<T> {
         let (clock, inlet) = (Watermark::behind(Vec::new()), self.graph.borrow().inlets.len());

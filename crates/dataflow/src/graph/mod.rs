@@ -281,8 +281,6 @@ pub struct Graph {
     pub(crate) accepted_losses: Vec<(String, u32, u64)>,
     /// How old state must be, beyond its lifetime, before it is let go.
     pub grace: Grace,
-    /// See [`Job::keep_open_on_full_disks`](crate::api::Job::keep_open_on_full_disks).
-    pub(crate) kept_open: Option<String>,
     /// Age is sent through shuffles as far as this stage.
     pub last_aged_stage: usize,
     /// For each state that waits for age: its stage, and the place in `stores` of a store of its operator.

@@ -81,7 +81,7 @@ impl Wiring {
         let awaited = awaited.map(|it| it.stream.clone()).collect();
         Release {
             wiring: format::encode(self),
-            input_roles: Some(InputRoles { awaited, kept_open: graph.kept_open.clone() }),
+            input_roles: Some(InputRoles { awaited }),
             ..release
         }
     }

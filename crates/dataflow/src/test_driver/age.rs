@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tagline_metadata::ticker::{ONE_SIDED, Reading};
-use tagline_state::encoding::{put, take};
+use tagline_metadata::ticker::Reading;
+use tagline_state::encoding::{put, recall};
 
 use super::Rehearsal;
 use crate::task::Part;
@@ -18,7 +18,9 @@ impl Rehearsal {
     ///
     /// It logs a tick, and does not run the job. State after a shuffle may need some seconds more.
     pub fn pass_age(&mut self, by: Duration) {
-        let (tag, mut data, before_ms) = (self.wiring.job.ticks(), Vec::new(), self.age_ms());
+        let (tag, mut data) = (self.wiring.job.ticks(), Vec::new());
+        let last = self.log.get(&tag).and_then(|tail| tail.slices.back());
+        let before_ms = last.map_or(0, |tick| recall::<Reading>(&tick.data).passed_ms);
         let passed_ms = millis(Duration::from_millis(before_ms).saturating_add(by)) as u64;
         put(&mut data, &Reading { passed_ms, bound_ms: passed_ms });
         if self.reads_tables() {
@@ -26,21 +28,6 @@ impl Rehearsal {
             self.stamp = self.stamp.plus(by.min(LONGEST_WAIT).as_nanos() as u64);
         }
         self.append(vec![Part { tag, count: 1, data: data.into() }]);
-    }
-
-    /// The same, while full disks take only the input that the job keeps open.
-    #[doc(hidden)]
-    pub fn pass_one_sided_age(&mut self, by: Duration) {
-        let (tag, mut data, passed_ms) = (self.wiring.job.ticks(), Vec::new(), self.age_ms());
-        put(&mut data, &Reading { passed_ms, bound_ms: passed_ms + millis(by) as u64 });
-        data.extend(ONE_SIDED);
-        self.append(vec![Part { tag, count: 1, data: data.into() }]);
-        self.pass_age(by);
-    }
-
-    fn age_ms(&self) -> u64 {
-        let last = self.log.get(&self.wiring.job.ticks()).and_then(|tail| tail.slices.back());
-        last.map_or(0, |it| take::<Reading>(&mut &it.data[..]).expect("it is ours").passed_ms)
     }
 
     /// Logs the ticks by which each stage learns how far the job's tables have been read, as a cluster does every second.

@@ -210,12 +210,6 @@ impl Tags {
         })
     }
 
-    /// The same, or one of them has got beyond `stamp`.
-    pub fn is_read_past(&self, tag: Tag, stamp: Stamp) -> bool {
-        self.is_read_to_end(tag)
-            || self.states.get(&tag).is_some_and(|it| it.holds.iter().any(|hold| hold.1 > stamp))
-    }
-
     pub fn trimmed(&self, tag: Tag) -> Stamp {
         self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.trimmed)
     }

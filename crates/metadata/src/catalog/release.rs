@@ -60,8 +60,6 @@ pub struct Release {
 pub struct InputRoles {
     /// Those for whose records some state waits, but only for the grace.
     pub awaited: BTreeSet<String>,
-    /// The one that nearly full disks should go on taking, so that the state which waits for it can age.
-    pub kept_open: Option<String>,
 }
 
 impl Release {

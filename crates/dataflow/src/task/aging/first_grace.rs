@@ -13,7 +13,7 @@ use crate::plan::binding::Binding;
 use crate::task::operator_chain::OperatorChain;
 
 /// The senders' ages. The first age that a stage heard is kept among them, under the tag of the job's ticks.
-pub(super) type SavedAges = Table<(Tag, u32), Time>;
+type SavedAges = Table<(Tag, u32), Time>;
 
 /// For each such stage, the key under which that age is saved. State that is rolled back and added again gets another.
 pub(super) struct FirstGrace(BTreeMap<usize, (Tag, u32)>);

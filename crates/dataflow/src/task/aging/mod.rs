@@ -6,12 +6,10 @@
 //! A tick alone causes no commit: a successor reads it again.
 
 mod first_grace;
-mod one_sided;
 mod senders;
 mod ticks;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -26,7 +24,6 @@ use crate::graph::InputGroup;
 use crate::plan::PlannedJob;
 use crate::plan::binding::Binding;
 use first_grace::FirstGrace;
-use one_sided::OneSidedSpells;
 use senders::{AgeAnnouncer, Senders};
 use ticks::Ticks;
 
@@ -146,9 +143,6 @@ impl Task {
         let (mut ages, mut all_ticks) = (BTreeMap::<usize, (Time, Time)>::new(), Vec::new());
         for parent in parents {
             self.aging.senders.inherit(&parent.aging.senders);
-            let theirs =
-                OneSidedSpells::load(parent.wiring.job.ticks(), &parent.aging.senders.saved);
-            self.note_one_sided(theirs.spells);
             let (mut ticks, mut stages) = Default::default();
             parent
                 .aging
@@ -178,18 +172,7 @@ impl Task {
         }
         aging.committed = lanes[0].age;
         aging.senders.resume();
-        self.note_one_sided([]);
         self.show_ticks();
-    }
-
-    /// Saves more one-sided spells, and gives the first stage all that are saved.
-    fn note_one_sided(&mut self, more: impl IntoIterator<Item = Range<Time>>) {
-        let saved = &mut self.aging.senders.saved;
-        let mut all = OneSidedSpells::load(self.wiring.job.ticks(), saved);
-        more.into_iter().for_each(|spell| all.add(spell, saved));
-        for lane in self.lanes.iter().take_while(|lane| lane.stage == 0) {
-            lane.graph.grace.leave_out(&all.spells);
-        }
     }
 
     /// Takes the tick at the front of a feed, once all that was due before it is done. Says no if the
@@ -208,9 +191,7 @@ impl Task {
             }
         }
         self.time_quiet_partitions(feed, tick)?;
-        if let Some(spell) = self.aging.ticks.take(feed, tick)? {
-            self.note_one_sided([spell]);
-        }
+        self.aging.ticks.take(feed, tick)?;
         self.end_quiet_partitions(feed, tick);
         (self.aging.is_saved, self.reading_lane) = (false, None);
         self.show_ticks();

@@ -12,7 +12,7 @@ use tagline_log::{Slice, Tag};
 use tagline_state::encoding::{DecodeError, put, take};
 use tagline_state::{Age, SharedStore, Table, Time};
 
-use super::first_grace::{FirstGrace, SavedAges};
+use super::first_grace::FirstGrace;
 use crate::task::Part;
 use crate::task::operator_chain::OperatorChain;
 use crate::task::sorter::Sorter;
@@ -52,7 +52,7 @@ impl AgeAnnouncer {
 /// The settled ages of all who shuffle to a task.
 pub(super) struct Senders {
     shuffles: Vec<Shuffle>,
-    pub saved: SavedAges,
+    saved: Table<(Tag, u32), Time>,
     first_grace: FirstGrace,
     awaited: Vec<Awaited>,
     /// Whether the least of them may be above a lane's.

@@ -5,11 +5,10 @@
 //! been read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
-use tagline_metadata::ticker::{ONE_SIDED, Reading};
+use tagline_metadata::ticker::Reading;
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{Age, Time};
 
@@ -29,19 +28,13 @@ pub(super) struct Ticks {
 }
 
 impl Ticks {
-    /// Gives the ages that the tick marks as one-sided, if it does.
-    pub fn take(
-        &mut self,
-        feed: InputGroup,
-        tick: &Slice,
-    ) -> Result<Option<Range<Time>>, DecodeError> {
-        let mut rest = &tick.data[..];
-        let Reading { passed_ms, bound_ms } = take(&mut rest)?;
+    pub fn take(&mut self, feed: InputGroup, tick: &Slice) -> Result<(), DecodeError> {
+        let Reading { passed_ms, bound_ms } = take(&mut &tick.data[..])?;
         let time = |ms| Time::try_from(ms).map_err(|_| DecodeError);
         let last = self.last.entry(feed).or_default().entry(tick.shard).or_default();
         *last = (last.0.max(time(passed_ms)?), last.1.max(tick.mark.stamp));
         self.bound = self.bound.max(time(bound_ms)?);
-        Ok((rest == ONE_SIDED).then_some(time(passed_ms)?..time(bound_ms)?))
+        Ok(())
     }
 
     /// A task that has no partition holds nobody back.

@@ -4,4 +4,3 @@ pub(crate) mod admission;
 pub(crate) mod awaited_input;
 mod early_trim;
 pub(crate) mod incomplete_replicas;
-pub(crate) mod open_inputs;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tagline_log::backup::BackupStep;
 use tagline_log::shard::{Proposal, ShardState};
 use tagline_log::{
-    Answer, Command, FORMAT, Failure, NodeId, Operation, PublishItem, Query, Refusal, ShardId,
-    Stamp,
+    Answer, Command, FORMAT, Failure, Intake, NodeId, Operation, PublishItem, Query, Refusal,
+    ShardId, Stamp,
 };
 use tagline_store::DiskSpace;
 
@@ -21,7 +21,7 @@ use super::round_pacer::RoundPacer;
 use crate::context::Context;
 use crate::interface::ClientRequest;
 use crate::replica::clock::reader::ClockReader;
-use crate::replica::clock::tick_answers::{TickAnswers, TickQuestion};
+use crate::replica::clock::tick_answers;
 use crate::replica::disk_full::admission::takes_room;
 use crate::replica::disk_full::awaited_input::{AwaitedInput, LeftOut};
 use crate::tuning::Tuning;
@@ -51,7 +51,7 @@ pub(super) struct Proposer {
     wanted_ceiling: Stamp,
     proposed_ceiling: Stamp,
     awaited_input: AwaitedInput,
-    tick_answers: TickAnswers,
+    intake: Intake,
     clock_reader: ClockReader,
 }
 
@@ -61,8 +61,8 @@ struct InFlight {
     floor: Stamp,
     bytes: usize,
     is_in_value_log: bool,
-    /// One for each command.
-    askers: Vec<(ClientRequest, LeftOut, Option<TickQuestion>)>,
+    /// One for each command, with its space if it is a tick.
+    askers: Vec<(ClientRequest, LeftOut, Option<u32>)>,
     queries: Vec<(ClientRequest, Query)>,
     holds: Holds,
 }
@@ -82,7 +82,7 @@ impl Proposer {
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
             awaited_input: AwaitedInput::default(),
-            tick_answers: TickAnswers::default(),
+            intake: Intake::default(),
             clock_reader: ClockReader::after(gap),
         }
     }
@@ -125,7 +125,7 @@ impl Proposer {
         space: DiskSpace,
         cx: &Context,
     ) -> Option<LeftOut> {
-        self.tick_answers.note_call(operation, space, state);
+        tick_answers::note_call(&mut self.intake, operation, space, &state.clock);
         if space == DiskSpace::Plenty {
             self.awaited_input = AwaitedInput::default();
         }
@@ -134,12 +134,6 @@ impl Proposer {
         }
         let Operation::Command(Command::Publish(items)) = operation else { return None };
         let allowance_bytes = cx.store.awaited_input_allowance_bytes();
-        if space == DiskSpace::Low
-            && self.tick_answers.open_inputs.admit(items, state, allowance_bytes)
-        {
-            self.tick_answers.note_taken(operation, &state.clock);
-            return Some(LeftOut::default());
-        }
         let shards = cx.topology.shards.values().filter(|it| it.replicas.contains(&cx.me)).count();
         self.awaited_input.admit(items, state, space, allowance_bytes, shards.max(1) as u64)
     }
@@ -221,7 +215,9 @@ impl Proposer {
             match operation {
                 Operation::Query(query) => queries.push((asker, query)),
                 Operation::Command(command) => {
-                    askers.push((asker, left_out, TickQuestion::of(&command)));
+                    let space =
+                        if let Command::Tick(it) = &command { Some(it.space) } else { None };
+                    askers.push((asker, left_out, space));
                     commands.push(command);
                 }
             }
@@ -279,10 +275,10 @@ impl Proposer {
         let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
         cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);
         self.clock_reader.handle_applied(self.shard, &state.clock);
-        for ((asker, left_out, tick), mut outcome) in done.askers.into_iter().zip(outcomes) {
-            if let (Some(tick), Ok(Answer::Ticked(answer))) = (tick, &mut outcome) {
-                self.tick_answers.complete(tick, answer, &state.clock, cx);
-            }
+        for ((asker, left_out, space), outcome) in done.askers.into_iter().zip(outcomes) {
+            let is_paused = space.is_some_and(|it| cx.paused_ages.has(it, cx.ticks));
+            let outcome = outcome
+                .map(|it| tick_answers::complete(&mut self.intake, it, &state.clock, is_paused));
             cx.answer(asker, outcome.map(|it| left_out.complete(it)).map_err(Failure::from));
         }
         done.queries
