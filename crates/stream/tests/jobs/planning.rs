@@ -367,7 +367,8 @@ fn holding_back_a_bulk_input_stops_age_if_the_job_joins_it_to_itself_or_does_not
         let plan = Definition::new("joined", define).plan(&JobSpec::default(), &catalog).unwrap();
         let (input_retention, keeps_standbys, reprocess) = (None, false, false);
         edit(&mut catalog, Edit::StartJob { plan, input_retention, keeps_standbys, reprocess });
-        let may_join = |name| catalog.job("joined").unwrap().may_join(catalog.stream(name).unwrap().space);
+        let may_join =
+            |name| catalog.job("joined").unwrap().may_join(catalog.stream(name).unwrap().space);
         assert_eq!(["both", "counted"].map(may_join), expected);
     }
 }

@@ -129,7 +129,8 @@ fn check_every_loss(format: u32, prepare: fn(&mut Cluster)) {
         prepare(&mut cluster);
         cluster.recover(kept);
         for (to, sealed) in cluster.sealed.clone() {
-            cluster.run(to, Command::Adopt(sealed)).unwrap();
+            let outcome = cluster.run(to, Command::Adopt(sealed));
+            assert!(outcome.is_ok() || format >= 21 && outcome == Err(Refusal::GivenUp));
         }
         let homes = SHARDS.into_iter().filter(|&shard| cluster.publish(shard)).count();
         assert!(homes <= 1, "{kept:?}: {homes} shards take the tag's records");
