@@ -10,3 +10,6 @@ The case at first demanded every charge at a grace of 10 s, and then allowed onl
 
 **A review of the checker** found it weaker than rule 6. It excuses every pair that was held up for over `attribution + grace`, even if both were logged together. So the verdict is not yet shown.
 The case should run with `partitioner=crc32`, and go by the gap between the two log times.
+
+The same review then ran it on three nodes, once each. With `crc32`, as the producers use, none of 41,900 clicks went unbilled. With the default partitioner, 4,228 of 41,850 did.
+So placement changes the result, and **this is an open bug.** It has not been traced, and no fix has been tried.
