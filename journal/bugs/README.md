@@ -217,6 +217,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [What went wrong](more-partitions-hold-back-rows-of-closed-windows.md)
 - [A move deleted records of a stream that was below its limit](move-deletes-records-below-the-stream-limit.md)
 - [A move of state lost an impression whose fingerprint collided](move-loses-a-colliding-impression.md)
+- [A move that spanned a recovery was reported as done, but never arrived](move-that-spans-a-recovery-never-arrives.md)
 - [A moved partition forgot its first offset](moved-partition-forgets-its-first-offset.md)
 - [One user's seeks queued in a node's store without limit](native-calls-queue-without-limit.md)
 - [Searches that came faster than the disk answered them took all of a node's memory](native-queries-take-all-memory.md)
@@ -362,6 +363,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [What went wrong](shortened-grace-frees-nothing-after-a-long-one.md)
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
 - [The simulator shrank a disk below what it held](simulated-disk-shrinks-below-its-contents.md)
+- [The simulator's producer trimmed what the check of tables reads](simulated-producer-trims-what-the-check-reads.md)
 - [A sink missed rows after a second restore](sink-misses-rows-after-a-second-restore.md)
 - [A sink that was moved aside reset the totals of a job of format 20](sink-moved-aside-resets-totals-of-an-old-job.md)
 - [A sink never left a frozen primary](sink-never-leaves-a-frozen-primary.md)

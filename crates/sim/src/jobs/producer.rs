@@ -31,6 +31,8 @@ pub(super) struct Producer {
     /// Otherwise it sends only when it is [told to](Producer::send).
     pub sends_on_ticks: bool,
     pub retention_period: Duration,
+    /// Set if the check reads the whole input.
+    pub keeps_all: bool,
     next_retention: Duration,
 }
 
@@ -65,6 +67,7 @@ impl Producer {
             is_closed: false,
             sends_on_ticks: true,
             retention_period: ms(300),
+            keeps_all: false,
             next_retention: Duration::ZERO,
         }
     }
@@ -203,7 +206,7 @@ impl Producer {
                 self.send(partition);
             }
             // Once the job has a hold, nothing else keeps its input.
-            (Answer::Tags(infos), _) if !infos[0].holds.is_empty() => {
+            (Answer::Tags(infos), _) if !infos[0].holds.is_empty() && !self.keeps_all => {
                 let tag = infos[0].tag;
                 self.session.call(tag.anchor(), Command::Trim(vec![(tag, Stamp::MAX)]));
             }

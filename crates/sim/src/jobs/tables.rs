@@ -63,6 +63,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let setup = Setup { tasks: setup.tasks * 3 / 2, ..setup };
     let deployment = Deployment::planned_from(world, TABLES, setup, None, |_| {});
     world.client(deployment.producer).retention_period = Duration::from_hours(1);
+    world.client(deployment.producer).keeps_all = true;
     let ticker = deployment.start_ticker(world);
     let (mut manager, mut grower) = (Manager::new(world, deployment), Grower::default());
     let rescaler = world.rng.random_ratio(1, 3).then(|| Rescaler::new(world, true));
