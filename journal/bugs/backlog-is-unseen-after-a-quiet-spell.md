@@ -15,3 +15,6 @@
 **What remains.** The rule is still a guess. A steady backlog cannot be told from a clock's error, so clicks age again after twenty times its length.
 
 **Test.** The last two tests in `crates/kafka/src/producer_backlog/tests.rs`. The fifth case is expected to fail.
+
+On 2027-01-09, `idempotent-impressions-wait-past-the-grace` left 52 of 500 clicks unbilled in CI, after it had held twice with this rule. That is not traced, and the case is expected to fail now and then.
+One period that looks quick is enough to make a backlog count as usual, which may be the cause.
