@@ -46,6 +46,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A batch SELECT chased a compacted table](batch-select-chases-a-compacted-table.md)
 - [One user could write under the producer ids that another would be given, whose records were then dropped as retries](borrowed-producer-id-drops-records.md)
 - [A join's bulk input was held back while its partners aged](bulk-input-of-a-join-is-held-back.md)
+- [A sink skipped records if its `BEGIN` failed](cancelled-begin-skips-records.md)
 - [What went wrong](cancelled-rescale-undoes-the-standbys.md)
 - [A catalog record that named a wrong version was skipped in silence](catalog-record-with-a-wrong-base-is-skipped.md)
 - [Nothing warned before certificates expired](certificates-expire-without-warning.md)
@@ -263,6 +264,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
 - [A payment waits too long beside a cut link](payment-waits-beside-a-cut-link.md)
 - [A replica takes over 30 s to catch up during rescales (open)](peers-refuse-a-copy-during-rescales.md)
+- [Behind PgBouncer, upserts kept a column's old type](pooler-keeps-a-columns-old-type.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [A product of wide decimals rejected small amounts](product-of-wide-decimals-rejects-small-amounts.md)
 - [The first event after a pause saw expired entries](punctual-event-sees-an-expired-entry.md)
@@ -382,6 +384,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [SQL ignored a setting of no standbys](sql-ignores-zero-standbys.md)
 - [An overflowing SUM stopped its job](sql-sum-overflows.md)
 - [SQL's times shifted in a Postgres with a time zone](sql-times-shift-in-a-postgres-with-a-time-zone.md)
+- [A sink refused a file of certificates that began with a byte order mark](sslrootcert-with-a-byte-order-mark.md)
 - [A leader with an old catalog sent a new topic's consumer to the end](stale-leader-sends-a-new-topics-consumer-to-the-end.md)
 - [Each repeat of an expired impression went through all the clicks that waited for its id, which stalled the worker for hours.](stale-repeats-of-one-impression-stall-a-worker.md)
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md)

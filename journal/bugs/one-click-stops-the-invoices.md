@@ -13,3 +13,4 @@ advertiser's escaped name. `bytea` would not do, since Postgres reads the ids `a
 that the sink put in place of such a string could be another record's own, so two advertisers would share an invoice or collide in the key.
 
 **Test.** `test_the_guide_prints_what_it_says_and_its_table_takes_any_charge` and `test_text_with_a_zero_byte_fits_once_its_column_is_of_bytes`.
+What remains is shown by `test_known_issue_text_with_a_zero_byte_stops_a_sink_whose_column_is_text`.

@@ -10,7 +10,13 @@ prints that statement. The advice for a table that a copy has replaced now carri
 
 At first, a `tagline_sink_progress` that the user could not read was passed over, so the table was still filled twice. Refusing every such sink would shut out
 the tenants of a shared database. So the sink asks `pg_depend`, which everyone may read, whether the table has ever changed its schema. If so, and it has no offsets,
-the sink stops and prints a statement that fetches any and notes the search. A table that was moved and then loaded from a dump, with no sink in between, counts as new.
+the sink stops and prints a statement that fetches any and notes the search.
 
-**Test.** `test_a_moved_table_is_not_filled_again_by_a_user_who_may_not_read_its_offsets`,
+A dump does not keep that trace, so a table that was moved and then reloaded, with no sink in between, still counted as new. A dump does keep comments, and everyone may read those. So a sink adds a hash of
+its stream's and its table's names to the comment on `tagline_sink_progress`. A later sink stops in the same way if it finds its hash in a schema that no longer has a table of that name.
+
+**What remains.** That fails if the table was also renamed before the dump, or if no sink could write the comment, which takes the owner of `tagline_sink_progress`.
+A hash of the stream alone would stop every other user's first sink of that stream. The test is `test_known_issue_it_is_filled_again_if_it_was_also_renamed_before_the_dump`.
+
+**Test.** `test_a_moved_table_is_not_filled_again_by_a_user_who_may_not_read_its_offsets`, `test_nor_is_it_filled_again_if_it_was_loaded_from_a_dump_after_the_move`,
 `test_its_offsets_follow_the_table_to_another_schema` and `test_a_copy_that_replaces_the_table_gets_its_list_of_rejects_too`.

@@ -39,8 +39,8 @@ class Postgres:
         self.administer(f"CREATE USER sink PASSWORD '{PASSWORD}'")
         self.administer("CREATE DATABASE ads OWNER sink")
 
-    def administer(self, statement: str) -> None:
-        with psycopg.connect(host=str(self.folder), port=self.port, user="admin", dbname="postgres", autocommit=True) as admin:
+    def administer(self, statement: str, database: str = "postgres") -> None:
+        with psycopg.connect(host=str(self.folder), port=self.port, user="admin", dbname=database, autocommit=True) as admin:
             admin.execute(statement.encode())
 
     def _run(self, *command: str | Path, check: bool = True) -> bool:
@@ -87,6 +87,12 @@ class Postgres:
         self._run("rm", "-rf", target)
         self._run("cp", "-a", source, target)
         self.start()
+
+    def reload_from_dump(self, *schemas: str) -> None:
+        """Drops these schemas, and makes them again from a dump."""
+        login = ["-h", str(self.folder), "-p", str(self.port), "-U", "admin", "-d", "ads"]
+        self._run(self.programs / "pg_dump", *login, "-Fc", "-f", "dump", *(f"--schema={name}" for name in schemas))
+        self._run(self.programs / "pg_restore", *login, "--clean", "--single-transaction", "dump")
 
     def close(self) -> None:
         self.crash()

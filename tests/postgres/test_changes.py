@@ -75,6 +75,40 @@ class ChangeTest(SinkFixture):
             self.cluster.run(*command)
             self.expect([(1,), (2,)], table)
 
+    def check_move_and_reload(self, name: str, new_name: str) -> None:
+        self.name = name
+        self.postgres.administer(f"CREATE USER {name} PASSWORD '{PASSWORD}' NOINHERIT IN ROLE sink")
+        self.postgres.sql(f"CREATE SCHEMA {name}_from; CREATE SCHEMA {name}_to; CREATE TABLE {name}_from.{name} (n int)")
+        self.addCleanup(self.postgres.sql, f"DROP SCHEMA {name}_from, {name}_to CASCADE")
+        self.addCleanup(self.cluster.attempt, "sink", "remove", name)
+        self.cluster.run("stream", "create", name)
+        self.cluster.run(*self.command(table=f"{name}_from.{name}"))
+        self.send((None, {"n": 1}))
+        self.expect([(1,)], f"{name}_from.{name}")
+        self.cluster.run("sink", "remove", name)
+        table = f"{name}_to.{new_name}"
+        renaming = f"ALTER TABLE {name}_to.{name} RENAME TO {new_name};" if new_name != name else ""
+        self.postgres.sql(f"""ALTER TABLE {name}_from.{name} SET SCHEMA {name}_to; {renaming}
+                              GRANT ALL ON SCHEMA {name}_to TO {name}; GRANT ALL ON {table} TO {name}""")
+        self.postgres.reload_from_dump(f"{name}_from", f"{name}_to")
+        command = self.command(url=self.postgres.url().replace("//sink:", f"//{name}:"), table=table)
+        done = self.cluster.attempt(*command)
+        if done.returncode == 0:
+            self.expect([(1,), (1,)], table)
+            self.fail("the table was filled twice")
+        self.assertIn("may not read them", done.stderr)
+        self.postgres.administer(done.stderr.rpartition("Run: ")[2], "ads")
+        self.cluster.run(*command)
+        self.send((None, {"n": 2}))
+        self.expect([(1,), (2,)], table)
+
+    def test_nor_is_it_filled_again_if_it_was_loaded_from_a_dump_after_the_move(self) -> None:
+        self.check_move_and_reload("reloaded", "reloaded")
+
+    def test_known_issue_it_is_filled_again_if_it_was_also_renamed_before_the_dump(self) -> None:
+        with self.assertRaisesRegex(AssertionError, "the table was filled twice"):
+            self.check_move_and_reload("disguised", "renamed")
+
     def test_a_copy_that_replaces_the_table_gets_its_list_of_rejects_too(self) -> None:
         self.prepare("rebuilt", "n int")
         self.cluster.run(*self.command("--rejects", "rebuilt-rejects"))

@@ -209,6 +209,14 @@ class SinkTest(SinkFixture):
             self.expect([(0,), (1,), (2,)][: n + 1])
             self.cluster.run("sink", "remove", "secured")
 
+    def test_a_file_of_certificates_may_have_byte_order_marks(self) -> None:
+        self.prepare("marked", "n int")
+        path = self.postgres.folder / "marked.pem"
+        path.write_bytes(b"".join(b"\xef\xbb\xbf" + path.with_stem(name).read_bytes().replace(b"\n", b"\r\n") for name in ("other-ca", "ca")))
+        self.cluster.run(*self.command(url=self.postgres.url(f"?sslmode=verify-full&sslrootcert={path}")))
+        self.send((None, {"n": 1}))
+        self.expect([(1,)])
+
     def test_the_password_can_be_changed_and_is_shown_nowhere(self) -> None:
         self.prepare("quiet", "n int")
         self.cluster.run(*self.command())

@@ -96,3 +96,11 @@ class ValueTest(SinkFixture):
         self.expect([(r'(-26588.24,"\\x010203",00:02:00,20822,{2027-01-04})',)], "(SELECT items::text FROM items) t")
         query = "SET 'execution.runtime-mode' = 'batch'; CREATE TABLE items (amount DECIMAL(12, 2) PRIMARY KEY); SELECT amount FROM items"
         self.assertEqual(json.loads(self.cluster.run("sql", "--json", "-e", query)), {"amount": -26588.24})
+
+    def test_known_issue_text_with_a_zero_byte_stops_a_sink_whose_column_is_text(self) -> None:
+        self.prepare("zero_in_text", "id text")
+        self.cluster.run(*self.command())
+        self.send((None, {"id": "a\0b"}))
+        wait_for("a row or its refusal", lambda: self.postgres.sql("TABLE zero_in_text") or "U+0000" in str(self.show()), 30)
+        with self.assertRaisesRegex(AssertionError, "only a bytea or json column can hold"):
+            self.assertEqual(len(self.postgres.sql("TABLE zero_in_text")), 1, self.await_error("U+0000"))

@@ -63,7 +63,9 @@ impl Address {
                 ("sslrootcert", "system") => trusts_system = true,
                 ("sslrootcert", value) => {
                     let path = percent_decode_str(value).decode_utf8_lossy();
-                    roots = Some(std::fs::read(&*path).context("reading sslrootcert")?);
+                    let pem = std::fs::read(&*path).context("reading sslrootcert")?;
+                    // Files that were joined may each have begun with a byte order mark.
+                    roots = Some(String::from_utf8_lossy(&pem).replace('\u{feff}', "").into());
                 }
                 (name, _) if PARAMETERS.contains(&name) => kept.push(parameter),
                 (name, _) if OVERRIDDEN.contains(&name) => {}

@@ -64,8 +64,7 @@ impl PostgresTable {
         cells: &[Cell<'_>],
         error: &DbError,
     ) -> Result<Option<Misfit>, Stop> {
-        let parsed =
-            self.session.call(async |it| self.writer.parse_values(it, cells).await).await?;
+        let parsed = self.session.call(async |it| self.writer.parse_values(it, cells).await).await;
         let is_bad_value = self.same_error(parsed, error).await?.is_some_and(|it| {
             // With more context, the error is in the SQL of a function that a domain's check calls.
             let is_nested = it.where_().is_some_and(|it| it.contains('\n'));

@@ -13,7 +13,7 @@ mod target;
 mod tls;
 mod writer;
 
-use futures::future::{join, join3};
+use futures::future::join;
 use tagline_metadata::Job;
 use tokio_postgres::Error;
 
@@ -130,15 +130,15 @@ impl Table for PostgresTable {
         )
     }
 
-    /// It takes one round trip.
+    /// The cursors are not sent until the transaction is known to have begun. After a `BEGIN` that has
+    /// failed, their move would commit by itself.
     async fn begin(&mut self, owner: &Owner, from: &Cursors, to: &Cursors) -> Result<(), Stop> {
-        let (writer, is_own, saved) = join3(
-            self.lock(),
+        self.writer = self.lock().await?;
+        let (is_own, saved) = join(
             self.progress.advance(&self.session, owner, from, to),
             self.session.batch_execute("SAVEPOINT written"),
         )
         .await;
-        self.writer = writer?;
         if !is_own? {
             return Err(Stop::Replaced { higher_claim: None });
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use tagline_log::Stamp;
 use tokio_postgres::Error;
 use tokio_postgres::error::SqlState;
+use tokio_postgres::types::Oid;
 
 use super::history::history_rows;
 use super::session::Session;
@@ -43,6 +44,20 @@ const FIND_LAST_MOVE: &str = "
     WHERE (place.classid, place.objid, place.refclassid) = ('pg_class'::regclass, $1::oid, 'pg_namespace'::regclass)
     AND (birth.classid, birth.refclassid, birth.refobjid) = ('pg_type'::regclass, 'pg_class'::regclass, $1::oid)
     AND birth.deptype = 'i' AND birth.xmin <> place.xmin";
+
+/// Gives the *mark* of a table and a stream, which is a hash of their names, and the table of progress
+/// of this name if the user may add the mark to its comment and it is not there yet.
+const FIND_MARK: &str = "
+    SELECT mark, (SELECT oid FROM pg_class WHERE oid = to_regclass($3) AND pg_has_role(relowner, 'USAGE')
+        AND strpos(coalesce(obj_description(oid, 'pg_class'), ''), mark) = 0)
+    FROM pg_class, left(encode(sha256(convert_to($2 || ' ' || relname, 'UTF8')), 'hex'), 16) mark
+    WHERE oid = $1";
+
+/// Whether a table of progress has this mark, although its schema has no table of the target's name.
+const FIND_ORPHANED_MARK: &str = "
+    SELECT FROM pg_class progress, pg_class target
+    WHERE progress.oid = $2::oid AND target.oid = $1 AND strpos(obj_description(progress.oid, 'pg_class'), $3) > 0
+    AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = (target.relname, progress.relnamespace))";
 
 /// The rows of one task.
 pub struct ProgressTable {
@@ -94,13 +109,33 @@ impl ProgressTable {
             partitions,
             share,
         };
-        table.follow_target(session).await?;
+        let found = session.query(FIND_MARK, &[&target.oid, &stream, &table.name]).await?.pop();
+        let found = found.ok_or_else(|| Stop::Failed(format!("table {} is gone", target.name)))?;
+        let mark = found.get(0);
+        table.follow_target(session, mark).await?;
         table.check_not_replaced(session).await?;
+        if let Some(unmarked) = found.get(1) {
+            table.add_mark(session, unmarked, mark).await?;
+        }
         Ok(table)
     }
 
+    /// Every user may read a comment, and a dump keeps it. A sink that is refused this goes on without it.
+    async fn add_mark(&self, session: &Session, oid: Oid, mark: &str) -> Result<(), Error> {
+        let sql = format!(
+            "SET LOCAL lock_timeout = '2s'; LOCK TABLE {} IN SHARE UPDATE EXCLUSIVE MODE;
+             DO $$ BEGIN EXECUTE format('COMMENT ON TABLE %s IS %L', {oid}::regclass,
+                 concat_ws(' ', obj_description({oid}, 'pg_class'), '{mark}')); END $$",
+            self.name
+        );
+        match session.batch_execute(&sql).await {
+            Err(error) if error.as_db_error().is_some() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// Fetches the rows that the target has left behind in any schema that it was moved from.
-    async fn follow_target(&self, session: &Session) -> Result<(), Stop> {
+    async fn follow_target(&self, session: &Session, mark: &str) -> Result<(), Stop> {
         let Self { name, rejected, target, stream, .. } = self;
         let own = format!("target = {} AND stream = {}", target.oid, literal(stream));
         for row in session.query(LIST_OTHERS, &[&NAME, &target.schema]).await? {
@@ -117,7 +152,7 @@ impl ProgressTable {
                 )
             };
             if !is_readable {
-                let Some(note) = self.missing_search(session, other).await? else { continue };
+                let Some(note) = self.missing_search(session, other, mark).await? else { continue };
                 return Err(Stop::Failed(format!(
                     "the table was moved, and its offsets may be in {schema}, where this user may not read \
                      them. Run: {}; {note};",
@@ -143,12 +178,19 @@ impl ProgressTable {
 
     /// If the target may have left its rows in `other`, gives the statement by which an operator notes
     /// that they were fetched. The note holds until the target is moved again.
-    async fn missing_search(&self, session: &Session, other: i64) -> Result<Option<String>, Error> {
+    async fn missing_search(
+        &self,
+        session: &Session,
+        other: i64,
+        mark: &str,
+    ) -> Result<Option<String>, Error> {
         let Self { name, rejected, target: Target { oid, .. }, stream, .. } = self;
-        let Some(moved) = session.query(FIND_LAST_MOVE, &[oid]).await?.pop() else {
+        let moved = session.query(FIND_LAST_MOVE, &[oid]).await?.pop();
+        if moved.is_none() && session.execute(FIND_ORPHANED_MARK, &[oid, &other, &mark]).await? == 0
+        {
             return Ok(None);
-        };
-        let (offset, stamp) = (-other, moved.get::<_, i64>(0));
+        }
+        let (offset, stamp) = (-other, moved.map_or(0, |it| it.get::<_, i64>(0)));
         let find = format!(
             "SELECT FROM {name} p WHERE {OWN} UNION ALL
              SELECT FROM {rejected} p WHERE {OWN} AND partition = -2 AND record_offset = $3 AND stamp = $4"

@@ -34,7 +34,7 @@ const DESCRIBE: &str = "
         (SELECT format_type(CASE WHEN b.is_array THEN typarray ELSE oid END, b.modifier) FROM pg_type
             WHERE oid = b.oid AND b.modifier >= 0 AND typcategory IN ('N', 'D', 'T')),
         (SELECT bool_and((SELECT relpersistence = 'p' AND relkind <> 'f' FROM pg_class WHERE oid = parts.oid)) FROM parts),
-        row_security_active($1)
+        row_security_active($1), a.atttypid
     FROM pg_attribute a JOIN types b USING (attnum)
     WHERE a.attrelid = $1 AND to_regclass($2) = $1
     ORDER BY attnum, depth DESC";
@@ -51,6 +51,8 @@ pub struct Target {
 #[derive(Default)]
 pub struct Description {
     pub columns: Vec<Column>,
+    /// The type of each column.
+    pub types: Vec<Oid>,
     /// Whether row-level security applies to the sink's user.
     pub has_row_security: bool,
 }
@@ -115,7 +117,10 @@ impl Target {
             _ if columns.is_empty() => "was replaced, or has no column to write".into(),
             _ if !rows[0].get::<_, bool>(6) => return Err(self.not_logged()),
             Some(name) => format!("has no column {name:?} for --key"),
-            None => return Ok(Description { columns, has_row_security: rows[0].get(7) }),
+            None => {
+                let types = rows.iter().map(|it| it.get(8)).collect();
+                return Ok(Description { columns, types, has_row_security: rows[0].get(7) });
+            }
         };
         Err(Stop::Failed(format!("table {} {problem}", self.name)))
     }

@@ -1,15 +1,16 @@
-//! Writing rows. Appended ones go by `COPY` where they can. Others are one prepared statement each,
+//! Writing rows. Appended ones go by `COPY` where they can. Others are one statement each,
 //! sent without waiting, so that they take effect in order and by Postgres's own idea of equal keys.
 
 use std::collections::HashMap;
 use std::error::Error as StdError;
 use std::pin::pin;
+use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
 use futures::stream::FuturesOrdered;
 use futures::{SinkExt, TryStreamExt};
-use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
-use tokio_postgres::{Client, Error, Statement};
+use tokio_postgres::types::{Format, IsNull, Kind, Oid, ToSql, Type, to_sql_checked};
+use tokio_postgres::{Client, Error, RowStream, Statement};
 
 use super::columns::{Cell, Column, push_line};
 use super::session::Session;
@@ -53,15 +54,39 @@ pub struct RowWriter {
     /// Quoted, and with its schema.
     table: String,
     pub columns: Vec<Column>,
+    types: Vec<Oid>,
     /// Postgres refuses `COPY` under row-level security.
     can_copy: bool,
     statements: HashMap<String, Statement>,
 }
 
+/// What is run for each row.
+#[derive(Clone)]
+enum RowStatement {
+    Prepared(Statement),
+    /// For values of the database's own types. To prepare a statement for those, the client would look
+    /// them up by named statements that it keeps beyond the transaction.
+    Unnamed(Rc<str>),
+}
+
+impl RowStatement {
+    async fn run(&self, client: &Client, values: Vec<&Cell<'_>>) -> Result<RowStream, Error> {
+        match self {
+            Self::Prepared(statement) => client.query_raw(statement, values).await,
+            Self::Unnamed(sql) => {
+                client.query_typed_raw(sql, values.into_iter().map(|it| (it, Type::UNKNOWN))).await
+            }
+        }
+    }
+}
+
 impl RowWriter {
-    pub fn new(table: String, Description { columns, has_row_security }: Description) -> Self {
+    pub fn new(
+        table: String,
+        Description { columns, types, has_row_security }: Description,
+    ) -> Self {
         let can_copy = !has_row_security && !columns.iter().any(|it| it.is_key);
-        Self { table, columns, can_copy, statements: HashMap::new() }
+        Self { table, columns, types, can_copy, statements: HashMap::new() }
     }
 
     /// This must come before the transaction's end, after which a pooler gives the session to others.
@@ -95,15 +120,11 @@ impl RowWriter {
     }
 
     /// Has Postgres parse a row's values as their columns' types, and do nothing with them.
-    pub async fn parse_values(
-        &self,
-        client: &Client,
-        cells: &[Cell<'_>],
-    ) -> Result<Result<(), Error>, Error> {
-        let statement = client.prepare(&self.insertion(cells)).await?;
-        let values = cells.iter().filter(|it| **it != Cell::Absent).zip(statement.params());
-        let values = Vec::from_iter(values.map(|(it, kind)| (it as _, kind.clone())));
-        Ok(client.execute_typed("SELECT", &values).await.map(drop))
+    pub async fn parse_values(&self, client: &Client, cells: &[Cell<'_>]) -> Result<(), Error> {
+        let by_oid = |oid| Type::new(String::new(), oid, Kind::Simple, String::new());
+        let values = cells.iter().zip(&self.types).filter(|(it, _)| **it != Cell::Absent);
+        let values = Vec::from_iter(values.map(|(it, &oid)| (it as _, by_oid(oid))));
+        client.execute_typed("SELECT", &values).await.map(drop)
     }
 
     /// `cells` has one for each column of each row.
@@ -122,22 +143,26 @@ impl RowWriter {
         let mut changes = FuturesOrdered::new();
         for run in runs {
             let (sql, is_checked) = self.sql(run[0].0, run[0].1, method);
-            let statement = self.prepare(client, sql).await?;
             if self.can_copy {
+                let statement = self.prepare(client, sql).await?;
                 copy(client, &statement, run.iter().map(|it| it.0)).await?;
                 continue;
             }
+            let types = self.types.iter().zip(run[0].0).filter(|(_, it)| !is_absent(it));
+            let types = Vec::from_iter(types.map(|(&oid, _)| oid));
+            // PgBouncer keeps a closed statement, with its parameters' types, for the next of equal text.
+            let sql = format!("{sql} /* types {types:?} */");
+            let statement = match types.iter().all(|&oid| Type::from_oid(oid).is_some()) {
+                true => RowStatement::Prepared(self.prepare(client, sql).await?),
+                false => RowStatement::Unnamed(sql.into()),
+            };
             for &(cells, _) in run {
                 let statement = statement.clone();
                 let values = Vec::from_iter(cells.iter().filter(|it| !is_absent(it)));
                 changes.push_back(async move {
-                    if !is_checked {
-                        return client.execute_raw(&statement, values).await.map(|_| Written::All);
-                    }
-                    let kept: Vec<_> =
-                        client.query_raw(&statement, values).await?.try_collect().await?;
-                    Ok(match kept.first() {
-                        None if method == Method::Update => Written::NoRow,
+                    let kept: Vec<_> = statement.run(client, values).await?.try_collect().await?;
+                    Ok::<_, Error>(match kept.first() {
+                        None if is_checked && method == Method::Update => Written::NoRow,
                         Some(row) if !row.get::<_, bool>(0) => Written::NotIdentity,
                         _ => Written::All,
                     })
