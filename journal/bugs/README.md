@@ -36,6 +36,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A backlog never fitted a statement timeout](backlog-never-fits-a-statement-timeout.md)
 - [The backlogs of several shards, arriving together, filled a follower's disk, and trims could not commit](backlogs-of-many-shards-fill-a-follower.md)
 - [A backup gave an administrator password hashes](backup-gives-an-administrator-secrets.md)
+- [A backup gave way to a disk that had just been given room](backup-gives-way-to-a-disk-that-has-room.md)
 - [A backup had an effect without its cause](backup-has-an-effect-without-its-cause.md)
 - [A backup kept one follower's disk full](backup-keeps-a-followers-disk-full.md)
 - [Backups kept failing after a recovery of many shards](backups-keep-failing-after-a-recovery.md)

@@ -218,6 +218,22 @@ fn a_backup_goes_on_beside_a_follower_that_was_short_of_room_before_it() {
 }
 
 #[test]
+fn a_backup_that_begins_just_after_full_disks_were_given_room_goes_on() {
+    for phase_ms in (0..250).step_by(50) {
+        let ((mut stage, _, _), files) = (Stage::with_orders(200), MemoryFiles::new(1));
+        for node in stage.nodes() {
+            stage.disk(node).set_capacity(stage.disk(node).used_bytes() + (60 << 10));
+        }
+        stage.run_for(ms(2000 + phase_ms));
+        let client = stage.begin_slow_backup(&files);
+        stage.order(Command::Trim(vec![(ORDERS, Stamp::MAX)]));
+        stage.kill(client);
+        stage.nodes().for_each(|node| stage.disk(node).set_capacity(1 << 30));
+        stage.back_up(&MemoryFiles::new(2)).unwrap();
+    }
+}
+
+#[test]
 fn a_deletion_in_the_middle_leads_to_a_new_cut_which_goes_on_from_what_was_copied() {
     let ((mut stage, writer, orders), files) = (Stage::with_orders(100), MemoryFiles::new(1));
     stage.save_many(writer, NOTES, 300);

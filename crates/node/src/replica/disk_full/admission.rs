@@ -32,6 +32,10 @@ const STALL_TICKS: u64 = 400;
 /// How often a leader tells a full follower that it is needed, and for how long that holds.
 const REMINDER_TICKS: u64 = 10;
 const NEEDED_TICKS: u64 = 50;
+/// Nodes measure their disks four times a second, so what a leader knows of their room can be this old.
+const STALE_SPACE_TICKS: u64 = 40;
+/// A disk that was short of room when a backup began gets this long to show that it has been given more.
+const RELIEF_TICKS: u64 = 100;
 
 #[derive(Default)]
 pub(crate) struct DiskAdmission {
@@ -41,6 +45,10 @@ pub(crate) struct DiskAdmission {
     needed_until_tick: u64,
     /// The followers that were short of room when a backup last began.
     short_before_backup: Vec<NodeId>,
+    /// Until this tick, a shortage of room may be one that ended before the last backup began.
+    spares_backups_until_tick: u64,
+    /// The last term in which a step of a backup came.
+    backup_term: u64,
 }
 
 /// For how many ticks a leader has been sending heartbeats to each voter since its last answer. After
@@ -171,12 +179,20 @@ impl Replica {
         short.retain(|&it| {
             cx.space_of(it) >= DiskSpace::Low && cx.silence_ticks(it) <= ABSENCE_TICKS
         });
-        if matches!(step, BackupStep::Prepare { .. }) && self.state.backups.is_empty() {
+        let begins = matches!(step, BackupStep::Prepare { .. });
+        if begins && self.state.backups.is_empty() {
             self.room.short_before_backup.clone_from(&short);
         }
         let has_filled_one = short.iter().any(|it| !self.room.short_before_backup.contains(it));
-        self.state.backups.prolongs_deferral(operation)
-            && (has_filled_one || self.group_space(cx) >= DiskSpace::Low)
+        let is_short = has_filled_one || self.group_space(cx) >= DiskSpace::Low;
+        let term = self.raft.raft.term;
+        if std::mem::replace(&mut self.room.backup_term, term) != term || begins {
+            let ticks = if begins && is_short { RELIEF_TICKS } else { STALE_SPACE_TICKS };
+            self.room.spares_backups_until_tick = cx.ticks + ticks;
+        }
+        is_short
+            && cx.ticks >= self.room.spares_backups_until_tick
+            && self.state.backups.prolongs_deferral(operation)
     }
 
     /// Cuts an append short at the first entry for which its receiver has no room. What is left still
