@@ -6,6 +6,9 @@ The simulator found `lost-events-come-again-from-another-shard` on 2027-01-09, w
 
 **Fix.** Before a resumed task takes a slice that is over two seconds later than a record which has yet to come, it asks that shard for the record.
 
-**Cost, and what remains.** Such a takeover waits for one more query, and for up to 200 ms if the shard does not answer. The task then goes on, since no task may wait for its sickest shard. So the events can still count twice before it stops, if the recovered shard is silent just then.
+At first it waited only 200 ms for the answer, since no task should wait for its sickest shard. So the events still counted twice if the recovered shard fell silent just then.
+It now waits without a limit if any shard of its read has taken in a moved writer or tag. Otherwise no sender has moved, and the limit stays.
 
-**Test.** `a_task_does_not_take_lost_events_again_from_their_senders_next_shard`.
+**Cost.** Such a takeover waits for one more query. After a move, the task's input waits for as long as that shard is silent. That is seldom a new wait, since after a move a resumed read already has to hear from every shard once.
+
+**Tests.** `a_task_does_not_take_lost_events_again_from_their_senders_next_shard` and `lost_events_do_not_count_twice_although_the_shard_that_lost_them_falls_silent`.

@@ -1,7 +1,9 @@
 //! Asking quiet shards for the last shuffled record that a task has read there, before it takes much later ones.
 //!
 //! If a recovery has lost that record, its sender produces it again, and may by then be on another shard. The
-//! task would count it twice before it noticed the loss. A shard that does not answer soon is not waited for.
+//! task would count it twice before it noticed the loss. So the task waits for the answer, if any shard of its
+//! read has taken part in a move. The read has then had to wait for all its shards anyway. Otherwise no sender has
+//! moved, and a shard that does not answer soon is not waited for.
 
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ pub(super) struct RepeatCheck {
     slices: Vec<Slice>,
     questions: Vec<(CallId, Tag, Position)>,
     lost: Option<(Tag, ShardId)>,
-    deadline: Duration,
+    deadline: Option<Duration>,
 }
 
 impl RepeatCheck {
@@ -25,12 +27,18 @@ impl RepeatCheck {
         link: &mut TaskSession<'_>,
         records: Vec<(Tag, Position)>,
         slices: Vec<Slice>,
+        may_have_moved: bool,
     ) -> Self {
         let ask = |(tag, at): (Tag, Position)| {
             (link.query(at.shard, Query::Seek(tag, Seek::Stamp(at.stamp))), tag, at)
         };
         let questions = records.into_iter().map(ask).collect();
-        Self { slices, questions, lost: None, deadline: now + PATIENCE }
+        Self {
+            slices,
+            questions,
+            lost: None,
+            deadline: (!may_have_moved).then_some(now + PATIENCE),
+        }
     }
 
     pub fn handle_answer(
@@ -52,9 +60,9 @@ impl RepeatCheck {
         }
     }
 
-    /// When it can be finished.
-    pub fn due(&self) -> Duration {
-        if self.questions.is_empty() { Duration::ZERO } else { self.deadline }
+    /// When it can be finished without further answers.
+    pub fn due(&self) -> Option<Duration> {
+        if self.questions.is_empty() { Some(Duration::ZERO) } else { self.deadline }
     }
 
     /// The slices, unless they may repeat what the task has had.

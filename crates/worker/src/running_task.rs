@@ -45,8 +45,11 @@ struct Reading {
 
 impl Reading {
     fn is_ready(&self) -> bool {
-        let has_slices = self.repeat_check.is_some()
-            || self.late_start.as_ref().map_or(self.is_readable, StartOffsetCheck::is_answered);
+        let has_slices = match (&self.repeat_check, &self.late_start) {
+            (Some(check), _) => check.due().is_some(),
+            (None, Some(check)) => check.is_answered(),
+            (None, None) => self.is_readable,
+        };
         has_slices && self.gap_check.is_answered() || self.gap_check.lost().is_some()
     }
 
@@ -58,7 +61,7 @@ impl Reading {
         task: &mut Task,
     ) -> Result<Option<Vec<Slice>>, TaskError> {
         if self.repeat_check.is_some() {
-            let check = self.repeat_check.take_if(|it| it.due() <= now);
+            let check = self.repeat_check.take_if(|it| it.due().is_some_and(|due| due <= now));
             return check.map(|it| it.finish(link, task)).transpose();
         }
         let Some(slices) = self.take(link, task)? else { return Ok(None) };
@@ -66,7 +69,8 @@ impl Reading {
         if records.is_empty() {
             return Ok(Some(slices));
         }
-        self.repeat_check = Some(RepeatCheck::ask(now, link, records, slices));
+        let may_have_moved = self.read.is_none_or(|read| link.session.has_met_barrier(read));
+        self.repeat_check = Some(RepeatCheck::ask(now, link, records, slices, may_have_moved));
         Ok(None)
     }
 
@@ -188,7 +192,8 @@ impl RunningTask {
         let has_question = || task.clock_question().is_some();
         let can_check =
             self.clock_check.as_ref().map_or_else(has_question, ClockCheck::is_answered);
-        let due = |it: &Reading| it.repeat_check.as_ref().map_or(it.due, RepeatCheck::due);
+        let due =
+            |it: &Reading| it.repeat_check.as_ref().and_then(RepeatCheck::due).unwrap_or(it.due);
         match takeable.map(due).chain(can_check.then_some(Duration::ZERO)).min() {
             Some(Duration::ZERO) => Some(Duration::ZERO),
             later => later.into_iter().chain(task.due()).min(),

@@ -129,7 +129,7 @@ pub(super) struct Merge {
     pub announced: bool,
     trails: MovedTags,
     /// The highest [`Delivery::barrier`], seal of one of the tags, or slice of the barrier tag.
-    barrier: Stamp,
+    pub barrier: Stamp,
     /// The frontier of the last batch.
     given: Stamp,
     /// For the next batch.

@@ -49,6 +49,11 @@ impl Session {
         self.reads.get_mut(&read).into_iter().flat_map(Merge::peek)
     }
 
+    /// Whether a read has had to wait for every shard, as it must once a writer has moved to one of them.
+    pub fn has_met_barrier(&self, read: ReadKey) -> bool {
+        self.reads.get(&read).is_some_and(|merge| merge.barrier > crate::Stamp::ZERO)
+    }
+
     /// Ends a read.
     pub fn close_read(&mut self, read: ReadKey) {
         let Some(merge) = self.reads.remove(&read) else { return };

@@ -433,3 +433,48 @@ fn a_rescale_hands_over_although_a_new_task_keeps_failing_at_a_record() {
         !it.job.awaits_handover()
     });
 }
+
+#[test]
+fn lost_events_do_not_count_twice_although_the_shard_that_lost_them_falls_silent() {
+    let mut world = World::new(Shape { replicas: 1, ..SHAPE }, 1);
+    let mut job = Deployment::with_remote_input(&mut world, SETUP);
+    let first = job.hire(&mut world);
+    let mut scene = Scene { world, job, first };
+    scene.hand_all_to(first);
+    scene.pay_and_wait(4);
+
+    // The sender's shard loses events that the receiver, on the other shard, has counted.
+    let (sender, receiver, loser) = (scene.job.tasks()[0], scene.job.tasks()[3], NodeId(2));
+    let (disk, counted) = (scene.world.disk(loser).snapshot(), scene.entries() + 16);
+    (0..16).for_each(|account| scene.job.pay(&mut scene.world, 0, account));
+    scene.wait_until(|it| it.entries() == counted);
+    scene.job.kill(&mut scene.world, first);
+    scene.world.stop(loser, Stop::PowerCut);
+    scene.world.disk(loser).restore(&disk);
+    scene.world.start(loser).unwrap();
+    scene.world.run_for(ms(3000));
+    let number = scene.job.decide_move(scene.job.movables().remove(0), ShardId(2)).unwrap();
+    let mover = scene.job.dispatch(&mut scene.world, number);
+    scene.wait_until(|it| it.world.client(mover).outcome.is_some());
+    scene.job.end_move(number);
+
+    let phase = |it: &mut Scene, worker, task| {
+        it.job.report(&mut it.world, worker, task).map(|it| it.phase)
+    };
+    let resume = |scene: &mut Scene, task| {
+        let worker = scene.hire();
+        scene.job.allow_failures(&mut scene.world, worker);
+        scene.job.assign(task, worker);
+        scene.job.brief(&mut scene.world, worker);
+        scene.wait_until(|it| phase(it, worker, task) == Some(Phase::Running));
+        scene.world.run_for(ms(50));
+        worker
+    };
+    let heir = resume(&mut scene, receiver);
+    scene.world.cut(heir, loser);
+    resume(&mut scene, sender);
+    scene.world.run_for(ms(3000));
+    scene.world.heal();
+    scene.wait_until(|it| phase(it, heir, receiver) == Some(Phase::Failed));
+    assert_eq!(scene.entries(), counted);
+}
