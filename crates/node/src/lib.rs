@@ -251,7 +251,7 @@ impl Node {
         let moved = self.replicas.extract_if(.., |shard, replica| {
             let placement = cx.topology.shards.get(shard);
             placement.is_some_and(|it| it.holders().all(|it| it != cx.me))
-                && !replica.is_only_recovered_voter(cx.me)
+                && !replica.is_needed_after_recovery(cx)
         });
         for (shard, mut replica) in Vec::from_iter(moved) {
             tracing::info!(%shard, "the shard has moved away; deleting its replica");

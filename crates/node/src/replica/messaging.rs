@@ -48,6 +48,7 @@ impl Replica {
             Message::Report { round, mut report } => {
                 // The disk may have been exchanged for one that the witness is too far behind to tell.
                 report.stop.take_if(|stop| self.conflicts_with(&stop.outline));
+                self.note_successor(&report, cx);
                 let request = report.disks.request_for(cx.me, self.disk);
                 self.rejoin.handle_report(from, round, *report);
                 self.conclude_poll(cx);

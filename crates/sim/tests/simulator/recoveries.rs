@@ -347,6 +347,12 @@ fn disks_that_are_copied_back_twice_under_slow_clocks_give_no_stamp_out_twice() 
     assert_eq!(std::collections::BTreeSet::from(positions).len(), 6, "{positions:?}");
 }
 
+fn end_move(stage: &mut Stage) {
+    let mut topology = stage.topology().clone();
+    topology.shards.insert(HOME, topology.shards[&HOME].after_move());
+    stage.announce(topology);
+}
+
 /// The survivor has not heard that it has left the shard, and nor has any node that the operator reaches.
 #[test]
 fn a_source_hands_its_shard_over_although_a_later_topology_says_that_it_has_left() {
@@ -362,13 +368,59 @@ fn a_source_hands_its_shard_over_although_a_later_topology_says_that_it_has_left
     stage.offer_topology(survivor);
     stage.recover();
 
-    let mut topology = stage.topology().clone();
-    topology.shards.insert(HOME, topology.shards[&HOME].after_move());
-    stage.announce(topology);
+    end_move(&mut stage);
     stage.disk(KEEPER).wipe();
     let newest = stage.topology().clone();
     stage.start_with(KEEPER, Some(newest)).unwrap();
     stage.nodes().for_each(|node| stage.offer_topology(node));
     stage.wait_for("the survivor to leave", |it| it.replica(survivor, HOME).is_none());
+    assert_eq!(orders(&mut stage), [saved]);
+}
+
+#[test]
+fn several_survivors_hand_their_shard_over_although_a_later_topology_says_that_all_have_left() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 1 }, None);
+    let (survivors, saved) = ([NODES[1], NODES[2]], save_once(&mut stage));
+    stage.begin_move(&survivors);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.step_until(|it| {
+        survivors.iter().all(|&node| {
+            it.replica(node, HOME).is_some_and(|it| it.learners.len() == 2 && it.applied > 0)
+        })
+    });
+    stage.stop(KEEPER, Stop::PowerCut);
+    assert_eq!(stage.recover().shards[0].others.len(), 1);
+
+    stage.begin_move(&[KEEPER]);
+    end_move(&mut stage);
+    stage.disk(KEEPER).wipe();
+    let newest = stage.topology().clone();
+    stage.start_with(KEEPER, Some(newest)).unwrap();
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.wait_for("the survivors to leave", |it| {
+        survivors.iter().all(|&node| it.replica(node, HOME).is_none())
+    });
+    assert_eq!(orders(&mut stage), [saved]);
+}
+
+#[test]
+fn a_survivor_that_was_away_while_its_shard_moved_on_deletes_its_replica() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let (absent, saved) = (NODES[2], save_once(&mut stage));
+    NODES[..3].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    NODES[1..3].iter().for_each(|&node| stage.disk(node).wipe());
+    start(&mut stage, &NODES[..3]);
+    assert_eq!(stage.recover().shards[0].others.len(), 2);
+    stage.wait_for("a follower", |it| it.role(absent) == Role::Follower);
+    stage.run_for(ms(2000));
+    stage.stop(absent, Stop::PowerCut);
+    stage.begin_move(&[NODES[3]]);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(10_000));
+    assert_eq!(stage.leader(HOME), Some(NODES[3]));
+    end_move(&mut stage);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    start(&mut stage, &[absent]);
+    stage.wait_for("the survivor to leave", |it| it.replica(absent, HOME).is_none());
     assert_eq!(orders(&mut stage), [saved]);
 }

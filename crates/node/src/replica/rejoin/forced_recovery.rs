@@ -4,11 +4,11 @@
 use rand::RngExt;
 use tagline_log::recovery::{LogSurvey, LostMoves, Progress, Recovery, Survivor};
 use tagline_log::shard::ShardState;
-use tagline_log::{Command, LogEnd};
+use tagline_log::{Command, LogEnd, NodeId};
 use tagline_store::WriteSeq;
 
 use crate::context::Context;
-use crate::peer::message::Incarnation;
+use crate::peer::message::{Incarnation, RejoinReply};
 use crate::replica::Replica;
 use crate::replica::offline_apply::apply_entries;
 use crate::replica::write::entry::{self, Decoded, Payload};
@@ -26,6 +26,8 @@ pub(crate) struct RecoveryState {
     first_incarnation: Option<Incarnation>,
     /// When the replica was made, or last heard of a recovery.
     since_tick: u64,
+    /// Whether a later group has taken over from the one that the last recovery made.
+    is_replaced: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -227,11 +229,37 @@ impl Replica {
         &self.state.recoveries[..self.state.recoveries.len() - usize::from(is_saving)]
     }
 
-    /// Whether a recovery has gone on from this replica, and no other has a vote of its own since. It must then
-    /// hand the shard over before it leaves, even if a topology from before the recovery says that it has left.
-    pub fn is_only_recovered_voter(&self, me: tagline_log::NodeId) -> bool {
-        self.state.recoveries.last().is_some_and(|it| it.source.node == me)
-            && self.state.members.old_group() == [me]
+    /// Whether it votes in the group that a recovery has made, and the shard's holders are no majority of that. It
+    /// must then hand the shard over before it leaves, even if a topology from before the recovery says that it has left.
+    pub fn is_needed_after_recovery(&self, cx: &Context) -> bool {
+        let Some(recovery) = self.last_recovery(cx) else { return false };
+        let survivors = Vec::from_iter(recovery.survivors().map(|it| it.node));
+        let group = if self.lacks(recovery) { &survivors } else { self.state.members.old_group() };
+        let is_holder = |node: &&NodeId| cx.placement(self.shard).holders().any(|it| it == **node);
+        group.contains(&cx.me)
+            && group.iter().all(|node| survivors.contains(node))
+            && 2 * group.iter().filter(is_holder).count() <= group.len()
+            && !self.rejoin.recovery.is_replaced
+    }
+
+    /// A replica that is kept for that reason polls the holders, since it may have been away during the handover.
+    pub(crate) fn successors(&self, cx: &Context) -> Vec<NodeId> {
+        let holders = || cx.placement(self.shard).holders();
+        if holders().any(|it| it == cx.me) { Vec::new() } else { holders().collect() }
+    }
+
+    /// Notes whether a peer's report shows that the recovered shard has gone on to a group without this replica.
+    pub(crate) fn note_successor(&mut self, report: &RejoinReply, cx: &Context) {
+        let is_recovered = self.last_recovery(cx).is_some_and(|it| report.end >= it.end());
+        let has_left = cx.placement(self.shard).holders().all(|it| it != cx.me);
+        self.rejoin.recovery.is_replaced |=
+            has_left && is_recovered && !report.members.voters.contains(&cx.me);
+    }
+
+    /// The node may have heard of one whose snapshot has yet to come.
+    fn last_recovery<'a>(&'a self, cx: &'a Context) -> Option<&'a Recovery> {
+        let known = cx.recoveries.of(self.shard).into_iter().chain(self.state.recoveries.last());
+        known.max_by_key(|it| it.rank())
     }
 
     fn lacks(&self, recovery: &Recovery) -> bool {

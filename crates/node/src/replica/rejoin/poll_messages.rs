@@ -27,6 +27,7 @@ impl Replica {
         let (round, least_term) =
             (self.rejoin.standing.poll().round, self.rejoin.standing.poll().least_term);
         let peers = self.rejoin.standing.addressees(&self.state.members, cx.placement(self.shard));
+        let peers = if peers.is_empty() { self.successors(cx) } else { peers };
         for peer in peers.into_iter().chain(self.former_addressees(cx)) {
             self.send(peer, Message::Poll { round, least_term, outline: self.outline() }, cx);
         }
