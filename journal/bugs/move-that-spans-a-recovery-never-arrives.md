@@ -9,9 +9,19 @@ A mover had been told that its move was expected before the recovery, and sealed
 
 **Fix.** From format 21 on, a shard refuses a handover of which it knows nothing, and the mover starts again with the first step.
 
-**What remains.** Until it has, which takes two commits, a moved task can be fenced on its new home and fail once.
-A review by reading found three more gaps. Only a handover's last piece is checked, so its producers are dropped if another mover repeats the first step between two pieces.
-After such a repeat, a handover from a lost seal is accepted too. And the repeated first step can be refused for want of room, although the move is sealed.
-The review also found the changed check in `lost_moves.rs` too loose, since it takes either answer to a stale handover. It should work out the exact one.
+**Three more gaps.** A review found these by reading, and unit tests then showed them.
 
-**Test.** CI runs both seeds.
+- Only a handover's last piece was checked. A mover went on after a recovery had lost its earlier pieces, so a partition arrived without some producers, and their retries could be stored twice.
+- Once another mover had repeated the first step, a handover from a lost seal was accepted.
+- The repeated first step could be refused for want of room, although the move was sealed.
+
+The first step now answers with the time of the new home's last recovery. The mover puts that in every piece, and the shard refuses a piece that names another time. So one mover carries all pieces, from one seal, with no recovery of the new home between them.
+A recovery also keeps the room of each arrival that it stops expecting, and such a writer waits there instead of being fenced.
+
+**Cost.** Format 21 has one more field in a handover. Any recovery of the new home makes a move start again.
+
+**What remains.** By reading, if the recovery loses the first step itself and the shard then reaches its limit of tags or moves, the repeat is refused until there is room.
+And a new home that is not itself recovered cannot tell a lost seal from a kept one, if a mover is frozen between those two steps for a whole recovery of the old home.
+
+**Tests.** CI runs both seeds. The others are `a_mover_must_start_again_if_a_recovery_may_have_lost_its_earlier_pieces`, `what_a_lost_seal_returned_is_refused_although_another_mover_has_repeated_the_first_step`
+and `a_recovery_keeps_the_room_for_a_move_that_is_sealed`. The check of every loss in `lost_moves.rs` took either answer to a stale handover, and now demands the refusal.

@@ -75,7 +75,8 @@ pub enum Command<B = Bytes> {
     Trim(Vec<(Tag, Stamp)>),
     /// Raises the frontier to this stamp on every replica. Gives [`Answer::Done`].
     Advance(Stamp),
-    /// The first step of a [`Move`], on the new home. Gives [`Answer::Done`].
+    /// The first step of a [`Move`], on the new home. Gives [`Answer::Done`], or [`Answer::Reached`]
+    /// with the time of the shard's last recovery.
     Expect(Move),
     /// The second, on the old home. Gives [`Answer::Sealed`].
     Seal(Move),

@@ -6,7 +6,7 @@ use super::keepalive::Expectation;
 use super::session::Work;
 use super::{CallId, Event, Session, WriterKey};
 use crate::protocol::{NodeQuery, Request};
-use crate::{Answer, Command, Failure, Move, NodeId, Operation, Refusal, ShardId, Tag};
+use crate::{Answer, Command, Failure, Move, NodeId, Operation, Refusal, ShardId, Stamp, Tag};
 
 pub(super) struct Call {
     pub shard: ShardId,
@@ -34,7 +34,8 @@ pub(super) enum Purpose {
         tags: Vec<Tag>,
     },
     Nudge,
-    Move(Box<Move>),
+    /// With the time of the new home's last recovery, once the first step has given that.
+    Move(Box<Move>, Stamp),
     Withdrawal(Refusal),
 }
 
@@ -69,7 +70,7 @@ impl Session {
     pub fn relocate(&mut self, what: Move) -> CallId {
         let (to, expect) = (what.to, Command::Expect(what.clone()).into());
         self.refuse_invalid(&expect)
-            .unwrap_or_else(|| self.start_call(to, expect, Purpose::Move(what.into())))
+            .unwrap_or_else(|| self.start_call(to, expect, Purpose::Move(what.into(), Stamp::ZERO)))
     }
 
     /// Sends `operation` to `node` once. Such calls to one node take effect in the order made.
@@ -158,8 +159,8 @@ impl Session {
         result: Result<Answer, Failure>,
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
-        if let (Purpose::Move(what), Some(done)) = (&call.purpose, &call.operation)
-            && let Some((shard, next, purpose)) = next_step(what, done, &result)
+        if let (Purpose::Move(what, recovered_at), Some(done)) = (&call.purpose, &call.operation)
+            && let Some((shard, next, purpose)) = next_step(what, *recovered_at, done, &result)
         {
             (call.shard, call.operation, call.purpose) = (shard, Some(next.into()), purpose);
             return self.retry(Work::Call(id), true);
@@ -187,7 +188,7 @@ impl Session {
         }
         let Call { shard, purpose, doubtful, .. } = self.calls.remove(&id).expect("found above");
         match purpose {
-            Purpose::User | Purpose::WhileConnected | Purpose::Move(_) => {
+            Purpose::User | Purpose::WhileConnected | Purpose::Move(..) => {
                 let result = if doubtful { after_doubt(result) } else { result };
                 self.events.push_back(Event::Answered { call: id, result });
             }
@@ -205,23 +206,28 @@ impl Session {
 
 fn next_step(
     what: &Move,
+    recovered_at: Stamp,
     done: &Operation,
     result: &Result<Answer, Failure>,
 ) -> Option<(ShardId, Command, Purpose)> {
     use Refusal::{GivenUp, NoRoom, Unmovable};
     let Operation::Command(done) = done else { return None };
+    let purpose = |recovered_at| Purpose::Move(what.clone().into(), recovered_at);
     match (done, result) {
-        (Command::Expect(it), Ok(_)) => {
-            Some((it.from, Command::Seal(it.clone()), Purpose::Move(what.clone().into())))
+        (Command::Expect(it), Ok(answer)) => {
+            let recovered_at = if let &Answer::Reached(at) = answer { at } else { Stamp::ZERO };
+            Some((it.from, Command::Seal(it.clone()), purpose(recovered_at)))
         }
         (Command::Seal(it) | Command::SealRest { what: it, .. }, Ok(Answer::Sealed(handover))) => {
-            Some((it.to, Command::Adopt(handover.clone()), Purpose::Move(what.clone().into())))
+            let mut handover = handover.clone();
+            handover.recovered_at = recovered_at;
+            Some((it.to, Command::Adopt(handover), purpose(recovered_at)))
         }
-        (Command::Adopt(handover), Ok(_)) => handover
-            .next_step()
-            .map(|(shard, next)| (shard, next, Purpose::Move(what.clone().into()))),
+        (Command::Adopt(handover), Ok(_)) => {
+            handover.next_step().map(|(shard, next)| (shard, next, purpose(recovered_at)))
+        }
         (Command::Adopt(_), Err(Failure::Refused(GivenUp))) => {
-            Some((what.to, Command::Expect(what.clone()), Purpose::Move(what.clone().into())))
+            Some((what.to, Command::Expect(what.clone()), purpose(Stamp::ZERO)))
         }
         // These are the shard's own verdicts, so no attempt has sealed it or ever will.
         (Command::Seal(it), Err(Failure::Refused(why @ (GivenUp | NoRoom(_) | Unmovable)))) => {

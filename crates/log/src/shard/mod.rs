@@ -340,7 +340,7 @@ impl ShardState {
             Command::Compact(what) => self.compact(*what, &mut effects.others)?,
             Command::Enforce(policy) => self.enforce(*policy, effects)?,
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
-            Command::Expect(what) => self.expect(what)?,
+            Command::Expect(what) => return self.expect(what),
             Command::Seal(what) => {
                 return Ok(Answer::Sealed(self.seal(what, (0, 0), effects)?.into()));
             }

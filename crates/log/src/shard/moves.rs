@@ -9,6 +9,9 @@
 //! times, each for the next range of producers. The seal has frozen what is known of those, and the
 //! writers and tags come only with the last range. So nothing arrives before all of its producers.
 //!
+//! A recovery of the new home may lose earlier pieces, and with it the old home may lose its seal. So each
+//! piece names the recovery that the first step reported, and after a later one its mover must start again.
+//!
 //! A refusal is for good, even if its reason passes. Otherwise one mover could give up while
 //! another seals, and nobody would adopt. If it was the seal that was refused, the new home is told
 //! to *withdraw* what it expects.
@@ -25,7 +28,10 @@ use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
 use crate::recovery::{Departure, Hop, LostMoves, MovedItem};
 use crate::validation::LAST_STAMP;
-use crate::{Command, Move, Moved, Position, Refusal, ShardId, ShardLimit, Stamp, Tag, WriterId};
+use crate::{
+    Answer, Command, FieldSince, Move, Moved, Position, Refusal, ShardId, ShardLimit, Stamp, Tag,
+    WriterId,
+};
 
 /// A shard remembers at most so many moved tags, and as many writers.
 const MAX_STAYS: usize = 100_000;
@@ -48,6 +54,9 @@ pub struct MovedState {
     /// Unless it is the last piece: the move, with its tags in order, and the first producer of the
     /// next piece. It then has no writers or tags.
     rest: Option<(Move, (u64, u64))>,
+    /// The time of the new home's last recovery, as the first step gave it to the mover, who fills it in.
+    #[serde(with = "FieldSince::<21>")]
+    pub(crate) recovered_at: Stamp,
 }
 
 impl MovedState {
@@ -111,7 +120,7 @@ impl AbortedMoves {
 #[derive(Serialize, Deserialize)]
 pub(super) struct MoveTable<K: Eq + Hash>(FxHashMap<K, MoveRecord>);
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MoveRecord {
     pub from: Option<ShardId>,
     is_awaited: bool,
@@ -122,6 +131,9 @@ pub(super) struct MoveRecord {
 }
 
 impl MoveRecord {
+    /// Keeps the room of an item whose move a recovery has put in doubt. It may come from any shard.
+    const RESERVED: Self = Self { from: None, is_awaited: true, expected_by: None, left: None };
+
     /// Whether it is here now.
     pub fn check(self) -> Result<(), Refusal> {
         match self.left {
@@ -165,8 +177,19 @@ impl<K: Copy + Eq + Hash> MoveTable<K> {
         let (from, expected_by) = (Some(from), Some(number));
         let new = MoveRecord { from, is_awaited: true, expected_by, left: None };
         let record = self.0.entry(key).or_insert(new);
+        if *record == MoveRecord::RESERVED {
+            *record = new;
+        }
         record.expected_by =
             expected_by.filter(|_| is_arrival_lost || record.expected_by == expected_by);
+    }
+
+    fn stop_expecting(&mut self, shards: &[ShardId], keeps_room: bool) {
+        let is_doubtful = |it: &&mut MoveRecord| {
+            it.is_awaited && it.from.is_some_and(|from| shards.contains(&from))
+        };
+        self.0.values_mut().filter(is_doubtful).for_each(|it| *it = MoveRecord::RESERVED);
+        self.0.retain(|_, record| keeps_room || *record != MoveRecord::RESERVED);
     }
 
     fn withdraw(&mut self, number: u64) {
@@ -257,11 +280,8 @@ impl ShardState {
             }
         }
         departures.into_iter().for_each(|it| self.note_departure(it));
-        let is_doubtful = |it: &MoveRecord| {
-            it.is_awaited && it.from.is_some_and(|from| lossy_shards.contains(&from))
-        };
-        self.writers.stays.0.retain(|_, record| !is_doubtful(record));
-        self.tags.stays.0.retain(|_, record| !is_doubtful(record));
+        self.writers.stays.stop_expecting(&lossy_shards, self.format >= 21);
+        self.tags.stays.stop_expecting(&lossy_shards, self.format >= 21);
     }
 
     /// Makes up for a seal that a recovery has lost. A new one would lie above what the next home has
@@ -297,7 +317,13 @@ impl ShardState {
         self.writers.stays.all(&what.writers, &holds) && self.tags.stays.all(&what.tags, &holds)
     }
 
-    pub(super) fn expect(&mut self, what: Move) -> Result<(), Refusal> {
+    /// The time of the last recovery, which no earlier one shares. Movers are told of it from format 21 on.
+    fn recovered_at(&self) -> Option<Stamp> {
+        let last = self.recoveries.last().filter(|_| self.format >= 21);
+        last.map(|it| Stamp(it.at_ms.saturating_mul(1_000_000)))
+    }
+
+    pub(super) fn expect(&mut self, what: Move) -> Result<Answer, Refusal> {
         let what = self.without_retired(what);
         // A repeat may come after the seal, when it is too late to refuse.
         if !self.is_so_of_all(&what, |stay| stay.expected_by == Some(what.number)) {
@@ -312,13 +338,14 @@ impl ShardState {
             let is_lost = self.lost_arrival(MovedItem::Tag(tag), from).is_some();
             self.tags.stays.expect(tag, from, number, is_lost);
         }
-        Ok(())
+        Ok(self.recovered_at().map_or(Answer::Done, Answer::Reached))
     }
 
     fn check_arrival(&self, what: &Move) -> Result<(), Refusal> {
         let &Move { from, to, ref writers, ref tags, .. } = what;
-        let is_welcome =
-            |stay: Option<MoveRecord>, is_new| stay.map_or(is_new, |it| it.from == Some(from));
+        let is_welcome = |stay: Option<MoveRecord>, is_new| {
+            stay.map_or(is_new, |it| it.from == Some(from) || it == MoveRecord::RESERVED)
+        };
         // If a recovery has lost an arrival, the task is fenced here again before that can be repeated.
         let is_native =
             |id| if self.format >= 21 { self.writers.has_saved(id) } else { self.writers.has(id) };
@@ -393,21 +420,23 @@ impl ShardState {
             tags: tags.iter().map(|&tag| (tag, self.tags.pack(tag))).collect(),
             producers,
             rest: next_producer.map(|next| (what, next)),
+            recovered_at: Stamp::ZERO,
         })
     }
 
-    /// Refuses a handover that a recovery has made this shard stop expecting. Its mover must start again.
+    /// Refuses a handover that began before this shard's last recovery, or that it does not expect. Its mover must start again.
     pub(super) fn check_expected(&self, handover: &MovedState) -> Result<(), Refusal> {
         let (writers, tags) = (&self.writers, &self.tags);
         let knows_writer = |id| writers.stays.get(id).is_some() || writers.is_retired(id);
         let knows_tag = |tag| tags.stays.get(tag).is_some() || tags.retired().has(tag);
         let is_known = handover.writers.iter().all(|it| knows_writer(it.0))
             && handover.tags.iter().all(|it| knows_tag(it.0));
-        (is_known || self.format < 21).then_some(()).ok_or(Refusal::GivenUp)
+        let is_current = handover.recovered_at == self.recovered_at().unwrap_or_default();
+        (is_known && is_current || self.format < 21).then_some(()).ok_or(Refusal::GivenUp)
     }
 
     pub(super) fn adopt(&mut self, handover: MovedState, effects: &mut Effects) {
-        let MovedState { from, stamp, logged_ms, mut writers, mut tags, producers, rest } =
+        let MovedState { from, stamp, logged_ms, mut writers, mut tags, producers, rest, .. } =
             handover;
         if let Some((Move { mut tags, .. }, _)) = rest {
             // A tag that has arrived may have been written since, so a late piece must not touch it.

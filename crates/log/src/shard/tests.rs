@@ -2,7 +2,7 @@
 
 mod backups;
 mod gaps;
-mod lost_moves;
+pub(super) mod lost_moves;
 
 use super::*;
 use crate::{Fence, HolderId, Move, ProducerSequence, PublishItem, Record, ShardLimit, WriterId};

@@ -8,6 +8,20 @@ use crate::{DiskId, LogEnd, OffsetGaps};
 const FORMATS: [u32; 2] = [0, 21];
 const SHARDS: [ShardId; 3] = [HERE, ShardId(2), ShardId(3)];
 
+pub(in crate::shard) fn lossy_recovery(shard: ShardId) -> Recovery {
+    let (disk, end) = (DiskId::drawn(1), LogEnd::default());
+    Recovery {
+        shard,
+        plan: "1".parse::<PlanId>().unwrap(),
+        at_ms: 1_800_000_000_000,
+        term: 1000,
+        source: Survivor { node: NodeId(1), disk, incarnation: 1, end },
+        others: Vec::new(),
+        lost: Vec::new(),
+        accepts_loss: true,
+    }
+}
+
 /// Three shards, each with every state that it has been in, and how many slices it had then.
 struct Cluster {
     shards: [Shard; 3],
@@ -58,10 +72,13 @@ impl Cluster {
 
     fn relocate(&mut self, what: Move) {
         let (from, to) = (what.from, what.to);
-        self.run(to, Command::Expect(what.clone())).unwrap();
-        let Ok(Answer::Sealed(sealed)) = self.run(from, Command::Seal(what)) else {
+        let expected = self.run(to, Command::Expect(what.clone())).unwrap();
+        let Ok(Answer::Sealed(mut sealed)) = self.run(from, Command::Seal(what)) else {
             panic!("not sealed")
         };
+        if let Answer::Reached(recovered_at) = expected {
+            sealed.recovered_at = recovered_at;
+        }
         self.sealed.push((to, sealed.clone()));
         self.run(to, Command::Adopt(sealed)).unwrap();
     }
@@ -87,20 +104,9 @@ impl Cluster {
         }
         let moves = self.known_moves();
         for (shard, Shard { state, .. }) in SHARDS.into_iter().zip(&mut self.shards) {
-            let (disk, end) = (DiskId::drawn(1), LogEnd::default());
-            let recovery = Recovery {
-                shard,
-                plan: "1".parse::<PlanId>().unwrap(),
-                at_ms: 1_800_000_000_000,
-                term: 1000,
-                source: Survivor { node: NodeId(1), disk, incarnation: 1, end },
-                others: Vec::new(),
-                lost: Vec::new(),
-                accepts_loss: true,
-            };
             let (departures, lossy_shards) = (moves.departures(shard), SHARDS.to_vec());
             state.recover(
-                recovery,
+                lossy_recovery(shard),
                 LostMoves { departures, lossy_shards, guests: Vec::new() },
                 &[],
             );
@@ -130,7 +136,8 @@ fn check_every_loss(format: u32, prepare: fn(&mut Cluster)) {
         cluster.recover(kept);
         for (to, sealed) in cluster.sealed.clone() {
             let outcome = cluster.run(to, Command::Adopt(sealed));
-            assert!(outcome.is_ok() || format >= 21 && outcome == Err(Refusal::GivenUp));
+            let due = if format >= 21 { Err(Refusal::GivenUp) } else { Ok(Answer::Done) };
+            assert_eq!(outcome, due, "{kept:?}");
         }
         let homes = SHARDS.into_iter().filter(|&shard| cluster.publish(shard)).count();
         assert!(homes <= 1, "{kept:?}: {homes} shards take the tag's records");
@@ -247,4 +254,30 @@ fn slices_that_a_recovered_log_never_had_are_passed_over_and_are_no_loss() {
     assert_eq!(state.losses.skip(LOCAL, last), last.plus(9));
     let infos = state.losses.annotate(vec![state.tags.describe(LOCAL, SHARDS[2])]);
     assert_eq!(infos[0].first_lost, None);
+}
+
+#[test]
+fn what_a_lost_seal_returned_is_refused_although_another_mover_has_repeated_the_first_step() {
+    let (mut cluster, [_, from, to]) = (Cluster::after_two_moves(21), SHARDS);
+    let (_, stale) = cluster.sealed.pop().unwrap();
+    cluster.recover([cluster.pasts[0].len() - 1, cluster.pasts[1].len() - 2, 1]);
+    let what = Move { number: 2, from, to, writers: vec![WRITER], tags: vec![LOCAL] };
+    cluster.run(to, Command::Expect(what.clone())).unwrap();
+    assert_eq!(cluster.run(to, Command::Adopt(stale)), Err(Refusal::GivenUp));
+    assert_eq!([from, to].map(|shard| cluster.publish(shard)), [true, false]);
+    cluster.relocate(what);
+    assert_eq!([from, to].map(|shard| cluster.publish(shard)), [false, true]);
+}
+
+#[test]
+fn a_recovery_keeps_the_room_for_a_move_that_is_sealed() {
+    let (mut cluster, [_, from, to]) = (Cluster::after_two_moves(21), SHARDS);
+    cluster.recover([cluster.pasts[0].len() - 1, cluster.pasts[1].len() - 1, 1]);
+    // Other moves take all the room for writers that is left.
+    for (number, ids) in [(3, 1..100_000), (4, 100_000..100_001)] {
+        let writers = ids.map(|id| WriterId(WRITER.0 + id)).collect();
+        _ = cluster.run(to, Command::Expect(Move { number, from, to, writers, tags: Vec::new() }));
+    }
+    cluster.relocate(Move { number: 2, from, to, writers: vec![WRITER], tags: vec![LOCAL] });
+    assert!(cluster.publish(to));
 }

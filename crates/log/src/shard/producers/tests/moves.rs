@@ -3,6 +3,8 @@
 use std::num::NonZeroU32;
 
 use super::*;
+use crate::recovery::LostMoves;
+use crate::shard::tests::lost_moves::lossy_recovery;
 use crate::{MAX_OPERATION_TAGS, MovedState, ProducerConnection};
 
 /// The old home and the new one, which expects so many partitions.
@@ -121,6 +123,21 @@ fn two_movers_whose_pieces_end_at_different_producers_leave_none_behind() {
             assert_eq!(new.state.counters.slices, 2900);
         }
     }
+}
+
+#[test]
+fn a_mover_must_start_again_if_a_recovery_may_have_lost_its_earlier_pieces() {
+    let (mut old, mut new) = homes(Shard::new(HERE), 64);
+    old.serve(0..2000, 64);
+    new.state.format = 21;
+    let (kept, first) = (crate::format::encode(&new.state), piece(&mut old, 64, None).unwrap());
+    new.run(Command::Adopt(first.clone())).unwrap();
+
+    new.state = ShardState::decode(&kept, THERE).unwrap();
+    let lost = LostMoves { departures: Vec::new(), lossy_shards: vec![THERE], guests: Vec::new() };
+    new.state.recover(lossy_recovery(THERE), lost, &[]);
+    let second = piece(&mut old, 64, Some(&first)).unwrap();
+    assert_eq!(new.run(Command::Adopt(second)), Err(Refusal::GivenUp));
 }
 
 #[test]
