@@ -88,3 +88,39 @@ impl Catalog {
         self.origin.epochs_of_moves.remove(&tag);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::{ClusterIdentity, Placement, ShardId};
+
+    use super::*;
+    use crate::{Change, Edit, Movable};
+
+    #[test]
+    #[should_panic(expected = "the second restore has lowered the epoch")]
+    fn known_issue_a_restore_one_minute_after_another_lowers_a_moved_partitions_epoch() {
+        let topology = Topology {
+            nodes: [(NodeId(1), "one".into())].into(),
+            shards: (0..3).map(|id| (ShardId(id), Placement::new(vec![NodeId(1)]))).collect(),
+            ..Topology::default()
+        };
+        let edit = |catalog: &mut Catalog, edit| {
+            catalog.judge(&edit).unwrap().iter().for_each(|change| catalog.apply(change));
+        };
+        let mut backup = Catalog::founded("shop", &topology, Settings::default());
+        let (name, limits) = ("orders".into(), Vec::new());
+        edit(&mut backup, Edit::CreateStream { name, partitions: Some(1), limits });
+        let tag = backup.streams["orders"].tags().next().unwrap();
+        let old = ClusterIdentity::new("shop", 1).id;
+        let [mut first, second] =
+            [1000, 1060].map(|second| backup.clone().restored(old, "shop", &topology, second));
+        let has_risen =
+            |first: &Catalog| first.restored_epoch_base(tag) < second.restored_epoch_base(tag);
+        assert!(has_risen(&first));
+
+        let partition = Movable::Partition { stream: "orders".into(), partition: 0 };
+        edit(&mut first, Edit::Move(partition, ShardId(3 - tag.anchor().0)));
+        first.apply(&Change::MoveEnded(first.version, true));
+        assert!(has_risen(&first), "the second restore has lowered the epoch");
+    }
+}

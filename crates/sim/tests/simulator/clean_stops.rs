@@ -249,6 +249,38 @@ fn a_witness_that_a_recovery_has_given_up_cannot_undo_what_the_recovered_shard_s
 }
 
 #[test]
+#[should_panic(expected = "a record that the recovered shard saved is missing")]
+fn known_issue_a_rolled_back_node_believes_a_witness_that_a_recovery_has_given_up() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.stop(THIRD, Stop::Kill);
+    stop_cleanly(&mut stage, STOPPED);
+    stage.isolate(WITNESS);
+    stage.start(THIRD).unwrap();
+    let copy = stage.disk(STOPPED).snapshot();
+    stage.start(STOPPED).unwrap();
+    stage.recover_without(&[WITNESS]);
+    let saved = stage.save(writer, ORDERS);
+    stage.kill(writer.user);
+
+    stage.stop(STOPPED, Stop::PowerCut);
+    stage.isolate(THIRD);
+    stage.run_for(ms(100));
+    stage.mend(WITNESS, STOPPED);
+    stage.mend(STOPPED, WITNESS);
+    stage.restart(STOPPED, |disk| disk.restore(&copy));
+    stage.run_for(ms(3000));
+    let writer = stage.writer(HOME);
+    let last = stage.save(writer, ORDERS);
+    let read = stage.read(tagline_log::ReadSpec::new([ORDERS]));
+    stage.wait_for("the last record", |it| it.seen(read).contains(&last));
+    assert!(
+        stage.seen(read).contains(&saved),
+        "a record that the recovered shard saved is missing"
+    );
+}
+
+#[test]
 fn the_record_outlasts_a_third_replica_that_is_killed_during_the_stop() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
