@@ -265,6 +265,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
 - [A payment waits too long beside a cut link](payment-waits-beside-a-cut-link.md)
 - [A replica takes over 30 s to catch up during rescales (open)](peers-refuse-a-copy-during-rescales.md)
+- [Behind a pooler, a busy sink missed that Postgres had lost commits](pooler-hides-lost-commits.md)
 - [Behind PgBouncer, upserts kept a column's old type](pooler-keeps-a-columns-old-type.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [A product of wide decimals rejected small amounts](product-of-wide-decimals-rejects-small-amounts.md)
@@ -367,11 +368,13 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md)
 - [The simulator shrank a disk below what it held](simulated-disk-shrinks-below-its-contents.md)
 - [The simulator's producer trimmed what the check of tables reads](simulated-producer-trims-what-the-check-reads.md)
+- [A sink's takeover ended other programs' transactions behind a pooler](sink-ends-other-clients-of-a-pooler.md)
 - [A sink missed rows after a second restore](sink-misses-rows-after-a-second-restore.md)
 - [A sink that was moved aside reset the totals of a job of format 20](sink-moved-aside-resets-totals-of-an-old-job.md)
 - [A sink never left a frozen primary](sink-never-leaves-a-frozen-primary.md)
 - [A sink stopped for good at survivors that were given up](sink-stops-for-good-at-given-up-survivors.md)
 - [A sink that went back held no records](sink-that-went-back-holds-no-records.md)
+- [A sink's error could quote part of a JSON value](sinks-error-quotes-a-json-value.md)
 - [A sink's error showed a record's values to any user](sinks-error-shows-a-records-values.md)
 - [Two sinks swapped rows behind a pooler](sinks-swap-rows-behind-a-pooler.md)
 - [Size limits ignored what a moved partition had left behind](size-limit-ignores-a-moved-partition.md)

@@ -7,7 +7,9 @@ import socketserver
 import threading
 from collections.abc import Callable
 
+from confluent_kafka import Producer
 from fixture import SinkFixture
+from local_cluster import wait_for
 
 
 class PoolingTest(SinkFixture):
@@ -80,3 +82,34 @@ class PoolingTest(SinkFixture):
             self.expect([(1,), (2,)][:count])
             self.assertEqual(len(texts), count, "a pooler would use the statement that has the old types")
             self.postgres.sql("ALTER TABLE retyped ALTER id TYPE bigint")
+
+    def test_a_busy_sink_notices_that_a_quiet_partitions_commits_are_lost_although_its_connection_lives(self) -> None:
+        self.prepare("undone", "n int", "--partitions", "2")
+        self.cluster.run(*self.command())
+        producer = Producer({"bootstrap.servers": self.cluster.address, "enable.idempotence": True})
+        producer.produce("undone", '{"n": 0}', partition=0)
+        self.expect([(0,)])
+
+        def is_back() -> bool:
+            producer.produce("undone", '{"n": 1}', partition=1)
+            self.assertEqual(producer.flush(60), 0)
+            return bool(self.postgres.sql("SELECT n FROM undone WHERE n = 0"))
+
+        self.assertTrue(is_back())
+        self.postgres.sql("""DELETE FROM undone WHERE n = 0;
+                             UPDATE tagline_sink_progress SET next_offset = 0, stamp = 0 WHERE target = 'undone'::regclass AND partition = 0""")
+        wait_for("the lost row", is_back, 40)
+
+    def test_a_successor_spares_another_program_that_has_inherited_its_predecessors_name(self) -> None:
+        self.prepare("inherited", "n int")
+        self.cluster.run(*self.command())
+        self.send((None, {"n": 1}))
+        self.expect([(1,)])
+        [(fence,)] = self.postgres.sql("SELECT DISTINCT fence FROM tagline_sink_progress WHERE target = 'inherited'::regclass")
+        with self.postgres.connect() as other, other.transaction():
+            other.execute(f"SET application_name = 'tagline sink {fence}'; TABLE inherited")
+            self.cluster.run("sink", "remove", "inherited")
+            self.cluster.run(*self.command())
+            self.send((None, {"n": 2}))
+            self.expect([(1,), (2,)])
+            self.assertEqual(other.execute("SELECT count(*) FROM inherited").fetchall(), [(2,)])

@@ -104,3 +104,9 @@ class ValueTest(SinkFixture):
         wait_for("a row or its refusal", lambda: self.postgres.sql("TABLE zero_in_text") or "U+0000" in str(self.show()), 30)
         with self.assertRaisesRegex(AssertionError, "only a bytea or json column can hold"):
             self.assertEqual(len(self.postgres.sql("TABLE zero_in_text")), 1, self.await_error("U+0000"))
+
+    def test_an_error_takes_no_part_of_a_value_for_a_columns_name(self) -> None:
+        self.prepare("misquoted", "note jsonb")
+        self.cluster.run(*self.command())
+        self.send((None, {"note": "line 3, column 7 of ann@example.com\0"}))
+        self.assertNotIn("ann@", self.await_error("does not fit"))

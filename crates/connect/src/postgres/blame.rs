@@ -74,6 +74,8 @@ impl PostgresTable {
             return Ok(None);
         }
         let context = error.where_().and_then(|it| it.split_once(", column ")?.1.split(':').next());
+        // A value that the context quotes may have those words too.
+        let context = context.filter(|name| self.writer.columns.iter().any(|it| it.name == *name));
         let column = context.map(|name| format!(", in column {name}")).unwrap_or_default();
         Ok(Some(Misfit(reason(error) + if is_bad_value { &column } else { "" })))
     }

@@ -12,7 +12,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Oid;
 
 use super::history::history_rows;
-use super::session::Session;
+use super::session::{Parameter, Session};
 use super::{Target, application_name, literal, quote};
 use crate::sink::{Claim, Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
 
@@ -21,9 +21,13 @@ const REJECTED: &str = "tagline_sink_rejected";
 /// Every statement has the table as its first parameter, and the stream as its second.
 pub const OWN: &str = "p.target = $1::oid AND p.stream = $2";
 
-/// Ends those sessions of these names that the user may, and gives the others that are writing.
+/// Ends those sessions of these names that the user may, and gives the others that are writing. A pooler
+/// leaves the name on a session that it lends to a client without one. So a session that is at work is
+/// spared, unless it is writing the target or the table of progress.
 const END_SESSIONS: &str = "
-    WITH named AS MATERIALIZED (SELECT * FROM pg_stat_activity WHERE application_name = ANY($1))
+    WITH named AS MATERIALIZED (SELECT * FROM pg_stat_activity WHERE application_name = ANY($1)
+        AND (xact_start IS NULL OR pid IN (
+            SELECT pid FROM pg_locks WHERE relation IN ($2, to_regclass($3)::oid) AND mode <> 'AccessShareLock')))
     SELECT pid FROM named WHERE CASE
         WHEN (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
             AND (current_setting('is_superuser')::bool OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
@@ -245,9 +249,10 @@ impl ProgressTable {
         let earlier = self.load(session).await?.into_values().map(|(other, _)| other);
         let earlier = earlier.filter(|it| it.cluster == owner.cluster && it.claim <= owner.claim);
         let names = Vec::from_iter(earlier.map(|it| application_name(it.fence)));
-        let mut left = session.query_as_login(END_SESSIONS, &[&names]).await?;
+        let values: [&dyn Parameter; 3] = [&names, &self.target.oid, &self.name];
+        let mut left = session.query_as_login(END_SESSIONS, &values).await?;
         if !left.is_empty() {
-            left = session.query(END_SESSIONS, &[&names]).await?;
+            left = session.query(END_SESSIONS, &values).await?;
         }
         Ok(left.first().map(|it| it.get(0)))
     }

@@ -32,8 +32,9 @@ use old_rejects::{OldRejects, RejectedBy};
 /// The least time from one transaction to the next. Each rewrites a row for every partition that it
 /// has records of, so more would cost the database much and gain a few milliseconds.
 const COMMIT_INTERVAL_MS: u64 = 10;
-/// How often an idle task checks that the database still has what was committed.
-const IDLE_CHECK: Duration = Duration::from_secs(2);
+/// How often a task checks that the database still has what was committed. A transaction shows that only
+/// for its own partitions, and behind a pooler a connection can outlive a crash of the database.
+const CHECK_PERIOD: Duration = Duration::from_secs(2);
 /// How often progress goes to the changelog, and lag is measured.
 const UPKEEP_PERIOD: Duration = Duration::from_millis(500);
 
@@ -105,13 +106,15 @@ impl<C: Cluster> Task<'_, C> {
 
     async fn copy(&self, mut table: impl Table, mut input: Input<'_>) -> Result<Infallible, Stop> {
         loop {
-            let idle = self.cluster.sleep(IDLE_CHECK);
+            let unchecked_ms = self.cluster.now_ms().abs_diff(self.confirmed_ms.get());
+            if Duration::from_millis(unchecked_ms) >= CHECK_PERIOD {
+                self.confirm(&mut table).await?;
+            }
+            let idle = self.cluster.sleep(CHECK_PERIOD);
             let mut batch = match select(pin!(input.next()), pin!(idle)).await {
                 Either::Left((batch, _)) => batch?,
                 Either::Right(_) => {
-                    let asked_ms = self.cluster.now_ms();
-                    self.check_unchanged(&table.load().await?)?;
-                    self.confirmed_ms.set(asked_ms);
+                    self.confirm(&mut table).await?;
                     continue;
                 }
             };
@@ -129,14 +132,19 @@ impl<C: Cluster> Task<'_, C> {
     }
 
     async fn copy_rows(&self, table: &mut impl Table, mut batch: Rows) -> Result<(), Stop> {
-        let (began_ms, count) = (self.cluster.now_ms(), batch.rows.len());
+        let count = batch.rows.len();
         let left_out = batch
             .rows
             .extract_if(.., |row| self.old_rejects.find(row) == Some(RejectedBy::ThisFilling));
         let left_out = left_out.map(|row| row.id()).collect();
         let outcome = self.deliver(table, batch, left_out).await;
         self.limit.learn(count, outcome.is_ok());
-        outcome.map(|()| self.confirmed_ms.set(began_ms))
+        outcome
+    }
+
+    async fn confirm(&self, table: &mut impl Table) -> Result<(), Stop> {
+        let asked_ms = self.cluster.now_ms();
+        self.check_unchanged(&table.load().await?).map(|()| self.confirmed_ms.set(asked_ms))
     }
 
     fn check_unchanged(&self, progress: &Progress) -> Result<(), Stop> {
