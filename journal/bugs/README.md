@@ -324,6 +324,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
 - [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
 - [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)
+- [A rescale brought back removed entries whose fingerprints collided](rescale-brings-back-colliding-entries.md)
 - [A rescale copied all waiting events in one commit](rescale-copies-waiting-events-at-once.md)
 - [A rescale loaded all young aged timers at once](rescale-loads-all-aged-timers.md)
 - [The rescale of a busy job never ended](rescale-of-a-busy-job-never-ends.md)

@@ -3,13 +3,14 @@
 //! They can be *copied*, entry by entry, which can also divide or merge arenas. Or the whole arena is *taken
 //! over*: its blocks and indexes stay in the old changelog, and one more index in the new one leads to them.
 
+use super::blocks::Body;
 use super::cutoff::{Clocks, Cutoff};
 use super::delta::Delta;
-use super::entry::{Entry, entry_at, header_bytes};
+use super::entry::{Entry, entries, entry_at, header_bytes};
 use super::{BlockStore, ExpireBy};
 use crate::encoding::{DecodeError, Time};
 use crate::store_copy::CopySource;
-use crate::{Grace, Store};
+use crate::{Grace, ProgressCounter, Store};
 
 use tagline_log::Stamp;
 
@@ -62,7 +63,7 @@ impl BlockStore {
         if source.first_seen.is_some()
             && (source.first_live + 1..=delta.first).contains(&source.end)
         {
-            self.remove_where(self.ring.live(), |entry| has_key(entry.key));
+            self.remove_from(0, |entry| has_key(entry.key));
             source.written.clear();
         }
         // An arena that was empty at a takeover starts again from block 0.
@@ -108,39 +109,45 @@ impl BlockStore {
                 |it: Entry<'_>| !clocks.cutoff.holds(it.expiry, it.born) && has_key(it.key);
             let suspects =
                 written.iter().filter(|it| !clocks.cutoff.holds(it.1, it.2)).map(|it| it.0);
-            match suspects.clone().next().filter(|_| clocks.cutoff != self.clocks.cutoff) {
-                // Renewals have taken some of them elsewhere.
-                Some(first) if first < self.ring.live().start => {
-                    self.remove_where(self.ring.live(), is_gone)
-                }
-                Some(_) => self.remove_where(suspects, is_gone),
-                None => {}
+            if clocks.cutoff != self.clocks.cutoff {
+                self.remove_written_to(suspects, is_gone);
             }
         }
     }
 
-    /// Removes the entries that pass a test, of the keys that have been written to these blocks. A collision
-    /// may since have taken such an entry to a later one.
-    fn remove_where(
+    /// Removes the entries that pass a test, of the keys that have been written to these blocks, which are in order.
+    /// A collision or a renewal may since have taken such an entry to a later one.
+    fn remove_written_to(
         &mut self,
         blocks: impl Iterator<Item = u64>,
         test: impl Fn(Entry<'_>) -> bool,
     ) {
         for number in blocks {
-            for key in self.keys_in(number) {
-                if self.get(&key).is_some_and(&test) {
-                    self.write(Entry::removal(&key));
+            match self.ring.get(number).filter(|it| !matches!(it.body, Body::Dropped)) {
+                // Nothing says any more which keys it had.
+                None => return self.remove_from(number, test),
+                Some(block) if !self.may_hold_any(block) => continue,
+                Some(_) => {}
+            }
+            let block = self.ring.read(number).to_vec();
+            for key in entries(&block).map(|it| it.entry.key) {
+                if self.get(key).is_some_and(&test) {
+                    self.write(Entry::removal(key));
                 }
             }
         }
     }
 
-    /// The keys that have been written to a block, unless it has been dropped.
-    fn keys_in(&mut self, number: u64) -> Vec<Vec<u8>> {
-        if !self.ring.get(number).is_some_and(|block| self.may_hold_any(block)) {
-            return Vec::new();
+    /// Removes the entries that pass a test, and are now in block `next` or a later one.
+    fn remove_from(&mut self, mut next: u64, test: impl Fn(Entry<'_>) -> bool) {
+        let mut keys = Vec::new();
+        while let Some(number) =
+            self.visit_block_from(next, |it| keys.extend(test(it).then(|| it.key.to_vec())))
+        {
+            ProgressCounter::beat();
+            keys.drain(..).for_each(|key| self.write(Entry::removal(&key)));
+            next = number + 1;
         }
-        super::entry::entries(self.ring.read(number)).map(|it| it.entry.key.to_vec()).collect()
     }
 
     pub(super) fn remove_all(&mut self) {

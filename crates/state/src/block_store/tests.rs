@@ -1,6 +1,6 @@
 //! An arena by itself, with a changelog and a cache that count what they are asked for.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Instant;
@@ -10,12 +10,12 @@ use rand::{RngExt, SeedableRng};
 use tagline_log::{Position, Stamp};
 
 use super::{BlockStore, Entry, ExpireBy, Span};
-use crate::Store;
 use crate::age::Grace;
 use crate::cache::{CacheFile, UnnamedFile};
 use crate::encoding::Time;
 use crate::memory::{Budget, Memory, Sizes};
 use crate::schema::codec::Form;
+use crate::{Store, StoreCopy};
 
 #[derive(Default)]
 struct Counts {
@@ -285,4 +285,53 @@ fn an_entry_that_a_reset_floor_brings_back_takes_no_colliding_key_with_it_when_i
         arena.write(Entry::removal(&old));
         assert!(arena.get(&new).is_some());
     }
+}
+
+/// Two stores whose keys often collide are copied into a third, which must then have just what they have.
+/// Key `k` belongs to parent `k % 2`. `finally` is done to the first parent before its last commit.
+fn check_merge(finally: impl Fn(&mut BlockStore)) {
+    for seed in 0..200 {
+        let sizes = Sizes { block_bytes: 64, fingerprint_bits: 5, ..Sizes::TINY };
+        let new = || Harness::new(sizes, 0, 0, ExpireBy::Watermark);
+        let (mut parents, child) = ([new(), new()], Rc::new(RefCell::new(new().arena)));
+        let copies = [0, 1].map(|parent| {
+            let has_key = Box::new(move |key: &[u8]| key[0] % 2 == parent);
+            RefCell::new(StoreCopy::new(child.clone(), Box::new(|_| true), has_key))
+        });
+        let mut rng = SmallRng::seed_from_u64(seed);
+        for _ in 0..100 {
+            let (key, expiry) = ([rng.random_range(0..40_u8)], rng.random_range(0..1_000));
+            let entry = Entry { expiry, born: -1, ..Entry::removal(&key) };
+            parents[usize::from(key[0] % 2)].arena.write(entry);
+        }
+        let follow = |parent: &mut Harness, copy: &RefCell<StoreCopy>| {
+            let place = parent.end;
+            parent.commit();
+            copy.borrow_mut().apply(place, &parent.log[&place]).unwrap();
+        };
+        parents.iter_mut().zip(&copies).for_each(|(parent, copy)| follow(parent, copy));
+        finally(&mut parents[0].arena);
+        follow(&mut parents[0], &copies[0]);
+        StoreCopy::finish(&copies.each_ref().map(RefCell::borrow));
+        for key in 0..40 {
+            let expected = parents[usize::from(key % 2)].get(&[key]).map(|it| it.1);
+            let found = child.borrow_mut().get(&[key]).map(|it| it.expiry);
+            assert_eq!(found, expected, "seed {seed}, key {key}");
+        }
+    }
+}
+
+#[test]
+fn a_merge_brings_back_no_colliding_entry_of_a_parent_that_was_emptied() {
+    check_merge(|parent| {
+        (0..40).for_each(|key| parent.write(Entry::removal(&[key])));
+        while !parent.is_empty() {
+            parent.renew_oldest();
+        }
+    });
+}
+
+#[test]
+fn a_merge_brings_back_no_colliding_entry_that_only_the_faster_parent_had_let_go() {
+    check_merge(|parent| parent.expire(300, 0));
 }
