@@ -14,6 +14,11 @@ That first fix left three holes, which were found by reading.
 - librdkafka drops its id when its session runs out during the outage (`expired-member-skips-records-after-a-restore`). Its JoinGroup is then that of a newcomer, but its correlation ids go on from the old cluster.
   Within a day of the jump, a librdkafka that has sent six requests to coordinators counts. At first that took an unknown group and librdkafka's usual name (`expired-member-of-a-known-group-skips-after-a-restore`). Java and the other libraries keep their ids until they are refused.
 
+No sign counted after a day, because an id without a mark [may be from the last release](old-member-is-rewound-after-the-upgrade.md). Now every id has a mark, also before the first jump.
+A member whose mark is an earlier one, and which its group does not have, counts however late it comes (`a_member_that_comes_back_a_month_after_a_restore_shows_that_commits_may_be_lost`).
+A librdkafka that has dropped its id still counts only for a day, since any that loses its session looks the same
+(`known_issue_a_consumer_that_has_dropped_its_id_comes_back_over_a_day_after_a_restore`).
+
 Giving every group without an offset the beginning, for some time after a restore, would need no sign at all. It was rejected because a new consumer that asks for the latest records would then get old ones.
 A consumer whose process was restarted is such a new one: no fact, in the backup or in its requests, says that its group ever existed.
 

@@ -143,11 +143,15 @@ impl Coordinator {
 
     /// A member counts even if its group has it, since a backup can have a join and lack the commits.
     fn note_caller(&mut self, now: Duration, name: &str, member: &str) {
-        if self.outlived.is_recent(now) && self.outlived.predates(member) {
+        if !self.outlived.predates(member) {
+            return;
+        }
+        let is_known = self.groups.get(name).is_some_and(|it| it.has(member));
+        if self.outlived.is_recent(now) || !is_known && self.outlived.has_earlier_mark(member) {
             self.note_outlived(now, name);
-            if self.groups.get(name).is_some_and(|it| it.has(member)) {
-                self.outlived.vouch_for(member);
-            }
+        }
+        if is_known {
+            self.outlived.vouch_for(member);
         }
     }
 

@@ -20,14 +20,18 @@ pub fn answer<T>(reply: Reply<T>, result: Result<T, ResponseError>) {
 /// instance, and that of the join. A restore takes those back, so its mark, which comes before them, counts first.
 pub fn is_issued_after(id: &str, other: &str) -> bool {
     let issue = |id: &str| {
-        let mut parts = id.rsplit('-');
-        let mut number = || parts.next()?.parse::<u64>().ok();
-        let (join, instance) = (number()?, number()?);
-        let mark = parts.next().and_then(|it| u64::from_str_radix(it.strip_prefix('r')?, 16).ok());
-        // No floor is so low. That is the end of a client's name.
-        Some((mark.filter(|&it| it > u32::MAX.into()), instance, join))
+        let mut numbers = id.rsplit('-').map(|it| it.parse::<u64>().ok());
+        let (join, instance) = (numbers.next()??, numbers.next()??);
+        Some((marked_floor(id).unwrap_or(0), instance, join))
     };
     issue(id) > issue(other)
+}
+
+/// The offset to which its shard had last jumped when a member id was given out, if the id tells.
+pub fn marked_floor(id: &str) -> Option<u64> {
+    // A mark has more digits than this. Fewer are the end of a client's name.
+    let digits = id.rsplit('-').nth(2)?.strip_prefix('r').filter(|it| it.len() > 8)?;
+    u64::from_str_radix(digits, 16).ok()
 }
 
 /// Who a request says it is from.

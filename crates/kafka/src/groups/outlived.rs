@@ -8,15 +8,17 @@ use std::time::Duration;
 
 use tagline_log::offset_floor;
 
+use super::member::marked_floor;
+
 /// For how long after such a member was last heard. A consumer may wait until its next poll to join again.
 const MEMORY: Duration = Duration::from_secs(30 * 60);
-/// For how long after a jump a group's signs count. It can also show them for other reasons.
+/// For how long after a jump a group's uncertain signs count. It can also show them for other reasons.
 const AFTERMATH: Duration = Duration::from_secs(24 * 3600);
 const MAX_GROUPS: usize = 10_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Outlived {
-    /// A part of every member id that is given out after the shard's last jump in offsets. Empty before the first.
+    /// A part of every member id that is given out after the shard's last jump in offsets.
     mark: String,
     floor: u64,
     /// The shard's logged time when the coordinator's own was zero.
@@ -30,7 +32,7 @@ pub(super) struct Outlived {
 impl Outlived {
     /// For a shard whose offsets have jumped to `floor`.
     pub fn above(floor: u64, origin: Duration) -> Self {
-        let mark = if floor == 0 { String::new() } else { format!("-r{floor:x}") };
+        let mark = format!("-r{floor:09x}");
         Self { mark, floor, origin, unmarked: BTreeSet::new(), groups: BTreeMap::new() }
     }
 
@@ -44,7 +46,15 @@ impl Outlived {
 
     /// Whether a member got this id before the jump.
     pub fn predates(&self, member: &str) -> bool {
-        !member.is_empty() && !member.contains(&self.mark) && !self.unmarked.contains(member)
+        self.floor > 0
+            && !member.is_empty()
+            && !member.contains(&self.mark)
+            && !self.unmarked.contains(member)
+    }
+
+    /// Whether its id proves that. One without any mark may be from a release that gives none.
+    pub fn has_earlier_mark(&self, member: &str) -> bool {
+        marked_floor(member).is_some_and(|it| it < self.floor)
     }
 
     /// Notes a member whose group has been dealt with since the jump.

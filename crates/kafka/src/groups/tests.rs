@@ -477,6 +477,31 @@ fn members_in_a_backup_and_veterans_without_an_id_count_only_soon_after_a_restor
 }
 
 #[test]
+fn a_member_that_comes_back_a_month_after_a_restore_shows_that_commits_may_be_lost() {
+    let mut old = Scene::new();
+    old.fail_over_above(0, Duration::ZERO);
+    let pending = old.join("");
+    old.wait(GATHERING);
+    let (_, unmarked, _) = Scene::with_pair([None, None]);
+    for (member, counts) in [(joined(pending), true), (unmarked, false)] {
+        let mut new = Scene::new();
+        new.fail_over_above(restored_floor(), RESTORED_AT + 4 * OFFSET_RETENTION);
+        assert_eq!(new.heartbeat(&member), Err(UnknownMemberId));
+        assert_eq!(new.coordinator.may_have_lost_offsets(GROUP), counts);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it starts by auto.offset.reset")]
+fn known_issue_a_consumer_that_has_dropped_its_id_comes_back_over_a_day_after_a_restore() {
+    let mut scene = Scene::new();
+    scene.fail_over_above(restored_floor(), RESTORED_AT + Duration::from_secs(25 * 3600));
+    scene.coordinator.note_veteran(scene.now, GROUP);
+    drop(scene.join(""));
+    assert!(scene.coordinator.may_have_lost_offsets(GROUP), "it starts by auto.offset.reset");
+}
+
+#[test]
 fn a_new_coordinator_rebalances_a_group_only_if_its_topic_was_resized() {
     let rebalanced = Err(RebalanceInProgress);
     for (partitions, heard) in [(Some(1), Ok(())), (None, Ok(())), (Some(2), rebalanced)] {
