@@ -393,6 +393,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A leader with an old catalog sent a new topic's consumer to the end](stale-leader-sends-a-new-topics-consumer-to-the-end.md)
 - [Each repeat of an expired impression went through all the clicks that waited for its id, which stalled the worker for hours.](stale-repeats-of-one-impression-stall-a-worker.md)
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md)
+- [A leader that had stalled could serve records that were deleted meanwhile](stalled-leader-serves-deleted-records.md)
 - [A task that turned without committing was never replaced.](stalled-task-is-never-replaced.md)
 - [What went wrong](standby-misses-cold-entries.md)
 - [A standby that had caught up could seem to be restoring for ever](standby-seems-to-restore-for-ever.md)

@@ -42,6 +42,8 @@ pub struct Broker {
     pub(crate) ended_terms: Mutex<BTreeMap<ShardId, u64>>,
     /// Of each shard that this node has led, its last term, and the catalog's next space when that began.
     pub(crate) lead_starts: Mutex<BTreeMap<ShardId, (u64, u32)>>,
+    /// The same, with the time at which that term began.
+    pub(crate) lead_times: Mutex<BTreeMap<ShardId, (u64, Instant)>>,
     /// The lowest space that is dead, and the version of the catalog in which it was sought.
     first_dead_space: Mutex<(Option<u32>, u64)>,
     /// Those of librdkafka's producers that want no answers, whose connections end at the first refusal.
@@ -71,6 +73,7 @@ impl Broker {
             leaders: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),
             lead_starts: Mutex::default(),
+            lead_times: Mutex::default(),
             first_dead_space: Mutex::default(),
             hung_up_on: Mutex::default(),
             tails: TailCache::new(host.client.clone()),

@@ -8,12 +8,12 @@ use kafka_protocol::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
-use tagline_log::{Command, Seek, Stamp, TagInfo};
+use tagline_log::{Command, Seek, ShardId, Stamp, TagInfo};
 use tagline_metadata::Right;
 
 use super::{RequestContext, code_of};
 use crate::broker::{Broker, Found, tag_of};
-use crate::partitions::{START_REFRESH, log_start};
+use crate::partitions::{START_LEASE, log_start};
 
 /// The offset that stands for the partition's end.
 const END: i64 = -1;
@@ -23,7 +23,7 @@ pub async fn serve(
     call: &RequestContext<'_>,
     request: DeleteRecordsRequest,
 ) -> DeleteRecordsResponse {
-    let (mut topics, mut is_any_led_elsewhere) = (Vec::new(), false);
+    let (mut topics, mut is_cached_elsewhere) = (Vec::new(), false);
     for topic in request.topics {
         let stream = &call.caller.stream(Right::Admin, &topic.name);
         let deletions = topic.partitions.into_iter().map(|partition| async move {
@@ -38,16 +38,23 @@ pub async fn serve(
             futures::stream::iter(deletions).buffered(CONCURRENT_DELETIONS).collect().await;
         let deleted = partitions.iter().filter(|it| it.error_code == 0);
         let mut tags = deleted.flat_map(|it| tag_of(stream, it.partition_index));
-        is_any_led_elsewhere |= tags.any(|tag| !call.broker.leads(call.broker.home(tag)));
+        is_cached_elsewhere |= tags.any(|tag| !has_only_cache(call.broker, call.broker.home(tag)));
         topics.push(
             DeleteRecordsTopicResult::default().with_name(topic.name).with_partitions(partitions),
         );
     }
-    if is_any_led_elsewhere {
-        // The leader serves the deleted records from its cache until it has next asked for the start.
-        tokio::time::sleep(2 * START_REFRESH).await;
+    if is_cached_elsewhere {
+        // The leader serves the deleted records from its cache until its lease ends. Its clock may be slower.
+        tokio::time::sleep(START_LEASE + START_LEASE / 20).await;
     }
     DeleteRecordsResponse::default().with_topics(topics)
+}
+
+/// Whether this node leads the shard, and has for so long that no former leader relies on its cache.
+fn has_only_cache(broker: &Broker, shard: ShardId) -> bool {
+    let Some(term) = broker.host.leading.borrow().get(&shard).copied() else { return false };
+    let begun = broker.lead_times.lock().get(&shard).copied();
+    term == 1 || begun.is_some_and(|(it, time)| it == term && time.elapsed() > 2 * START_LEASE)
 }
 
 /// Gives the partition's first offset afterwards.
@@ -98,6 +105,8 @@ async fn delete(
             client.call(home, expire).await.or(Err(NotLeaderOrFollower))?;
         }
     } else if offset == 0 || through <= whole.trimmed {
+        // The same deletion may still be waiting at another node.
+        broker.tails.confirm(catalog.home(tag), vec![tag]).await.or(Err(NotLeaderOrFollower))?;
         return Ok(whole.gaps.rewind(start).max(offset));
     }
     // A shard leaves out an expiry of slices that a backup needs, but it puts a trim off until they are copied.

@@ -131,6 +131,8 @@ pub async fn watch_leads(
         let now = leading.borrow_and_update().clone();
         let next_space = broker.host.catalog.borrow().next_space();
         let begun = now.iter().filter(|&(id, term)| before.get(id) != Some(term));
+        let time = std::time::Instant::now();
+        broker.lead_times.lock().extend(begun.clone().map(|(&id, &term)| (id, (term, time))));
         broker.lead_starts.lock().extend(begun.map(|(&id, &term)| (id, (term, next_space))));
         let ended =
             Vec::from_iter(before.into_iter().filter(|(id, term)| now.get(id) != Some(term)));

@@ -19,7 +19,7 @@ use crate::leader_epoch::batch_epoch;
 pub use cursors::{Cursors, History};
 pub use log_reads::{end_of_epoch, log_start, lost_tail, read_from};
 pub use survivors::{Compacted, SurvivorReads};
-pub use tail_cache::{OffsetStatus, START_REFRESH, TailCache};
+pub use tail_cache::{OffsetStatus, START_LEASE, TailCache};
 pub use time_search::TimeSearch;
 
 /// Far fewer than the log takes in one question.

@@ -36,7 +36,9 @@ const SWEEP: Duration = Duration::from_secs(1);
 /// A tail that nobody has looked at for this many sweeps keeps nothing.
 const IDLE_SWEEPS: u32 = 10;
 /// How often a feed asks where its partitions start. The log does not push that.
-pub const START_REFRESH: Duration = Duration::from_secs(1);
+const START_REFRESH: Duration = Duration::from_secs(1);
+/// For how long after it was asked for a start may be relied on. A deletion at another node waits this out.
+pub const START_LEASE: Duration = Duration::from_secs(2);
 /// A start that has moved is not told to consumers for this many sweeps. librdkafka seeks to the beginning
 /// by the start that it was last told, and goes to the end if that has expired. Without one, it asks.
 const SETTLING_SWEEPS: u32 = 10;
@@ -59,6 +61,8 @@ struct Tail {
     unsettled_sweeps: u32,
     /// See [`OffsetStatus::expired_end`].
     expired_end: u64,
+    /// Until when `expired_end` may be relied on.
+    start_leased_until: Option<Instant>,
     /// The end at the last sweep.
     swept_end: u64,
     /// The least offset that was asked for, in the last sweep's time in which any was.
@@ -77,6 +81,8 @@ pub struct OffsetStatus {
     pub start: Option<u64>,
     /// The offset after the last record that has expired. It may be a second out of date.
     pub expired_end: u64,
+    /// Whether that is older than [`START_LEASE`], so that it may lack a deletion that has been answered.
+    pub is_start_stale: bool,
     /// The offset at which the partition came to its present home.
     pub arrival: u64,
     /// The offset after the last record that is committed. There may be more by now.
@@ -129,8 +135,8 @@ impl State {
     }
 }
 
-/// All the tails, held still.
-pub struct View<'a>(MutexGuard<'a, State>);
+/// All the tails, held still at one moment.
+pub struct View<'a>(MutexGuard<'a, State>, Instant);
 
 impl View<'_> {
     /// None if the tag has no tail. Otherwise `waiter` is notified of the tag's next batch.
@@ -147,6 +153,7 @@ impl View<'_> {
             arrival: tail.arrival,
             next: tail.next,
             expired_end: tail.expired_end,
+            is_start_stale: tail.start_leased_until <= Some(self.1),
             end: tail.confirmed_end.max(buffer.end_offset()),
             end_stamp: tail.end_stamp,
             total_bytes: tail.total_bytes,
@@ -169,7 +176,7 @@ impl TailCache {
     }
 
     pub fn view(&self) -> View<'_> {
-        View(self.state.lock())
+        View(self.state.lock(), Instant::now())
     }
 
     /// Learns from the leader of `shard` where these tags end, and starts the tails that are
@@ -180,6 +187,7 @@ impl TailCache {
         shard: ShardId,
         tags: Vec<Tag>,
     ) -> Result<Vec<Option<RangeInclusive<u64>>>, Failure> {
+        let asked_at = Instant::now();
         let described = self.client.describe(shard, tags).await?;
         let is_here = |info: &TagInfo| info.moved_to.is_none() && !info.is_retired();
         // The answer is of one moment, so none of the tags has a slice between its own last one
@@ -195,7 +203,7 @@ impl TailCache {
                     (info.gaps.rewind(info.expired_below), info.arrival_offset);
                 Tail { expired_end, arrival, ..Tail::starting_at(end) }
             });
-            tail.note_start(info);
+            tail.note_start(info, asked_at);
             tail.skipped = tail.skipped.max(end - info.gaps.count(0..end));
             tail.next = tail.next.max(info.end_offset());
             tail.confirmed_end = tail.confirmed_end.max(end);
@@ -239,13 +247,14 @@ impl TailCache {
     async fn refresh_starts(&self, shard: ShardId, tags: Vec<Tag>) {
         loop {
             tokio::time::sleep(START_REFRESH).await;
+            let asked_at = Instant::now();
             let described = self.client.describe(shard, tags.clone()).await;
             let mut state = self.state.lock();
             for info in described.iter().flatten() {
                 if info.moved_to.is_some() {
                     return;
                 }
-                state.change(info.tag, |tail| tail.note_start(info));
+                state.change(info.tag, |tail| tail.note_start(info, asked_at));
             }
         }
     }
@@ -302,6 +311,7 @@ impl Tail {
             arrival: 0,
             unsettled_sweeps: 0,
             expired_end: 0,
+            start_leased_until: None,
             swept_end: end,
             asked: end,
             stuck_sweeps: 0,
@@ -310,7 +320,8 @@ impl Tail {
         }
     }
 
-    fn note_start(&mut self, TagInfo { gaps, expired_below, .. }: &TagInfo) {
+    fn note_start(&mut self, TagInfo { gaps, expired_below, .. }: &TagInfo, asked_at: Instant) {
+        self.start_leased_until = self.start_leased_until.max(Some(asked_at + START_LEASE));
         let expired_end = gaps.rewind(*expired_below);
         if expired_end > self.expired_end {
             (self.expired_end, self.unsettled_sweeps) = (expired_end, SETTLING_SWEEPS);

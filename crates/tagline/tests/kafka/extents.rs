@@ -9,7 +9,7 @@ use tagline_log::backup::{BackupId, BackupStep};
 use tagline_log::{Answer, Client, Command, ShardId};
 
 use crate::compaction::{consume, delete, write};
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, freeze, until};
 use crate::wire::*;
 
 pub fn call(cluster: &Cluster, shard: u16, command: Command) -> Answer {
@@ -129,6 +129,24 @@ fn records_that_are_deleted_at_a_follower_are_gone_from_the_leaders_cache() {
     cluster.with_leader(|wire| consume(wire, 0));
     until(|| Ok(delete(&mut cluster.connect((cluster.leader_index() + 1) % 3), 2)? == 2));
     cluster.with_leader(|wire| Model { offsets: vec![0, 1, 2], deleted: 2, next: 3 }.check(wire));
+}
+
+#[test]
+fn a_leader_that_has_stalled_does_not_serve_records_that_were_deleted_meanwhile() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    let (leader, processes) = (cluster.leader_index(), cluster.processes());
+    let mut readers = [(); 8].map(|()| cluster.connect(leader));
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    readers.iter_mut().for_each(|wire| drop(wire.fetch(0)));
+    freeze(processes[leader]);
+    until(|| Ok(delete(&mut cluster.connect((leader + 1) % 3), 2)? == 2));
+    readers.iter_mut().for_each(|wire| wire.send(&fetch([(0, 0)], Duration::ZERO)).unwrap());
+    processes[leader].resume().unwrap();
+    for mut wire in readers {
+        let answer = wire.receive::<kafka_protocol::messages::FetchRequest>().map_err(lost);
+        let served = answer.and_then(|it| fetched(it).remove(0)).map_or(0, |it| it.0.len());
+        assert_eq!(served, 0, "deleted records were served");
+    }
 }
 
 /// librdkafka would seek to it later, find it gone, and go to the end.

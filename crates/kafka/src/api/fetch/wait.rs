@@ -2,7 +2,7 @@
 //!
 //! Data is right even from a deposed leader. What such a leader could get wrong is an absence. So
 //! "there is nothing new" and "that offset is out of range" are said only once the shard's true
-//! leader has agreed.
+//! leader has agreed. So are records served, if a deletion may have been answered since it was last asked.
 
 use std::time::Duration;
 
@@ -94,9 +94,10 @@ async fn confirm_on(broker: &Broker, shard: ShardId, wants: Vec<(Tag, &mut Want)
     }
 }
 
-/// Whether it has no tail yet, or asks for more than the tail knows of.
+/// Whether it has no tail yet, asks for more than the tail knows of, or for cached records that may be deleted.
 fn is_in_doubt(want: &Want) -> bool {
-    let is_known =
-        want.standing.is_some_and(|standing| want.offset <= standing.end.max(standing.next));
+    let is_known = want.standing.is_some_and(|it| {
+        want.offset <= it.end.max(it.next) && !(it.is_start_stale && want.offset < it.end)
+    });
     want.tag.is_ok() && !is_known && want.confirmed_end.is_none()
 }
