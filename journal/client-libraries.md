@@ -25,6 +25,8 @@ Two first attempts were wrong.
 
 **Cost.** Sarama 1.45 gives a retry new timestamps. If that is its first batch to a partition, it now gets an error although the batch is stored. Byte for byte, that is also franz-go
 sending the same value after a purge. An unnamed client's records each take one more CRC, which was not timed.
+Since [the fix for KafkaJS](bugs/kafkajs-producer-never-recovers-from-a-retry.md), that error comes only after the first epoch, as `known_issue_saramas_retry_of_the_first_batch_of_a_later_epoch_is_refused` shows with batches made by hand.
+Ignoring the times in later epochs too was tried. A new record with an earlier one's key and value then passes for its retry, so it was not kept.
 
 **What no node can tell apart.** A batch with the same id, epoch, numbers, records and timestamps as one of the last five is a retry by the protocol's definition. If franz-go makes
 one after a purge, it is dropped, as Kafka drops it. A client that does say `kgo` keeps its stricter rules, which narrow that to the [case](bugs/purged-topic-drops-records.md) of a new connection.

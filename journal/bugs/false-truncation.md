@@ -21,3 +21,5 @@ consumer's last batch. And if retention had deleted that batch, the race was as 
 
 **Cost.** At a new leader, librdkafka waits half a second more if the partition has a batch from a later second than its last. The race is still in librdkafka. To meet it, the old leader's thread
 would have to stall for half a second, and then deliver in the moment between the second question and its answer, together with new metadata.
+A longer wait would only move that limit, and an answer that is never below the end misses restores. The node's part in the race is shown by
+`known_issue_a_fetch_that_is_half_a_second_late_takes_librdkafka_past_the_end_of_its_epoch`.

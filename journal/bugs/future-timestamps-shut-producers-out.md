@@ -21,7 +21,8 @@ and `an_absurd_time_shuts_nobody_out_if_a_plausible_one_is_given_for_it`. Such a
 
 **What remains.** Times between now and 2100 are taken as they are. Beyond their share, such producers are forgotten as before (`known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_forgotten`). Nothing is lost or doubled.
 Once a producer is forgotten, its retry of a batch that was stamped ahead looks like another forgotten producer's new batch, when that time has come. To tell them apart the shard must keep
-the ids or the times of all such producers, and its memory is bounded. To let present times pass would store that retry twice. Ranges of times would make the refusal rarer, and have not been tried. They would need the time of every record,
+the ids or the times of all such producers, and its memory is bounded. Letting present times pass was tried, and stored eight retries twice
+(`the_retry_of_a_forgotten_batch_with_a_time_in_the_future_is_not_stored_again`). Ranges of times would make the refusal rarer, and have not been tried. They would need the time of every record,
 since librdkafka regroups its records at a new epoch, and a shard is told only each batch's latest. The door could supply those times. One range would not do, because a time that is minutes ahead
 and one that is years ahead would together cover all that lies between.
 

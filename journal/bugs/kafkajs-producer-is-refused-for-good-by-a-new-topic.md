@@ -19,5 +19,12 @@ A producer that met the danger would be stuck, where waiting would have saved it
 A client that is not known for KafkaJS must first be refused once. Sarama then takes a new epoch, and is never marked.
 
 **What remains.** KafkaJS sticks if it retries a stored batch within those 15 minutes. Both libraries stick if a restore takes only their later records in a partition, or if the shard has forgotten them.
+Each has an expected failure in `crates/log/src/shard/producers/tests/fixed_epochs.rs`. A cure for each was tried in the producer table. All three freed the producer, and none was safe.
+
+| Tried | What went wrong |
+| --- | --- |
+| Let a forgotten producer begin midway. | Its retry, which has a new time, was stored again. |
+| Accept a batch beyond the next sequence number. | It overtook a late batch, which was then acknowledged and not stored. |
+| Acknowledge a retry within the 15 minutes. | A new batch with the same numbers and values is then acknowledged and not stored, and the test that guards against this failed. |
 
 **Tests.** `crates/tagline/tests/kafka/kafkajs.rs`, `a_producer_that_began_midway_has_no_retry_acknowledged_until_its_earlier_batches_are_long_over`, and the case.

@@ -85,3 +85,16 @@ fn a_second_batch_does_not_overtake_the_first_where_no_topic_was_deleted() {
     assert_eq!([1, 1].map(|it| sender.send(it, "b")), [Err(OutOfOrderSequenceNumber); 2]);
     assert_eq!(sender.send(0, "a"), Ok(0));
 }
+
+/// Sarama gives each try new timestamps too, and in a later epoch it may give sequence 0 to new records.
+#[test]
+#[should_panic(expected = "a stored batch gets an error")]
+fn known_issue_saramas_retry_of_the_first_batch_of_a_later_epoch_is_refused() {
+    let cluster = Cluster::start(&[]);
+    let mut sender = Sender::new(&cluster, 10_000);
+    assert_eq!([sender.send(0, "a"), sender.send(0, "a")], [Ok(0); 2]);
+    sender.producer.epoch = 1;
+    let [_, retry] = [(); 2].map(|()| sender.send(0, "b"));
+    assert_eq!(cluster.read_all(), rows(0, &["a", "b"]));
+    assert_eq!(retry, Ok(1), "a stored batch gets an error");
+}

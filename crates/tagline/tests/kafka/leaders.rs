@@ -309,3 +309,14 @@ fn a_consumer_whose_last_batch_was_undone_within_the_second_of_the_backup_is_sen
     assert_eq!(end_of_epoch(&cluster, first), position - 1);
     assert_eq!(end_of_epoch(&cluster, first - 60), 0);
 }
+
+/// A fetch on another connection stands for the one that a stalled leader answers late.
+#[test]
+#[should_panic(expected = "it sees a truncation")]
+fn known_issue_a_fetch_that_is_half_a_second_late_takes_librdkafka_past_the_end_of_its_epoch() {
+    let cluster = Cluster::start(&[]);
+    let (first, end) = with_two_epochs(&cluster);
+    let (_, told) = ask_as_librdkafka(&cluster, first);
+    let (late, _) = cluster.with_leader(|wire| wire.fetch(end - 1));
+    assert!(told >= end - 1 + late.len() as i64, "it sees a truncation");
+}

@@ -2,6 +2,7 @@
 
 mod deletions;
 mod doubts;
+mod fixed_epochs;
 mod moves;
 mod renumbering;
 

@@ -394,3 +394,12 @@ fn known_issue_many_producers_with_times_in_the_future_shut_out_those_that_were_
     let fate = forget_beside(1..15).send(0, 1);
     assert!(fate != Err(Refusal::MayBeStored), "it is refused until it is restarted");
 }
+
+#[test]
+fn the_retry_of_a_forgotten_batch_with_a_time_in_the_future_is_not_stored_again() {
+    let mut shard = forget_beside(1..15);
+    shard.declared_ms = u64::MAX / 2;
+    let slices = shard.state.counters.slices;
+    (1..15).for_each(|source| _ = shard.send(source, 0));
+    assert_eq!(shard.state.counters.slices, slices);
+}
