@@ -230,6 +230,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
 - [A partition that a rescale added was born ended](new-partition-is-born-ended.md)
 - [A node that was off while all its peers were replaced ran on alone](node-outlives-all-its-peers.md)
+- [While a node was down, commands put a shard's majority on one rack](node-that-is-down-lets-a-rack-get-a-majority.md)
 - [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
 - [Unused consumer groups never lapsed if their coordinator changed within a week, until no new group fitted](old-groups-never-lapse.md)
 - [An old job's deletions were rejected by its own table](old-jobs-deletions-are-rejected-by-its-own-table.md)

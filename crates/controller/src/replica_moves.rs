@@ -2,7 +2,8 @@
 //!
 //! Every dead replica is replaced at once, unless that would give one rack a majority of its shard.
 //! Other moves are not urgent. They wait until all replicas are alive,
-//! and then run side by side as long as no node takes part in two.
+//! and then run side by side as long as no node takes part in two. They also wait for a node that is
+//! down, if one rack would get a majority without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -127,13 +128,18 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// The same, but only for steps whose nodes are in no other move.
+    /// The same, but only for steps whose nodes are in no other move, and that crowd no rack.
     fn apply_where_free(&mut self, rule: impl Fn(&Self, ShardId, &Placement) -> Option<Placement>) {
         self.apply(|planner, shard, place| {
             let is_free =
                 |step: &Placement| step.replicas.iter().all(|id| !planner.loads[id].is_busy);
-            place.leaving.is_empty().then(|| rule(planner, shard, place))?.filter(is_free)
+            let step = place.leaving.is_empty().then(|| rule(planner, shard, place))?;
+            step.filter(|step| is_free(step) && !planner.begins_to_crowd(place, step))
         });
+    }
+
+    fn begins_to_crowd(&self, place: &Placement, step: &Placement) -> bool {
+        self.catalog.crowds_a_rack(&step.replicas) && !self.catalog.crowds_a_rack(&place.replicas)
     }
 
     /// How many replicas other than `except` share a rack with `node`.
@@ -161,8 +167,14 @@ impl<'a> Planner<'a> {
         // A recovery has taken the votes of the dead, so their return would not help.
         let is_recovered = self.led.get(&shard).is_some_and(|&voters| voters < 3);
         let step = replaced(place, old, new);
-        (is_no_worse || is_recovered || self.is_draining(old) || self.is_spread(&step))
-            .then_some(step)
+        // A node that has only just fallen silent may be restarting.
+        let is_better = |&id: &NodeId| {
+            self.is_usable(id)
+                && !place.replicas.contains(&id)
+                && self.rack_mates(place, old, id) < self.rack_mates(place, old, new)
+        };
+        let is_given_up = || self.is_draining(old) && !self.catalog.nodes.keys().any(is_better);
+        (is_no_worse || is_recovered || self.is_spread(&step) || is_given_up()).then_some(step)
     }
 
     /// Whether a wanted replica may still be copying the shard. A controller that has taken over since the
@@ -211,9 +223,9 @@ impl<'a> Planner<'a> {
     }
 
     /// A shard with too many replicas keeps the best. All of those must be alive.
-    fn narrower(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
-        let surplus = place.replicas.len().saturating_sub(self.wanted_replicas(shard));
-        let mut place = (surplus > 0).then(|| place.clone())?;
+    fn narrower(&self, shard: ShardId, wide: &Placement) -> Option<Placement> {
+        let surplus = wide.replicas.len().saturating_sub(self.wanted_replicas(shard));
+        let mut place = (surplus > 0).then(|| wide.clone())?;
         let was_spread = self.is_spread(&place);
         for _ in 0..surplus {
             let fault = |&id: &NodeId| {
@@ -227,7 +239,7 @@ impl<'a> Planner<'a> {
         let is_healing =
             place.leaving.iter().any(|&id| !self.fresh.contains(&id) && !self.is_draining(id));
         let crowds_a_rack = is_healing && was_spread && !self.is_spread(&place);
-        (is_alive && !crowds_a_rack).then_some(place)
+        (is_alive && !crowds_a_rack && !self.begins_to_crowd(wide, &place)).then_some(place)
     }
 
     fn is_draining(&self, node: NodeId) -> bool {

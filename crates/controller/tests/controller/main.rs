@@ -6,6 +6,7 @@ mod hangs;
 mod large;
 mod large_tasks;
 mod policies;
+mod racks;
 mod restores;
 mod rollouts;
 mod shards;

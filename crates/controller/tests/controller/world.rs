@@ -112,8 +112,13 @@ impl World {
 
     /// The same with any numbers of log nodes and data shards.
     pub fn founded(nodes: u32, shards: u16, workers: usize) -> Self {
-        let founder = |id: u32| format!("{id}=host:{id}@rack-{}", id % 3).parse().unwrap();
-        let founders: Vec<InitialNode> = (1..=nodes).map(founder).collect();
+        Self::on_racks(&Vec::from_iter((1..=nodes).map(|id| id % 3)), shards, workers)
+    }
+
+    /// The same with the rack of each log node.
+    pub fn on_racks(racks: &[u32], shards: u16, workers: usize) -> Self {
+        let founder = |(id, rack)| format!("{id}=host:{id}@rack-{rack}").parse().unwrap();
+        let founders: Vec<InitialNode> = (1..).zip(racks).map(founder).collect();
         let topology =
             tagline_log::Topology { raised_format: 0, ..genesis(&founders, shards, 3).unwrap() };
         let node = |it: InitialNode| {

@@ -26,6 +26,16 @@ impl Catalog {
         (replicas / 2).max(replicas.div_ceil(self.rack_sizes().len().max(1)))
     }
 
+    /// Whether most of `replicas` are on one rack, although the nodes that are not drained could hold
+    /// as many with a minority on each. Nodes that are down count, since they may return.
+    pub fn crowds_a_rack(&self, replicas: &[NodeId]) -> bool {
+        let rack = |id| self.nodes.get(id).map(|node| &node.rack);
+        let held_beside = |id| replicas.iter().filter(|&it| rack(it) == rack(id)).count();
+        let minority = replicas.len() / 2;
+        let room = || self.rack_sizes().values().map(|&size| size.min(minority)).sum::<usize>();
+        replicas.iter().any(|id| held_beside(id) > minority) && room() >= replicas.len()
+    }
+
     fn rack_sizes(&self) -> BTreeMap<&str, usize> {
         let mut sizes = BTreeMap::new();
         for (_, node) in self.nodes.iter().filter(|(id, _)| !self.draining.contains(&id.0)) {

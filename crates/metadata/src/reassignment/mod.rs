@@ -83,6 +83,11 @@ impl Catalog {
             loads.remove(&next);
             chosen.push(next);
         }
+        if self.crowds_a_rack(&chosen) {
+            let reason = "one rack would hold most of a new shard's replicas; start or drain the \
+                          nodes of the other racks that are down";
+            return Err(Rejection::InvalidNode(reason.into()));
+        }
         let offset_floor = self.shards.values().map(|it| it.offset_floor).max().unwrap_or(0);
         let placement = Placement { offset_floor, ..Placement::new(chosen) };
         Ok(Change::NewShard(shard, placement.on_disks(|id| self.nodes[&id].disk)))
