@@ -238,6 +238,11 @@ impl Controller {
     fn judge(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
         let catalog = self.scribe.ahead();
         let may_be_up = |id| !matches!(self.liveness.standing(id), liveness::WorkerState::Down(_));
+        if let &Edit::Drain(id, true) = edit
+            && !self.healer.is_silent(catalog, NodeId(id))
+        {
+            catalog.check_racks_without(NodeId(id))?;
+        }
         catalog.within_format(match edit {
             Edit::RaiseFormat(format) => catalog.raise_format(*format, may_be_up)?,
             _ => catalog.judge(edit)?,

@@ -157,9 +157,13 @@ impl<'a> Planner<'a> {
         best.map(|&(_, id)| id)
     }
 
-    /// A dead replica can only be voted out by a living majority. After a recovery that may be one node.
     fn replacement(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
-        let old = *place.replicas.iter().find(|id| self.dead.contains(id))?;
+        let mut dead = place.replicas.iter().filter(|id| self.dead.contains(id));
+        dead.find_map(|&old| self.replacement_of(old, shard, place))
+    }
+
+    /// A dead replica can only be voted out by a living majority. After a recovery that may be one node.
+    fn replacement_of(&self, old: NodeId, shard: ShardId, place: &Placement) -> Option<Placement> {
         let alive = place.holders().filter(|id| self.fresh.contains(id)).count();
         let has_majority = alive > place.replicas.len() / 2 || self.led.contains_key(&shard);
         let new = self.spare(place, old).filter(|_| has_majority)?;
@@ -247,8 +251,10 @@ impl<'a> Planner<'a> {
     }
 
     fn evacuation(&self, _: ShardId, place: &Placement) -> Option<Placement> {
-        let old = *place.replicas.iter().find(|&&id| self.is_draining(id))?;
-        Some(replaced(place, old, self.spare(place, old)?))
+        let drained = place.replicas.iter().filter(|&&id| self.is_draining(id));
+        let mut steps =
+            drained.filter_map(|&old| Some(replaced(place, old, self.spare(place, old)?)));
+        steps.find(|step| !self.begins_to_crowd(place, step))
     }
 
     fn better_replica(&self, _: ShardId, place: &Placement) -> Option<Placement> {

@@ -59,9 +59,13 @@ impl ReplicaPlacer {
 
     /// Whether shards will stay where they are. A node that has just joined may change that.
     pub fn is_content(&self, catalog: &Catalog) -> bool {
-        let is_given_up =
-            |id| self.silent.get(id).is_some_and(|&rounds| ROUND * rounds > fresh_for(catalog));
-        self.is_content && catalog.nodes.keys().all(|id| self.heard.contains(id) || is_given_up(id))
+        let is_settled = |&id: &NodeId| self.heard.contains(&id) || self.is_silent(catalog, id);
+        self.is_content && catalog.nodes.keys().all(is_settled)
+    }
+
+    /// Whether the node has missed several beats. Just after a takeover it is neither this nor alive.
+    pub fn is_silent(&self, catalog: &Catalog, node: NodeId) -> bool {
+        self.silent.get(&node).is_some_and(|&rounds| ROUND * rounds > fresh_for(catalog))
     }
 
     /// Discards what the last round found, because where shards belong may have changed.

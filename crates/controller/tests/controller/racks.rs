@@ -104,6 +104,32 @@ fn no_shard_is_added_on_two_racks_while_the_third_is_down_and_not_drained() {
     world.edit(addition()).unwrap();
 }
 
+fn five_replicas_on_unequal_racks() -> World {
+    let mut world = World::on_racks(&[0, 0, 0, 1, 1, 2], 6, 0);
+    world.edit(Edit::Configure(vec![Setting::Replicas(5)])).unwrap();
+    world.run(millis(30_000));
+    world
+}
+
+#[test]
+fn a_drain_that_would_put_three_of_five_replicas_on_one_of_three_racks_needs_a_dead_node() {
+    let mut world = five_replicas_on_unequal_racks();
+    assert!(world.edit(Edit::Drain(4, true)).unwrap_err().to_string().contains("would hold most"));
+    world.live_nodes.remove(&NodeId(4));
+    world.run(millis(3000));
+    world.edit(Edit::Drain(4, true)).unwrap();
+    world.run(millis(10_000));
+    assert_eq!(world.catalog.burden(4), 0);
+}
+
+#[test]
+fn a_dead_replica_that_must_wait_for_its_rack_does_not_keep_another_from_being_rebuilt() {
+    let mut world = five_replicas_on_unequal_racks();
+    world.live_nodes.retain(|id, _| ![1, 6].contains(&id.0));
+    world.run(millis(60_000));
+    assert_eq!((exposed(&world.catalog), world.catalog.burden(1)), ([].into(), 0));
+}
+
 /// Nodes die and return while an operator drains them, adds shards and changes the number of replicas.
 fn play(seed: u64) {
     let mut rng = SmallRng::seed_from_u64(seed);

@@ -31,9 +31,8 @@ impl Catalog {
     pub fn crowds_a_rack(&self, replicas: &[NodeId]) -> bool {
         let rack = |id| self.nodes.get(id).map(|node| &node.rack);
         let held_beside = |id| replicas.iter().filter(|&it| rack(it) == rack(id)).count();
-        let minority = replicas.len() / 2;
-        let room = || self.rack_sizes().values().map(|&size| size.min(minority)).sum::<usize>();
-        replicas.iter().any(|id| held_beside(id) > minority) && room() >= replicas.len()
+        replicas.iter().any(|id| held_beside(id) > replicas.len() / 2)
+            && racks_suffice(&self.rack_sizes(), replicas.len())
     }
 
     fn rack_sizes(&self) -> BTreeMap<&str, usize> {
@@ -100,6 +99,24 @@ impl Catalog {
         }
     }
 
+    /// Refuses a drain that would leave three racks or more, of which one must hold most of each shard.
+    /// This is not asked for a node that is down, whose replicas are better rebuilt anywhere than nowhere.
+    pub fn check_racks_without(&self, id: NodeId) -> Result<(), Rejection> {
+        let node = self.nodes.get(&id).filter(|_| !self.draining.contains(&id.0));
+        let Some(node) = node else { return Ok(()) };
+        let (replicas, before) = (self.data_replicas(), self.rack_sizes());
+        let mut after = before.clone();
+        after.entry(&node.rack).and_modify(|size| *size -= 1);
+        after.retain(|_, size| *size > 0);
+        if after.len() < 3 || racks_suffice(&after, replicas) || !racks_suffice(&before, replicas) {
+            return Ok(());
+        }
+        Err(Rejection::InvalidNode(format!(
+            "without node {id}, one rack would hold most of each shard's {replicas} replicas; \
+             first add a node on a smaller rack, or run `tagline settings --replicas 3`"
+        )))
+    }
+
     pub(super) fn forget(&self, id: u32) -> Result<Change, Rejection> {
         let reason = if self.burden(id) > 0 {
             format!("{id} still holds replicas or tasks; `tagline drain {id}` moves them")
@@ -112,4 +129,9 @@ impl Catalog {
         };
         Err(Rejection::InvalidNode(reason))
     }
+}
+
+/// Whether racks of these sizes can hold so many replicas with a minority on each.
+fn racks_suffice(sizes: &BTreeMap<&str, usize>, replicas: usize) -> bool {
+    sizes.values().map(|&size| size.min(replicas / 2)).sum::<usize>() >= replicas
 }
