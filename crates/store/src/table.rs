@@ -83,6 +83,17 @@ impl Section {
     pub fn decode(bytes: &[u8]) -> Option<Vec<Block>> {
         postcard::from_bytes(bytes).ok()
     }
+
+    /// The blocks whose entries lie wholly within the first bytes of a section.
+    pub fn decode_start(bytes: &[u8]) -> Vec<Block> {
+        let (count, mut rest) = postcard::take_from_bytes::<usize>(bytes).unwrap_or_default();
+        let next = |_| {
+            let block;
+            (block, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(block)
+        };
+        (0..count).map_while::<Block, _>(next).collect()
+    }
 }
 
 /// Where a block's slices are.

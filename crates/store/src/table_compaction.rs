@@ -1,7 +1,8 @@
 //! Making one table, a small step at a time, from runs in memory or from other tables.
 //!
 //! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
-//! slices are left out; damaged ones are left out and reported.
+//! slices are left out; damaged ones are left out and reported. Of a damaged section or block, what
+//! lies before its first bad page is kept, since no peer may have those slices either.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -58,6 +59,12 @@ enum Source {
     /// again, which would save a third of its bytes and take longer than all the rest.
     FullRun(Bytes),
     Table(Block, FileName),
+}
+
+/// A piece's packed items. Unless it is whole they break off, perhaps within an item.
+struct LoadedRun {
+    packed: Bytes,
+    is_whole: bool,
 }
 
 pub(super) struct TableCompaction {
@@ -173,10 +180,13 @@ impl TableCompaction {
             let places: Vec<Place> = table.sections.iter().map(|it| table.place_of(it)).collect();
             for (section, bytes) in table.sections.iter().zip(self.fetch(pages, &places)?) {
                 let Section { tenancy, first, last: through, .. } = *section;
-                let Some(blocks) = bytes.as_deref().and_then(Section::decode) else {
-                    let (tags, after) = (section.tags.clone(), first.previous());
-                    losses.push(Loss { tenancy, tags, after, through });
-                    continue;
+                let blocks = match bytes.as_deref().and_then(Section::decode) {
+                    Some(blocks) => blocks,
+                    None => {
+                        let (tags, after) = (section.tags.clone(), first.previous());
+                        losses.push(Loss { tenancy, tags, after, through });
+                        Section::decode_start(&self.intact_start(pages, table.place_of(section))?)
+                    }
                 };
                 for block in blocks {
                     let Block { tag, first, weight, layout, last, .. } = block;
@@ -239,14 +249,14 @@ impl TableCompaction {
         };
         let runs = || {
             chosen.iter().zip(&runs).zip(&trims).map(|((&piece, run), &trimmed)| {
-                (piece, run.as_deref().map(|run| live(piece, trimmed, run)))
+                (piece, run.is_whole, live(piece, trimmed, &run.packed[..]))
             })
         };
-        let moving = runs().filter(|(piece, _)| piece.moves).filter_map(|(_, items)| items);
-        let places: Vec<Place> = moving.flatten().map(|item| item.place).collect();
+        let moving = runs().filter(|(piece, ..)| piece.moves).flat_map(|(.., items)| items);
+        let places: Vec<Place> = moving.map(|item| item.place).collect();
         let mut fetched = self.fetch(pages, &places)?.into_iter();
 
-        for (piece @ &Piece { tenancy, tag, .. }, items) in runs() {
+        for (piece @ &Piece { tenancy, tag, .. }, is_whole, items) in runs() {
             if let Source::FullRun(packed) = &piece.source {
                 self.builder.push_run(tenancy, tag, packed);
                 continue;
@@ -257,7 +267,7 @@ impl TableCompaction {
                 after: first.previous(),
                 through,
             };
-            if let (None, Source::Table(block, _)) = (&items, &piece.source) {
+            if let (false, Source::Table(block, _)) = (is_whole, &piece.source) {
                 self.losses.push(loss(block.first, block.last.stamp));
             }
             // A repair copies its whole range, so whatever in it was not lost is then here twice.
@@ -265,7 +275,7 @@ impl TableCompaction {
             // jump in offsets, which stands for any amount that an earlier repair put in other
             // tables.
             let (mut lost, mut intact_bytes, mut next_offset) = (None::<Loss>, 0, 0);
-            for item in items.into_iter().flatten() {
+            for item in items {
                 let is_far =
                     intact_bytes >= pages.page_bytes.into() || item.mark.offset != next_offset;
                 self.losses.extend(lost.take_if(|_| is_far));
@@ -300,22 +310,34 @@ impl TableCompaction {
         }
     }
 
-    /// Each piece's packed items, or `None` if its block is damaged.
-    fn load_runs(
-        &mut self,
-        pages: &Pages,
-        pieces: &[&Piece],
-    ) -> Result<Vec<Option<Bytes>>, IoFailure> {
+    /// The bytes of a place that lie before its first damaged page.
+    fn intact_start(&mut self, pages: &Pages, place: Place) -> Result<Bytes, IoFailure> {
+        let (mut parts, mut offset, end) = (Vec::new(), place.offset, place.offset + place.len);
+        while offset < end {
+            let next = (offset + 1).next_multiple_of(pages.payload_bytes()).min(end);
+            parts.push(Place { offset, len: next - offset, ..place });
+            offset = next;
+        }
+        Ok(self.fetch(pages, &parts)?.into_iter().map_while(|part| part).flatten().collect())
+    }
+
+    fn load_runs(&mut self, pages: &Pages, pieces: &[&Piece]) -> Result<Vec<LoadedRun>, IoFailure> {
         let place = |piece: &&Piece| match &piece.source {
             Source::Memory(_) | Source::FullRun(_) => None,
             Source::Table(block, file) => Some(block.place_in(*file)),
         };
         let mut blocks =
             self.fetch(pages, &pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
-        let load = |piece: &&Piece| match &piece.source {
-            Source::Memory(packed) | Source::FullRun(packed) => Some(packed.clone()),
-            Source::Table(..) => blocks.next().flatten(),
+        let load = |piece: &&Piece| {
+            let (packed, is_whole) = match &piece.source {
+                Source::Memory(packed) | Source::FullRun(packed) => (packed.clone(), true),
+                Source::Table(block, file) => match blocks.next().flatten() {
+                    Some(packed) => (packed, true),
+                    None => (self.intact_start(pages, block.place_in(*file))?, false),
+                },
+            };
+            Ok(LoadedRun { packed, is_whole })
         };
-        Ok(pieces.iter().map(load).collect())
+        pieces.iter().map(load).collect()
     }
 }

@@ -5,6 +5,7 @@ mod damage;
 mod files;
 mod format;
 mod harness;
+mod index_damage;
 mod model;
 mod reading;
 mod replay;
