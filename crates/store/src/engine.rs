@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tagline_log::{Identity, LogEnd, ShardId, Slice, Spaces, Stamp, StoredSnapshot, Tag};
+use rustc_hash::FxHashSet;
+use tagline_log::{
+    Identity, LogEnd, ShardId, Slice, SliceRange, Spaces, Stamp, StoredSnapshot, Tag,
+};
 
 use super::checkpoint::Checkpointer;
 use super::disk::BallastedDisk;
@@ -220,13 +223,21 @@ impl Store {
     /// Treats a range as lost, since the owner has found slices missing from it. It is reported and
     /// mended like any other damage.
     pub fn condemn(&mut self, id: ShardId, tag: Tag, after: Stamp, through: Stamp) {
+        self.condemn_all(id, [SliceRange { tag, after, through }]);
+    }
+
+    /// The same for many different ranges, with one pass over the damage that is already known.
+    pub fn condemn_all(&mut self, id: ShardId, ranges: impl IntoIterator<Item = SliceRange>) {
         let Some(shard) = self.shards.present.get_mut(&id) else { return };
-        let gap = Gap { tag, after, through }.within(shard.trimmed(tag), Stamp::MAX);
-        if let Some(gap) = gap.filter(|gap| !shard.lasting_gaps().contains(gap)) {
-            shard.inherit_doubt(gap);
-            shard.gaps.push(gap);
-            self.events.push_back(gap.report(id));
-            self.cuts.hasten_cut();
+        let known = FxHashSet::from_iter(shard.lasting_gaps());
+        for SliceRange { tag, after, through } in ranges {
+            let gap = Gap { tag, after, through }.within(shard.trimmed(tag), Stamp::MAX);
+            if let Some(gap) = gap.filter(|gap| !known.contains(gap)) {
+                shard.inherit_doubt(gap);
+                shard.gaps.push(gap);
+                self.events.push_back(gap.report(id));
+                self.cuts.hasten_cut();
+            }
         }
     }
 

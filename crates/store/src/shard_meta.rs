@@ -94,7 +94,7 @@ impl RaftLog {
 }
 
 /// Slices of a tag, above `after` and at or below `through`, that this disk has lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Gap {
     pub tag: Tag,
     pub after: Stamp,

@@ -1,9 +1,9 @@
 //! What happens when bytes that were synced change.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tagline_log::{LogEnd, ShardId, Slice};
+use tagline_log::{LogEnd, ShardId, Slice, SliceRange, Stamp};
 use tagline_store::*;
 
 use crate::harness::{Harness, SHARD, damage, entry, identity, slice, tag};
@@ -406,4 +406,19 @@ fn writes_from_after_a_loss_are_not_replayed_on_top_of_a_backup_of_the_lost_ones
     let backed_up = [entry(1, 1, "one"), entry(1, 2, "lost"), entry(1, 3, "later")];
     assert_eq!(recovered.entries, backed_up);
     assert_eq!(recovered.lost_through, Some(LogEnd { term: 2, index: 5 }));
+}
+
+/// A deferred copy does this on the node's own thread. It takes a fraction of a second, and would take
+/// many minutes with a pass over the known damage for each tag.
+#[test]
+fn half_a_million_tags_are_condemned_in_one_pass_and_each_only_once() {
+    const TAGS: u32 = 500_000;
+    let mut rig = Harness::on(&MemoryDisk::new(0));
+    rig.write(&[(tag(0), 10)]);
+    let range = |nth| SliceRange { tag: tag(nth), after: Stamp(1), through: Stamp(2) };
+    let began = Instant::now();
+    let ranges = (0..TAGS).map(range).inspect(|_| assert!(began.elapsed().as_secs() < 60));
+    rig.store.condemn_all(SHARD, ranges.clone().step_by(2));
+    rig.store.condemn_all(SHARD, ranges);
+    assert_eq!(rig.store.usage().damaged_ranges, u64::from(TAGS));
 }
