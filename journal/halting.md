@@ -55,7 +55,7 @@ leader's entry fixes the index, and it appends one only if something has happene
 
 The test that forges entries first failed with replicas that differed. The guess was an entry that had lost its data, and passed for the
 empty one that begins a term. That gap was real and is closed, but it was not the cause: the test had also forged the state that a peer sent, and the
-digest had caught that. States and copied slices have no checksum from end to end. A wrong state shows in a later digest, and a wrong slice does not.
+digest had caught that. States and copied slices have no checksum from end to end. A wrong state shows in a later digest, and a wrong slice does not. Copied pages have since been given [one for most of their way](bugs/copied-slice-changes-unnoticed.md).
 
 A test with bad entries, power cuts and lost messages at random found a shard that stood still although one replica had a good copy. That one had
 restarted, and did not know that the entry had committed. The halted ones told it their commit index, but its log was too short to match that.

@@ -79,16 +79,19 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A consumer that slept after it was refused was served unchecked](consumer-sleeps-through-its-refusal.md)
 - [A copy of the control shard filled a disk to the brim if that shard held more than the catalog](control-shard-copy-fills-the-disk.md)
 - [What was left after data directories are copied back](copied-back-disks.md)
+- [A slice that changed while it was copied went unnoticed (partly fixed)](copied-slice-changes-unnoticed.md)
 - [What went wrong](copy-of-billing-holds-impressions-past-the-grace.md)
 - [A replica never caught up if its shard's state took a while to cross the link](copy-waits-behind-its-own-snapshots.md)
 - [What went wrong](crash-while-state-moves-drops-charges-from-spend.md)
 - [A leader kept the lead although the only majority that it reached had a hung disk](cut-off-leader-beside-a-hung-disk.md)
 - [A node that was cut off answered 404 for a new job](cut-off-node-answers-404-for-a-new-job.md)
 - [Clicks went unbilled when a rack was cut off](cut-off-rack-loses-no-charge.md)
+- [Giving up an index that is damaged on every replica loses intact records (partly fixed)](damaged-index-loses-intact-records.md)
 - [After a power cut, all three replicas waited for a dead node that had never had a vote](dead-newcomer-stops-the-old-replicas.md)
 - [A dead peer and one slow clock held a shard's time back after a pause](dead-peer-holds-the-time-back-after-a-pause.md)
 - [Debezium's interval was a million times too long](debeziums-interval-is-a-million-times-too-long.md)
 - [A full follower that put off its copy let one failure lose records or stop a shard for good](deferred-copy-loses-records.md)
+- [Putting off the copy of many tags stalled the node](deferred-copy-of-many-tags-stalls-its-node.md)
 - [Timers behind an event that waited for its state all fired in one commit.](deferred-timers-make-a-huge-commit.md)
 - [librdkafka's DeleteRecords kept failing after a change of leader](delete-records-fails-after-a-move.md)
 - [A deleted ACL stayed in force](deleted-acl-stays-in-force.md)
@@ -105,6 +108,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A window's distinct values were one stored value, and each hopping window had a copy](distinct-count-logs-its-whole-set-at-each-commit.md)
 - [The distinct values of a large key made large commits](distinct-values-of-a-large-key.md)
 - [A replica whose state has diverged serves wrong answers until digests are compared](diverged-replica-serves.md)
+- [A drain gave one of three racks the majority of every shard](drain-gives-one-rack-every-majority.md)
 - [Draining a dead node waited for `--heal-after`](drain-of-a-dead-node-waits-for-heal-after.md)
 - [Dropping an idle timeout gave one table another's entries](dropping-an-idle-timeout-mixes-up-state.md)
 - [Each upsert logged all earlier rows of its key again](each-upsert-rewrites-all-earlier-rows-of-its-key.md)
@@ -265,8 +269,8 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A stranger could test guesses at a password offline](password-is-guessed-offline.md)
 - [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
 - [A payment waits too long beside a cut link](payment-waits-beside-a-cut-link.md)
-- [A replica takes over 30 s to catch up during rescales (open)](peers-refuse-a-copy-during-rescales.md)
 - [Behind a pooler, a busy sink missed that Postgres had lost commits](pooler-hides-lost-commits.md)
+- [A replica took over 30 s to catch up during rescales (partly fixed)](peers-refuse-a-copy-during-rescales.md)
 - [Behind PgBouncer, upserts kept a column's old type](pooler-keeps-a-columns-old-type.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [A product of wide decimals rejected small amounts](product-of-wide-decimals-rejects-small-amounts.md)
@@ -355,6 +359,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A gap in offsets misled consumers](sarama-skips-new-records-after-a-restore.md)
 - [A script with a refused SELECT started its job](script-with-a-refused-select-starts-its-job.md)
 - [Scrubbing checked the page cache, and not the disk](scrubbing-reads-the-page-cache.md)
+- [A dead replica that could not be replaced kept a second one from being rebuilt](second-dead-replica-is-never-rebuilt.md)
 - [A second newcomer hid a full spare](second-newcomer-hides-a-full-spare.md)
 - [A second call of `rejects` silenced the first](second-rejects-call-silences-the-first.md)
 - [What went wrong](second-repartition-charges-old-input-again.md)

@@ -31,10 +31,11 @@ A [trial](../bugs/diverged-replica-serves.md) was built earlier and failed, and 
 
 Every page on both disks, and every frame between them, has a checksum. So a copied slice can change only in a node's memory, which is the fault above, and which the guarantees assume away.
 A checksum that is stored with each slice would narrow that, and was not tried. Nor was a way for a halted replica to take back slices that it has copied.
+A copied page has since been given [a checksum of its own](../bugs/copied-slice-changes-unnoticed.md).
 
 ## An index that is damaged on every replica
 
-This is still open, and nothing was tried. The intact slices could be found only by parsing segments without their index, and a table's moved slices have no headers to parse.
+This has since been [fixed in part](../bugs/damaged-index-loses-intact-records.md). The intact slices could be found only by parsing segments without their index, and a table's moved slices have no headers to parse.
 It takes the same range damaged on every replica, and an operator's confirmation. [Failed reads](../bugs/passing-read-errors-destroy-intact-records.md) no longer lead to it.
 
 ## A click that was stored twice, and a reading that ended out of range

@@ -29,7 +29,8 @@ pub struct Tuning {
     pub apply_job_bytes: usize,
     /// How much one read of the store returns.
     pub page_bytes: usize,
-    /// How fast the node serves history to peers that catch up and to readers of followers.
+    /// How fast the node serves history to backups and to readers of followers. It is also the most
+    /// that the node copies from its peers, beyond twice what their shards grow by.
     pub replay_bytes_per_second: u64,
     /// A node that writes this much is not taken for degraded, however it compares with its peers.
     pub busy_bytes_per_second: u64,

@@ -238,6 +238,22 @@ pub(crate) struct CopiedPage {
     /// The trim point of each tag of which the sender has left slices out.
     #[serde(with = "tagline_log::FieldSince::<21>")]
     pub trims: Vec<(Tag, Stamp)>,
+    /// Taken as the sender's read ends, and checked just before the import. So it covers the time
+    /// in queues and relays, where the checksums of disks and frames do not reach.
+    #[serde(with = "tagline_log::FieldSince::<21>")]
+    pub checksum: Option<u32>,
+}
+
+impl CopiedPage {
+    /// Covers the slices, and what the page says of those that it leaves out.
+    pub fn content_checksum(&self) -> u32 {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        let heads = self.slices.iter().map(|it| (it.tag, it.shard, it.mark, it.data.len()));
+        let outline = (Vec::from_iter(heads), self.through, &self.trims);
+        digest.update(&tagline_log::format::encode(&outline));
+        self.slices.iter().for_each(|slice| digest.update(&slice.data));
+        digest.finalize() as u32
+    }
 }
 
 /// The parts of the `raft` crate's message that we use, in our own encoding.

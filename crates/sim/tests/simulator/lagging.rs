@@ -119,6 +119,45 @@ fn a_copy_with_many_requests_out_turns_to_another_peer_when_its_source_is_cut_of
     catches_up_despite(20_000, 256, 30, 80, Some(|stage| stage.cut(NODES[1], NODES[2])));
 }
 
+#[test]
+fn a_copy_gains_on_a_shard_that_grows_faster_than_its_peers_may_serve_readers() {
+    let mut stage = Stage::around(World::full_size(Shape { nodes: 3, shards: 1, replicas: 3 }, 1));
+    stage.retune(Tuning { replay_bytes_per_second: 16 << 10, ..Tuning::tiny() });
+    let writer = stage.writer(HOME);
+    let work_for = |stage: &mut Stage, ticks: u32| {
+        for _ in 0..ticks {
+            stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 1000)]);
+            stage.run_for(ms(10));
+        }
+    };
+    work_for(&mut stage, 300);
+    stage.isolate(NODES[2]);
+    work_for(&mut stage, 300);
+    stage.heal();
+    work_for(&mut stage, 1500);
+    assert!(stage.coverage().count("catching up from a snapshot") > 0);
+    assert_eq!(lagging(&stage), []);
+}
+
+/// The largest window is 128 KiB here, and the shard grows by several times that during each read.
+#[test]
+#[should_panic(expected = "the replica has not caught up")]
+fn known_issue_a_copy_never_gains_on_a_shard_that_outgrows_its_largest_window() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(1500)));
+    stage.isolate(NODES[2]);
+    for tick in 0..4000 {
+        if tick == 100 {
+            stage.heal();
+        }
+        stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 4000)]);
+        stage.run_for(ms(10));
+    }
+    assert!(stage.coverage().count("catching up from a snapshot") > 0);
+    assert!(!lagging(&stage).contains(&NODES[2]), "the replica has not caught up");
+}
+
 /// A group of five whose last node has just been offered a snapshot, and has copied nothing of it.
 fn group_with_a_copy_beginning() -> Stage {
     let mut stage = Stage::group(5);

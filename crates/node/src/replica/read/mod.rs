@@ -85,6 +85,7 @@ impl Replica {
         );
     }
 
+    /// The peer [paces](crate::catch_up_throttle) its copy. A fixed limit here would let the shard outgrow it.
     pub(crate) fn serve_copy(
         &mut self,
         peer: NodeId,
@@ -102,7 +103,7 @@ impl Replica {
         let has_all = is_trusted && self.state.last_stamp >= through;
         // A store that has lost track may have lost its ballot too. It then has a new id.
         let is_named = self.logged_disks().upcoming.counts(cx.me, self.disk);
-        if !has_all || !is_named || cx.replay_allowance_bytes <= 0 {
+        if !has_all || !is_named {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
         let (mut trims, tells_of_trims) = (Vec::new(), cx.topology.format() >= 21);
@@ -154,19 +155,20 @@ impl Replica {
             }
             (ReadPurpose::Copy(peer, id, trims), Event::Read { result, .. }) => {
                 let page = result.and_then(|page| self.refuse_holes(page, cx)).ok().map(|page| {
-                    let bytes: usize = page.slices.iter().map(|slice| slice.weight()).sum();
-                    cx.replay_allowance_bytes -= bytes as i64;
                     let applied = self.newest_effect();
                     let shard_bytes = self.state.counters.weight();
                     let is_strained = cx.copy_pacer.serve(cx.ticks);
-                    CopiedPage {
+                    let mut page = CopiedPage {
                         slices: page.slices,
                         through: page.through,
                         applied,
                         shard_bytes,
                         is_strained,
                         trims,
-                    }
+                        checksum: None,
+                    };
+                    page.checksum = (cx.topology.format() >= 21).then(|| page.content_checksum());
+                    page
                 });
                 self.send(peer, Message::Copied { id, page }, cx);
             }

@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 
 use raft::eraftpb::{self, MessageType};
 use tagline_log::shard::ShardState;
-use tagline_log::{LogEnd, NodeId, Slice, Stamp, StoredSnapshot, Tag};
+use tagline_log::{LogEnd, NodeId, Slice, SliceRange, Stamp, StoredSnapshot, Tag};
 use tagline_store::WriteSeq;
 
 use self::slow_links::PageRequests;
@@ -274,6 +274,10 @@ impl Replica {
 
     pub(crate) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
         let Some(page) = page else { return self.copier.fail(id) };
+        if page.checksum.is_some_and(|it| it != page.content_checksum()) {
+            tracing::error!(shard = %self.shard, "a copied page has changed on its way; some node's memory may be bad");
+            return self.copier.fail(id);
+        }
         let Some((at, _)) = self.copier.finish(id) else { return };
         self.copier.requests.note_page();
         let is_repair = self.copier.wants[at].damaged_after.is_some();
@@ -347,11 +351,9 @@ impl Replica {
         tracing::warn!(shard = %self.shard, "commits need this replica, so it copies old records later");
         wants.retain(|want| want.damaged_after.is_some());
         requests.end_all();
-        for (tag, _, last) in offer.state.tags.extents() {
-            if let Some(&after) = deferred.get(&tag) {
-                cx.store.condemn(self.shard, tag, after, last);
-            }
-        }
+        let rest =
+            |(tag, _, through)| Some(SliceRange { tag, after: *deferred.get(&tag)?, through });
+        cx.store.condemn_all(self.shard, offer.state.tags.extents().filter_map(rest));
         offer.noting_cut = Some(cx.store.request_cut());
         self.set_deferred_copy(true, cx);
     }
