@@ -242,3 +242,40 @@ fn a_follower_that_is_not_heard_does_not_take_itself_for_ready() {
     stage.heal();
     stage.wait_for("it to be ready", |it| role(it) == Role::Follower);
 }
+
+#[test]
+#[should_panic(expected = "the lead is still handed over in vain")]
+fn known_issue_a_preferred_leader_with_cut_links_causes_elections_for_as_long_as_they_are_cut() {
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    for &peer in &NODES[2..] {
+        stage.cut(NODES[0], peer);
+        stage.cut(peer, NODES[0]);
+    }
+    let [earlier, later] = [(); 2].map(|()| {
+        for _ in 0..150 {
+            stage.append(writer, ORDERS);
+            stage.run_for(ms(1000));
+        }
+        stage.coverage().count("handing over")
+    });
+    assert!(later == earlier, "the lead is still handed over in vain");
+}
+
+#[test]
+#[should_panic(expected = "a read stays on the slow follower")]
+fn known_issue_a_follower_whose_disk_is_slow_only_on_reads_keeps_its_readers() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    work_for(&mut stage, writer, ms(3000));
+    let last = stage.save(writer, ORDERS);
+    stage.slow_reads(NODES[2], ms(500));
+    let (reader, through) = (stage.user(), Some(last.stamp));
+    let spec = ReadSpec { through, source: Source::Follower, ..ReadSpec::new([ORDERS]) };
+    let spec = ReadSpec { window_bytes: 256, ..spec };
+    let reads = [(); 8].map(|()| stage.client(reader).read(spec.clone()));
+    stage.run_for(ms(20_000));
+    let have_ended = reads.map(|read| stage.seen(read).last() == Some(&last));
+    assert!(have_ended.contains(&true));
+    assert!(!have_ended.contains(&false), "a read stays on the slow follower");
+}

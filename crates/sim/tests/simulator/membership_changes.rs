@@ -113,6 +113,19 @@ fn a_new_shard_starts_although_a_founder_has_died() {
 }
 
 #[test]
+#[should_panic(expected = "the new shard waits for an operator")]
+fn known_issue_a_new_shard_does_not_start_if_one_founder_dies_and_another_restarts() {
+    let (mut stage, _) = trio_and_a_spare();
+    add_shard(&mut stage);
+    stage.destroy(NODES[0]);
+    stage.restart(NODES[1], |_| {});
+    NODES[1..4].iter().for_each(|&node| stage.offer_topology(node));
+    stage.run_for(ms(30_000));
+    assert!(NODES[1..3].iter().all(|&node| stage.replica(node, NEW).is_some()));
+    assert!(stage.leader(NEW).is_some(), "the new shard waits for an operator");
+}
+
+#[test]
 fn a_founder_that_restarts_on_a_disk_from_before_the_shard_does_not_found_it_again() {
     for is_wiped in [false, true] {
         let ((mut stage, _), [keeper, forgetful, laggard, ..]) = (trio_and_a_spare(), NODES);
