@@ -20,4 +20,4 @@ and `a_normal_stream_that_alone_is_too_much_gets_the_whole_log_and_delays_urgent
 **Cost.** Throughput is the same: the case's longest wait was 15.1 s before, and is 14.4 s. State is held, and `no_impression` rows and idle timeouts wait, for as much longer as the overload lasts, and 2.5 s more.
 So state grows at the rate of the input meanwhile.
 
-**Limit.** A node sees a backlog inside a producer only by its Kafka timestamps. If those stand still, and commits take under a second, `grace` must cover that backlog.
+**Limit.** A node can only infer a backlog inside a producer, and [misses some](idempotent-impressions-wait-past-the-grace.md). `grace` must cover those.

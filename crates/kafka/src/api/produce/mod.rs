@@ -143,7 +143,7 @@ async fn submit(
         let now = Instant::now();
         for batch in batches.iter().filter(|it| it.is_input) {
             let timestamp_ms = batch.plausible_ms.unwrap_or(batch.max_timestamp_ms);
-            caller.backlog.lock().note_batch(now, batch.tag, timestamp_ms);
+            caller.backlog.lock().note_batch(now, batch.tag, timestamp_ms, batch.count);
         }
         let is_mixed = caller.most_urgent.load(Relaxed) < priority as u8;
         let submission = Submission {
