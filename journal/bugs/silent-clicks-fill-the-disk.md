@@ -17,12 +17,11 @@ Earlier versions looked only at the leader's disk, so input could fill followers
 
 **Limits.** The room is finite. Once markers are refused too, or a partition has spent its allowances before the watermark has moved far enough, an operator must make room. A new leader starts with fresh allowances.
 
-**Billing's clicks now need no allowance.** They are [kept open](young-state-fills-the-disk-for-good.md) for as long as space is only low, which is ten times the room, and can use again whatever retention frees.
-
 **Why no fix is possible for the rest** (`known_issue_a_silent_partition_is_refused_again_once_it_has_spent_its_room`). A producer that comes back sends its backlog in order, and no state may go until that has moved the watermark.
 Each record that is acknowledged must be kept for its stream's retention, since other consumers may need it. So for any room there is a backlog that does not fit. Deleting read input early would trade this stop for a loss of acknowledged records.
 
 **The cases' workloads.** For a while both had a grace of 2 s and paused between bursts, so that young state never filled the disks. They now have no pauses, and a grace of 30 s.
 Their first workloads had short ids and large unused fields. Those were run again, and no longer fill a disk, because billing now reads on beside a silent partition.
 
-The fix that gave clicks more room [was taken out again](young-state-fills-the-disk-for-good.md#the-fix-was-taken-out-again), and with it went the harder workloads of both cases.
+The fix that gave clicks more room [was taken out again](young-state-fills-the-disk-for-good.md#the-fix-was-taken-out-again). Both cases keep the harder workloads, and have the easier ones with `--aged`.
+With the harder ones, `silent-clicks-fill-the-disk` held. In `silent-clicks-partition-locks-out-its-producers` the click was charged, but impressions stayed refused, which is that open bug.

@@ -32,3 +32,9 @@ So nothing may go until those clicks are stored, and for any disk there is a rat
 An independent test of it on 2027-01-09 found that it loses charges. Its case is `refused-impressions-fall-below-the-floor`, in which 489 of 8,118 clicks went unbilled, and none without the fix.
 Impressions aged and were let go while the log refused others. That raised the floor above the refused ones, which then counted as old. A stop that loses nothing is better, so the bug is open again.
 Leaving those spells out of the floor's reckoning has not been tried.
+
+## Why age does not run again when the overload has ended
+
+Another cure would let age run on full disks once no producer has been refused for a while. It was considered, and not built, because it can lose charges.
+A refused producer may wait for any time before it tries again, so silence does not show that nothing waits. A new leader does not know what the old one refused either.
+A refused click's impression would then age out, or a refused impression would fall below the floor. Both break rule 6, and the stop loses nothing.
