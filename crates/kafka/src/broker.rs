@@ -110,9 +110,7 @@ impl Broker {
 
     /// Tells the node that producers of the streams with these spaces are kept waiting.
     pub(crate) fn pause_age(&self, spaces: &[u32]) {
-        let catalog = self.catalog();
-        let jobs = catalog.jobs.values().filter(|job| spaces.iter().any(|&it| job.may_join(it)));
-        let clocks = Vec::from_iter(jobs.map(|job| job.ticks().space()));
+        let clocks = self.catalog().clocks_awaiting(spaces);
         if !clocks.is_empty() {
             let (link, _) = &mut *self.age_link.lock();
             link.push(Request::PauseAge(clocks));

@@ -43,8 +43,9 @@ pub enum Request {
     /// response, or for the next tick.
     DeferAnswer(RequestId),
     /// Says that producers are kept waiting in front of the log. For a few seconds, the node answers the
-    /// [ticks](crate::Tick) of these spaces as if it refused them. Only the node's own process sends it,
-    /// so it is never encoded, and works in any format.
+    /// [ticks](crate::Tick) of these spaces as if it refused them. The node's own process does not encode it,
+    /// and so can send it in any format. From a user who has logged in, only the last space counts. It must be
+    /// a stream's, and the node finds that stream's jobs.
     #[serde(with = "VariantSince::<21>")]
     PauseAge(Vec<u32>),
 }

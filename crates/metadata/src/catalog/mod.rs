@@ -200,6 +200,12 @@ impl Catalog {
         self.input_priority(stream).is_some()
     }
 
+    /// The spaces of the ticks of all jobs that [may join](Job::may_join) a stream with one of these spaces.
+    pub fn clocks_awaiting(&self, spaces: &[u32]) -> Vec<u32> {
+        let jobs = self.jobs.values().filter(|job| spaces.iter().any(|&it| job.may_join(it)));
+        jobs.map(|job| job.ticks().space()).collect()
+    }
+
     /// The stream's priority, if a job reads it.
     pub fn input_priority(&self, stream: &Stream) -> Option<Priority> {
         let uses =
