@@ -12,4 +12,18 @@ The case at first demanded every charge at a grace of 10 s, and then allowed onl
 The case should run with `partitioner=crc32`, and go by the gap between the two log times.
 
 The same review then ran it on three nodes, once each. With `crc32`, as the producers use, none of 41,900 clicks went unbilled. With the default partitioner, 4,228 of 41,850 did.
-So placement changes the result, and **this is an open bug.** It has not been traced, and no fix has been tried.
+So placement changes the result, and **this is an open bug.**
+
+## The cause, and why it stays
+
+**Cause.** It is rule 6's exception. If producers use the job's partitioner, a stalled partition is also its ids' own partition. That gets no newer impression, so its floor stays below the stalled ones.
+With another partitioner, those ids belong to partitions that go on getting impressions from elsewhere. After `attribution + grace`, their floors pass the stalled impressions, which then count as old.
+So placement decides which events stall. Given the same stalled events, it changes no charge, as `the_same_stalled_events_get_the_same_charges_wherever_they_are_sent` shows.
+
+**What was tried.** An impression was exempted from the floor if it was later than all others from the partition that it had been sent to. Every stalled click was then charged.
+But 199 impressions that were sent again to the stalled partition were charged twice, so the change was dropped. `old_input_that_is_sent_again_to_a_stalled_partition_is_not_charged_again` now guards against it.
+
+**Why no fix is possible.** A stalled impression and a resent one can have the same partition, `ts` and log time. Only a record of every id that was ever dropped tells them apart, and that has no bound.
+One floor for all partitions would make the partitioners alike, but only by losing these charges with all of them. Set `partitioner` to the producers' own, or let `grace` cover the stall.
+
+**Test.** `known_issue_a_stalled_partition_costs_no_charge_whatever_the_producers_partitioner`, in `crates/billing/tests/placement.rs`.

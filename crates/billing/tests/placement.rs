@@ -225,3 +225,66 @@ fn a_move_ends_though_many_ids_have_both_an_impression_and_a_click_that_misses_i
     (0..2_000).for_each(|_| _ = job.step());
     assert!(!job.is_rescaling());
 }
+
+fn show_and_click(job: &mut Rehearsal, id: i64, partition: u32) {
+    let ts = START + id * STEP_MS;
+    let event = json!({"impression_id": id, "click_id": "c", "advertiser": 1, "cpc": 1, "ts": ts});
+    ["impressions", "clicks"].into_iter().for_each(|it| send(job, it, partition, &event));
+}
+
+fn partition_of(partitioner: Partitioner, id: i64) -> u32 {
+    partitioner.partition(id.to_string().as_bytes(), PARTITIONS)
+}
+
+const STALL_IDS: i64 = 400;
+
+/// 80 s of pairs, in which those that `stalled` puts in partition 0 are not sent. Gives their ids.
+fn stall(job: &mut Rehearsal, placer: Partitioner, stalled: Partitioner) -> Vec<i64> {
+    let mut kept = Vec::new();
+    for id in 0..STALL_IDS {
+        heartbeats(job, START + id * STEP_MS);
+        match partition_of(stalled, id) {
+            0 => kept.push(id),
+            _ => show_and_click(job, id, partition_of(placer, id)),
+        }
+        if id % 5 == 4 {
+            job.run();
+            job.pass_age(Duration::from_secs(1));
+        }
+    }
+    kept
+}
+
+/// The ids that are charged once the stalled pairs have been sent too.
+fn charged_after_stall(placer: Partitioner, stalled: Partitioner) -> BTreeSet<String> {
+    let mut job = start(Partitioner::Murmur2, 4);
+    for id in stall(&mut job, placer, stalled) {
+        show_and_click(&mut job, id, partition_of(placer, id));
+    }
+    job.take::<Value>("charges").iter().map(|row| row["impression_id"].to_string()).collect()
+}
+
+#[test]
+fn the_same_stalled_events_get_the_same_charges_wherever_they_are_sent() {
+    let [first, second, third] =
+        Partitioner::ALL.map(|placer| charged_after_stall(placer, Partitioner::Crc32));
+    assert!(first.len() > 300 && first == second && first == third);
+}
+
+#[test]
+fn old_input_that_is_sent_again_to_a_stalled_partition_is_not_charged_again() {
+    let mut job = start(Partitioner::Murmur2, 4);
+    let kept = stall(&mut job, Partitioner::Crc32, Partitioner::Crc32);
+    assert_eq!(job.take::<Value>("charges").len() + kept.len(), STALL_IDS as usize);
+    (0..STALL_IDS).filter(|id| !kept.contains(id)).for_each(|id| show_and_click(&mut job, id, 0));
+    assert_eq!(job.take::<Value>("charges").len(), 0);
+}
+
+#[test]
+#[should_panic(expected = "the producers' partitioner has cost charges")]
+fn known_issue_a_stalled_partition_costs_no_charge_whatever_the_producers_partitioner() {
+    let [own, other] =
+        [Partitioner::Murmur2, Partitioner::Crc32].map(|it| charged_after_stall(it, it).len());
+    assert_eq!(own, STALL_IDS as usize);
+    assert_eq!(other, own, "the producers' partitioner has cost charges");
+}
