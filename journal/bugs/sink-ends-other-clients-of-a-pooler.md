@@ -6,6 +6,9 @@
 
 **Fix.** A session in a transaction is spared, unless it has or awaits a lock for writing the target or the table of progress.
 
+At first that table was found by `to_regclass`, which needs a right to its schema. An independent test of this fix showed that this stopped a sink whose login has its rights only through `SET role`.
+It is now found in `pg_class` (`test_a_login_that_acts_as_another_role_needs_no_right_of_its_own_to_the_schema`).
+
 **What remains.** A nameless program in the same pool can still be ended while it writes the sink's own table, or if it is lent an idle session at the moment when that is ended.
 Idle sessions must be ended, since a predecessor could otherwise begin a transaction and freeze in it. A name or a Postgres user of its own protects the program. This has no test.
 

@@ -38,6 +38,14 @@ class WaitTest(SinkFixture):
         self.freeze_in_statement()
         self.expect([(1,)])
 
+    def test_a_login_that_acts_as_another_role_needs_no_right_of_its_own_to_the_schema(self) -> None:
+        self.prepare("walled", "n int")
+        self.postgres.sql("CREATE SCHEMA shop; ALTER TABLE walled SET SCHEMA shop")
+        self.postgres.administer(f"CREATE USER porter PASSWORD '{PASSWORD}' NOINHERIT IN ROLE sink; ALTER ROLE porter SET role = sink")
+        self.cluster.run(*self.command(url=self.postgres.url().replace("sink:", "porter:"), table="shop.walled"))
+        self.send((None, {"n": 1}))
+        self.expect([(1,)], "shop.walled")
+
     def test_it_leaves_a_frozen_server_for_the_next_host(self) -> None:
         self.prepare("left_behind", "n int")
         second = Postgres()

@@ -27,7 +27,8 @@ pub const OWN: &str = "p.target = $1::oid AND p.stream = $2";
 const END_SESSIONS: &str = "
     WITH named AS MATERIALIZED (SELECT * FROM pg_stat_activity WHERE application_name = ANY($1)
         AND (xact_start IS NULL OR pid IN (
-            SELECT pid FROM pg_locks WHERE relation IN ($2, to_regclass($3)::oid) AND mode <> 'AccessShareLock')))
+            SELECT pid FROM pg_locks WHERE mode <> 'AccessShareLock'
+            AND relation IN (SELECT oid FROM pg_class WHERE oid = $2 OR relname = $3::name))))
     SELECT pid FROM named WHERE CASE
         WHEN (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
             AND (current_setting('is_superuser')::bool OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
@@ -249,7 +250,7 @@ impl ProgressTable {
         let earlier = self.load(session).await?.into_values().map(|(other, _)| other);
         let earlier = earlier.filter(|it| it.cluster == owner.cluster && it.claim <= owner.claim);
         let names = Vec::from_iter(earlier.map(|it| application_name(it.fence)));
-        let values: [&dyn Parameter; 3] = [&names, &self.target.oid, &self.name];
+        let values: [&dyn Parameter; 3] = [&names, &self.target.oid, &NAME];
         let mut left = session.query_as_login(END_SESSIONS, &values).await?;
         if !left.is_empty() {
             left = session.query(END_SESSIONS, &values).await?;
