@@ -75,6 +75,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A key's events from one partition changed order when they took different ways through a job.](connect-reorders-one-partitions-events.md)
 - [Connect's logical types were stored as other values](connects-logical-types-are-stored-as-other-values.md)
 - [The console hid an unconfirmed lag, and repeated a compacted topic's page](console-hides-doubt-and-repeats-a-page.md)
+- [SQL read some constants as other values](constants-are-read-as-other-values.md)
 - [A consumer was sent back to the end of the partition, and not to the cut, if an outage followed a restore](consumer-skips-after-restore-and-outage.md)
 - [A consumer skipped records after a restore, if it woke before a controller had started](consumer-skips-after-restore-without-controller.md)
 - [A consumer that ran through a restore skipped records with no error](consumer-skips-after-restore.md)

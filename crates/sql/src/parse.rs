@@ -40,7 +40,9 @@ pub(crate) struct Setting {
 }
 
 #[derive(Debug)]
-struct Flink;
+struct Flink {
+    is_lenient: bool,
+}
 
 impl Dialect for Flink {
     fn is_identifier_start(&self, first: char) -> bool {
@@ -53,6 +55,18 @@ impl Dialect for Flink {
 
     fn supports_filter_during_aggregation(&self) -> bool {
         true
+    }
+
+    /// Otherwise `k 'a'`, which lacks an operator or has an unknown prefix, would be the column `k`.
+    fn supports_string_literal_column_alias(&self, follows_as: bool) -> bool {
+        follows_as || self.is_lenient
+    }
+
+    /// Elsewhere `ISNULL` and `NOTNULL` are tests, so they must not pass for names.
+    fn is_select_item_alias(&self, follows_as: bool, word: &Keyword, parser: &mut Parser) -> bool {
+        let text = parser.get_current_token().to_string().to_ascii_uppercase();
+        let is_test = !self.is_lenient && matches!(&*text, "ISNULL" | "NOTNULL");
+        follows_as || !is_test && self.is_column_alias(word, parser)
     }
 
     fn supports_table_versioning(&self) -> bool {
@@ -83,18 +97,44 @@ pub(crate) fn with_line_feeds(text: &str) -> String {
     Regex::new(parts).expect("the pattern is sound").replace_all(text, mended).into()
 }
 
-fn tokenize(text: &str, skips_hints: bool) -> Result<Vec<TokenWithSpan>> {
-    let mut tokens = (Tokenizer::new(&Flink, text).tokenize_with_location())
+fn tokenize(text: &str, is_lenient: bool) -> Result<Vec<TokenWithSpan>> {
+    let mut tokens = (Tokenizer::new(&Flink { is_lenient }, text).tokenize_with_location())
         .or_else(|error| refuse(Span::new(error.location, error.location), error.message))?;
     for TokenWithSpan { token, span } in &tokens {
-        if !skips_hints
+        if !is_lenient
             && matches!(token, Token::Whitespace(Whitespace::MultiLineComment(it)) if it.starts_with('+'))
         {
             return refuse(*span, "a hint is not supported; a table's options go in its WITH");
         }
     }
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    if !is_lenient {
+        tokens.windows(2).try_for_each(|pair| check_constant(&pair[0], &pair[1]))?;
+    }
     Ok(tokens)
+}
+
+/// Refuses a constant that would get another value than it seems to have. `sqlparser` ends one where it can read
+/// no further, and takes the rest for the name of its column.
+fn check_constant(first: &TokenWithSpan, next: &TokenWithSpan) -> Result<()> {
+    let advice = match (&first.token, &next.token) {
+        (Token::Number(..), Token::Word(word))
+            if first.span.end == next.span.start && word.quote_style.is_none() =>
+        {
+            "a number is written like 1000, 1.5 or 1e3, and needs a space before a word"
+        }
+        (Token::SingleQuotedString(_), Token::SingleQuotedString(_)) => {
+            "two texts need a comma between them, or || to join them"
+        }
+        (Token::Word(ty), Token::SingleQuotedString(text))
+            if matches!(ty.keyword, Keyword::DECIMAL | Keyword::DEC | Keyword::NUMERIC)
+                && text.parse::<i64>().is_err() =>
+        {
+            "this type has no digits after its point; write the number alone, as in 0.25"
+        }
+        _ => return Ok(()),
+    };
+    refuse(first.span.union(&next.span), advice)
 }
 
 /// Whether a shell has read whole statements, and need not ask for another line.
@@ -106,11 +146,11 @@ pub fn is_complete(text: &str) -> bool {
 }
 
 /// Each statement, with its place.
-pub(crate) fn parse(text: &str, skips_hints: bool) -> Result<Vec<(Statement, Span)>> {
-    let tokens = tokenize(text, skips_hints)?;
+pub(crate) fn parse(text: &str, is_lenient: bool) -> Result<Vec<(Statement, Span)>> {
+    let tokens = tokenize(text, is_lenient)?;
     let statements = tokens.split(|it| it.token == Token::SemiColon).filter(|it| !it.is_empty());
     let span_of = |tokens: &[TokenWithSpan]| tokens[0].span.union(&tokens[tokens.len() - 1].span);
-    statements.map(|tokens| Ok((parse_tokens(tokens)?, span_of(tokens)))).collect()
+    statements.map(|tokens| Ok((parse_tokens(tokens, is_lenient)?, span_of(tokens)))).collect()
 }
 
 /// The part of `text` that is at this place.
@@ -122,7 +162,7 @@ pub(crate) fn excerpt(text: &str, span: Span) -> &str {
     &text[offset(span.start)..offset(span.end)]
 }
 
-fn parse_tokens(tokens: &[TokenWithSpan]) -> Result<Statement> {
+fn parse_tokens(tokens: &[TokenWithSpan], is_lenient: bool) -> Result<Statement> {
     let (first, last) = (tokens[0].span, tokens[tokens.len() - 1].span);
     if tokens.len() > MAX_TOKENS {
         return refuse(
@@ -138,7 +178,8 @@ fn parse_tokens(tokens: &[TokenWithSpan]) -> Result<Statement> {
             "this is a typographic quotation mark; write ' around text, and ` around a name",
         );
     }
-    let mut parser = Parser::new(&Flink)
+    let dialect = Flink { is_lenient };
+    let mut parser = Parser::new(&dialect)
         .with_recursion_limit(MAX_NESTING)
         .with_tokens_with_locations(tokens.into());
     let parsed = statement(&mut parser).and_then(|statement| match parser.peek_token().token {

@@ -1,7 +1,7 @@
 //! Scalar functions, by their names.
 
 use super::Typed;
-use super::operators::{Checked, arithmetic, case, compare, uniform, unify};
+use super::operators::{Checked, arithmetic, case, compare, uniform, unify_choices};
 use crate::expr::{Arithmetic, Comparison, Expr, Function, Math, Pattern, Rounding, TextFunction};
 use crate::value::decimal::MAX_PRECISION;
 use crate::value::time::{self, Unit};
@@ -12,7 +12,8 @@ const INT: Type = Type::Integer(32);
 pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
     let math =
         |function| uniform(Function::Math(function), args.clone(), Type::Double, Type::Double);
-    let choice = |function| unify(args.clone()).map(|(args, ty)| Typed::call(function, args, ty));
+    let choice =
+        |function| unify_choices(args.clone()).map(|(args, ty)| Typed::call(function, args, ty));
     match (name, &args[..]) {
         ("COALESCE", [_, ..]) | ("IFNULL", [_, _]) => choice(Function::Coalesce),
         ("GREATEST", [_, ..]) => choice(Function::Greatest),

@@ -29,7 +29,7 @@ impl Typed {
 }
 
 /// Converts all to one type.
-pub(super) fn unify(all: Vec<Typed>) -> Checked<(Vec<Expr>, Type)> {
+fn unify(all: Vec<Typed>) -> Checked<(Vec<Expr>, Type)> {
     let has_instant = all.iter().any(|it| it.ty.is_instant());
     let is_time_as_text =
         |it: &Typed| has_instant && matches!(it.expr, Expr::Literal(Value::Text(_)));
@@ -41,6 +41,19 @@ pub(super) fn unify(all: Vec<Typed>) -> Checked<(Vec<Expr>, Type)> {
     let convert =
         |it: Typed| if is_time_as_text(&it) { it.widen(ty) } else { Ok(it.cast(ty).expr) };
     Ok((all.into_iter().map(convert).collect::<Checked<_>>()?, ty))
+}
+
+/// The same for values of which one is chosen. Beside a date, a text that is only a date is no timestamp.
+pub(super) fn unify_choices(mut all: Vec<Typed>) -> Checked<(Vec<Expr>, Type)> {
+    if all.iter().any(|it| it.ty == Type::Date) {
+        for choice in &mut all {
+            if matches!(&choice.expr, Expr::Literal(Value::Text(it)) if it.len() == "yyyy-MM-dd".len())
+            {
+                *choice = choice.clone().widen(Type::Date).map(|it| Typed::new(it, Type::Date))?;
+            }
+        }
+    }
+    unify(all)
 }
 
 /// A test of values of one type.
@@ -63,7 +76,7 @@ pub(super) fn uniform(function: Function, args: Vec<Typed>, of: Type, result: Ty
 
 /// The result of the first condition that holds, or else the last result.
 pub(super) fn case(conditions: Vec<Typed>, results: Vec<Typed>) -> Checked {
-    let ((results, ty), mut conditions) = (unify(results)?, conditions.into_iter());
+    let ((results, ty), mut conditions) = (unify_choices(results)?, conditions.into_iter());
     let mut args = Vec::new();
     for result in results {
         args.extend(conditions.next().map(|it| it.widen(Type::Boolean)).transpose()?);

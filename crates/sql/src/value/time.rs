@@ -192,6 +192,8 @@ pub(crate) fn strftime_pattern(mut java: &str) -> Result<String, &str> {
         if let Some(quoted) = java.strip_prefix('\'') {
             let (text, rest) = quoted.split_once('\'').filter(|it| !it.0.is_empty()).ok_or(java)?;
             pattern += &text.replace('%', "%%");
+            // Two quotes within quoted text stand for one.
+            pattern.extend(rest.starts_with('\'').then_some('\''));
             java = rest;
             continue;
         }
@@ -207,6 +209,8 @@ pub(crate) fn strftime_pattern(mut java: &str) -> Result<String, &str> {
             "ss" => "%S",
             "SSS" => "%3f",
             _ if first.is_ascii_alphabetic() => return Err(run),
+            // Brackets enclose what is written if the time has it, and a timestamp has all.
+            _ if matches!(first, '[' | ']') => "",
             _ => &escaped,
         };
         java = rest;

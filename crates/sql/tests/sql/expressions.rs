@@ -204,3 +204,20 @@ fn a_pattern_may_be_made_of_a_constant_whose_function_was_corrected() {
     let sql = "CREATE TABLE t (s STRING); SELECT s FROM t WHERE s LIKE CAST(1e7 AS STRING) || '%'";
     assert_eq!(crate::harness::select(sql, &[("t", 0, r#"{"s": "1.0E7!"}"#)]), ["1.0E7!"]);
 }
+
+#[test]
+fn a_text_that_stands_in_for_a_date_is_a_date() {
+    assert_values(&[
+        ("COALESCE(CAST(ts AS DATE), '2027-01-01')", "2024-02-29"),
+        ("CASE WHEN i < 0 THEN CAST(ts AS DATE) ELSE '2027-01-01' END", "2027-01-01"),
+        ("GREATEST(CAST(ts AS DATE), '2027-01-01 10:00:00')", "2027-01-01 10:00:00.000"),
+    ]);
+}
+
+#[test]
+fn a_pattern_for_times_has_quotes_and_brackets_as_in_java() {
+    assert_values(&[(
+        "DATE_FORMAT(ts, 'HH ''o''''clock'''), DATE_FORMAT(ts, 'HH:mm[:ss]')",
+        "22 o'clock|22:59:58",
+    )]);
+}

@@ -259,3 +259,20 @@ fn a_session_is_written_as_soon_as_the_watermark_has_passed_its_end() {
         assert_eq!(contents(job.take_records("r")).concat(), rows, "{ms}");
     }
 }
+
+#[test]
+#[should_panic(expected = "an earlier row was kept as the last")]
+fn known_issue_the_last_row_by_proctime_is_one_that_was_logged_while_clocks_were_ahead() {
+    let mut job = job(
+        "CREATE TABLE t (v INT, arrival AS PROCTIME()); CREATE TABLE kept (n BIGINT PRIMARY KEY, v INT);
+        INSERT INTO kept SELECT n, v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY arrival DESC) AS n FROM t)
+        WHERE n = 1",
+    );
+    for (v, logged) in [(1, 3_600_000), (2, 1_000)] {
+        job.set_log_time(logged);
+        job.send_batch("t", 0, [(None, Some(json!({"v": v}).to_string().as_bytes()))]);
+    }
+    let kept = contents(job.take_records("kept"));
+    assert_eq!(kept.len(), 1);
+    assert_eq!(kept, [r#"{"n":1,"v":2}"#], "an earlier row was kept as the last");
+}
