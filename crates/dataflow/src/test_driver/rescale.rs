@@ -121,6 +121,8 @@ impl Rehearsal {
 
 #[cfg(test)]
 mod tests {
+    use tagline_metadata::HandoverStep::Settled;
+
     use crate::api::{Definition, Job, Sink, Source};
     use crate::plan::JobSpec;
     use crate::test_driver::Rehearsal;
@@ -151,5 +153,29 @@ mod tests {
         assert!(!job.is_rescaling());
         job.send("in", "", &0);
         assert!(job.take::<u32>("out").into_iter().eq(1..=1_002));
+    }
+
+    #[test]
+    #[should_panic(expected = "no entry found for key")]
+    fn known_issue_a_task_whose_log_has_lost_the_end_of_a_finished_rescale_stops_and_says_why() {
+        let define = |job: &mut Job| {
+            let numbers = job.read(Source::<u32>::json("in"));
+            numbers.key_by(u32::clone).shuffled().write(Sink::json("out"));
+        };
+        let spec = JobSpec { partitions: Some(2), tasks: Some(3), ..JobSpec::default() };
+        let mut job = Rehearsal::with(Definition::new("copy", define), &spec).unwrap();
+        (0..20).for_each(|number| job.send("in", &number.to_string(), &number));
+        job.rescale(4).unwrap();
+        job.run();
+        assert!(!job.is_rescaling());
+        let (changelog, mut faults) = (job.wiring.changelog(3), Vec::new());
+        while job.log.get_mut(&changelog).unwrap().slices.pop_back().is_some() {
+            let reader = job.follower(&job.wiring, 3).and_then(|task| job.take_over(task));
+            match reader {
+                Ok(reader) => assert_eq!(reader.task.handover_report().unwrap().step, Settled),
+                Err(fault) => faults.push(fault.to_string()),
+            }
+        }
+        assert!(faults.len() > 1 && faults.iter().all(|it| it.contains("rescale")), "{faults:?}");
     }
 }

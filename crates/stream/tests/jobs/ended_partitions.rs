@@ -72,3 +72,44 @@ fn each_input_that_is_added_beside_ended_partitions_holds_windows_open() {
         }
     }
 }
+
+/// Partition `fast` is at `fast_time` and the other at 1,000, when each of two new ones gets an event at `time`.
+/// Gives how many of those were late, and the counts of the windows.
+fn add_beside(tasks: u32, (fast, fast_time): (u32, Time), time: Time) -> (usize, Vec<usize>) {
+    let define = |job: &mut Job| {
+        let (punctual, late) = read(job, "a").split_late();
+        late.write(Sink::json("late"));
+        let windows = punctual.key_by(u32::clone).tumbling(Duration::from_millis(100));
+        windows.count("n").write(Sink::json("out"));
+    };
+    let mut job = rehearse(define, 2, tasks);
+    send(&mut job, "a", fast, (fast_time, false));
+    send(&mut job, "a", 1 - fast, (1_000, false));
+    let spec = RescaleSpec { input_partitions: Some(4), ..RescaleSpec::tasks(tasks + 2) };
+    job.rescale_with(&spec).unwrap();
+    job.run();
+    job.crash();
+    send(&mut job, "a", 1 - fast, (9_000, false));
+    for record in [(time, true), (9_000, false)] {
+        (2..4).for_each(|partition| send(&mut job, "a", partition, record));
+    }
+    let rows = job.take::<Window<u32, usize>>("out");
+    (job.take_records("late").len(), rows.iter().map(|it| it.value).collect())
+}
+
+#[test]
+#[should_panic(expected = "left: (1, [1])")]
+fn known_issue_an_event_is_punctual_in_a_new_partition_if_it_is_in_the_slowest_old_one() {
+    for (tasks, fast) in [(4, 0), (4, 1), (8, 1), (2, 1), (1, 0)] {
+        assert_eq!(add_beside(tasks, (fast, 5_000), 2_000), (0, vec![2]), "{tasks}, {fast}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: (1, [1])")]
+fn known_issue_an_event_for_a_closed_window_is_late_in_a_partition_that_is_added_beside_an_ended_one()
+ {
+    for (tasks, fast) in [(4, 0), (4, 1), (8, 1), (2, 1), (1, 0)] {
+        assert_eq!(add_beside(tasks, (fast, Time::MAX), 500), (2, vec![]), "{tasks}, {fast}");
+    }
+}

@@ -245,3 +245,23 @@ fn sinks_of_one_stream_in_different_stages_keep_their_order() {
         odd.write(Sink::json("out").keyed_by(|_| "key"));
     });
 }
+
+#[test]
+#[should_panic(expected = "the number of tasks changed the order of tied rows")]
+fn known_issue_tied_rows_of_a_window_that_get_one_key_are_ordered_by_its_tasks() {
+    fn define(job: &mut Job) {
+        let events = job.read(Source::json("in").timed_by(|event: &(u32, Time)| event.1));
+        let rows = events.key_by(|it| it.0).tumbling(Duration::from_secs(1)).count("counts");
+        let (sorted, _) = rows.map(|row| row.key).key_by(|_| 0_u8).shuffled().split_late();
+        sorted.write(Sink::json("out"));
+    }
+    let [few, many] = [1, 12].map(|tasks| {
+        let mut job = rehearse(define, 4, tasks);
+        for time in [500, 5_000] {
+            (0..40).for_each(|key| job.send("in", &key.to_string(), &(key, time)));
+        }
+        job.take::<u32>("out")
+    });
+    assert_eq!((few.len(), many.len()), (40, 40));
+    assert_eq!(few, many, "the number of tasks changed the order of tied rows");
+}
