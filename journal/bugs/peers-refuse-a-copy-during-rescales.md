@@ -16,4 +16,5 @@ The node that copies [allows itself twice the growth](../copy-pacing.md), but it
 
 **Cost.** Several nodes that copy from one source can together take more than 600 MiB a second from it.
 
-**What remains.** With the fix, the cluster of seed 118946836709403 recovers, but its rescale then takes over 30 s. So CI still draws no fresh seeds for `rescale`.
+**What remains.** With the fix, the cluster of seed 118946836709403 recovers, but its rescale then takes over 30 s. CI expects that failure, and still draws no fresh seeds for `rescale`.
+As an experiment, the seed was run with a real node's limit for readers, 600 MiB a second, and passed. So that rescale is held back by the simulator's limit of 4, which was left as it is.
