@@ -9,8 +9,10 @@ use kafka_protocol::messages::describe_groups_response::{DescribedGroup, Describ
 use kafka_protocol::messages::{DescribeGroupsRequest, DescribeGroupsResponse, GroupId};
 use tokio::time::timeout;
 
-use super::{RequestContext, acls};
-use crate::groups::{CoordinatorHandle, GroupView, MemberView};
+use super::{ClientContext, RequestContext, acls};
+use crate::groups::{
+    CoordinatorHandle, GroupView, MemberView, redact_assignment, redact_subscription,
+};
 use crate::response_budget::COPY_PATIENCE;
 
 /// At most what a group's description takes, apart from its members.
@@ -52,11 +54,23 @@ pub async fn serve(
             true => acls::operations_on_group(call.caller, &name),
             false => acls::NOT_ASKED,
         };
-        view.map_or_else(failed, describe)
+        view.map_or_else(failed, |group| describe(group.map(|it| redact(call.caller, it))))
             .with_authorized_operations(operations)
             .with_group_id(name)
     });
     DescribeGroupsResponse::default().with_groups(groups.collect())
+}
+
+/// Leaves out the streams that the members read and the caller may not know of.
+fn redact(caller: &ClientContext<'_>, mut group: GroupView) -> GroupView {
+    let sees_every_stream = caller.may_see("");
+    if group.protocol_type == "consumer" && !sees_every_stream {
+        for member in &mut group.members {
+            member.metadata = redact_subscription(&member.metadata, |it| caller.may_see(it));
+            member.assignment = redact_assignment(&member.assignment, |it| caller.may_see(it));
+        }
+    }
+    group
 }
 
 fn describe(group: Option<GroupView>) -> DescribedGroup {

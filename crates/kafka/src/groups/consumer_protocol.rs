@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 
 /// The topics in a subscription, unless it is malformed.
 pub fn subscribed_topics(subscription: &Bytes) -> Option<BTreeSet<Bytes>> {
@@ -30,6 +30,42 @@ pub fn assigned_partitions<'a>(
     assignments.for_each(|it| _ = take(it.clone()));
     all.retain(|_, partitions| !partitions.is_empty());
     all
+}
+
+/// A subscription with only those of its topics that `is_shown` accepts.
+pub fn redact_subscription(subscription: &Bytes, is_shown: impl Fn(&str) -> bool) -> Bytes {
+    let Some(topics) = subscribed_topics(subscription) else { return Bytes::new() };
+    encode_shown(topics.into_iter().map(|topic| (topic, None)), is_shown)
+}
+
+/// An assignment with only those of its topics that `is_shown` accepts.
+pub fn redact_assignment(assignment: &Bytes, is_shown: impl Fn(&str) -> bool) -> Bytes {
+    if assignment.is_empty() {
+        return Bytes::new();
+    }
+    let topics = assigned_partitions([assignment].into_iter());
+    encode_shown(topics.into_iter().map(|(topic, partitions)| (topic, Some(partitions))), is_shown)
+}
+
+/// Writes version 0 without the assignor's data, since that and the later fields may name topics too.
+fn encode_shown(
+    topics: impl Iterator<Item = (Bytes, Option<BTreeSet<i32>>)>,
+    is_shown: impl Fn(&str) -> bool,
+) -> Bytes {
+    let topics = Vec::from_iter(topics.filter(|it| str::from_utf8(&it.0).is_ok_and(&is_shown)));
+    let mut bytes = Vec::new();
+    bytes.put_i16(0);
+    bytes.put_i32(topics.len() as i32);
+    for (name, partitions) in topics {
+        bytes.put_u16(name.len() as u16);
+        bytes.put_slice(&name);
+        if let Some(partitions) = partitions {
+            bytes.put_i32(partitions.len() as i32);
+            partitions.into_iter().for_each(|it| bytes.put_i32(it));
+        }
+    }
+    bytes.put_i32(0);
+    bytes.into()
 }
 
 fn take_name(rest: &mut Bytes) -> Option<Bytes> {

@@ -19,6 +19,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
+pub use consumer_protocol::{redact_assignment, redact_subscription};
 pub use coordinator::{Coordinator, OFFSET_RETENTION};
 pub use driver::{CoordinatorHandle, Coordinators};
 pub use group::{GroupView, MAX_MEMBERS};

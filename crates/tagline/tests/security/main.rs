@@ -2,6 +2,7 @@
 
 mod command_line;
 mod expiry;
+mod groups;
 mod harness;
 mod http;
 mod jobs;
