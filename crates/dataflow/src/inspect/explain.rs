@@ -1,12 +1,15 @@
 //! Where an output came from. It shares its position with the marker that committed it, so the
 //! marker is the slice with that stamp in a changelog.
 
+use std::time::UNIX_EPOCH;
+
 use serde::Serialize;
 use tagline_log::{Client, Failure, Position, Seek, ShardId, SliceMeta, Tag};
 use tagline_metadata::{Catalog, Job, Stream};
 
 use super::{InspectError, as_text, replay};
 use crate::plan::PlannedJob;
+use crate::replay::FROM;
 use crate::task::{OffsetReader, TaskError};
 
 /// The marker that committed an output.
@@ -41,7 +44,7 @@ pub struct InputRange {
     /// The shard that stores them. A shuffle has offsets of its own on each.
     pub shard: ShardId,
     /// The first offset, unless the marker that knew it has been trimmed, or this is the task's first
-    /// reading of a partition whose beginning has been.
+    /// reading of a partition whose beginning has been, or a replay has passed over that record.
     pub from: Option<u64>,
     /// The offset after the last.
     pub to: u64,
@@ -94,7 +97,8 @@ pub async fn explain(
 }
 
 /// A task begins at the oldest record that is retained, and no marker says which that was. So it is
-/// known to have begun at zero only while nothing has been deleted.
+/// known to have begun at zero only while nothing has been deleted. Nor does a marker say where a
+/// replay stopped passing over the records from before its period.
 async fn doubt_beginnings(
     client: &Client,
     job: &Job,
@@ -105,7 +109,21 @@ async fn doubt_beginnings(
         let first = client.seek(tag.anchor(), tag, Seek::Offset(0)).await?;
         input.from = first.filter(|mark| mark.bytes_before == 0).map(|mark| mark.offset);
     }
+    let Some(start_ms) = replay_start_ms(job) else { return Ok(()) };
+    for input in inputs {
+        let tag = input.partition.and_then(|it| job.tag(&input.input, it));
+        let Some((tag, from)) = tag.zip(input.from) else { continue };
+        let first = client.seek(tag.anchor(), tag, Seek::Offset(from)).await?;
+        if first.is_some_and(|mark| mark.logged_ms < start_ms) {
+            input.from = None;
+        }
+    }
     Ok(())
+}
+
+fn replay_start_ms(job: &Job) -> Option<u64> {
+    let start = humantime::parse_rfc3339_weak(job.plan.release.fixed.get(FROM)?).ok()?;
+    Some(start.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 /// The tasks that may write a partition. If an input is wider than the stream, several may.

@@ -1,5 +1,7 @@
 //! `job state` and `log explain`, on real jobs.
 
+use std::time::{Duration, SystemTime};
+
 use serde_json::{Value, json};
 use tagline_log::Position;
 use tagline_testbed::cluster::{Layout, LocalCluster, Role};
@@ -229,4 +231,20 @@ async fn an_explanation_names_no_record_that_was_deleted_before_the_job_started(
     let marker = job.json(&format!("log explain {}", job.await_output("tallies", 1).await));
     let input = &marker["inputs"][0];
     assert_eq!(json!([input["from"], input["to"]]), json!([null, 3]), "{marker}");
+}
+
+#[tokio::test]
+async fn an_explanation_names_no_record_from_before_a_replays_period() {
+    let job = Job(LocalCluster::start(TAGLINE, &Layout::default()).unwrap());
+    job.run("stream create touches --partitions 1").unwrap();
+    job.run("stream write touches -K : a: b:").unwrap();
+    let from = Some(SystemTime::now() + Duration::from_secs(1));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let params = tagline_stream::Replay { from, ..Default::default() }.params();
+    let from = params.values().next().unwrap();
+    job.run(&format!("job start tally --partitions 1 --param history=1h --from {from}")).unwrap();
+    job.run("stream write touches -K : c:").unwrap();
+    let marker = job.json(&format!("log explain {}", job.await_output("tallies", 1).await));
+    let input = &marker["inputs"][0];
+    assert!(input["to"] == 3 && (input["from"].is_null() || input["from"] == 2), "{marker}");
 }
