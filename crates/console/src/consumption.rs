@@ -81,7 +81,8 @@ pub async fn add_metrics(page: &mut Metrics, console: &Console, visitor: &Princi
     page.gauge("group_lag_records", "Retained records after its committed offsets", lags);
 }
 
-/// The state of each of these partitions whose shard answers.
+/// The state of each of these partitions whose shards answer. The former homes of one that has moved
+/// are asked too, since only they know which of their records have expired.
 pub async fn describe(
     client: &Client,
     catalog: &Catalog,
@@ -89,12 +90,21 @@ pub async fn describe(
 ) -> BTreeMap<Tag, TagInfo> {
     /// A shard refuses a question about very many more.
     const TAGS_PER_QUESTION: usize = 10_000;
-    let mut shards = BTreeMap::<ShardId, Vec<Tag>>::new();
-    tags.into_iter().for_each(|tag| shards.entry(catalog.home(tag)).or_default().push(tag));
+    let mut shards = BTreeMap::<_, Vec<Tag>>::new();
+    for tag in tags {
+        let first_home = (catalog.times_moved(tag) > 0).then(|| tag.anchor());
+        shards.entry((catalog.home(tag), first_home)).or_default().push(tag);
+    }
     let mut questions = Vec::new();
-    for (shard, tags) in shards {
-        questions
-            .extend(tags.chunks(TAGS_PER_QUESTION).map(|it| client.describe(shard, it.to_vec())));
+    for (&(home, first_home), tags) in &shards {
+        for tags in tags.chunks(TAGS_PER_QUESTION) {
+            questions.push(async move {
+                match first_home {
+                    Some(_) => client.survey(tags).await,
+                    None => client.describe(home, tags.to_vec()).await,
+                }
+            });
+        }
     }
     join_all(questions).await.into_iter().flatten().flatten().map(|it| (it.tag, it)).collect()
 }

@@ -1,5 +1,6 @@
 //! Where a partition starts and ends, after deletions, moves, backups and jumps of its offsets.
 
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use kafka_protocol::ResponseError::OffsetOutOfRange;
@@ -188,4 +189,23 @@ fn an_offset_that_was_committed_in_the_last_gap_is_not_given_back_beyond_the_lat
     assert_eq!(cluster.with_leader(|wire| wire.list_offset(LATEST)), 3);
     cluster.with_leader(|wire| wire.produce(batch(&["v"], None)));
     assert_eq!(cluster.with_leader(Wire::committed), Some(7));
+}
+
+#[test]
+fn a_groups_lag_leaves_out_the_records_that_expired_on_a_former_shard() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    let lag = || {
+        let (Wire(mut socket), mut page) = (cluster.connect(0), String::new());
+        let request = b"GET /api/groups HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+        socket.write_all(request).unwrap();
+        socket.read_to_string(&mut page).unwrap();
+        let body = page.split_once("\r\n\r\n")?.1;
+        serde_json::from_str::<serde_json::Value>(body).ok()?["groups"][0]["lag"][TOPIC].as_i64()
+    };
+    let first = cluster.with_leader(|it| it.produce(batch(&["a", "b", "c"], None)));
+    cluster.with_leader(|it| it.commit(&offset_commit(first + 1, String::new())));
+    move_to_new_shard(&cluster, 2);
+    until(|| Ok(lag() == Some(2)));
+    cluster.cli().run(&["stream", "alter", TOPIC, "--retention", "1ms"]).unwrap();
+    until(|| Ok(lag() == Some(0)));
 }
