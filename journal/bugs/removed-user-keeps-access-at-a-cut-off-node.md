@@ -14,5 +14,6 @@ Such a node therefore still takes the old password, and shows its old lists of s
 
 **Test.** `a_removal_is_not_confirmed_while_the_majority_of_a_shard_has_not_heard_of_it`, in `crates/tagline/tests/security/revocations.rs`, and the test in `crates/controller/src/agent/revocations.rs`.
 The case `removed-user-keeps-access-at-a-cut-off-node` tries six ways to records at a single node that is cut off. It holds on the last release too.
+The login itself has the expected failure `known_issue_a_node_that_hears_of_no_removal_accepts_the_user`, in `crates/security/src/authenticator.rs`.
 
 **Cost.** While a shard has lost its majority, these commands report a failure, although every node that can be reached goes by the edit.

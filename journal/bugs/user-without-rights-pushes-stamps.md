@@ -6,4 +6,7 @@
 
 **Test.** `a_user_who_may_read_nothing_cannot_push_stamps_ahead`, in the same file.
 
+**What stays open.** A node cannot tell whether another shard has really reached the stamp that a reader names. It would have to ask every shard, or stamps would have to be signed, and neither was tried.
+A shorter horizon would only make honest readers wait. The expected failure is `known_issue_a_reader_can_push_stamps_ahead_of_every_shard`.
+
 **Cost.** None.

@@ -188,3 +188,28 @@ pub(crate) fn parse_basic(header: &str) -> Option<(String, String)> {
     let text = String::from_utf8(BASE64_STANDARD.decode(encoded.trim()).ok()?).ok()?;
     text.split_once(':').map(|(name, password)| (name.into(), password.into()))
 }
+
+#[cfg(test)]
+mod tests {
+    use tagline_metadata::Change;
+
+    use super::*;
+    use crate::password::hash_password;
+
+    /// The node hears just as little while the control shard is down, and logins must work then.
+    #[tokio::test]
+    #[should_panic(expected = "a removed user logs in")]
+    async fn known_issue_a_node_that_hears_of_no_removal_accepts_the_user() {
+        let secret = Some(hash_password("correct horse"));
+        let ann = Account { name: "ann".into(), secret, grants: Default::default() };
+        let mut catalog = Catalog::default();
+        catalog.apply(&Change::Account(ann.into()));
+        catalog.version = 1;
+        let copies = [(); 2].map(|()| watch::Sender::new(catalog.clone()));
+        let [connected, cut_off] = copies.each_ref().map(|it| Authenticator::new(it.subscribe()));
+        assert!(connected.check("ann", "correct horse").await.is_ok());
+        copies[0].send_modify(|it| it.apply(&Change::AccountGone("ann".into())));
+        assert!(connected.check("ann", "correct horse").await.is_err());
+        assert!(cut_off.check("ann", "correct horse").await.is_err(), "a removed user logs in");
+    }
+}

@@ -276,4 +276,11 @@ mod tests {
         assert_eq!(pushes(&[Grant { right: Right::Write, prefix: "ads.".into() }]), [false; 2]);
         assert_eq!(pushes(&[Grant { right: Right::Read, prefix: "ads.".into() }]), [true; 2]);
     }
+
+    #[test]
+    #[should_panic(expected = "stamps go where no shard has been")]
+    fn known_issue_a_reader_can_push_stamps_ahead_of_every_shard() {
+        let pushed = pushes(&[Grant { right: Right::Read, prefix: "ads.".into() }]);
+        assert_eq!(pushed, [false; 2], "stamps go where no shard has been");
+    }
 }
