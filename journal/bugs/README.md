@@ -122,6 +122,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Events that followed a watermark of `Time::MAX` were taken in an order that depended on timing](events-after-the-end-of-time.md)
 - [A consumer at an expired offset got no error while records that were given up followed the trim](expired-offset-before-a-loss-gives-no-error.md)
 - [An expired last tombstone made consumers loop or stick](expired-tombstone-loops-and-sticks-consumers.md)
+- [`log explain` named records from before a replay's period](explain-names-records-from-before-a-replay.md)
 - [`log explain` named records that the task never read](explain-names-records-that-were-never-read.md)
 - [Failed reads were reported as "no longer retained"](failed-reads-are-called-no-longer-retained.md)
 - [A failed sink marked a stream as its results](failed-sink-marks-a-stream-as-its-results.md)
@@ -154,6 +155,8 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Seven expressions differed from Flink](functions-differ-from-flink-unlisted.md)
 - [Once one producer with timestamps in the future was forgotten, older producers of its user were refused for good](future-timestamps-shut-producers-out.md)
 - [The greatest timestamp was that of a deleted record](greatest-timestamp-is-not-found-after-delete-records.md)
+- [A group's description named a hidden stream](group-description-names-a-hidden-stream.md)
+- [A group's lag counted the expired records of a moved partition](group-lag-counts-expired-records-after-a-move.md)
 - [A group missed partitions that were added during a failover](group-misses-partitions-added-during-a-failover.md)
 - [A node never started the group coordinator of a shard that its catalog did not have yet](groups-cannot-be-listed-after-a-restart.md)
 - [One user's groups could take 512 MiB on every shard, all of it on one node](groups-fill-every-shard.md)
@@ -391,6 +394,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [`shard skip` without `--force` gave up an entry whose good copy was on a node that was cut off](skip-gives-up-an-acknowledged-entry.md)
 - [A follower with a slow disk was taken for absent in a new term](slow-follower-taken-for-absent-in-a-new-term.md)
 - [A slow handover started again for ever](slow-handover-starts-again-for-ever.md)
+- [Two budgets did not shrink with a node's memory](small-node-keeps-full-sized-budgets.md)
 - [One Kafka request could take gigabytes to decode](small-requests-take-gigabytes.md)
 - [A spent sequence rejected good records](spent-sequence-rejects-good-records.md)
 - [After a takeover, `split_late` behind another operator took late events to be on time.](split-late-forgets-its-watermark.md)

@@ -15,3 +15,6 @@ Five users together could use that up too. So half of it is now divided equally 
 **Test.** `crates/kafka/src/groups/size_tests.rs`.
 
 **Cost.** A shard holds about 1,200,000 offsets of large groups, and about 200,000 ordinary members. The journal has one more kind of change, in format 17. Any client of a cluster that is not secured can still use up the room. Nothing tells its clients apart, and each may delete the others' groups anyway. One group is never split between pieces.
+
+**What cannot be fixed.** Without logins, a share for each address does not protect a client, because any other may commit to its groups and so fill its share.
+Two expected failures in `size_tests.rs` show it: `known_issue_a_client_without_a_login_can_use_up_the_room_for_groups` and `known_issue_a_share_for_each_address_would_not_protect_a_client_without_a_login`.

@@ -138,7 +138,7 @@ impl Driver {
             guard: wiring.guard.clone(),
             arrivals: arrivals_in.clone(),
         });
-        let connections = Connections::new(wiring.guard.is_some());
+        let connections = Connections::new(wiring.guard.is_some(), wiring.memory);
         tokio::spawn(Arc::clone(&port).accept(listener, Arc::clone(&connections)));
         tokio::spawn(async move {
             while let Some(client) = local.recv().await {

@@ -37,7 +37,9 @@ pub async fn serve_while_starting(
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener.try_clone()?)?;
     let guard = membership.map(|it| SecureAcceptor::start(it, mpsc::channel(1).0)).transpose()?;
-    let (connections, mut answers) = (Connections::new(guard.is_some()), JoinSet::new());
+    // A node that is starting serves no large requests, so the least budget is enough.
+    let memory = tagline_log::NodeMemory::new(0);
+    let (connections, mut answers) = (Connections::new(guard.is_some(), memory), JoinSet::new());
     loop {
         while answers.try_join_next().is_some() {}
         let Ok((socket, from)) = listener.accept().await else {

@@ -21,8 +21,10 @@ const LITTLE: usize = 16;
 const EXCESS: usize = 4;
 /// Up to so many shards each have the whole of these limits. More divide the sum among them.
 const WHOLE_SHARDS: usize = 4;
-/// Limits are divided no further than among so many, or a group of the largest size would not fit.
+/// Limits are divided no further than among so many.
 const MAX_DIVISOR: usize = 64;
+/// However small the node, a group with the most members must fit.
+const LEAST_MEMBER_BYTES: usize = 16 << 20;
 
 /// What is limited.
 #[derive(Clone, Copy, Debug)]
@@ -53,14 +55,17 @@ pub struct Quotas {
 impl Quotas {
     /// What one of the limits comes to on this shard.
     pub fn share_of(&self, limit: usize) -> usize {
-        let share = self.memory.budget(limit) * WHOLE_SHARDS / self.shards.max(WHOLE_SHARDS);
-        share.max(limit * WHOLE_SHARDS / MAX_DIVISOR)
+        self.memory.budget(limit) * WHOLE_SHARDS / self.shards.clamp(WHOLE_SHARDS, MAX_DIVISOR)
     }
 
     /// How much more the groups of `user` may take, if a part of the limit is `reserved` for others.
     pub fn left(&self, user: u64, resource: Resource, reserved: usize) -> usize {
-        let limit = [MAX_GROUPS, MAX_OFFSET_BYTES, MAX_MEMBER_BYTES][resource as usize];
-        let (limit, reserved) = (self.share_of(limit), self.share_of(reserved));
+        let limit = match resource {
+            Resource::Groups => self.share_of(MAX_GROUPS),
+            Resource::OffsetBytes => self.share_of(MAX_OFFSET_BYTES),
+            Resource::MemberBytes => self.share_of(MAX_MEMBER_BYTES).max(LEAST_MEMBER_BYTES),
+        };
+        let reserved = self.share_of(reserved);
         let uncounted = [self.overdue_groups.min(limit / EXCESS), 0, 0][resource as usize];
         let total = self.total[resource as usize].saturating_sub(uncounted);
         let own = self.by_user.get(&user).map_or(0, |it| it[resource as usize]);
@@ -122,8 +127,9 @@ mod tests {
     #[test]
     fn a_small_node_holds_less_for_groups_but_still_one_of_the_largest() {
         let memory = NodeMemory::new(3 << 30);
-        let share =
-            |shards| Quotas { shards, memory, ..Quotas::default() }.share_of(MAX_MEMBER_BYTES);
+        let share = |shards| {
+            Quotas { shards, memory, ..Quotas::default() }.left(0, Resource::MemberBytes, 0)
+        };
         assert_eq!([4, 1000].map(share), [64 << 20, 16 << 20]);
     }
 }

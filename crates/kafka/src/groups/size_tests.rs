@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
+use tagline_log::NodeMemory;
 
 use super::coordinator::{MAX_UNSAVED_BYTES, OFFSET_RETENTION, Pending};
 use super::group::GATHERING;
@@ -263,4 +264,75 @@ fn groups_that_only_a_pause_has_aged_are_kept_but_do_not_shut_newcomers_out() {
         assert_eq!(fill(&mut it, &weeks.to_string()), newcomers, "after {weeks} weeks");
     }
     assert!((0..limit).all(|number| it.ledger().offsets(&format!("old-{number}")).is_some()));
+}
+
+const SMALL_NODE_BYTES: usize = 1536 << 20;
+
+fn on_a_small_node(shards: usize) -> Coordinator {
+    let memory = NodeMemory::new(SMALL_NODE_BYTES as u64);
+    Coordinator::resume(NOW, 1, GroupStore::default()).among(shards).within(memory)
+}
+
+/// Founds groups with so many offsets until one is refused, and gives their number.
+fn fill_with_groups(it: &mut Coordinator, partitions: i32) -> usize {
+    let fits = |number: &usize| {
+        it.take_changes();
+        commit(it, &number.to_string(), partitions, 1).is_ok()
+    };
+    (0..).take_while(fits).count()
+}
+
+#[test]
+fn a_small_node_holds_no_more_offsets_for_64_shards_than_for_four() {
+    let [few, many] = [4, 64].map(|it| it * fill_with_groups(&mut on_a_small_node(it), 10));
+    assert!((few / 2..=few).contains(&many), "it holds {many} groups, and not {few}");
+}
+
+#[test]
+fn a_small_node_keeps_and_moves_the_offsets_that_a_larger_one_accepted() {
+    let mut large = Coordinator::resume(NOW, 1, GroupStore::default()).among(64);
+    let groups = fill_with_groups(&mut large, 10);
+    let mut small =
+        Coordinator::resume(NOW, 2, large.ledger().clone()).among(64).within(NodeMemory::new(0));
+    for group in 0..groups {
+        small.take_changes();
+        assert_eq!(commit(&mut small, &group.to_string(), 10, 2), Ok(()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "members take over half of the node")]
+fn known_issue_the_members_of_64_shards_can_exhaust_a_small_node() {
+    let (mut it, metadata) = (on_a_small_node(64), Bytes::from(vec![0; 100_000]));
+    let bytes = (0..1000).map(|group| {
+        it.take_changes();
+        _ = join_as(ANN, &mut it, &group.to_string(), &metadata);
+        it.member_bytes_of(&group.to_string())
+    });
+    let on_all_shards = 64 * bytes.sum::<usize>();
+    assert!(on_all_shards <= SMALL_NODE_BYTES / 2, "members take over half of the node");
+}
+
+#[test]
+#[should_panic(expected = "another client is shut out")]
+fn known_issue_a_client_without_a_login_can_use_up_the_room_for_groups() {
+    let mut it = Coordinator::resume(NOW, 1, GroupStore::default()).among(64);
+    assert!(fill_with_groups(&mut it, 1) > 0);
+    assert_eq!(commit(&mut it, "another", 1, 1), Ok(()), "another client is shut out");
+}
+
+/// The two founders stand for two addresses. Without logins, either may use the other's groups.
+#[test]
+#[should_panic(expected = "another client is shut out")]
+fn known_issue_a_share_for_each_address_would_not_protect_a_client_without_a_login() {
+    let mut it = Coordinator::resume(NOW, 1, GroupStore::default()).among(64);
+    commit_as(BOB, &mut it, "bob", 1, 1).unwrap();
+    for group in ["ann", "bob"] {
+        let is_refused = |size| {
+            it.take_changes();
+            commit_as(ANN, &mut it, group, 50 * size, 1).is_err()
+        };
+        assert!((1..1000).any(is_refused));
+    }
+    assert_eq!(commit_as(BOB, &mut it, "more", 100, 1), Ok(()), "another client is shut out");
 }

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::receive_budget::ReceiveBudget;
 use super::tcp_info::Endpoints;
 use super::traffic::EVICTED;
+use crate::NodeMemory;
 
 const MAX_CONNECTIONS: usize = 20_000;
 /// At least so many file descriptors are left for the store, peers and outgoing connections.
@@ -79,9 +80,9 @@ fn max_connections() -> usize {
 
 impl Connections {
     /// None so far, on a node that does or does not demand TLS.
-    pub fn new(is_secured: bool) -> Arc<Self> {
+    pub fn new(is_secured: bool, memory: NodeMemory) -> Arc<Self> {
         let (table, accepted, foreign_round, room_was_made) = Default::default();
-        let (round, budget) = (AtomicU64::new(1), ReceiveBudget::new());
+        let (round, budget) = (AtomicU64::new(1), ReceiveBudget::new(memory));
         Arc::new(Self { table, accepted, round, foreign_round, room_was_made, is_secured, budget })
     }
 

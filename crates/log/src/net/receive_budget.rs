@@ -21,13 +21,15 @@ use tokio::time::Instant;
 
 use super::ConnectionPermit;
 use super::traffic::TOO_SLOW;
+use crate::NodeMemory;
 
 const MIB: usize = 1 << 20;
 /// A request of up to this size needs no reservation.
 const SMALL_BYTES: usize = 32 << 10;
 /// Every buffer has this much more room, so that a read can take the start of the next request.
 const SPARE_BYTES: usize = 4 << 10;
-/// The largest request of each class, and the size of its pool.
+/// The largest request of each class, and the full size of its pool. On a small node a pool
+/// shrinks, but always has room for one request.
 const CLASSES: [(usize, usize); 4] =
     [(MIB / 4, 32 * MIB), (2 * MIB, 96 * MIB), (16 * MIB, 64 * MIB), (usize::MAX, 64 * MIB)];
 const SLOW_POOL_BYTES: usize = 64 * MIB;
@@ -47,9 +49,12 @@ pub struct ReceiveBudget {
 impl ReceiveBudget {
     /// A semaphore hands its free permits to whoever waits. Reservations are even and pools are
     /// odd, so a pool has none left exactly when someone is waiting.
-    pub fn new() -> Self {
-        let pools = CLASSES.map(|(_, pool_bytes)| Arc::new(Semaphore::new(pool_bytes + 1)));
-        Self { pools, slow_pool: Arc::new(Semaphore::new(SLOW_POOL_BYTES)) }
+    pub fn new(memory: NodeMemory) -> Self {
+        let pools = CLASSES.map(|(largest, full)| {
+            let bytes = memory.budget(full).max(largest.min(full));
+            Arc::new(Semaphore::new(bytes | 1))
+        });
+        Self { pools, slow_pool: Arc::new(Semaphore::new(memory.budget(SLOW_POOL_BYTES))) }
     }
 
     /// The pool for a request of this length, and how many permits it takes.
@@ -178,5 +183,31 @@ impl Held {
             (self.permit, self.is_slow) = (permit, true);
         }
         self.heard_at.elapsed() < STALL_TIME
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_node_holds_less_of_partly_received_requests() {
+        let total_mib = |bytes| {
+            let ReceiveBudget { pools, slow_pool } = ReceiveBudget::new(NodeMemory::new(bytes));
+            pools.iter().chain([&slow_pool]).map(|it| it.available_permits()).sum::<usize>() / MIB
+        };
+        assert_eq!([12 << 30, 3 << 30, 0].map(total_mib), [320, 128, 104]);
+    }
+
+    #[test]
+    fn a_request_of_any_size_fits_on_any_node_and_is_not_taken_for_a_queue() {
+        for memory_mib in (1000..13_000).step_by(7) {
+            let budget = ReceiveBudget::new(NodeMemory::new(memory_mib << 20));
+            for len in [MIB / 4, 2 * MIB, 16 * MIB - 1, 16 * MIB, 64 * MIB + 4] {
+                let (pool, permits) = budget.class_of(len);
+                let _held = pool.try_acquire_many(permits).unwrap();
+                assert_eq!(pool.available_permits() % 2, 1);
+            }
+        }
     }
 }
