@@ -367,6 +367,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Scrubbing checked the page cache, and not the disk](scrubbing-reads-the-page-cache.md)
 - [A dead replica that could not be replaced kept a second one from being rebuilt](second-dead-replica-is-never-rebuilt.md)
 - [A second newcomer hid a full spare](second-newcomer-hides-a-full-spare.md)
+- [A second restore soon after a move lowers leader epochs](second-restore-lowers-leader-epochs.md)
 - [A second call of `rejects` silenced the first](second-rejects-call-silences-the-first.md)
 - [What went wrong](second-repartition-charges-old-input-again.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)

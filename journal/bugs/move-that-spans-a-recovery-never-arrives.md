@@ -21,7 +21,8 @@ A recovery also keeps the room of each arrival that it stops expecting, and such
 **Cost.** Format 21 has one more field in a handover. Any recovery of the new home makes a move start again.
 
 **What remains.** By reading, if the recovery loses the first step itself and the shard then reaches its limit of tags or moves, the repeat is refused until there is room.
-And a new home that is not itself recovered cannot tell a lost seal from a kept one, if a mover is frozen between those two steps for a whole recovery of the old home.
+And a new home that is not itself recovered cannot tell a lost seal from a kept one, if a mover is frozen between the seal and the adoption for a whole recovery of the old home.
+Both shards then take the tag's records, as `known_issue_a_new_home_that_is_not_recovered_adopts_what_a_lost_seal_returned` shows. A cure would have `recover` tell running shards too to stop expecting, which was not built.
 
 **Tests.** CI runs both seeds. The others are `a_mover_must_start_again_if_a_recovery_may_have_lost_its_earlier_pieces`, `what_a_lost_seal_returned_is_refused_although_another_mover_has_repeated_the_first_step`
 and `a_recovery_keeps_the_room_for_a_move_that_is_sealed`. The check of every loss in `lost_moves.rs` took either answer to a stale handover, and now demands the refusal.
