@@ -372,6 +372,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [What went wrong](second-repartition-charges-old-input-again.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A seek to the beginning went to the end after a move](seek-jumps-to-the-end-after-a-move.md)
+- [A bare SELECT passed over given-up records in silence](select-passes-over-given-up-records.md)
 - [A seek to the beginning went to the end](seek-to-the-beginning-jumps-to-the-end.md)
 - [A session outstayed the watermark](session-outstays-the-watermark.md)
 - [A shard elects no leader while every round trip takes over three seconds (open)](shard-elects-no-leader-over-slow-links.md)

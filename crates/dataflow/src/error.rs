@@ -19,10 +19,11 @@ pub enum TaskError {
     /// The job's shape is not that of its state. The text says how they differ.
     #[error("this program's build of the job does not fit its state: {0}")]
     Reshaped(String),
-    /// Slices that the task needs have been trimmed.
+    /// Slices that the task needs have been trimmed, or lost and given up.
     #[error(
-        "slices of tag {0} that the task needs are no longer in the log. If nodes were restored \
-         from backups, the task's shard is older than the one that it reads: {AFTER_A_BAD_RESTORE}"
+        "slices of tag {0} that the task needs are no longer in the log. They may have been lost \
+         and given up by `tagline recover`. If nodes were restored from backups, the task's shard is \
+         older than the one that it reads: {AFTER_A_BAD_RESTORE}"
     )]
     Lost(Tag),
     /// The log no longer has the input that the task has processed.

@@ -35,6 +35,7 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
     let streams = streams_of(select, &catalog)?;
     let mut spec = ReadSpec::new(streams.iter().flat_map(|it| it.tags()));
     let infos = client.survey(&spec.tags).await?;
+    refuse_losses(&streams, &infos)?;
     let start = infos.iter().map(last_stamp).max();
     spec.through = start.filter(|_| select.is_batch);
     // A slice stays whole when only its first records are deleted.
@@ -68,6 +69,7 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
                 }
                 Some(survey) = surveys.next(), if !select.is_batch => survey,
             };
+            refuse_losses(&streams, ends.as_deref().unwrap_or_default())?;
             run.note_uptime(uptime);
             let Some((mark, read_at)) = last else { continue };
             // The log's clock has come about this far, whatever the time of day is here.
@@ -81,6 +83,8 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
             }
         };
         let Some(slices) = slices else {
+            // The read may have waited at a lost record until that was given up.
+            refuse_losses(&streams, &client.survey(&tags).await?)?;
             run.end();
             return print(&mut run, select, json);
         };
@@ -102,6 +106,18 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
         print(&mut run, select, json)?;
     }
     Ok(())
+}
+
+/// A read passes over records that an operator has given up, which would make the answer wrong.
+fn refuse_losses(streams: &[Stream], infos: &[TagInfo]) -> anyhow::Result<()> {
+    let Some(info) = infos.iter().find(|it| it.first_lost.is_some()) else { return Ok(()) };
+    let stream = streams.iter().find(|it| it.space == info.tag.space());
+    bail!(
+        "records of partition {} of stream {} were lost and given up, so the answer would be \
+         incomplete. `tagline stream read` shows those that are left",
+        info.tag.index(),
+        stream.expect("its tag was asked for").name
+    )
 }
 
 /// Surveys the tags again and again. Each item has the time for which the log has been up since the last, and the tags' ends.
