@@ -305,6 +305,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A recovery made a compacted topic unreadable for jobs](recovery-makes-a-compacted-topic-unreadable-for-jobs.md)
 - [A recovery made a voter of a node that was about to delete its replica](recovery-makes-a-departed-node-a-voter.md)
 - [A recovery could give a forgotten stream's space to a new one](recovery-reuses-a-forgotten-streams-space.md)
+- [A task panicked if its log had lost the end of a finished rescale](recovery-to-before-a-rescale-panics.md)
 - [A recovery trusted the slower of two clocks](recovery-trusts-the-slower-of-two-clocks.md)
 - [A table lacked records that another filling had rejected](refill-leaves-out-recent-rejects.md)
 - [A refused command added partitions for good](refused-command-adds-partitions-for-good.md)

@@ -26,6 +26,13 @@ pub enum TaskError {
          older than the one that it reads: {AFTER_A_BAD_RESTORE}"
     )]
     Lost(Tag),
+    /// The task's changelog ends in a rescale whose old tasks have been deleted.
+    #[error(
+        "the task's state is from before the end of a rescale that has finished: its shard has lost \
+         records, as when `tagline recover` gave them up, or it was put back from an old copy. What \
+         the old tasks handed over is gone, so the task has stopped: {AFTER_A_BAD_RESTORE}"
+    )]
+    RescaleUndone,
     /// The log no longer has the input that the task has processed.
     #[error(
         "{name} is not the input that this task read: shard {shard} has lost records that the task \

@@ -156,8 +156,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no entry found for key")]
-    fn known_issue_a_task_whose_log_has_lost_the_end_of_a_finished_rescale_stops_and_says_why() {
+    fn a_task_whose_log_has_lost_the_end_of_a_finished_rescale_stops_and_says_why() {
         let define = |job: &mut Job| {
             let numbers = job.read(Source::<u32>::json("in"));
             numbers.key_by(u32::clone).shuffled().write(Sink::json("out"));

@@ -202,6 +202,9 @@ impl Task {
         match self.handover.phase {
             Phase::Inheriting => self.begin_inheriting()?,
             Phase::Closed => {}
+            Phase::Draining if self.wiring.ancestry.is_none() => {
+                return Err(TaskError::RescaleUndone);
+            }
             Phase::Draining | Phase::Settled => {
                 self.inputs.inherited = self.handover.store.read(|saved| saved.positions.clone());
                 let old_tags = self.handover.store.read(|saved| saved.old_tags.clone());

@@ -102,7 +102,7 @@ impl Task {
         // Moving state takes all of it, which is best read while the parents still run.
         self.handover.follows_all |= self.places_keys_anew();
         let wiring = self.wiring.clone();
-        let ancestry = wiring.ancestry.as_ref().ok_or(TaskError::Lost(self.changelog()))?;
+        let ancestry = wiring.ancestry.as_ref().ok_or(TaskError::RescaleUndone)?;
         let states = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
         states.flat_map(NamedStore::inherited_parts).for_each(|store| store.borrow_mut().clear());
         self.lanes.iter_mut().flat_map(|lane| &mut lane.sorters).for_each(|it| it.clear());
