@@ -10,5 +10,13 @@
 
 **Test.** `a_partition_that_a_rescale_adds_is_not_born_ended`.
 
-**What remains,** by reading. Such a partition starts with no watermark, so its first events count as punctual even if their windows have closed. One whose parents were merely ahead of the others starts as far ahead.
-The least watermark of all old partitions would cure both, but each new task would have to replay the state of every old one to learn it.
+## A new partition judged lateness by its parents alone
+
+**How it showed.** This was found by reading. In a test, a partition beside an ended one started with no watermark, so a closed window got a row. One beside a partition that was ahead set a punctual event apart as late.
+
+**Fix.** In a job that sets late events apart, as SQL's windows do, a new partition starts at the least watermark of all old partitions of its stream. The old tasks of the first stage close together,
+each task that gains a partition follows all of their changelogs, and receivers count it as having said the least that any of them has.
+
+**Tests.** `an_event_is_punctual_in_a_new_partition_if_it_is_in_the_slowest_old_one` and `an_event_for_a_closed_window_is_late_in_a_partition_that_is_added_beside_an_ended_one` both failed before.
+
+**Cost.** In such a rescale, the reads of changelogs grow with the square of the first stage's tasks, and that stage changes over all at once. Other jobs are spared that, and still start a partition at its parents' watermark.

@@ -18,4 +18,4 @@ A task saves its partitions' watermarks when it closes, and a new partition star
 
 ## Cost
 
-The fix needs format 21. An event that would have been punctual in the slowest old partition can be late in a new one.
+The fix needs format 21. An event that would have been punctual in the slowest old partition could be late in a new one, until [a later fix](new-partition-is-born-ended.md).

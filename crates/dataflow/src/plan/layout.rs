@@ -153,6 +153,8 @@ pub(crate) struct Ancestry {
     donor: u32,
     /// The new tasks of the first stage that get a partition of an input of which their parents had none.
     recipients: BTreeSet<u32>,
+    /// Those that get any new partition, if all old tasks of that stage close together.
+    gainers: BTreeSet<u32>,
 }
 
 impl Ancestry {
@@ -175,7 +177,22 @@ impl Ancestry {
             earlier.children.iter().for_each(|child| _ = recipients.remove(child));
         }
         children[0][donor as usize].extend(&recipients);
-        Ok(Self { old, parents, children, donor, recipients })
+        let mut groups = job.lineage.rescale.iter().flat_map(|rescale| &rescale.groups);
+        let (senders, mut gainers) = (old.layout.stages[0].indexes(), BTreeSet::new());
+        if groups.any(|group| senders.clone().all(|it| group.parents.contains(&it))) {
+            for (before, after) in old.job.plan.streams.iter().zip(&job.plan.streams) {
+                let owners = new.stages[0].owners.iter().take(after.homes.len());
+                gainers.extend(owners.skip(before.homes.len()));
+            }
+        }
+        Ok(Self { old, parents, children, donor, recipients, gainers })
+    }
+
+    /// The new tasks of this stage that need the watermarks of all its old ones. Each of them follows every old
+    /// task, which is worth its cost only if a partition's watermark decides which events are set apart as late.
+    pub fn heirs_of_all(&self, graph: &Graph, stage: usize) -> &BTreeSet<u32> {
+        static NONE: BTreeSet<u32> = BTreeSet::new();
+        if stage == 0 && graph.splits_late { &self.gainers } else { &NONE }
     }
 
     /// The old task whose watermarks a new task of this stage needs besides those of its parents.

@@ -98,17 +98,14 @@ fn add_beside(tasks: u32, (fast, fast_time): (u32, Time), time: Time) -> (usize,
 }
 
 #[test]
-#[should_panic(expected = "left: (1, [1])")]
-fn known_issue_an_event_is_punctual_in_a_new_partition_if_it_is_in_the_slowest_old_one() {
+fn an_event_is_punctual_in_a_new_partition_if_it_is_in_the_slowest_old_one() {
     for (tasks, fast) in [(4, 0), (4, 1), (8, 1), (2, 1), (1, 0)] {
         assert_eq!(add_beside(tasks, (fast, 5_000), 2_000), (0, vec![2]), "{tasks}, {fast}");
     }
 }
 
 #[test]
-#[should_panic(expected = "left: (1, [1])")]
-fn known_issue_an_event_for_a_closed_window_is_late_in_a_partition_that_is_added_beside_an_ended_one()
- {
+fn an_event_for_a_closed_window_is_late_in_a_partition_that_is_added_beside_an_ended_one() {
     for (tasks, fast) in [(4, 0), (4, 1), (8, 1), (2, 1), (1, 0)] {
         assert_eq!(add_beside(tasks, (fast, Time::MAX), 500), (2, vec![]), "{tasks}, {fast}");
     }

@@ -111,7 +111,7 @@ pub(super) struct Handover {
     closes: Option<bool>,
     /// The old changelogs that the catalog keeps, unless a rescale is under way.
     kept_changelogs: Option<BTreeSet<Tag>>,
-    /// Its [donor](Task::watermark_donor) comes last, if it has one.
+    /// Its [donors](Task::watermark_donors) come last.
     parents: Vec<Parent>,
     /// Whether it follows those from their oldest markers, even where it could leave some blocks behind.
     follows_all: bool,

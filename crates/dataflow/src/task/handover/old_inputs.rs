@@ -200,13 +200,21 @@ impl Task {
             return Ok(());
         }
         known.entry((tag, sender)).and_modify(|it| *it = time.max(*it)).or_insert(time);
-        for &child in ancestry.children[from].get(sender as usize).ok_or(DecodeError)? {
+        let is_age = tag == ancestry.old.ages(shuffle, to);
+        let heirs = ancestry.heirs_of_all(&self.lanes[0].graph, from);
+        let least_of_all = heirs.first().and_then(|_| {
+            (0..ancestry.old.layout.stages[from].tasks).map(|it| known.get(&(tag, it))).min()?
+        });
+        let children = ancestry.children[from].get(sender as usize).ok_or(DecodeError)?;
+        for &child in children.iter().chain(heirs) {
             let parents = ancestry.parents[from][child as usize].iter().copied();
             let parents = parents.chain(ancestry.donor(from, child));
-            let Some(&least) = parents.map(|it| known.get(&(tag, it))).min().flatten() else {
-                continue;
+            let least = match !is_age && heirs.contains(&child) {
+                true => least_of_all,
+                false => parents.map(|it| known.get(&(tag, it))).min().flatten(),
             };
-            match tag == ancestry.old.ages(shuffle, to) {
+            let Some(&least) = least else { continue };
+            match is_age {
                 true => self.aging.note_settled(self.wiring.ages(shuffle, to), child, least)?,
                 false => self.gatherers.get_mut(&shuffle).ok_or(DecodeError)?.note(
                     &mut self.step,

@@ -111,7 +111,7 @@ impl Task {
             let first = ancestry.old.layout.stages[stage].first_task;
             ancestry.parents[stage][number as usize].iter().map(move |parent| first + parent)
         });
-        let parents = BTreeSet::from_iter(parents).into_iter().chain(self.watermark_donor());
+        let parents = BTreeSet::from_iter(parents).into_iter().chain(self.watermark_donors());
         let parents = parents.map(|it| self.follow(&ancestry.old, it));
         self.handover.parents = parents.collect::<Result<_, _>>()?;
         Ok(())

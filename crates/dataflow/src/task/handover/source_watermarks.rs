@@ -2,8 +2,9 @@
 //!
 //! Each partition decides which of its events are late. One that started with no watermark would take an event
 //! for a closed window as punctual, and the window would be written again. So a task that closes saves the
-//! watermarks of its partitions, and a new partition starts at the least that its task's parents had in the
-//! same stream. No receiver's watermark has passed that. If all of those have ended, it starts with none after all.
+//! watermarks of its partitions, and a new partition starts at the least of those in the same stream. No receiver's
+//! watermark has passed that. If the job sets late events apart, all old partitions count. Otherwise only those of
+//! the task's parents do, and if all of those have ended, it starts with none.
 
 use std::collections::BTreeMap;
 
@@ -22,10 +23,15 @@ fn key(partition: Tag) -> usize {
 }
 
 impl Task {
-    /// The old task that it follows only for its watermarks, because its parents have no partition of some input.
-    pub(super) fn watermark_donor(&self) -> Option<u32> {
+    /// The old tasks that it follows only for their watermarks.
+    pub(super) fn watermark_donors(&self) -> Vec<u32> {
         let (stages, number) = self.wiring.locate(self.id.index);
-        self.wiring.ancestry.as_ref()?.donor(stages.start, number)
+        let Some(ancestry) = &self.wiring.ancestry else { return Vec::new() };
+        if !ancestry.heirs_of_all(&self.lanes[0].graph, stages.start).contains(&number) {
+            return Vec::from_iter(ancestry.donor(stages.start, number));
+        }
+        let parents = &ancestry.parents[0][number as usize];
+        ancestry.old.layout.stages[0].indexes().filter(|it| !parents.contains(it)).collect()
     }
 
     /// Its partitions, each with its watermark.

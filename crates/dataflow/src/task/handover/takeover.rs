@@ -54,7 +54,7 @@ impl Task {
 
     pub(super) fn take_over(&mut self, now: Duration) -> Result<(), TaskError> {
         let mut parents = std::mem::take(&mut self.handover.parents);
-        let count = parents.len() - usize::from(self.watermark_donor().is_some());
+        let count = parents.len() - self.watermark_donors().len();
         if !(self.merge_next_step(&parents[..count])
             && self.merge_sorters(&mut parents[..count])?)
         {
@@ -63,7 +63,7 @@ impl Task {
             return Ok(());
         }
         self.inherit_source_watermarks(&parents);
-        parents.pop_if(|_| self.watermark_donor().is_some());
+        parents.truncate(count);
         let tasks = Vec::from_iter(parents.iter().map(|parent| &parent.task));
         let mut saved = Saved { ancestors: self.take_over_arenas(&parents)?, ..Saved::default() };
         finish_copies(&parents);
