@@ -29,6 +29,7 @@ Five of 180 generated jobs gave other rows with 19 tasks than with one. In each,
 so a key's order depended on whether its task was also the relay's. Ranking relayed events by their partition would need that in every shuffled event, and another shape. So the planner now gives such a stage one task, unless the job
 calls `unordered()` there. Running jobs keep their tasks, and so their rows. The test is `generated_jobs_that_start_with_other_numbers_of_tasks`.
 
-A window's rows for different keys that tie, and are then given one key, still come in an order that is fixed for each job but depends on its number of tasks. No order between those keys is promised.
+A window's rows for different keys that tie, and are then given one key, also came in an order that depended on the number of tasks. In a new job, such a stage now has one task too, which costs its parallelism. SQL calls `unordered()`, and so keeps both its tasks and this dependence.
+The test is `tied_rows_of_a_window_that_get_one_key_have_one_order_with_any_number_of_tasks`.
 
 Afterwards, 450 fresh seeds of generated jobs gave the same rows with one task and with 19, and live, across crashes and across rescales. Jobs that the planner refuses count among those.

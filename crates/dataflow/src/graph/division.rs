@@ -77,21 +77,27 @@ impl Graph {
         })
     }
 
-    /// A sorter breaks ties by sender, so the order of relayed events among others would depend on which share a
-    /// task. This is no part of the shape, because jobs of earlier releases keep the tasks that they have.
-    fn relays_to_sorter(&self, stage: usize) -> bool {
+    /// Whether what reaches a stage with a key, or else without one, goes on to a sorter. That breaks ties by sender,
+    /// so their order would depend on which events share a task. This is no part of the shape, because jobs of
+    /// earlier releases keep the tasks that they have.
+    fn feeds_sorter(&self, stage: usize, is_keyed: bool) -> bool {
         let sorted =
             self.shuffles.iter().filter(|it| it.from == stage && it.received.needs_order());
-        let mut relays = self.shuffles.iter().filter(|it| it.to == stage && !it.is_keyed);
+        let mut inputs =
+            self.shuffles.iter().filter(|it| it.to == stage && it.is_keyed == is_keyed);
         !self.unordered_stages.contains(&stage)
-            && relays.any(|relay| sorted.clone().any(|it| it.sent.follows(&relay.received)))
+            && inputs.any(|input| sorted.clone().any(|it| it.sent.follows(&input.received)))
     }
 
     /// Why a stage can have only one task, if that is so.
     pub fn why_narrow(&self, stage: usize) -> Option<&'static str> {
-        if !self.narrow_stages.contains(&stage) && self.relays_to_sorter(stage) {
+        if !self.narrow_stages.contains(&stage) && self.feeds_sorter(stage, false) {
             return Some(
                 "some events only pass through it on their way to timers, and only one task can fix their order among the others",
+            );
+        } else if !self.narrow_stages.contains(&stage) && self.feeds_sorter(stage, true) {
+            return Some(
+                "its rows are shuffled to timers, and only one task can fix the order of those that have the same time",
             );
         }
         let sends_serially = self.shuffles.iter().any(|it| it.from == stage && it.is_serial);

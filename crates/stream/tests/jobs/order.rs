@@ -247,8 +247,7 @@ fn sinks_of_one_stream_in_different_stages_keep_their_order() {
 }
 
 #[test]
-#[should_panic(expected = "the number of tasks changed the order of tied rows")]
-fn known_issue_tied_rows_of_a_window_that_get_one_key_are_ordered_by_its_tasks() {
+fn tied_rows_of_a_window_that_get_one_key_have_one_order_with_any_number_of_tasks() {
     fn define(job: &mut Job) {
         let events = job.read(Source::json("in").timed_by(|event: &(u32, Time)| event.1));
         let rows = events.key_by(|it| it.0).tumbling(Duration::from_secs(1)).count("counts");
