@@ -243,7 +243,11 @@ impl<'a> Planner<'a> {
         let is_healing =
             place.leaving.iter().any(|&id| !self.fresh.contains(&id) && !self.is_draining(id));
         let crowds_a_rack = is_healing && was_spread && !self.is_spread(&place);
-        (is_alive && !crowds_a_rack && !self.begins_to_crowd(wide, &place)).then_some(place)
+        // Draining a dead node gives its rack up, as in `replacement_of`.
+        let is_given_up =
+            place.leaving.iter().any(|&id| self.dead.contains(&id) && self.is_draining(id));
+        let must_wait = crowds_a_rack || !is_given_up && self.begins_to_crowd(wide, &place);
+        (is_alive && !must_wait).then_some(place)
     }
 
     fn is_draining(&self, node: NodeId) -> bool {

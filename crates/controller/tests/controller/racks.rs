@@ -72,6 +72,21 @@ fn the_nodes_of_a_lost_rack_can_be_drained_one_after_the_other() {
 }
 
 #[test]
+fn the_first_drain_of_a_lost_rack_ends_although_the_control_shard_must_shrink() {
+    let mut world = World::on_racks(&[0, 0, 1, 1, 2, 2], 4, 0);
+    world.run(millis(30_000));
+    let control = world.catalog.shards[&ShardId::CONTROL].replicas.clone();
+    let spare = (1..=6).map(NodeId).find(|id| !control.contains(id)).unwrap();
+    let rack = world.catalog.nodes[&spare].rack.clone();
+    let holder = control.iter().find(|id| world.catalog.nodes[id].rack == rack).unwrap().0;
+    world.live_nodes.retain(|_, node| node.rack != rack);
+    world.run(millis(60_000));
+    world.edit(Edit::Drain(holder, true)).unwrap();
+    world.run(millis(40_000));
+    assert_eq!(world.catalog.burden(holder), 0);
+}
+
+#[test]
 fn a_drained_node_that_is_down_waits_for_a_spare_of_its_rack_that_only_restarts() {
     let mut world = World::new(0);
     let spare = world.live_nodes[&NodeId(6)].clone();
