@@ -33,7 +33,9 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The audit demanded records of a shard whose disks it kept full](audit-demands-records-of-full-disks.md)
 - [A backlog took events for punctual that idleness had made late](backlog-hides-late-events-after-idleness.md)
 - [The first rule for a backlog inside a producer was wrong in five ways](backlog-is-unseen-after-a-quiet-spell.md)
+- [The first drain of a lost rack never ended](first-drain-of-a-lost-rack-never-ends.md)
 - [After a restore, the first offset is below what `DeleteRecords` confirmed (open)](first-offset-goes-back-after-a-deletion-in-a-gap.md)
+- [A shard that cannot commit delays a fetch's other partitions (open)](hung-shard-delays-every-fetch.md)
 - [One odd half second made a node forget a producer's backlog](idempotent-impressions-wait-past-the-grace.md)
 - [Clicks aged while their impressions waited in front of `tagline stream write`](piped-impressions-wait-past-the-grace.md)
 - [A backlog never fitted a statement timeout](backlog-never-fits-a-statement-timeout.md)
