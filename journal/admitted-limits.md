@@ -1,6 +1,6 @@
 # The limits that the documents admitted
 
-[audit/PROMISES.md](../audit/PROMISES.md#where-the-documents-promise-less-than-the-requirements) lists 19 places where the documents promised less than the requirements at `76aff74`. This is what holds now.
+[audit/PROMISES.md](../audit/PROMISES.md) lists 19 places where the documents promised less than the requirements at `76aff74`. This is what holds now.
 Each that is *open* still loses data, gives a wrong answer or stops work until an operator acts. It is in the README's known issues, and its page has the attempt or the argument, and names a test that is expected to fail.
 
 | | the limit | now |

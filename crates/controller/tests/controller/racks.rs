@@ -78,7 +78,7 @@ fn the_first_drain_of_a_lost_rack_ends_although_the_control_shard_must_shrink() 
     let control = world.catalog.shards[&ShardId::CONTROL].replicas.clone();
     let spare = (1..=6).map(NodeId).find(|id| !control.contains(id)).unwrap();
     let rack = world.catalog.nodes[&spare].rack.clone();
-    let holder = control.iter().find(|id| world.catalog.nodes[id].rack == rack).unwrap().0;
+    let holder = control.iter().find(|&id| world.catalog.nodes[id].rack == rack).unwrap().0;
     world.live_nodes.retain(|_, node| node.rack != rack);
     world.run(millis(60_000));
     world.edit(Edit::Drain(holder, true)).unwrap();
