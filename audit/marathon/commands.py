@@ -18,7 +18,7 @@ from .traffic import Traffic
 ROUTINE = ("rescale_billing", "repartition_billing", "rescale_sql", "upgrade_billing", "restart_job", "remake_sink", "add_shard", "move_partition",
            "init_again", "back_up")  # These are made beside faults.
 DISRUPTIVE = ("restore", "recover", "upgrade_cluster")  # These bring their own.
-OLD_FORMAT = {"TAGLINE_NEWEST_FORMAT": "19"}
+OLD_FORMAT = {"TAGLINE_NEWEST_FORMAT": "21"}
 NO_RESCALE = ("cannot be rescaled: it can have",)
 MOST_SHARDS, MOST_PARTITIONS = 7, 9
 

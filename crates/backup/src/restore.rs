@@ -83,9 +83,9 @@ impl<'a> Restore<'a> {
         let first = genesis(&founders, (old.len() as u16).saturating_sub(1).max(1), replicas)?;
         // The way back to the last release stays open, unless the source's cluster had closed it.
         let formats = old.values().map(ShardSnapshot::format).chain([catalog.format()]);
-        let raised_format = formats.fold(first.raised_format.min(format::FORMAT - 1), u32::max);
+        let raised_format = formats.fold(format::LOWEST_RUNNING_FORMAT, u32::max);
         let mut topology = Topology {
-            raised_format: if raised_format > format::WIRE_VERSION { raised_format } else { 0 },
+            raised_format,
             // Above that of the topology that a founder works out from its arguments.
             version: catalog.topology_version().max(first.version) + 1,
             shards: old.keys().copied().zip(first.shards.into_values()).collect(),

@@ -122,7 +122,7 @@ impl AssignmentIndex {
         let hangs = hangs.filter(|&(_, count)| count > 0).collect();
         let jobs = jobs.map(|job| (job.id, job.clone())).collect();
         let topology_version = self.saved.topology_version();
-        let format = Some(self.saved.format()).filter(|&it| it >= 21).unwrap_or(0);
+        let format = self.saved.format();
         Some(AssignedTasks {
             jobs,
             tasks,

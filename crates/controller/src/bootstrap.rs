@@ -150,7 +150,7 @@ pub fn genesis(
     Ok(Topology {
         version: 1,
         lineage: Vec::new(),
-        raised_format: Some(format::newest()).filter(|&it| it > format::WIRE_VERSION).unwrap_or(0),
+        raised_format: format::newest(),
         shards: (0..=shards).map(&mut place).collect(),
         nodes: ring.iter().map(|it| (it.id, it.address.clone())).collect(),
     })

@@ -173,9 +173,7 @@ impl Controller {
         self.scribe.stage([Change::SkipVersion(version), Change::Branch(branch)]);
         // A new stream in the space of a forgotten one would have its records, and a new job its state.
         const ID_JUMP: u32 = 1 << 16;
-        if self.scribe.ahead().format() >= 21 {
-            self.scribe.stage([Change::SkipIds(ID_JUMP)]);
-        }
+        self.scribe.stage([Change::SkipIds(ID_JUMP)]);
         self.scribe.start_afresh();
     }
 

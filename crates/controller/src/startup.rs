@@ -85,6 +85,17 @@ impl Startup {
 
     /// Decides what to do.
     pub fn decide(&self, folder: &DataDirState, answers: &Answers) -> Step {
+        // Its first message would stop a peer of an earlier release for good.
+        for peer in answers.values().filter(|peer| peer.is_running) {
+            if let DataDirState::Used(owner, topology) = &peer.folder
+                && folder
+                    .owner()
+                    .map_or(self.accepts(&owner.cluster), |it| it.cluster == owner.cluster)
+                && let Err(too_old) = topology.check_joinable()
+            {
+                return Step::Refuse(format!("{too_old}. The folder is unchanged"));
+            }
+        }
         match folder.owner() {
             Some(owner) => self.resume(&owner.cluster, answers),
             None if clusters_that_have_run(answers).is_empty() => self.wait_for_cluster(folder),

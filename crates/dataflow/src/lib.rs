@@ -30,7 +30,7 @@ pub use api::{
 pub use error::PlanError;
 pub use evolution::Rollout;
 pub use graph::Params;
-pub use graph::annex::AnnexGate;
+pub use graph::cluster_format::ClusterFormat;
 pub use json::{FlatObject, FlatValue};
 pub use message::{Decoded, LogClocks, Message};
 pub use operators::as_of_join::AsOf;

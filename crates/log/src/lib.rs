@@ -48,7 +48,9 @@ pub use cluster::{ClusterId, ClusterIdError, ClusterIdentity};
 pub use command::*;
 pub use disk_id::DiskId;
 pub use encode::BufferFlavor;
-pub use format::{FORMAT, FieldSince, OLDEST_FORMAT, VariantSince, WIRE_VERSION};
+pub use format::{
+    FORMAT, FieldSince, LOWEST_RUNNING_FORMAT, OLDEST_FORMAT, VariantSince, WIRE_VERSION,
+};
 pub use limits::ShardLimit;
 pub use net::*;
 pub use node_memory::NodeMemory;

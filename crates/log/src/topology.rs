@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::Outdated;
+use crate::format::{LOWEST_RUNNING_FORMAT, Outdated, TooOldToJoin};
 use crate::{DiskId, FieldSince, NodeId, ShardId};
 
 /// The wanted shape of a cluster.
@@ -42,12 +42,17 @@ impl Topology {
 
     /// The format that the cluster uses. Nothing of a later one may be stored or sent.
     pub fn format(&self) -> u32 {
-        self.raised_format.max(crate::WIRE_VERSION)
+        self.raised_format.max(LOWEST_RUNNING_FORMAT)
     }
 
     /// Fails if the cluster has left behind a process that knows no format after `newest`.
     pub fn check_format(&self, newest: u32) -> Result<(), Outdated> {
         if self.format() <= newest { Ok(()) } else { Err(Outdated(self.format())) }
+    }
+
+    /// Fails if the running node that has this topology is of a release before the last, or may have such peers.
+    pub fn check_joinable(&self) -> Result<(), TooOldToJoin> {
+        if self.raised_format < LOWEST_RUNNING_FORMAT { Err(TooOldToJoin) } else { Ok(()) }
     }
 
     /// The id after the highest of a shard.

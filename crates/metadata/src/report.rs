@@ -27,7 +27,7 @@ pub struct AssignedTasks {
     pub reconnections: u32,
     /// The version of the controller's topology. A worker that has an older one asks for this one.
     pub topology_version: u64,
-    /// The format that the cluster uses, or zero before format 21.
+    /// The format that the cluster uses.
     #[serde(with = "FieldSince::<21>")]
     pub format: u32,
 }

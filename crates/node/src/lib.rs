@@ -127,7 +127,7 @@ impl Node {
         let stored = stored.map_err(|_| StartError::UndecodableTopology)?;
         let is_related = |it: &Topology| stored.as_ref().is_none_or(|own| !it.conflicts_with(own));
         let known = config.topology.filter(is_related).into_iter().chain(stored);
-        let raised_format = known.clone().map(|it| it.raised_format).max().unwrap_or(0);
+        let raised_format = known.clone().map(|it| it.format()).max().unwrap_or(0);
         let newest = known.max_by_key(|it| it.version).ok_or(StartError::NoTopology)?;
         let topology = Topology { raised_format, ..newest };
         topology.check_format(config.tuning.newest_format)?;
@@ -444,8 +444,7 @@ impl Node {
             symptom: cx.health.symptom,
             certificate_expiry_s: self.certificate_expiry_s,
             other_processes: self.other_processes,
-            has_stalled_copy: cx.topology.format() >= 21
-                && self.replicas.values().any(|replica| replica.is_copy_out_of_room(cx)),
+            has_stalled_copy: self.replicas.values().any(|replica| replica.is_copy_out_of_room(cx)),
         }
     }
 }

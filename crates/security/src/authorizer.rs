@@ -111,10 +111,6 @@ impl Authorizer {
                 | Query::OnEveryReplica,
             )
             | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
-            // The last step of a recovery, until format 21 makes that part of its orders.
-            Operation::Command(Command::Admit { .. }) => {
-                self.account.is_administrator() && self.catalog.borrow().format() < 21
-            }
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
             }
@@ -255,19 +251,6 @@ mod tests {
         assert!(passes("", survivors));
         assert!(!passes("clicks", clicks));
         assert!(!passes("", CATALOG_TAG));
-    }
-
-    #[test]
-    fn an_administrator_admits_guests_only_while_a_recovery_needs_that() {
-        let passes = |prefix: &str, raised_format| {
-            let grants = [Grant { right: Right::Admin, prefix: prefix.into() }].into();
-            let account = Arc::new(Account { name: "ann".into(), secret: None, grants });
-            let topology = tagline_log::Topology { raised_format, ..Default::default() };
-            let catalog = Catalog::founded("tagline", &topology, Default::default());
-            let admit = Command::Admit { guest: ShardId(2), tags: Vec::new() };
-            Authorizer::new(account, watch::channel(catalog).1).may_call(&admit.into())
-        };
-        assert_eq!([passes("", 20), passes("clicks", 20), passes("", 21)], [true, false, false]);
     }
 
     #[test]

@@ -20,9 +20,9 @@ pub use tagline_dataflow::{
     Movable, Out, Params, Placement, Process, Reject, Sessions, Side, Sink, Source, State, Stream,
     Timers, Window, Windowed,
 };
-#[doc(hidden)]
-pub use tagline_dataflow::{AnnexGate, DistinctSets, Unfinished};
 pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
+#[doc(hidden)]
+pub use tagline_dataflow::{ClusterFormat, DistinctSets, Unfinished};
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replay, RescaleSpec};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};

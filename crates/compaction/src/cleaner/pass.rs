@@ -171,11 +171,7 @@ impl<L: Log> Round<'_, L> {
         let bytes = output.chunks.iter().map(|it| it.bytes).sum::<u64>() + index.len() as u64;
         let last = self.append(&output, index.into()).await?;
         let first = output.chunks.first().map_or(last, |it| it.stamp);
-        // This node's catalog may be older than that of the last pass.
-        let tombstones_dropped_below = match self.catalog.format() {
-            21.. => filter.tombstones_dropped_below,
-            _ => info.tombstones_dropped_below(),
-        };
+        let tombstones_dropped_below = filter.tombstones_dropped_below;
         let (tag, offsets) = (output.tag, filter.start..end);
         Ok(Some(Survivors { tag, first, last, bytes, through, offsets, tombstones_dropped_below }))
     }
@@ -193,7 +189,6 @@ impl<L: Log> Round<'_, L> {
         let (tag, bytes, end) = (info.tag, new.bytes, new.offsets.end);
         let agrees = newest.stream_in(stream.space).is_some_and(|it| **it == *stream)
             && newest.home(tag) == self.shard
-            && newest.format() == self.catalog.format()
             && new.through <= newest.read_by_all(stream, info);
         let version = if agrees { newest.version } else { self.catalog.version };
         // A pointer that came with a move may not be the one that its earlier home has now.

@@ -323,13 +323,9 @@ impl<C: Cluster> Round<'_, C> {
             let (space, limit) = (stream.space, stream.retention.stream_bytes?);
             let (bytes, partitions) = (sizes.iter().sum(), sizes.len() as u32);
             let homes = stream.tags().flat_map(|tag| self.catalog.home(tag).0.to_le_bytes());
-            let (groups, homes) = match self.catalog.format() >= 21 {
-                true => (
-                    group(sizes),
-                    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &Vec::from_iter(homes)),
-                ),
-                false => Default::default(),
-            };
+            let homes =
+                crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &Vec::from_iter(homes));
+            let groups = group(sizes);
             let is_shared = stream.tags().any(|tag| self.catalog.home(tag) != self.shard);
             is_shared.then_some(StreamSize { space, limit, bytes, partitions, groups, homes })
         };

@@ -93,19 +93,15 @@ fn a_task_whose_worker_doubts_its_claim_gets_one_new_claim() {
 
 #[test]
 fn after_a_recovery_no_space_is_handed_out_that_a_lost_change_may_have_used() {
-    use tagline_metadata::{Catalog, Change};
-    for (format, skips) in [(20, false), (21, true)] {
-        let mut catalog = Catalog::default();
-        catalog.apply(&Change::Format(format));
-        let forgotten = catalog.next_space() + 1000;
-        let mut controller = tagline_controller::Controller::new(Default::default(), catalog);
-        controller.branch_after_recovery(7);
-        while controller.poll_draft().is_some() {
-            controller.handle_saved();
-        }
-        assert!(controller.catalog().has_branch(7));
-        assert_eq!(controller.catalog().is_dead_space(forgotten), skips);
+    let catalog = tagline_metadata::Catalog::default();
+    let forgotten = catalog.next_space() + 1000;
+    let mut controller = tagline_controller::Controller::new(Default::default(), catalog);
+    controller.branch_after_recovery(7);
+    while controller.poll_draft().is_some() {
+        controller.handle_saved();
     }
+    assert!(controller.catalog().has_branch(7));
+    assert!(controller.catalog().is_dead_space(forgotten));
 }
 
 #[test]

@@ -119,8 +119,10 @@ impl World {
     pub fn on_racks(racks: &[u32], shards: u16, workers: usize) -> Self {
         let founder = |(id, rack)| format!("{id}=host:{id}@rack-{rack}").parse().unwrap();
         let founders: Vec<InitialNode> = (1..).zip(racks).map(founder).collect();
-        let topology =
-            tagline_log::Topology { raised_format: 0, ..genesis(&founders, shards, 3).unwrap() };
+        let topology = tagline_log::Topology {
+            raised_format: tagline_log::FORMAT - 1,
+            ..genesis(&founders, shards, 3).unwrap()
+        };
         let node = |it: InitialNode| {
             (
                 it.id,

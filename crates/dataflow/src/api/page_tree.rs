@@ -1,12 +1,10 @@
 //! The order of the pages of [sorted lists](super::sorted_lists), as a B-tree for each key.
 //!
 //! A key's root is *flat* at first: page zero comes first without being listed, so a key with few rows has no root.
-//! Before format 21 it stays so however many pages it lists. A deeper root has its nodes in an annex.
+//! One from before release 0.5.0 may be flat however many pages it lists. A deeper root has its nodes in an annex.
 
 use serde::{Deserialize, Serialize};
 use tagline_state::{Data, Key, Table};
-
-use crate::graph::annex::AnnexGate;
 
 /// A page or a node is logged whole, so it has at most so many rows, and about so many bytes unless it has few.
 const MAX_ROWS: usize = 32;
@@ -15,10 +13,9 @@ const FEW_ROWS: usize = 4;
 const LEVELS_SHIFT: u32 = 56;
 
 /// Whether a page or a node must split, if it has so many rows that are like this one.
-pub(super) fn is_overfull(gate: &AnnexGate, rows: usize, sample: &impl Data) -> bool {
+pub(super) fn is_overfull(rows: usize, sample: &impl Data) -> bool {
     let row_bytes = || postcard::experimental::serialized_size(sample).unwrap_or(0);
-    // While roots are flat, more pages would make them longer.
-    rows > MAX_ROWS || rows > FEW_ROWS && gate.is_open() && rows * row_bytes() > MAX_BYTES
+    rows > MAX_ROWS || rows > FEW_ROWS && rows * row_bytes() > MAX_BYTES
 }
 
 /// A root, or a node below one.
@@ -66,7 +63,6 @@ pub(super) struct Path {
 pub(super) struct PageTrees<K, T> {
     pub roots: Table<K, Directory<T>>,
     pub nodes: Table<(K, u64), Directory<T>>,
-    pub gate: AnnexGate,
 }
 
 impl<K: Key, T: Data + Clone> PageTrees<K, T> {
@@ -123,7 +119,7 @@ impl<K: Key, T: Data + Clone> PageTrees<K, T> {
             let mut node = self.nodes.entry(&(key.clone(), number));
             node.pages.insert(place + 1, child);
             let children = node.pages.len();
-            if !is_overfull(&self.gate, children, &node.pages[place + 1]) {
+            if !is_overfull(children, &node.pages[place + 1]) {
                 return page;
             }
             let pages = node.pages.split_off(children / 2);
@@ -132,7 +128,7 @@ impl<K: Key, T: Data + Clone> PageTrees<K, T> {
             self.nodes.insert(&(key.clone(), child.0), Directory { pages, last_number: 0 });
         }
         root.pages.insert(path.place + usize::from(!path.nodes.is_empty()), child);
-        while self.gate.is_open() && is_overfull(&self.gate, root.pages.len(), &root.pages[0]) {
+        while is_overfull(root.pages.len(), &root.pages[0]) {
             let mut children = std::mem::take(&mut root.pages);
             if root.levels() == 0 {
                 children.insert(0, (0, children[0].1.clone()));

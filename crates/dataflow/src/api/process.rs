@@ -17,9 +17,10 @@ use super::keyed::Keyed;
 use super::stream::Stream;
 use super::timers::{Side, TimerSignals, Timers};
 use super::upkeep::Upkeep;
-use crate::graph::annex::{AnnexGate, AnnexKind, SavedWatermark};
+use crate::graph::annex::{AnnexKind, SavedWatermark};
 use crate::graph::batch::{Row, RunAhead};
 use crate::graph::blocked_events::{Action, MAX_DEFERRED_DUE, MAX_DEFERRED_SPAN_MS};
+use crate::graph::cluster_format::ClusterFormat;
 use crate::graph::division::Division;
 use crate::graph::{Downstream, Due, Graph, Operator, OperatorContext};
 use crate::watermark::{Watermark, millis};
@@ -380,10 +381,10 @@ impl<K: Key> State<K> {
         Timers { agenda, clock, signals }
     }
 
-    /// Says whether [annexes](crate::graph::annex) may be filled.
+    /// The format that the cluster uses, which rises at `tagline upgrade finish`.
     #[doc(hidden)]
-    pub fn annex_gate(&self) -> AnnexGate {
-        self.graph.borrow().annex_gate.clone()
+    pub fn cluster_format(&self) -> ClusterFormat {
+        self.graph.borrow().cluster_format.clone()
     }
 
     /// A table in annexes of the store with this name. Its types must never change.

@@ -23,14 +23,14 @@ impl<K: Key> State<K> {
         let (roots, pages) = (self.table(&directory), self.table(name));
         self.may_divide_last(Division::by(|key: K| key));
         let nodes = self.annex(&directory, AnnexKind::LikeHost);
-        SortedLists { trees: PageTrees { roots, nodes, gate: self.annex_gate() }, pages }
+        SortedLists { trees: PageTrees { roots, nodes }, pages }
     }
 
     /// The same in annexes of the store with this name.
     #[doc(hidden)]
     pub fn annexed_lists<T: Data>(&mut self, host: &str) -> SortedLists<K, T> {
         let (roots, nodes) = (self.annex(host, AnnexKind::Keyed), self.annexed_table(host));
-        let trees = PageTrees { roots, nodes, gate: self.annex_gate() };
+        let trees = PageTrees { roots, nodes };
         SortedLists { trees, pages: self.annexed_table(host) }
     }
 }
@@ -80,7 +80,7 @@ impl<K: Key, T: Data + Clone> SortedLists<K, T> {
         let at = page.partition_point(|it| precedes(it, &row));
         page.insert(at, row);
         let rows = page.len();
-        if is_overfull(&self.trees.gate, rows, &page[at]) {
+        if is_overfull(rows, &page[at]) {
             let upper = page.split_off(rows / 2);
             drop(page);
             let number = self.trees.add_after(key, path, upper[0].clone());

@@ -10,7 +10,7 @@ use tagline_state::{Data, Key, Table, Time};
 
 use super::process::{Out, State};
 use crate::graph::Origin;
-use crate::graph::annex::{AnnexGate, AnnexKind};
+use crate::graph::annex::AnnexKind;
 
 /// What is left to do, and what the context showed when the event came.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +28,6 @@ pub struct Unfinished<T> {
     entries: Table<u64, Entry<T>>,
     /// Their numbers, once those have been looked up.
     numbers: Option<Range<u64>>,
-    gate: AnnexGate,
 }
 
 impl<K: Key> State<K> {
@@ -38,7 +37,7 @@ impl<K: Key> State<K> {
         let (mut graph, entries) = (self.graph.borrow_mut(), Table::of_own_types());
         graph.host(host).add_annex(AnnexKind::Transient, entries.store());
         self.watermark_host.get_or_insert(graph.stores.len() - 1);
-        Unfinished { entries, numbers: None, gate: graph.annex_gate.clone() }
+        Unfinished { entries, numbers: None }
     }
 }
 
@@ -59,7 +58,7 @@ impl<T: Data> Unfinished<T> {
 
     /// Whether an event has to be [added](Unfinished::push), and not be handled at once.
     pub fn must_take(&mut self, is_large: bool) -> bool {
-        is_large && self.gate.is_open() || self.has_any()
+        is_large || self.has_any()
     }
 
     /// Adds the event that is being handled.

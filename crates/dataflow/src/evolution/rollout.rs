@@ -28,13 +28,12 @@ pub struct Rollout {
 }
 
 impl Rollout {
-    /// Has the job go on with this code and these parameters, in a cluster that uses this `format`. `known` has
+    /// Has the job go on with this code and these parameters. `known` has
     /// all the definitions of the program.
     pub fn upgrade(
         job: &Job,
         definition: &Definition,
         params: &Params,
-        format: u32,
         known: &[Definition],
     ) -> Result<Self, PlanError> {
         let now = &job.plan.release;
@@ -49,7 +48,7 @@ impl Rollout {
         let rewiring = Rewiring::new(&planned, &graph, known);
         // Asking for a release from before format 21 again changes nothing, or is a rollback.
         if release != *now && job.previous.as_ref() != Some(&release) {
-            release = rewiring.wiring().record(&graph, release, format);
+            release = rewiring.wiring().record(&graph, release);
         }
         let refusals = rewiring.refusals(!release.wiring.is_empty());
         check_late_events(now, &release).map_err(misfit)?;

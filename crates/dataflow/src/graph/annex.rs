@@ -1,38 +1,15 @@
 //! Stores that a release adds to the state of jobs that may be running already.
 //!
 //! An *annex* belongs to a named store, its *host*, and is no part of the job's shape. So a job that an earlier
-//! release started has the same annexes as a new one. They are of format 21, and stay empty until the cluster
-//! uses that. An operator must always heed what its annexes hold, but may add to them only once the [`AnnexGate`]
-//! is open.
-
-use std::cell::Cell;
-use std::rc::Rc;
+//! release started has the same annexes as a new one.
 
 use tagline_state::{SharedStore, Table, Time};
 
 use super::{Graph, NamedStore};
 use crate::watermark::Watermark;
 
-/// The first format that has annexes.
-pub(crate) const ANNEX_FORMAT: u32 = 21;
 /// The slot of a [`SavedWatermark`]. A host's other annexes take the next ones, in the order in which they are made.
 const WATERMARK_SLOT: usize = 0;
-
-/// Says whether annexes may be filled.
-#[doc(hidden)]
-#[derive(Clone, Default)]
-pub struct AnnexGate(Rc<Cell<bool>>);
-
-impl AnnexGate {
-    #[inline]
-    pub fn is_open(&self) -> bool {
-        self.0.get()
-    }
-
-    pub(crate) fn open(&self) {
-        self.0.set(true);
-    }
-}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum AnnexKind {

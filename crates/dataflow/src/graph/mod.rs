@@ -7,6 +7,7 @@
 pub(crate) mod annex;
 pub(crate) mod batch;
 pub(crate) mod blocked_events;
+pub(crate) mod cluster_format;
 mod context;
 pub(crate) mod division;
 pub(crate) mod forward;
@@ -259,7 +260,7 @@ pub struct Graph {
     pub operators: Vec<(usize, Rc<RefCell<dyn Operator>>)>,
     /// The state of all stages.
     pub stores: Vec<NamedStore>,
-    pub(crate) annex_gate: annex::AnnexGate,
+    pub(crate) cluster_format: cluster_format::ClusterFormat,
     pub(crate) key_warmer: Rc<key_warmer::KeyWarmer>,
     /// Each may add a store once the job's function has returned.
     pub(crate) optional_stores: Vec<OptionalStore>,

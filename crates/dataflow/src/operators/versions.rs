@@ -8,7 +8,7 @@ use tagline_state::{Data, Key, Queues, Table, Time};
 
 use super::late_events::first_free;
 use crate::api::{Birth, SortedLists, State};
-use crate::graph::annex::{AnnexGate, AnnexKind};
+use crate::graph::annex::AnnexKind;
 
 /// How many versions may move in the queue to make room for one.
 const MAX_MOVED: u64 = 8;
@@ -45,14 +45,13 @@ pub(super) struct Versions<K, R> {
     queued: Queues<K, Version<R>>,
     strays: Table<(K, Rank), Version<R>>,
     stray_ranks: SortedLists<K, Rank>,
-    gate: AnnexGate,
 }
 
 impl<K: Key, R: Data + Clone> Versions<K, R> {
     pub fn new(state: &mut State<K>, name: &str) -> Self {
         let (queued, strays) = (state.queues(name), state.annex(name, AnnexKind::LikeHost));
         state.show_with_host(name, &strays);
-        Self { queued, strays, stray_ranks: state.annexed_lists(name), gate: state.annex_gate() }
+        Self { queued, strays, stray_ranks: state.annexed_lists(name) }
     }
 
     fn queued_at(&mut self, key: &K, number: u64) -> Option<Place> {
@@ -90,7 +89,7 @@ impl<K: Key, R: Data + Clone> Versions<K, R> {
 
     pub fn insert(&mut self, key: &K, version: Version<R>) {
         let (end, rank) = (self.queued.numbers(key).end, version.rank());
-        let far = end.checked_sub(MAX_MOVED + 1).filter(|_| self.gate.is_open());
+        let far = end.checked_sub(MAX_MOVED + 1);
         if far.and_then(|it| self.queued_at(key, it)).is_some_and(|it| it.rank > rank) {
             self.stray_ranks.insert(key, rank, Rank::le);
             return self.strays.insert(&(key.clone(), rank), version);

@@ -125,15 +125,14 @@ impl<K: Key, T: 'static> Keyed<K, T> {
             let early = Rc::new(RefCell::new(early));
             stream.graph.borrow_mut().operators.insert(place, (stream.stage, early));
         }
-        let gate = stream.graph.borrow().annex_gate.clone();
         let add = move |partial: &mut A, time, event| match &shed {
-            Some(shed) if gate.is_open() => {
+            Some(shed) => {
                 let key = part_key(&event);
                 add(partial, time, event);
                 let part = shed(&key, partial).map(|part| (end_of(time) - 1, (key, (part, None))));
                 parts.borrow_mut().extend(part);
             }
-            _ => add(partial, time, event),
+            None => add(partial, time, event),
         };
         let mut folder = PaneAggregator::new(agenda, width, key_of.clone(), add, is_prompt, clocks);
         folder.sheds = sheds;
@@ -241,7 +240,7 @@ impl<K: Key, T: 'static> Windowed<K, T> {
         let clock = panes.clock.clone();
         panes.outlet.attach_in_order(move |step, (key, (mut pane, closed_through))| {
             let (mut agenda, time) = (agenda.borrow_mut(), step.time);
-            let values = values.as_mut().filter(|it| it.gate.is_open());
+            let values = values.as_mut();
             let mut open_ends = Vec::new();
             let starts = std::iter::successors(Some(floor(time, hop)), |it| it.checked_sub(hop));
             for end in starts.map(|start| start.saturating_add(size)).take_while(|&it| it > time) {

@@ -157,7 +157,7 @@ impl Definition {
         let release = self.release(&spec.params)?;
         let release = match catalog.job(name) {
             Some(job) => release.recorded_as(&job.plan.release),
-            None => Wiring::new(&graph).record(&graph, release, catalog.format()),
+            None => Wiring::new(&graph).record(&graph, release),
         };
         Ok(Plan {
             name: name.into(),

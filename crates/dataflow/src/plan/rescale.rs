@@ -81,12 +81,6 @@ impl Definition {
         let mut first_homes = Vec::from_iter(owners.map(|&task| catalog.home(job.changelog(task))));
         if let Some(partitions) = spec.input_partitions {
             plan.streams = grow_inputs(&old, &graph, partitions, &mut first_homes)?;
-            let lacks_time = catalog.format() < tagline_metadata::Rescale::TIME_FORMAT;
-            if lacks_time && graph.splits_late && plan.streams != job.plan.streams {
-                return Err(refusal(
-                    &"a new partition would take late events for punctual ones; first run `tagline upgrade finish`",
-                ));
-            }
         }
         if let Some(partitioner) = &spec.partitioner {
             plan.release = change_partitioner(&old, self, partitioner)?;

@@ -1,7 +1,7 @@
 //! Where a job's events come from and go to, which its shape does not say.
 //!
 //! Events on their way name a shuffle only by its number, and state is only found in the task to which its key
-//! is routed. So from format 21 on, [`Release::wiring`] records both, for upgrades and starting tasks to compare.
+//! is routed. So [`Release::wiring`] records both, for upgrades and starting tasks to compare.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +12,6 @@ use tagline_state::encoding::DecodeError;
 
 use crate::graph::Graph;
 use crate::watermark::Watermark;
-
-/// The first format whose releases have a wiring.
-const FIRST_FORMAT: u32 = 21;
 
 /// A place that events pass through.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,11 +69,8 @@ impl Wiring {
         bytes.map(|bytes| format::decode(bytes).map_err(|_| DecodeError)).transpose()
     }
 
-    /// Adds it and the roles of the graph's inputs to a release, if a cluster of this format can store them.
-    pub fn record(&self, graph: &Graph, release: Release, cluster_format: u32) -> Release {
-        if cluster_format < FIRST_FORMAT {
-            return release;
-        }
+    /// Adds it and the roles of the graph's inputs to a release.
+    pub fn record(&self, graph: &Graph, release: Release) -> Release {
         let awaited = graph.inlets.iter().filter(|it| it.feeds_aged_state);
         let awaited = awaited.map(|it| it.stream.clone()).collect();
         Release {

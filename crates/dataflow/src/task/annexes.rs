@@ -4,7 +4,7 @@ use tagline_state::Changelog;
 
 use super::Task;
 use super::operator_chain::OperatorChain;
-use crate::graph::annex::{ANNEX_FORMAT, Annex, AnnexKind};
+use crate::graph::annex::{Annex, AnnexKind};
 
 pub(super) fn with_annexes(changelog: Changelog, lanes: &[OperatorChain]) -> Changelog {
     let hosts = lanes.iter().flat_map(|lane| &lane.graph.stores);
@@ -20,16 +20,7 @@ impl Task {
 
     /// Takes note that the cluster uses this format or a later one.
     pub fn note_format(&self, format: u32) {
-        if format >= ANNEX_FORMAT && !self.lanes[0].graph.annex_gate.is_open() {
-            self.lanes.iter().for_each(|lane| lane.graph.annex_gate.open());
-        }
-    }
-
-    /// An annex with entries shows that the cluster has their format, even if this worker has yet to hear of that.
-    pub(super) fn resume_annexes(&self) {
-        if self.annexes().any(Annex::has_entries) {
-            self.note_format(ANNEX_FORMAT);
-        }
+        self.lanes.iter().for_each(|lane| lane.graph.cluster_format.raise(format));
     }
 
     /// Whether it, or its last commit, is in the middle of overdue work.

@@ -112,8 +112,6 @@ mod tests {
             (0..10).for_each(|ones| job.send("left", "", &(10 * tens + ones)));
             job.run();
         }
-        // In that format an event asks for all of its partners at once.
-        job.restart_with_format(20);
         job.send("right", "", &0);
         let log = Vec::from_iter(job.stored().cloned());
         let (mut task, mut fetches) = (job.into_first_task(), 0);

@@ -314,7 +314,6 @@ impl Task {
 
     /// Sets its clocks, and whatever else follows from what its stores have.
     fn start(&mut self) {
-        self.resume_annexes();
         self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
         for lane in &mut self.lanes {
             lane.sorters.iter_mut().for_each(Sorter::resume);

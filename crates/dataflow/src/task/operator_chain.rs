@@ -300,7 +300,7 @@ fn settle_while(
             return Some(true);
         };
         let is_free = || fired < FREE_OVERDUE && !step.outbox.is_full();
-        if !(due.is_overdue && (is_free() || !graph.annex_gate.is_open()) || may_go_on(step)) {
+        if !(due.is_overdue && is_free() || may_go_on(step)) {
             return Some(false);
         }
         fired += 1;

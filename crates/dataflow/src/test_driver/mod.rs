@@ -146,6 +146,25 @@ impl Rehearsal {
         definition: Definition,
         spec: &JobSpec,
     ) -> Result<Self, PlanError> {
+        Self::start(format, streams, definition, |catalog| definition.plan(spec, catalog))
+    }
+
+    /// A job that was started before release 0.5.0, which recorded neither its wiring nor its inputs' roles.
+    #[doc(hidden)]
+    pub fn without_wiring(definition: Definition, spec: &JobSpec) -> Result<Self, PlanError> {
+        Self::start(tagline_log::format::FORMAT, &[], definition, |catalog| {
+            let mut plan = definition.plan(spec, catalog)?;
+            (plan.release.wiring, plan.release.input_roles) = Default::default();
+            Ok(plan)
+        })
+    }
+
+    fn start(
+        format: u32,
+        streams: &[(&str, u32)],
+        definition: Definition,
+        plan: impl FnOnce(&Catalog) -> Result<tagline_metadata::Plan, PlanError>,
+    ) -> Result<Self, PlanError> {
         let shards = [(SHARD, Placement::new(vec![NodeId(1)]))].into();
         let topology = Topology { shards, raised_format: format, ..Topology::default() };
         let mut catalog = Catalog::founded("rehearsal", &topology, Settings::default());
@@ -156,7 +175,7 @@ impl Rehearsal {
             changes.iter().for_each(|change| catalog.apply(change));
         }
         let start = Edit::StartJob {
-            plan: definition.plan(spec, &catalog)?,
+            plan: plan(&catalog)?,
             input_retention: None,
             keeps_standbys: false,
             reprocess: false,

@@ -54,8 +54,6 @@ pub struct Coordinator {
     unsaved_bytes: usize,
     room: Quotas,
     outlived: Outlived,
-    /// The cluster's, as it was last told.
-    format: u32,
     /// When it was last told the shard's uptime, and what that was.
     last_uptime: Option<(Duration, Duration)>,
 }
@@ -76,7 +74,6 @@ impl Coordinator {
             unsaved_bytes,
             room,
             outlived,
-            format: 0,
             last_uptime,
         };
         this.count_all();
@@ -118,11 +115,6 @@ impl Coordinator {
         }
     }
 
-    /// Tells it the cluster's format, which limits what it may log.
-    pub fn handle_format(&mut self, format: u32) {
-        self.format = format;
-    }
-
     /// The offset to which its shard has last jumped.
     pub fn offset_floor(&self) -> u64 {
         self.outlived.floor()
@@ -157,7 +149,7 @@ impl Coordinator {
 
     fn note_outlived(&mut self, now: Duration, name: &str) {
         let is_counted = name.len() <= MAX_NAME_BYTES && self.outlived.add(now, name);
-        if is_counted && self.format >= 21 && !self.ledger.outlived().contains(name) {
+        if is_counted && !self.ledger.outlived().contains(name) {
             self.record(Change::Outlived((name.into(), true)));
         }
     }

@@ -118,7 +118,6 @@ impl Coordinators {
             .among(shards)
             .within(self.host.memory);
         let mut seen = self.host.catalog.borrow().clone();
-        coordinator.handle_format(seen.format());
         let offsets = std::mem::take(&mut journal.roster_offsets);
         let has_settled_since = move |group: &str| offsets.get(group) >= Some(&floor);
         coordinator.handle_jump(Duration::ZERO, floor, moment, has_settled_since);
@@ -149,7 +148,6 @@ impl Coordinators {
                     let catalog = self.host.catalog.borrow().clone();
                     resized(&seen, &catalog).for_each(|it| coordinator.handle_resize(now, it));
                     seen = catalog;
-                    coordinator.handle_format(seen.format());
                     coordinator.handle_accounts(seen.accounts.len());
                     coordinator.handle_tick(now);
                     next_tick = now + TICK;

@@ -122,7 +122,6 @@ impl Scene {
     /// The same on a shard whose offsets have jumped, at this time of its clock.
     fn fail_over_above(&mut self, floor: u64, logged: Duration) {
         self.fail_over();
-        self.coordinator.handle_format(21);
         self.coordinator
             .handle_jump(self.now, floor, Moment { uptime: self.now, logged }, |_| false);
     }
@@ -439,20 +438,17 @@ fn restored_floor() -> u64 {
 
 #[test]
 fn the_next_coordinator_knows_of_a_member_that_outlived_a_restore_until_that_lapses() {
-    for format in [20, 21] {
-        let ((_, member, _), mut scene) = (Scene::with_pair([None, None]), Scene::new());
+    let ((_, member, _), mut scene) = (Scene::with_pair([None, None]), Scene::new());
+    scene.fail_over_above(restored_floor(), RESTORED_AT);
+    assert_eq!(scene.heartbeat(&member), Err(UnknownMemberId));
+    for _ in 0..2 {
         scene.fail_over_above(restored_floor(), RESTORED_AT);
-        scene.coordinator.handle_format(format);
-        assert_eq!(scene.heartbeat(&member), Err(UnknownMemberId));
-        for _ in 0..2 {
-            scene.fail_over_above(restored_floor(), RESTORED_AT);
-            assert_eq!(scene.coordinator.may_have_lost_offsets(GROUP), format == 21);
-            scene.log = scene.coordinator.ledger().piece("").changes;
-        }
-        scene.wait(Duration::from_secs(3600));
-        scene.fail_over_above(restored_floor(), RESTORED_AT);
-        assert!(!scene.coordinator.may_have_lost_offsets(GROUP));
+        assert!(scene.coordinator.may_have_lost_offsets(GROUP));
+        scene.log = scene.coordinator.ledger().piece("").changes;
     }
+    scene.wait(Duration::from_secs(3600));
+    scene.fail_over_above(restored_floor(), RESTORED_AT);
+    assert!(!scene.coordinator.may_have_lost_offsets(GROUP));
 }
 
 #[test]

@@ -108,12 +108,8 @@ impl Session {
         call
     }
 
-    /// Sends a [`Request::PauseAge`] to every node, since leaders change and partitions move. It does
-    /// nothing before format 21.
+    /// Sends a [`Request::PauseAge`] to every node, since leaders change and partitions move.
     pub fn pause_age(&mut self, spaces: &[u32]) {
-        if self.topology().format() < 21 {
-            return;
-        }
         for node in Vec::from_iter(self.topology().nodes.keys().copied()) {
             if self.router.is_usable(node) {
                 self.router.send(node, Request::PauseAge(spaces.to_vec()));

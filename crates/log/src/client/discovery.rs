@@ -46,6 +46,9 @@ async fn ask(contact: Contact, address: String) -> Result<(Identity, Topology), 
     if let Err(outdated) = topology.check_format(crate::format::newest()) {
         return Err(ConnectError::Refused(address, outdated.to_string()));
     }
+    if let Err(too_old) = topology.check_joinable() {
+        return Err(ConnectError::Refused(address, too_old.to_string()));
+    }
     match *contact.cluster_id.get_or_init(|| owner.cluster.id) {
         id if id == owner.cluster.id => Ok((owner, topology)),
         id => Err(ConnectError::OtherCluster(address, owner.cluster, id)),

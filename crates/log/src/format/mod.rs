@@ -25,11 +25,14 @@ pub use since::{FieldSince, VariantSince, in_format};
 pub(crate) use since::{in_oldest_format, in_oldest_format_from};
 
 /// The newest disk format that this build reads and writes.
-pub const FORMAT: u32 = 21;
+pub const FORMAT: u32 = 22;
 /// The oldest disk format that this build reads.
 pub const OLDEST_FORMAT: u32 = 18;
+/// The lowest format that a cluster runs, which is that of the release before this one. A cluster whose data is of an
+/// earlier format uses this one as soon as it starts.
+pub const LOWEST_RUNNING_FORMAT: u32 = 21;
 /// The format of a message between Tagline's own processes, unless it needs a later one and says so. Both
-/// ends must have the same, so no running cluster uses an earlier format.
+/// ends must have the same.
 pub const WIRE_VERSION: u32 = 19;
 /// If this variable names an earlier format, a process acts as a release that knew no later one. That lets one
 /// build test a rolling upgrade, and has no other use. See `journal/rolling-upgrades.md`.
@@ -39,7 +42,7 @@ pub const NEWEST_VARIABLE: &str = "TAGLINE_NEWEST_FORMAT";
 pub fn newest() -> u32 {
     static NEWEST: LazyLock<u32> = LazyLock::new(|| {
         let named = std::env::var(NEWEST_VARIABLE).ok().and_then(|it| it.parse::<u32>().ok());
-        named.map_or(FORMAT, |format| format.clamp(WIRE_VERSION, FORMAT))
+        named.map_or(FORMAT, |format| format.clamp(LOWEST_RUNNING_FORMAT, FORMAT))
     });
     *NEWEST
 }
@@ -51,6 +54,15 @@ pub fn newest() -> u32 {
      is no way back. Use the newer release"
 )]
 pub struct Outdated(pub u32);
+
+/// A running node is of a release beside which this build cannot run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the cluster is running in a format before {LOWEST_RUNNING_FORMAT}, which this build of Tagline cannot join. \
+     Either upgrade it to release 0.5.0 and run `tagline upgrade finish`, or stop all of its nodes and workers \
+     before you start this build. See docs/upgrading.md"
+)]
+pub struct TooOldToJoin;
 
 /// The format of a value that has no prefix.
 const PLAIN_FORMAT: u32 = 18;

@@ -36,14 +36,10 @@ pub struct Rescale {
     pub started: usize,
     /// Whether all new tasks have taken over. They may still be reading what the old ones sent.
     pub is_handed_over: bool,
-    /// Whether its tasks pass on the watermarks of partitions, and how keys were placed.
+    /// Whether its tasks pass on the watermarks of partitions, and how keys were placed. It is false only for a
+    /// rescale that began before release 0.5.0.
     #[serde(with = "FieldSince::<21>")]
     pub hands_over_time: bool,
-}
-
-impl Rescale {
-    /// A rescale that begins in a cluster with this format [hands time over](Rescale::hands_over_time).
-    pub const TIME_FORMAT: u32 = 21;
 }
 
 /// What sets a job's earlier generation apart from the job.

@@ -127,13 +127,13 @@ impl Catalog {
             nodes: self.nodes.iter().map(|(&id, node)| (id, node.address.clone())).collect(),
             shards: self.shards.clone().into_iter().collect(),
             lineage: self.lineage.iter().copied().collect(),
-            raised_format: self.raised_format,
+            raised_format: self.format(),
         }
     }
 
     /// The format that the cluster uses. Nothing of a later one may be stored or sent.
     pub fn format(&self) -> u32 {
-        self.raised_format.max(tagline_log::WIRE_VERSION)
+        self.raised_format.max(tagline_log::LOWEST_RUNNING_FORMAT)
     }
 
     /// Whether the topology has a branch with this id.

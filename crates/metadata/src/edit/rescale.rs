@@ -50,9 +50,14 @@ impl Catalog {
             return Err(Rejection::Full);
         }
         let from = Generation { id: old.id, first_space: old.first_space, plan: old.plan.clone() };
-        let hands_over_time = self.format() >= Rescale::TIME_FORMAT;
-        let rescale =
-            Rescale { from, to: id, groups, started: 0, is_handed_over: false, hands_over_time };
+        let rescale = Rescale {
+            from,
+            to: id,
+            groups,
+            started: 0,
+            is_handed_over: false,
+            hands_over_time: true,
+        };
         let mut old = Job { lineage: Lineage { rescale: Some(rescale), ..old.lineage }, ..old };
         let lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
         let mut new = Job { id, plan, first_space, lineage, ..old.clone() };

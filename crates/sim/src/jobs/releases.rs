@@ -6,7 +6,6 @@
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tagline_log::Source;
-use tagline_log::format::FORMAT;
 use tagline_metadata::{
     AssignedTask, Catalog, Change, Edit, Evolution, Job, Rejection, TaskId, Worker,
 };
@@ -138,17 +137,9 @@ impl Releaser {
             (false, _) if !deployment.recounts() && world.rng.random_ratio(1, 3) => {
                 let mut params = job.plan.release.params.clone();
                 params.insert(RECOUNT.into(), true.to_string());
-                Rollout::upgrade(
-                    job,
-                    &RELEASES[deployment.version() as usize - 1],
-                    &params,
-                    FORMAT,
-                    &[],
-                )
+                Rollout::upgrade(job, &RELEASES[deployment.version() as usize - 1], &params, &[])
             }
-            (false, Some(next)) => {
-                Rollout::upgrade(job, next, &job.plan.release.params, FORMAT, &[])
-            }
+            (false, Some(next)) => Rollout::upgrade(job, next, &job.plan.release.params, &[]),
             (false, None) => return,
         };
         let rollout = rollout.expect("each version fits the one before");

@@ -1,7 +1,7 @@
 //! The rows of a result that are not shown, because a newer one has the same primary key.
 
 use smol_str::SmolStr;
-use tagline_stream::{AnnexGate, SortedLists, State, Table};
+use tagline_stream::{SortedLists, State, Table};
 
 use super::flow::{Change, Changes};
 use super::row_index::RowIndex;
@@ -18,7 +18,6 @@ pub(super) struct HiddenRows {
     older: Table<(SmolStr, u64), String>,
     numbers: SortedLists<SmolStr, u64>,
     index: RowIndex<SmolStr>,
-    gate: AnnexGate,
 }
 
 impl HiddenRows {
@@ -30,7 +29,6 @@ impl HiddenRows {
             older,
             numbers: state.annexed_lists(NAME),
             index: RowIndex::new(state, NAME),
-            gate: state.annex_gate(),
         }
     }
 
@@ -67,7 +65,7 @@ impl HiddenRows {
     /// If there are too many recent rows, moves all but the newest to the older ones.
     fn shorten(&mut self, key: &SmolStr, rows: &mut Vec<String>) {
         let bytes = || rows.iter().map(String::len).sum::<usize>();
-        if !self.gate.is_open() || rows.len() <= MAX_RECENT_ROWS && bytes() <= MAX_RECENT_BYTES {
+        if rows.len() <= MAX_RECENT_ROWS && bytes() <= MAX_RECENT_BYTES {
             return;
         }
         let first = self.numbers.last_of(key, |_| true).map_or(0, |last| last + 1);

@@ -1,7 +1,7 @@
 //! All rows of one side of a join, by their key.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{AnnexGate, Queues, State, Table};
+use tagline_stream::{Queues, State, Table};
 
 use super::row_index::RowIndex;
 use crate::value::{GroupKey, PackedRow};
@@ -24,7 +24,6 @@ pub(super) struct KeptRows {
     /// The number below which a key's rows are in the index, if any are.
     indexed_ends: Table<(GroupKey, ()), u64>,
     takes_retractions: bool,
-    gate: AnnexGate,
 }
 
 impl KeptRows {
@@ -34,7 +33,6 @@ impl KeptRows {
             index: RowIndex::new(state, name),
             indexed_ends: state.annexed_table(name),
             takes_retractions,
-            gate: state.annex_gate(),
         }
     }
 
@@ -49,7 +47,7 @@ impl KeptRows {
     fn extend_index(&mut self, key: &GroupKey) -> u64 {
         let (numbers, name) = (self.rows.numbers(key), (key.clone(), ()));
         let mut end = self.indexed_ends.get(&name).map_or(numbers.start, |it| *it);
-        if numbers.end - end > MAX_UNINDEXED && self.gate.is_open() {
+        if numbers.end - end > MAX_UNINDEXED {
             for number in (end..numbers.end).take(MAX_INDEXED_AT_ONCE) {
                 let kept = self.rows.get(key, number).expect("it is numbered");
                 self.index.insert(key, kept.row.as_bytes(), number);

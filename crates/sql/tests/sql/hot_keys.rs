@@ -48,18 +48,15 @@ fn cost_of(sql: &str, records: &[Record]) -> Cost {
     cost
 }
 
-/// The result must be the same with the format of the last release, and if a job that has next to no memory goes from
-/// that to the next among crashes and rescales. Some of its later workers have yet to hear of the new format.
-fn assert_same_across_formats(sql: &str, records: &[Record]) -> Vec<String> {
-    let mut old = job(sql);
-    old.restart_with_format(20);
-    send(&mut old, records);
-    let expected = contents(old.take_records("result"));
+/// The result must be the same if a job that has next to no memory goes through crashes and rescales.
+fn assert_undisturbed(sql: &str, records: &[Record]) -> Vec<String> {
+    let mut calm = job(sql);
+    send(&mut calm, records);
+    let expected = contents(calm.take_records("result"));
     let (mut cluster, rounds) = (Scheduler::new(cramped_job(sql), 1, 30), 20);
     for (round, some) in records.chunks(records.len().div_ceil(rounds)).enumerate() {
         match round {
-            0 | 12 => cluster.drained().restart_with_format(20),
-            7 | 15 => cluster.drained().restart_with_format(21),
+            0 | 7 | 12 | 15 => cluster.drained().crash(),
             3 | 10 | 17 if !cluster.job().is_rescaling() => _ = cluster.job().rescale(round as u32),
             _ => {}
         }
@@ -76,7 +73,7 @@ fn assert_linear(sql: &str, size: usize, records: impl Fn(usize) -> Vec<Record>)
     assert!(large.largest_commit_bytes < 1 << 20, "{small:?} became {large:?}");
     assert!(large.work <= 20 * small.work.max(size as u64), "{small:?} became {large:?}");
     assert!(large.logged_bytes <= 20 * small.logged_bytes, "{small:?} became {large:?}");
-    assert_same_across_formats(sql, &records(size))
+    assert_undisturbed(sql, &records(size))
 }
 
 /// Products whose prices rise as they come. Then all become cheaper than any before, the dearest first.

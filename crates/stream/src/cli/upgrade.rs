@@ -61,11 +61,8 @@ impl UpgradeArgs {
             let job = self.job.find_after_handover(admin).await?;
             let definition = self.definition(&job, definitions)?;
             let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
-            let format = admin.catalog().await?.format();
-            let (rollout, code) = (
-                Rollout::upgrade(&job, &definition, &params, format, definitions)?,
-                definition.code(),
-            );
+            let (rollout, code) =
+                (Rollout::upgrade(&job, &definition, &params, definitions)?, definition.code());
             let graph = definition.build(&params)?;
             if !self.skip_disk_check && may_hold_longer(&graph, &job, definitions) {
                 check_disks(admin, &job, &graph).await?;

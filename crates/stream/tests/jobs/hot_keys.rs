@@ -97,19 +97,14 @@ fn assert_linear(size: Time, cost_at: impl Fn(Time) -> Cost) {
     );
 }
 
-/// Gives the rows of an undisturbed run, which must also be those of one with crashes and rescales, and of one
-/// that has the format of the last release.
+/// Gives the rows of an undisturbed run, which must also be those of one with crashes and rescales.
 fn assert_undisturbed(define: fn(&mut Job), send_all: impl Fn(&mut Rehearsal)) -> Vec<Vec<u8>> {
     let rows = |job: &mut Rehearsal| {
         Vec::from_iter(job.take_records("out").into_iter().map(|it| it.value))
     };
-    let [old, new] = [20, 21].map(|format| {
-        let mut job = rehearse(define, 1, 3);
-        job.restart_with_format(format);
-        send_all(&mut job);
-        rows(&mut job)
-    });
-    assert!(old == new, "{} rows became {}", old.len(), new.len());
+    let mut job = rehearse(define, 1, 3);
+    send_all(&mut job);
+    let new = rows(&mut job);
     for seed in 0..3 {
         let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7);
         let mut cluster = Scheduler::new(rehearse(define, 1, 3).with_memory(memory), seed, 100);

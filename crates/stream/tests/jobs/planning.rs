@@ -361,10 +361,11 @@ fn holding_back_a_bulk_input_stops_age_if_the_job_joins_it_to_itself_or_does_not
         let windows = all.key_by(|_| 0).tumbling(Duration::from_secs(1));
         windows.count("counts").write(Sink::json("counts"));
     }
-    for (format, expected) in [(21, [true, false]), (20, [true, true])] {
+    for (has_roles, expected) in [(true, [true, false]), (false, [true, true])] {
         let mut catalog = cluster(1, &[]);
-        catalog.apply(&Change::Format(format));
-        let plan = Definition::new("joined", define).plan(&JobSpec::default(), &catalog).unwrap();
+        let mut plan =
+            Definition::new("joined", define).plan(&JobSpec::default(), &catalog).unwrap();
+        plan.release.input_roles.take_if(|_| !has_roles);
         let (input_retention, keeps_standbys, reprocess) = (None, false, false);
         edit(&mut catalog, Edit::StartJob { plan, input_retention, keeps_standbys, reprocess });
         let may_join =

@@ -379,14 +379,12 @@ fn young_aged_timers_are_handed_over_in_many_commits_and_a_crash_between_those_l
 }
 
 #[test]
-fn a_job_that_sets_late_events_apart_gains_partitions_as_soon_as_the_format_is_raised() {
+fn a_job_from_before_recorded_wirings_finds_late_events_in_a_new_partition() {
     let definition = Definition::new("test", |job| write(events(job).split_late().1));
     let spec = JobSpec { partitions: Some(2), ..JobSpec::default() };
-    let mut job = Rehearsal::in_format(20, &[], definition, &spec).unwrap();
+    let mut job = Rehearsal::without_wiring(definition, &spec).unwrap();
     (0..2).for_each(|it| job.send_batch("in", it, [(None, Some(&b"[7,1000]"[..]))]));
     job.run();
-    assert!(job.rescale_with(&wider(3)).unwrap_err().to_string().contains("upgrade finish"));
-    job.raise_format();
     job.rescale_with(&wider(3)).unwrap();
     job.run();
     job.send_batch("in", 2, [(None, Some(&b"[7,500]"[..]))]);

@@ -259,13 +259,13 @@ fn a_window_cannot_lose_an_input_that_a_rollback_would_give_back() {
     upgrade(&mut rehearse(merged, 2, 3), filtered).unwrap();
 }
 
-/// Why a job of format 20 cannot go on with `second`: in a program without its first version, and in one with it.
+/// Why a job without a recorded wiring cannot go on with `second`: in a program without its first version, and in one with it.
 fn refusals_without_a_record(first: Define, second: Define) -> [String; 2] {
     let spec = JobSpec { partitions: Some(2), tasks: Some(8), ..JobSpec::default() };
     let known = [Definition::new("test", second).version(2), Definition::new("test", first)];
-    let (job, _) = Rehearsal::in_format(20, &[], known[1], &spec).unwrap().into_tasks();
+    let (job, _) = Rehearsal::without_wiring(known[1], &spec).unwrap().into_tasks();
     [&known[..1], &known].map(|known| {
-        let rollout = Rollout::upgrade(&job, &known[0], &Params::new(), 21, known);
+        let rollout = Rollout::upgrade(&job, &known[0], &Params::new(), known);
         rollout.err().map(|it| it.to_string()).unwrap_or_default()
     })
 }

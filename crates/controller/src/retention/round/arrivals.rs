@@ -29,10 +29,6 @@ impl<C: Cluster> Round<'_, C> {
         listed: &[TagInfo],
         firsts: &mut BTreeMap<Tag, SliceMeta>,
     ) -> Result<Vec<Arrival>, Failure> {
-        // Before that format, nothing keeps the earlier home's last report from counting them too.
-        if self.catalog.format() < 21 {
-            return Ok(Vec::new());
-        }
         // Any trim here has ended all that earlier homes had.
         let is_trimmed = |tag| {
             let at = listed.binary_search_by_key(&tag, |it| it.tag);

@@ -6,7 +6,6 @@ use tagline_state::{Data, Key, ProgressCounter, Table, Time};
 
 use super::{Sets, is_large, key_bytes};
 use crate::api::{SortedLists, State};
-use crate::graph::annex::AnnexGate;
 
 const CHUNK_VALUES: usize = 64;
 
@@ -19,7 +18,6 @@ pub(crate) struct SessionValues<K, A, V> {
     chunks: Table<(K, ChunkName), Vec<V>>,
     names: SortedLists<K, ChunkName>,
     sets: Sets<A, V>,
-    gate: AnnexGate,
     /// The bytes of the keys that it has logged, until the process counts them towards a full commit.
     pub uncounted_bytes: usize,
 }
@@ -31,14 +29,13 @@ impl<K: Key, A, V: Data + Clone> SessionValues<K, A, V> {
             chunks: state.annexed_table(host),
             names: state.annexed_lists(host),
             sets,
-            gate: state.annex_gate(),
             uncounted_bytes: 0,
         }
     }
 
     /// Takes the values out of a session's aggregate, if they are many.
     pub fn relieve(&mut self, key: &K, session: Range<Time>, aggregate: &mut A) {
-        if self.gate.is_open() && is_large(&self.sets, key, aggregate) {
+        if is_large(&self.sets, key, aggregate) {
             self.take_values(key, &session, aggregate);
         }
     }

@@ -9,7 +9,7 @@ use tagline_state::{BlockStore, Data, Expiring, Key, ProgressCounter, Time, Time
 
 use super::Sets;
 use crate::api::Stream;
-use crate::graph::annex::{AnnexGate, AnnexKind};
+use crate::graph::annex::AnnexKind;
 use crate::graph::{Due, Operator, OperatorContext};
 use crate::watermark::Watermark;
 
@@ -24,7 +24,6 @@ pub(crate) struct WindowValues<K, A, V> {
     counted: Expiring<(Time, K, V), Counted>,
     sets: Sets<A, V>,
     hop: Time,
-    pub gate: AnnexGate,
 }
 
 impl<K: Key, A: Data + Default, V: Data + Clone + Ord> WindowValues<K, A, V> {
@@ -36,7 +35,7 @@ impl<K: Key, A: Data + Default, V: Data + Clone + Ord> WindowValues<K, A, V> {
         let expiry = Expiry { arena: arena.clone(), closed_through: rows.clock.clone() };
         graph.operators.push((rows.stage, Rc::new(RefCell::new(expiry))));
         let counted = Expiring::new(arena, None, Rc::default());
-        Self { counted, sets, hop, gate: graph.annex_gate.clone() }
+        Self { counted, sets, hop }
     }
 
     /// Takes the values out of a pane, and counts each in those of its windows that lack it. Their ends are `hop`

@@ -251,7 +251,6 @@ fn may_begin_midway(
     // Neither KafkaJS nor aiokafka has a second request open on a connection.
     Arc::strong_count(&caller.producing) <= 2
         && caller.midway_starts.lock().allows(numbers, is_kafkajs, is_remade, Instant::now())
-        && caller.broker.host.catalog.borrow().format() >= 21
 }
 
 fn max_batch_bytes(stream: &Stream) -> usize {

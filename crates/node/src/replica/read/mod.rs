@@ -106,10 +106,10 @@ impl Replica {
         if !has_all || !is_named {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
-        let (mut trims, tells_of_trims) = (Vec::new(), cx.topology.format() >= 21);
+        let mut trims = Vec::new();
         for (tag, after) in &mut tags {
             let trimmed = cx.store.trimmed(self.shard, *tag).min(through);
-            trims.extend((tells_of_trims && trimmed > *after).then_some((*tag, trimmed)));
+            trims.extend((trimmed > *after).then_some((*tag, trimmed)));
             *after = trimmed.max(*after);
         }
         tags.retain(|&(_, after)| after < through);
@@ -167,7 +167,7 @@ impl Replica {
                         trims,
                         checksum: None,
                     };
-                    page.checksum = (cx.topology.format() >= 21).then(|| page.content_checksum());
+                    page.checksum = Some(page.content_checksum());
                     page
                 });
                 self.send(peer, Message::Copied { id, page }, cx);

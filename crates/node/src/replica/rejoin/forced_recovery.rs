@@ -102,7 +102,7 @@ impl Replica {
         let compacted = || ahead.as_ref().unwrap_or(&self.state).compacted_arrivals();
         let mut compacted_below =
             Vec::from_iter(compacted().map(|(tag, it)| (tag, it.offsets.end)));
-        if cx.topology.format() < 21 || self.has_diverged() {
+        if self.has_diverged() {
             (joined, compacted_below) = Default::default();
         }
         let commit_point = self.commit_point();
@@ -123,7 +123,7 @@ impl Replica {
             compacted_arrivals: compacted().map(|(tag, it)| (tag, it.through)).collect(),
             joined,
             compacted_below,
-            is_trimmed_ahead: cx.topology.format() >= 21 && self.is_trimmed_ahead(cx),
+            is_trimmed_ahead: self.is_trimmed_ahead(cx),
         }
     }
 

@@ -178,7 +178,7 @@ fn run(job: Rehearsal, seed: u64, is_disturbed: bool) -> ([Vec<Event>; 2], u32) 
     (rows, accepted)
 }
 
-/// Gives how many changes were accepted. Two thirds of the jobs began in format 20, and so have no recorded wiring.
+/// Gives how many changes were accepted. Two thirds of the jobs began before release 0.5.0, and so have no recorded wiring.
 fn play(seed: u64) -> u32 {
     let random = &mut SmallRng::seed_from_u64(seed);
     let (trees, node) = ([0; 2].map(|_| Tree::draw(random, 2)), random.random_range(1..=6));
@@ -193,16 +193,15 @@ fn play(seed: u64) -> u32 {
     ];
     let mutation = mutations[random.random_range(0..mutations.len())];
     let (partitions, tasks) = [(1, 1), (1, 6), (3, 1), (3, 9), (2, 9)][random.random_range(0..5)];
-    let (format, is_raised) = [(21, true), (20, true), (20, false)][random.random_range(0..3)];
+    let has_wiring = [true, false, false][random.random_range(0..3)];
     JOB.set((trees.clone(), mutation));
     let spec = JobSpec { partitions: Some(partitions), tasks: Some(tasks), ..JobSpec::default() };
     let start = |define| {
-        let mut job =
-            Rehearsal::in_format(format, &[], Definition::new("test", define), &spec).ok()?;
-        if is_raised {
-            job.raise_format();
+        let definition = Definition::new("test", define);
+        match has_wiring {
+            true => Rehearsal::over(&[], definition, &spec).ok(),
+            false => Rehearsal::without_wiring(definition, &spec).ok(),
         }
-        Some(job)
     };
     let [first, second]: [fn(&mut Job); 2] = [|job| define(job, false), |job| define(job, true)];
     let Some((rows, accepted @ 1..)) = start(first).map(|job| run(job, seed, true)) else {
@@ -213,7 +212,7 @@ fn play(seed: u64) -> u32 {
     // A mutation can change the order in which one event takes two ways, and so the job's meaning.
     assert!(
         expected == Some(rows) || calm(second).is_some_and(|it| Some(it) != expected),
-        "seed {seed}: {mutation:?} of {trees:?}, in {partitions} partitions, {tasks} tasks and format {format}"
+        "seed {seed}: {mutation:?} of {trees:?}, in {partitions} partitions, {tasks} tasks, wiring {has_wiring}"
     );
     accepted
 }

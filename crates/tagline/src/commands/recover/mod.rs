@@ -103,9 +103,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ),
     }
     carry_out(admin.client(), plan, args.timeout).await?;
-    if plan.moves != KnownMoves::default()
-        || findings.catalog.as_ref().is_none_or(|it| it.format() < 21)
-    {
+    if plan.moves != KnownMoves::default() || findings.catalog.is_none() {
         finish(&admin, &examine(&admin).await?).await?;
     }
     Ok(line(explanation::next_steps(plan))?)
@@ -115,17 +113,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn finish(admin: &Admin, findings: &Findings) -> anyhow::Result<()> {
     let Findings { plan, past, catalog, .. } = findings;
     match catalog.as_ref().filter(|_| !past.is_empty() && plan.unplanned.is_empty()) {
-        Some(catalog) => {
-            if catalog.format() < 21 {
-                lost_guests::admit(
-                    admin.client(),
-                    &past.iter().map(|it| it.shard).collect(),
-                    catalog,
-                )
-                .await?;
-            }
-            lost_moves::repeat(admin, &plan.moves, catalog).await
-        }
+        Some(catalog) => lost_moves::repeat(admin, &plan.moves, catalog).await,
         None => Ok(()),
     }
 }
