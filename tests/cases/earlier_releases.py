@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import harness
-from harness import CLIENTS, TAGLINE, Site, no_scene
+from harness import CLIENTS, TAGLINE, Site, eventually, no_scene
 
 ROOT = pathlib.Path.cwd()
 THIS_BUILD = TAGLINE
@@ -113,3 +113,10 @@ class OldSite(Site):
         """Makes the stopped cluster one of this build, as docs/upgrading.md says."""
         harness.TAGLINE = THIS_BUILD
         return (True, "") if self.format >= 18 else self.migrate(program)
+
+    def upgrade(self) -> None:
+        """Stops every process, starts the nodes and the worker w1 with this build, and finishes the upgrade."""
+        self.stop(*self.processes)
+        self.switch()
+        self.boot("w1")
+        eventually(lambda: self.attempt("upgrade", "finish")[0], 20) or self.must("upgrade", "finish")
