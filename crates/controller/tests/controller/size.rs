@@ -96,9 +96,10 @@ fn limits_on_streams_count_towards_the_limit() {
         String::from_iter([12, 6, 0].map(|shift| char::from(LETTERS[(number >> shift) % 64])))
     };
     // These are made as the controller would, but at once. They take less than the 5 MiB for edits.
-    let (mut catalog, count) = (World::new(0).catalog, 190_000);
-    for number in 0..count {
-        let (name, limits) = (name(number), vec![Limit::Ms(None)]);
+    let (mut catalog, mut count) = (World::new(0).catalog, 0);
+    while count % 4000 != 0 || protocol::encode(&catalog).len() < (5 << 20) - (256 << 10) {
+        let (name, limits) = (name(count), vec![Limit::Ms(None)]);
+        count += 1;
         let changes = catalog.judge(&Edit::CreateStream { name, partitions: Some(1), limits });
         changes.unwrap().iter().for_each(|change| catalog.apply(change));
     }

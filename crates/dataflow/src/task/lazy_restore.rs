@@ -112,6 +112,7 @@ mod tests {
             (0..10).for_each(|ones| job.send("left", "", &(10 * tens + ones)));
             job.run();
         }
+        job.crash();
         job.send("right", "", &0);
         let log = Vec::from_iter(job.stored().cloned());
         let (mut task, mut fetches) = (job.into_first_task(), 0);
