@@ -18,6 +18,8 @@ use crate::graph::{Downstream, Graph};
 use crate::initial_values::InitialGaps;
 use crate::watermark::{Watermark, millis};
 
+const DEFAULT_HORIZON: Duration = Duration::from_secs(24 * 3600);
+
 /// A job while it is being defined.
 ///
 /// Every job has the parameter `marker-interval`. If it is set, tasks commit at that interval
@@ -33,6 +35,7 @@ pub struct Job {
     /// The parameters that were asked for, with their values.
     known: Vec<(String, String)>,
     adjustable: Vec<String>,
+    horizon: Option<Duration>,
     error: Option<PlanError>,
 }
 
@@ -46,11 +49,13 @@ impl Job {
             params: params.clone(),
             known: Vec::new(),
             adjustable: vec!["marker-interval".into(), "history".into(), "accept-losses".into()],
+            horizon: None,
             error: None,
         };
         job.graph.borrow_mut().initial_gaps = InitialGaps::new(params);
         define(&mut job);
         job.known.append(&mut job.graph.borrow_mut().initial_gaps.used);
+        job.apply_horizon();
         job.apply_replay();
         job.connect_rejects();
         align_sinks(&job.graph);
@@ -76,6 +81,12 @@ impl Job {
             }
         }
         job
+    }
+
+    fn apply_horizon(&self) {
+        let graph = self.graph.borrow();
+        let default = millis(DEFAULT_HORIZON).max(graph.grace.get());
+        graph.horizon.set(self.horizon.map_or(default, millis));
     }
 
     /// Sends each reject to every stream that takes them. If none does, a bad record stops the job.
@@ -156,6 +167,12 @@ impl Job {
     /// no producer can advance. With zero, the watermark alone lets it go.
     pub fn grace(&mut self, grace: Duration) {
         self.graph.borrow().grace.set(millis(grace));
+    }
+
+    /// How far back the job reaches for input that is very late, or is sent again. The default is a day, or the
+    /// [grace](Job::grace) if that is longer. An upgrade may change it.
+    pub fn horizon(&mut self, horizon: Duration) {
+        self.horizon = Some(horizon);
     }
 
     /// The events of a stream. It is created when the job starts, if it does not exist.

@@ -282,6 +282,8 @@ pub struct Graph {
     pub(crate) accepted_losses: Vec<(String, u32, u64)>,
     /// How old state must be, beyond its lifetime, before it is let go.
     pub grace: Grace,
+    /// See [`Job::horizon`](crate::Job::horizon).
+    pub horizon: Grace,
     /// Age is sent through shuffles as far as this stage.
     pub last_aged_stage: usize,
     /// For each state that waits for age: its stage, and the place in `stores` of a store of its operator.
