@@ -177,7 +177,8 @@ impl<'a> Planner<'a> {
                 && !place.replicas.contains(&id)
                 && self.rack_mates(place, old, id) < self.rack_mates(place, old, new)
         };
-        let is_given_up = || self.is_draining(old) && !self.catalog.nodes.keys().any(is_better);
+        let is_given_up =
+            || self.is_given_up(place, old) && !self.catalog.nodes.keys().any(is_better);
         (is_no_worse || is_recovered || self.is_spread(&step) || is_given_up()).then_some(step)
     }
 
@@ -240,18 +241,26 @@ impl<'a> Planner<'a> {
             place.leaving.push(worst);
         }
         let is_alive = place.replicas.iter().all(|id| self.fresh.contains(id));
-        let is_healing =
-            place.leaving.iter().any(|&id| !self.fresh.contains(&id) && !self.is_draining(id));
+        let may_return = |&id: &NodeId| {
+            !self.fresh.contains(&id) && !self.is_draining(id) && !self.is_given_up(wide, id)
+        };
+        let is_healing = place.leaving.iter().any(may_return);
         let crowds_a_rack = is_healing && was_spread && !self.is_spread(&place);
-        // Draining a dead node gives its rack up, as in `replacement_of`.
-        let is_given_up =
-            place.leaving.iter().any(|&id| self.dead.contains(&id) && self.is_draining(id));
+        let is_given_up = place.leaving.iter().any(|&id| self.is_given_up(wide, id));
         let must_wait = crowds_a_rack || !is_given_up && self.begins_to_crowd(wide, &place);
         (is_alive && !must_wait).then_some(place)
     }
 
     fn is_draining(&self, node: NodeId) -> bool {
         self.catalog.draining.contains(&node.0)
+    }
+
+    /// Whether a shard must not wait for this dead node, because that would hold up the drain of a dead node of the same rack.
+    fn is_given_up(&self, place: &Placement, node: NodeId) -> bool {
+        let rack = |id| self.catalog.nodes.get(&id).map(|node| &node.rack);
+        let mut drained =
+            place.holders().filter(|&id| self.dead.contains(&id) && self.is_draining(id));
+        self.dead.contains(&node) && drained.any(|id| rack(id) == rack(node))
     }
 
     fn evacuation(&self, _: ShardId, place: &Placement) -> Option<Placement> {

@@ -87,6 +87,37 @@ fn the_first_drain_of_a_lost_rack_ends_although_the_control_shard_must_shrink() 
 }
 
 #[test]
+fn each_drain_of_a_lost_rack_ends_whenever_it_begins() {
+    let layouts: [&[u32]; 3] =
+        [&[1, 2, 0, 1, 2], &[1, 2, 0, 1, 2, 0], &[0, 0, 0, 1, 1, 1, 2, 2, 2]];
+    for (racks, delay_ms) in layouts.into_iter().flat_map(|it| [(it, 0), (it, 60_000)]) {
+        for first in 1..=racks.len() as u32 {
+            let mut world = World::on_racks(racks, 3, 0);
+            world.run(millis(30_000));
+            let rack = world.catalog.nodes[&NodeId(first)].rack.clone();
+            world.live_nodes.retain(|_, node| node.rack != rack);
+            world.run(millis(delay_ms));
+            let mates =
+                world.catalog.nodes.iter().filter(|it| it.1.rack == rack && it.0.0 != first);
+            for id in Vec::from_iter([first].into_iter().chain(mates.map(|it| it.0.0))) {
+                // A node that has only just died passes for alive, and may then be refused.
+                if world.edit(Edit::Drain(id, true)).is_err() {
+                    assert_eq!(delay_ms, 0);
+                    world.run(millis(10_000));
+                    world.edit(Edit::Drain(id, true)).unwrap();
+                }
+                world.run(millis(90_000));
+                assert_eq!(
+                    world.catalog.burden(id),
+                    0,
+                    "{racks:?}, {delay_ms} ms, from {first}, node {id}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_drained_node_that_is_down_waits_for_a_spare_of_its_rack_that_only_restarts() {
     let mut world = World::new(0);
     let spare = world.live_nodes[&NodeId(6)].clone();
@@ -167,13 +198,13 @@ fn play(seed: u64) {
         }
         for _ in 0..[1, 8, 80][rng.random_range(0..3)] {
             world.run(millis(500));
-            // An operator who drains a node that is down has accepted that.
+            // An operator who drains a node that is down has accepted that, for each shard that the node has yet to leave.
             let is_given_up = |id: &NodeId| {
                 world.catalog.draining.contains(&id.0) && !world.live_nodes.contains_key(id)
             };
             for &shard in exposed(&world.catalog).difference(&exposed(&before)) {
                 let (old, new) = (before.shards.get(&shard), &world.catalog.shards[&shard]);
-                let is_excused = old.is_some_and(|it| it.replicas.iter().any(is_given_up))
+                let is_excused = old.is_some_and(|it| it.holders().any(|id| is_given_up(&id)))
                     || !racks_suffice(&world.catalog, shard);
                 assert!(is_excused, "seed {seed}: {old:?} became {new:?} on racks {racks:?}");
             }
