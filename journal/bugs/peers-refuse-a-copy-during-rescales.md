@@ -1,4 +1,4 @@
-# A replica took over 30 s to catch up during rescales (partly fixed)
+# A replica took over 30 s to catch up during rescales
 
 **Found by** a sweep of `simulate rescale` on 2027-01-09, in which 3 of 700 fresh seeds failed. Seeds 118946836709403 and 118946836709555 fail at d5ec315b and 6a6e6908.
 
@@ -16,5 +16,4 @@ The node that copies [allows itself twice the growth](../copy-pacing.md), but it
 
 **Cost.** Several nodes that copy from one source can together take more than 600 MiB a second from it.
 
-**What remains.** With the fix, the cluster of seed 118946836709403 recovers, but its rescale then takes over 30 s. CI expects that failure, and still draws no fresh seeds for `rescale`.
-As an experiment, the seed was run with a real node's limit for readers, 600 MiB a second, and passed. So that rescale is held back by the simulator's limit of 4, which was left as it is.
+**What remained.** With the fix, the cluster of seed 118946836709403 recovered, but its rescale then took over 30 s. That was [the simulator's own limit](rescale-waits-for-the-simulators-read-limit.md).

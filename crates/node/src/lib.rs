@@ -271,6 +271,11 @@ impl Node {
         self.context.set_time(now);
     }
 
+    /// Changes [`Tuning::replay_bytes_per_second`].
+    pub fn set_replay_rate(&mut self, bytes_per_second: u64) {
+        self.context.tuning.replay_bytes_per_second = bytes_per_second;
+    }
+
     /// Lets one [`TICK`] pass. Ticks that were missed should not be made up for.
     pub fn handle_tick(&mut self) {
         let cx = &mut self.context;

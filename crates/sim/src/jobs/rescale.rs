@@ -109,6 +109,7 @@ impl Deployment {
         if !self.is_rescaling() {
             return Ok(());
         }
+        world.lift_replay_limit();
         expect(world, "the rescale to end", |world| {
             if self.advance_rescale(world) {
                 self.duties.keys().for_each(|&worker| self.brief(world, worker));

@@ -40,6 +40,8 @@ pub(crate) fn play(world: &mut World, history: &SharedHistory) -> Result<(), Bre
 
     world.mark(nodes[0], "all nodes restored", "");
     nodes.iter().for_each(|&node| world.stop(node, Stop::Kill));
+    // One that named a recovery of the undone history would stop the restored nodes. No TCP connection outlives both its ends.
+    world.lose_envelopes();
     world.undo_topologies_after(version);
     nemesis.start_over(operator);
     for (&node, disk) in &backup {

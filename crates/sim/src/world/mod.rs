@@ -204,6 +204,15 @@ impl World {
         }
     }
 
+    /// Lets nodes serve old slices as fast as real ones do. The tiny limit is there to be met during faults.
+    pub(crate) fn lift_replay_limit(&mut self) {
+        let rate = Tuning::default().replay_bytes_per_second;
+        self.tuning.replay_bytes_per_second = rate;
+        for node in self.nodes() {
+            self.process(node).into_iter().for_each(|it| it.node.set_replay_rate(rate));
+        }
+    }
+
     /// The cluster's size.
     pub fn shape(&self) -> Shape {
         self.shape

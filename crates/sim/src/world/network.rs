@@ -182,6 +182,11 @@ impl World {
         self.send_response(id, None);
     }
 
+    /// Loses the envelopes that are on their way, as when no process that sent or awaited them is left.
+    pub(crate) fn lose_envelopes(&mut self) {
+        self.agenda.retain(|_, event| !matches!(event, Event::Envelope { .. }));
+    }
+
     /// Whether some request that its client has given up on is still on its way.
     pub(crate) fn has_strays(&self) -> bool {
         let mut pipes = self.network.connections.values().map(|it| &it.requests);
