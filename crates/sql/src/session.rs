@@ -25,7 +25,7 @@ pub enum Action {
     /// Show this text.
     Print(String),
     /// Start a job.
-    Insert(Insert),
+    Insert(Box<Insert>),
     /// Run a query, and show its rows.
     Select(Box<Select>),
 }
@@ -40,6 +40,10 @@ pub struct Insert {
     pub is_upsert: bool,
     /// The standbys that were set. Without that setting, a job that is resumed keeps those that it had.
     pub standbys: Option<u32>,
+    /// The stream that gets its rejects.
+    pub rejects: String,
+    /// The streams that it may write although producers would then be shut out.
+    pub taken_over: Vec<String>,
     /// What its author should be told.
     pub warnings: Vec<String>,
     /// The streams in which every partition must get records, or else its windows never close.
@@ -87,6 +91,7 @@ pub struct Session {
     tables: Tables,
     spec: JobSpec,
     standbys: Option<u32>,
+    taken_over: Vec<String>,
     is_batch: bool,
     is_lenient: bool,
 }
@@ -188,6 +193,7 @@ impl Session {
             "tasks" => self.spec.tasks = Some(count()?),
             "partitions" => self.spec.partitions = Some(count()?),
             "standbys" => self.standbys = Some(count()?),
+            "take-over" => self.taken_over = value.split(',').map(|it| it.trim().into()).collect(),
             "grace" | "marker-interval" => match humantime::parse_duration(&value) {
                 Ok(_) => _ = self.spec.params.insert(name, value),
                 Err(_) => return refuse(span, format!("'{name}' takes a time such as '10m'")),
@@ -199,7 +205,7 @@ impl Session {
             _ => {
                 return refuse(
                     span,
-                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'grace', 'marker-interval' and 'execution.runtime-mode'",
+                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'take-over', 'grace', 'marker-interval' and 'execution.runtime-mode'",
                 );
             }
         }
@@ -262,17 +268,19 @@ impl Session {
         let released_plan = Plan { root, ..plan.clone() }.into_released();
         let needs_second_version = plan.needs_second_version();
         spec.params.insert(PLAN_PARAM.into(), plan.to_stored());
-        Ok(Action::Insert(Insert {
+        Ok(Action::Insert(Box::new(Insert {
             spec,
             stream,
             is_upsert,
             standbys,
+            rejects: plan.rejects.clone(),
+            taken_over: self.taken_over.clone(),
             warnings,
             awaited_streams: plan.root.awaited_streams(),
             former_plan,
             released_plan,
             needs_second_version,
-        }))
+        })))
     }
 }
 

@@ -6,6 +6,7 @@
 mod config;
 mod disk_check;
 mod lookup;
+mod outputs;
 mod replay;
 mod rescale;
 mod start;

@@ -44,11 +44,6 @@ impl ReplayArgs {
         Replay { from, until, outputs, output_suffix }
     }
 
-    fn other_name(&self, output: &str) -> Option<String> {
-        let given = self.outputs.iter().rfind(|it| it.0 == output).map(|it| it.1.clone());
-        given.or_else(|| Some(format!("{output}{}", self.output_suffix.as_ref()?)))
-    }
-
     /// How its times were understood, to end a sentence about the job.
     pub fn describe(&self) -> String {
         let times = [(" from", self.from), (" until", self.until)].into_iter();
@@ -58,13 +53,7 @@ impl ReplayArgs {
     }
 
     /// Refuses what cannot be meant, for the job of this name. `graph` is that job without these options.
-    pub async fn check(
-        &self,
-        name: &str,
-        graph: &Graph,
-        admin: &Admin,
-        catalog: &Catalog,
-    ) -> anyhow::Result<()> {
+    pub fn check(&self, name: &str, graph: &Graph, catalog: &Catalog) -> anyhow::Result<()> {
         if let Some(job) = catalog.job(name) {
             let has = |(name, value)| job.plan.release.params.get(name) == Some(value);
             ensure!(
@@ -81,10 +70,6 @@ impl ReplayArgs {
         if let Some((unknown, _)) = self.outputs.iter().find(|it| !outputs.contains(&it.0.as_str()))
         {
             bail!("the job has no output {unknown}; it has {}", outputs.join(", "));
-        }
-        let renamed = Vec::from_iter(outputs.iter().filter_map(|it| self.other_name(it)));
-        for name in renamed {
-            check_is_not_clients(&name, admin, catalog).await?;
         }
         Ok(())
     }
@@ -121,36 +106,4 @@ pub(super) async fn find_shortfall(
         }));
     }
     Ok(None)
-}
-
-/// A job becomes the only writer of its outputs, so a mistaken name would shut a stream's producers out.
-async fn check_is_not_clients(name: &str, admin: &Admin, catalog: &Catalog) -> anyhow::Result<()> {
-    let stream = catalog.stream(name).filter(|it| it.owner.is_none() && it.former_owner.is_none());
-    let Some(stream) = stream else { return Ok(()) };
-    let partitions = admin.client().survey(&Vec::from_iter(stream.tags())).await?;
-    ensure!(
-        partitions.iter().all(|it| it.last.is_none()),
-        "the job cannot start: clients have written to stream {name}, and would be shut out of it; \
-         give that output another name"
-    );
-    Ok(())
-}
-
-/// Refuses a new job whose outputs another job writes, and says how a copy gets its own.
-pub(super) fn check_outputs_are_free(
-    name: &str,
-    graph: &Graph,
-    catalog: &Catalog,
-) -> anyhow::Result<()> {
-    for stream in graph.outputs.iter().filter_map(|output| catalog.stream(&output.stream)) {
-        let owner = stream.owner.and_then(|id| catalog.jobs.get(&id)).map(|job| &job.plan.name);
-        if let Some(owner) = owner.filter(|&owner| owner != name) {
-            bail!(
-                "the job cannot start: stream {} is written by job {owner}; give this job outputs of its \
-                 own with --output-suffix or --output",
-                stream.name
-            );
-        }
-    }
-    Ok(())
 }

@@ -9,7 +9,8 @@ use tagline_dataflow::graph::Graph;
 use tagline_dataflow::inspect::Outline;
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan, TaskPlan};
 
-use super::replay::{ReplayArgs, check_outputs_are_free, find_shortfall};
+use super::outputs::{Command, OutputClaim};
+use super::replay::{ReplayArgs, find_shortfall};
 use crate::{Definition, JobSpec, Replay};
 
 /// Half of what the controller allows, which leaves room for other people's moves.
@@ -44,6 +45,11 @@ pub struct StartArgs {
     /// so it writes those results a second time
     #[arg(long)]
     reprocess: bool,
+    /// Let the job write this stream although producers may, and so shut them out. May be repeated
+    #[arg(long, value_name = "STREAM")]
+    take_over: Vec<String>,
+    #[arg(skip)]
+    command: Command,
     #[command(flatten)]
     replay: ReplayArgs,
     /// How long to wait for its tasks to run
@@ -72,6 +78,12 @@ impl StartArgs {
     /// The same with this value for `--standbys`. Unlike a [`JobSpec`], it can ask for none.
     pub fn with_standbys(self, standbys: Option<u32>) -> Self {
         Self { standbys, ..self }
+    }
+
+    /// The same for `tagline sql`, with the streams that it may take over. Refusals then advise its settings.
+    #[doc(hidden)]
+    pub fn for_sql(self, take_over: Vec<String>) -> Self {
+        Self { take_over, command: Command::Sql, ..self }
     }
 
     /// Starts the job, which must be one of `definitions`, and gives a line that says so.
@@ -144,7 +156,7 @@ impl StartArgs {
         let standbys = standbys.unwrap_or(earlier.standbys);
         let build = |params: &_| definition.build(params).context("the job cannot start");
         let mut params = definition.inherit(&earlier.release.params, params);
-        self.replay.check(name, &build(&params)?, admin, catalog).await?;
+        self.replay.check(name, &build(&params)?, catalog)?;
         params.extend(self.replay.replay().params());
         let graph = build(&params)?;
         if catalog.job(name).is_none()
@@ -152,11 +164,14 @@ impl StartArgs {
         {
             bail!(shortfall);
         }
-        check_outputs_are_free(name, &graph, catalog)?;
+        let outputs = graph.outputs.iter().map(|it| it.stream.as_str()).collect();
+        let (taken_over, command) = (&self.take_over, self.command);
+        let claim = OutputClaim { job: name, outputs, taken_over, command };
+        claim.check(admin, catalog).await?;
         let spec = JobSpec { name: Some(name.into()), partitions, tasks, standbys, params };
         if !reprocess {
             // The controller checks this too, but only after the outputs have been grown or moved.
-            catalog.check_no_old_results(graph.outputs.iter().map(|it| it.stream.as_str()))?;
+            claim.check_no_old_results(catalog)?;
         }
         Ok((definition, spec, graph))
     }

@@ -11,6 +11,7 @@ use tagline_metadata::{Admin, AdminError, CodeVersion, Evolution, Job, Rejection
 use tokio::time::{Instant, sleep};
 
 use super::disk_check::check_disks;
+use super::outputs::{Command, OutputClaim};
 use super::start::parameter;
 use crate::{Definition, Rollout};
 
@@ -37,6 +38,9 @@ pub struct UpgradeArgs {
     /// Go ahead although the disks seem to lack room for the state that the job would hold
     #[arg(long)]
     skip_disk_check: bool,
+    /// Let a new output be this stream although producers may write it, and so shut them out. May be repeated
+    #[arg(long, value_name = "STREAM")]
+    take_over: Vec<String>,
 }
 
 /// The arguments of `tagline job rollback`.
@@ -64,6 +68,10 @@ impl UpgradeArgs {
             let (rollout, code) =
                 (Rollout::upgrade(&job, &definition, &params, definitions)?, definition.code());
             let graph = definition.build(&params)?;
+            let outputs = graph.outputs.iter().map(|it| it.stream.as_str()).collect();
+            let (taken_over, command) = (&self.take_over, Command::JobUpgrade);
+            let claim = OutputClaim { job: name, outputs, taken_over, command };
+            claim.check(admin, &admin.catalog().await?).await?;
             if !self.skip_disk_check && may_hold_longer(&graph, &job, definitions) {
                 check_disks(admin, &job, &graph).await?;
             }

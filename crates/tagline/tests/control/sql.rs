@@ -14,7 +14,7 @@ async fn an_upserted_stream_is_compacted_whoever_has_made_it() {
         cluster.cli().run(&[
             "sql",
             "-e",
-            &format!("{tables} INSERT INTO {to} SELECT k FROM {from}"),
+            &format!("{tables} SET 'take-over' = 'b'; INSERT INTO {to} SELECT k FROM {from}"),
         ])
     };
     run("stream create empty");
@@ -114,4 +114,36 @@ fn a_window_that_would_wait_for_ever_for_another_jobs_empty_partitions_is_refuse
     }
     run(("k,", 6), ", 'scan.watermark.idle-timeout' = '30s'", "INSERT INTO c").unwrap();
     run(("k,", 8), "", "INSERT INTO c").unwrap();
+}
+
+#[test]
+fn a_job_takes_a_stream_from_its_producers_only_if_it_is_told_to() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
+    let sql = |statements: &str| {
+        let tables = ["a", "b", "c", "d", "e"].map(|it| format!("CREATE TABLE {it} (n INT);"));
+        cluster.cli().run(&["sql", "-e", &(tables.concat() + statements)])
+    };
+    let refusal = |statements| sql(statements).unwrap_err().to_string();
+    sql("INSERT INTO c SELECT n FROM b; INSERT INTO b SELECT n FROM a").unwrap();
+
+    let said = refusal("INSERT INTO a SELECT n FROM d");
+    assert!(said.contains("a is an input of job b") && !said.contains("--"), "{said}");
+    run("stream write a {}").unwrap();
+    let said = refusal("SET 'take-over' = 'e'; INSERT INTO a SELECT n FROM d");
+    assert!(said.contains("written to stream a") && said.contains("'take-over' = 'a'"), "{said}");
+    run("stream write a {}").unwrap();
+    sql("SET 'take-over' = 'e, a'; INSERT INTO a SELECT n FROM d").unwrap();
+
+    let said = refusal("SET 'pipeline.name' = 'other'; INSERT INTO c SELECT n FROM d");
+    assert!(said.contains("written by job c") && !said.contains("--"), "{said}");
+    run("job remove c").unwrap();
+    let said = refusal("INSERT INTO c SELECT n FROM d");
+    assert!(said.contains("removed job c") && !said.contains("--"), "{said}");
+
+    run("stream create charges --partitions 1").unwrap();
+    run("stream write charges {}").unwrap();
+    let said = run("job start billing").unwrap_err().to_string();
+    assert!(said.contains("--take-over charges"), "{said}");
+    run("job start billing --take-over charges").unwrap();
 }

@@ -42,7 +42,8 @@ pub(super) async fn check_loses_nothing(
         ensure!(
             infos.iter().all(|it| it.last.is_none()),
             "a table with a PRIMARY KEY needs a compacted stream, and {name} has records that compaction \
-             might remove. Run `tagline stream alter {name} --cleanup compact`, or insert into another table"
+             might remove. Insert into another table, or run `tagline stream alter {name} --cleanup compact` \
+             and SET 'take-over' = '{name}'"
         );
     }
     Ok(())

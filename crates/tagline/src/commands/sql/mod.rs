@@ -94,7 +94,7 @@ impl Executor {
         Some(actions)
     }
 
-    async fn execute(&self, actions: Vec<Action>) -> anyhow::Result<()> {
+    async fn execute(&self, mut actions: Vec<Action>) -> anyhow::Result<()> {
         let admin = || self.admin.get_or_try_init(|| self.cluster.connect());
         // Every statement is judged, after those before it, before any job starts.
         if actions.iter().any(|it| matches!(it, Action::Insert(_))) {
@@ -102,8 +102,13 @@ impl Executor {
             let catalog = admin.catalog().await?;
             let mut copy = catalog.clone();
             check_right_to_jobs(admin).await?;
-            for action in &actions {
+            for action in &mut actions {
                 if let Action::Insert(insert) = action {
+                    // A stream that the script itself creates has no producers, whichever of its jobs comes first.
+                    let outputs = [&insert.stream, &insert.rejects].into_iter();
+                    insert
+                        .taken_over
+                        .extend(outputs.filter(|it| catalog.stream(it).is_none()).cloned());
                     let name = insert.spec.name.as_deref().unwrap_or_default();
                     plan_to_run(insert, &copy)
                         .with_context(|| format!("the job {name} cannot start"))?;
@@ -130,7 +135,7 @@ impl Executor {
         for action in actions {
             match action {
                 Action::Print(text) => line(text)?,
-                Action::Insert(insert) => line(start(admin().await?, insert).await?)?,
+                Action::Insert(insert) => line(start(admin().await?, *insert).await?)?,
                 Action::Select(select) => select::run(admin().await?, &select, self.json).await?,
             }
         }
@@ -159,7 +164,7 @@ fn start_args(insert: &Insert, catalog: &Catalog) -> anyhow::Result<StartArgs> {
         spec.params.remove(QUERY_PARAM);
     }
     spec.params.insert(PLAN_PARAM.into(), plan_to_run(insert, catalog)?.clone());
-    Ok(StartArgs::of(SQL, spec).with_standbys(insert.standbys))
+    Ok(StartArgs::of(SQL, spec).with_standbys(insert.standbys).for_sql(insert.taken_over.clone()))
 }
 
 /// The plan that the job has, or else the newest that every worker can run.
