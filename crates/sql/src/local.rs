@@ -9,7 +9,7 @@ use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time, millis};
 use crate::bind::Column;
 use crate::expr::Expr;
 use crate::plan::{Node, Operator, Plan, Table};
-use crate::run::{END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
+use crate::run::{BATCH_PARAM, END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
 use crate::value::json::{Field, RowWriter};
 use crate::value::{Row, cast};
 
@@ -86,6 +86,7 @@ impl Select {
         let has_totals = self.is_batch && start_totals(&mut plan.root);
         let mut params = Params::from([(PLAN_PARAM.into(), plan.to_stored())]);
         params.extend(self.grace.clone().map(|it| ("grace".into(), it)));
+        params.insert(BATCH_PARAM.into(), self.is_batch.to_string());
         let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };
         let streams = partitions.iter().copied().chain(has_totals.then_some((EMPTY_ROW, 1)));
         let mut job = Rehearsal::over(&Vec::from_iter(streams), LOCAL, &spec)?;

@@ -42,6 +42,7 @@ pub struct Source<T> {
     is_provisional: bool,
     /// Whether each event's time is when it was logged, which never goes back.
     is_timed_by_log: bool,
+    follows_log_clock: bool,
 }
 
 impl<T: 'static> Source<T> {
@@ -70,6 +71,7 @@ impl<T: 'static> Source<T> {
             is_steady: false,
             is_provisional: false,
             is_timed_by_log: false,
+            follows_log_clock: false,
         }
     }
 
@@ -131,6 +133,13 @@ impl<T: 'static> Source<T> {
         Self { idle_timeout: Some(millis(timeout)), ..self }
     }
 
+    /// For a source that is timed by the log: as an [idle timeout](Source::idle_timeout) of zero, but no part of
+    /// the job's shape, so a running job can gain it.
+    #[doc(hidden)]
+    pub fn following_log_clock(self) -> Self {
+        Self { follows_log_clock: true, ..self }
+    }
+
     /// Has the watermark follow a leap of the nodes' clocks only at double speed. Producers whose
     /// clocks are wrong along with those then cannot carry it ahead for good.
     ///
@@ -181,6 +190,7 @@ impl<T: 'static> Source<T> {
             is_steady,
             is_provisional,
             is_timed_by_log,
+            follows_log_clock,
         } = self;
         // Only the log's order shows that a partition has nothing before a tick.
         let feed = if idle_timeout.is_some() { InputGroup::Ordered } else { feed };
@@ -212,6 +222,7 @@ impl<T: 'static> Source<T> {
                 lateness,
                 saved: Table::new(),
             }),
+            follows_log_clock,
             clock,
             uncapped,
             has_probation: !(is_steady || is_timed_by_log),

@@ -9,7 +9,7 @@ use tagline_state::{Table, Time};
 
 /// A quiet partition may have moved unnoticed. So any shard's tick counts once its own has had none for this
 /// long, but as so much earlier, to allow for the difference between their clocks.
-const FOREIGN_TICK_MS: Time = 10_000;
+pub const FOREIGN_TICK_MS: Time = 10_000;
 
 pub struct Idleness {
     pub timeout: Time,

@@ -103,6 +103,8 @@ pub struct SourceNode {
     pub frontier: Option<Watermark>,
     /// Set if its watermark may move on while the partition is silent.
     pub idleness: Option<idleness::Idleness>,
+    /// See [`Source::following_log_clock`](crate::api::Source::following_log_clock).
+    pub follows_log_clock: bool,
     /// Decodes its records.
     pub intake: Box<dyn Intake>,
     /// What the job said with [`Source::priority`](crate::api::Source::priority).

@@ -9,9 +9,10 @@ use tagline_state::Time;
 use tagline_state::encoding::take;
 
 use super::clock_jump::steady;
+use super::handover::raise_partition;
 use super::inputs::Input;
 use super::{Task, TaskError};
-use crate::graph::idleness::Tick;
+use crate::graph::idleness::{FOREIGN_TICK_MS, Tick};
 use crate::graph::{InputGroup, SourceNode};
 
 impl Task {
@@ -37,6 +38,7 @@ impl Task {
         feed: InputGroup,
         tick: &Slice,
     ) -> Result<(), TaskError> {
+        self.follow_log_clock(feed, tick);
         for (&tag, &(its_feed, input)) in &self.inputs.roles {
             if let Input::Source { lane, inlet } = input
                 && let SourceNode { idleness: Some(idleness), clock, .. } =
@@ -58,6 +60,23 @@ impl Task {
             }
         }
         Ok(())
+    }
+
+    /// The same for those that follow the log's clock, if any result waits for that.
+    fn follow_log_clock(&mut self, feed: InputGroup, tick: &Slice) {
+        for (&tag, &(its_feed, input)) in &self.inputs.roles {
+            if let Input::Source { lane, inlet } = input
+                && let SourceNode { follows_log_clock: true, clock, .. } =
+                    &self.lanes[lane].graph.inlets[inlet]
+                && its_feed == feed
+                && clock.is_awaited()
+            {
+                let home = self.inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
+                let slack = if home == tick.shard { 0 } else { FOREIGN_TICK_MS };
+                raise_partition(&mut self.received, tag, clock, steady(&tick.mark) - slack);
+                self.lanes[lane].wake = Some(Duration::ZERO);
+            }
+        }
     }
 
     pub(super) fn resume_idleness(&mut self) {

@@ -138,7 +138,8 @@ impl OperatorChain {
             return Ok(());
         };
         // A tick can then raise the watermark beyond any that the batch's own records bring.
-        let ends_at_tick = self.graph.inlets[inlet].idleness.is_some();
+        let node = &self.graph.inlets[inlet];
+        let ends_at_tick = node.idleness.is_some() || node.follows_log_clock;
         let upcoming = upcoming.iter().take_while(|it| !(ends_at_tick && it.tag.is_ticks()));
         for slice in upcoming.take(BATCH_SLICES).filter(|it| it.tag == first.tag) {
             let is_next = (slice.shard, slice.mark.offset) == (first.shard, offset);

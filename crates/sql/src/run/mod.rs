@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use tagline_stream::{Definition, Job, Sink};
 
-pub(crate) use scan::END_HEADER;
+pub(crate) use scan::{BATCH_PARAM, END_HEADER};
 
 use self::calculation::Calculation;
 use self::flow::{ChangeMode, Flow};

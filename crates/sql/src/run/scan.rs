@@ -17,6 +17,11 @@ use crate::value::{Fault, GroupKey, PackedRow};
 /// In a query that runs in the client, a record with this header and no value ends its partition.
 pub(crate) const END_HEADER: &str = "tagline.end-of-input";
 
+/// The parameter of a query that runs in the client and has all of its input.
+pub(crate) const BATCH_PARAM: &str = "batch";
+/// No row of a batch is late, so its watermarks stay below every time that SQL has, until its partitions end.
+const BATCH_LATENESS: Duration = Duration::from_millis(1 << 58);
+
 /// A key and its row are shuffled before any [calculation](super::calculation) sees them, and must fit an event.
 const MAX_UPSERT_BYTES: usize = (4 << 20) - 1_000;
 
@@ -36,13 +41,15 @@ impl Scans {
         let has_windows = root.all().iter().any(|it| {
             matches!(it.operator, Operator::WindowAggregate(..) | Operator::AssignWindows { .. })
         });
+        let is_batch = can_end && job.param(BATCH_PARAM, false);
         let timed_by_log = root.streams_timed_by_log();
         for table in root.tables() {
             let is_timed_by_log = timed_by_log.contains(table.stream.as_str());
+            let timing = Timing { is_batch, has_windows, is_timed_by_log };
             let flows = copies.entry(table.stream.clone()).or_default();
             match flows.pop() {
                 Some(flow) => flows.extend(<[Flow; 2]>::from(flow.branch())),
-                None => flows.push(read(job, table, can_end, has_windows, is_timed_by_log)),
+                None => flows.push(read(job, table, can_end, timing)),
             }
         }
         let mut versions = BTreeMap::<_, Vec<VersionedTable<_, _>>>::new();
@@ -85,13 +92,39 @@ impl Scans {
     }
 }
 
-fn read(
-    job: &mut Job,
-    table: &Table,
-    can_end: bool,
+/// What decides how a table's watermark moves, besides the table itself.
+#[derive(Clone, Copy)]
+struct Timing {
+    is_batch: bool,
     has_windows: bool,
+    /// Whether its rows have the times at which they were logged, even if it has a `WATERMARK`.
     is_timed_by_log: bool,
-) -> Flow {
+}
+
+impl Timing {
+    fn apply<T: 'static>(self, source: Source<T>, table: &Table) -> Source<T> {
+        let is_appended = table.primary_key.is_empty();
+        if self.is_batch {
+            return source.lateness(BATCH_LATENESS);
+        } else if self.is_timed_by_log && is_appended {
+            return source.idle_timeout(Duration::ZERO);
+        }
+        let source = source.lateness(lateness(table));
+        match (table.idle_timeout_ms, table.watermark) {
+            (Some(ms), Some(_)) => source.idle_timeout(Duration::from_millis(ms)),
+            (Some(ms), None) => {
+                source.idle_timeout(Duration::from_millis(ms)).following_log_clock()
+            }
+            // No row is ever behind the log's clock if that is what times it.
+            (None, None) if self.has_windows && is_appended => source.idle_timeout(Duration::ZERO),
+            (None, None) => source.following_log_clock(),
+            (None, Some(_)) => source,
+        }
+    }
+}
+
+fn read(job: &mut Job, table: &Table, can_end: bool, timing: Timing) -> Flow {
+    let is_timed_by_log = timing.is_timed_by_log;
     if table.primary_key.is_empty() {
         let (names, reader) = (RowReader::new(table), RowReader::new(table));
         let decode: Decoder<_> = match is_timed_by_log {
@@ -106,14 +139,7 @@ fn read(
                 Some(Decoded::Event(row, if is_timed_by_log { message.logged } else { time }))
             },
         );
-        if is_timed_by_log {
-            return Flow::Rows(
-                job.read(source.lateness(Duration::ZERO).idle_timeout(Duration::ZERO)),
-            );
-        }
-        // No row is ever behind the log's clock if that is what times it.
-        let needs_no_timeout = has_windows && table.watermark.is_none();
-        return Flow::Rows(job.read(timed(source, table, needs_no_timeout.then_some(0))));
+        return Flow::Rows(job.read(timing.apply(source, table)));
     }
     let decode: Decoder<_> = |reader, message| {
         let arrival = Arrival { partition: message.partition.into(), logged: message.logged };
@@ -121,7 +147,7 @@ fn read(
     };
     let source = Source::new(&table.stream, decoder(table, can_end, decode));
     let name = format!("rows of {}", table.stream);
-    let keyed = job.read(timed(source, table, None)).key_by(|((key, _), _)| key.clone());
+    let keyed = job.read(timing.apply(source, table)).key_by(|((key, _), _)| key.clone());
     let changes = keyed.process(|state| {
         state.divide_by_key();
         Latest(state.table(&name).on_demand())
@@ -131,18 +157,6 @@ fn read(
 
 fn lateness(table: &Table) -> Duration {
     Duration::from_millis(table.watermark.map_or(0, |(_, ms)| ms.unsigned_abs()))
-}
-
-fn timed<T: 'static>(
-    source: Source<T>,
-    table: &Table,
-    default_timeout_ms: Option<u64>,
-) -> Source<T> {
-    let source = source.lateness(lateness(table));
-    match table.idle_timeout_ms.or(default_timeout_ms) {
-        Some(ms) => source.idle_timeout(Duration::from_millis(ms)),
-        None => source,
-    }
 }
 
 type Upsert = (GroupKey, Option<PackedRow>);

@@ -162,3 +162,20 @@ fn windows_close_with_no_further_record_by_proctime_or_after_an_idle_timeout() {
     assert_eq!(second_of_first_row(counting(event_time, timeout)), Some(72));
     assert_eq!(second_of_first_row(counting(event_time, "")), None);
 }
+
+#[test]
+fn the_watermark_of_a_lookup_by_arrival_follows_the_log_although_a_partition_is_empty() {
+    let mut job = job(
+        "CREATE TABLE clicks (shop STRING, arrival AS PROCTIME()); CREATE TABLE shops (shop STRING PRIMARY KEY, city STRING);
+        CREATE TABLE placed (city STRING); SET 'partitions' = '2';
+        INSERT INTO placed SELECT city FROM clicks c LEFT JOIN shops FOR SYSTEM_TIME AS OF c.arrival AS s ON s.shop = c.shop",
+    );
+    job.set_log_time(50_000);
+    job.send("clicks", "", &json!({"shop": "north"}));
+    crate::harness::pass_log_time(&mut job, 60_000);
+    assert_eq!(job.take_records("placed").len(), 1);
+    job.crash();
+    let (_, tasks) = job.into_tasks();
+    let least = tasks.iter().filter_map(|task| task.watermark()).map(|it| it.0).min();
+    assert!(least >= Some(60_000), "{least:?}");
+}

@@ -276,3 +276,11 @@ fn known_issue_the_last_row_by_proctime_is_one_that_was_logged_while_clocks_were
     assert_eq!(kept.len(), 1);
     assert_eq!(kept, [r#"{"n":1,"v":2}"#], "an earlier row was kept as the last");
 }
+
+#[test]
+fn no_row_of_a_batch_is_late() {
+    let sql = "CREATE TABLE t (s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts) WITH ('scan.watermark.idle-timeout' = '1s');
+        SELECT COUNT(*) FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE) GROUP BY window_start, window_end";
+    let records = [1_700_000_000, 70, 61, 1, 2, 3].map(|it| ("t", 0, format!(r#"{{"s":{it}}}"#)));
+    assert_eq!(crate::harness::select(sql, &records), ["1", "2", "3"]);
+}

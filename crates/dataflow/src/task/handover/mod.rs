@@ -33,6 +33,7 @@ use crate::graph::division::Division;
 use ancestors::Ancestor;
 use old_inputs::OldSenders;
 use parents::Parent;
+pub(super) use source_watermarks::raise_partition;
 
 /// The slice with which a task ends each tag that it shuffles to. Any event is longer.
 const CLOSING: &[u8] = &[0];

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use tagline_log::Tag;
-use tagline_state::Time;
+use tagline_state::{Table, Time};
 
 use super::parents::Parent;
 use crate::task::Task;
@@ -20,6 +20,19 @@ use crate::watermark::Watermark;
 /// A partition's key in [`Task::received`]. No stream has space 0, so it is above the number of any shuffle.
 fn key(partition: Tag) -> usize {
     (partition.space() as usize) << u32::BITS | partition.index() as usize
+}
+
+/// Raises a partition's watermark to a time that none of its records shows, and has the next commit keep that.
+pub(in crate::task) fn raise_partition(
+    received: &mut Table<usize, Time>,
+    partition: Tag,
+    clock: &Watermark,
+    to: Time,
+) {
+    if to > clock.get() {
+        clock.raise(to);
+        received.insert(&key(partition), to);
+    }
 }
 
 impl Task {
