@@ -21,8 +21,11 @@ A recovery also keeps the room of each arrival that it stops expecting, and such
 **Cost.** Format 21 has one more field in a handover. Any recovery of the new home makes a move start again.
 
 **What remains.** By reading, if the recovery loses the first step itself and the shard then reaches its limit of tags or moves, the repeat is refused until there is room.
-And a new home that is not itself recovered cannot tell a lost seal from a kept one, if a mover is frozen between the seal and the adoption for a whole recovery of the old home.
-Both shards then take the tag's records, as `known_issue_a_new_home_that_is_not_recovered_adopts_what_a_lost_seal_returned` shows. A cure would have `recover` tell running shards too to stop expecting, which was not built.
+
+**A new home that is not recovered** could not tell a lost seal from a kept one, if a mover was frozen between the seal and the adoption for a whole recovery of the old home. Both shards then took the tag's records.
+From format 22, `recover` first sends `DoubtSeals` to every running shard, which treats it like a recovery of its own: it stops expecting, and refuses every handover that began earlier.
+Only then does `recover` survey the moves for the last time, so a handover is either seen or refused. The tests are `a_new_home_that_is_not_recovered_adopts_nothing_that_a_lost_seal_returned`, which was an expected failure, and
+`a_mover_that_sleeps_through_the_loss_of_its_seal_gives_the_tag_no_second_home`. A new home that has no leader at that moment, and later serves again without a recovery, is not told.
 
 **Tests.** CI runs both seeds. The others are `a_mover_must_start_again_if_a_recovery_may_have_lost_its_earlier_pieces`, `what_a_lost_seal_returned_is_refused_although_another_mover_has_repeated_the_first_step`
 and `a_recovery_keeps_the_room_for_a_move_that_is_sealed`. The check of every loss in `lost_moves.rs` took either answer to a stale handover, and now demands the refusal.

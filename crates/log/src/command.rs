@@ -132,6 +132,10 @@ pub enum Command<B = Bytes> {
     /// Replaces a tag's oldest slices by a smaller copy. Gives [`Answer::Done`].
     #[serde(with = "VariantSince::<19>")]
     Compact(Box<crate::Compact>),
+    /// Says that a [recovery](crate::recovery) may take the seals of these shards away. No handover that a mover
+    /// holds by now is adopted, and each mover starts again. Gives [`Answer::Done`].
+    #[serde(with = "VariantSince::<22>")]
+    DoubtSeals(Vec<ShardId>),
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.

@@ -105,6 +105,7 @@ impl<B: AsRef<[u8]>> Command<B> {
             Self::Join { tags, above } => (tags.len(), *above),
             Self::Hold(holds) => (holds.len(), Stamp::ZERO),
             Self::AcceptLoss(ranges) => (ranges.len(), Stamp::ZERO),
+            Self::DoubtSeals(shards) => (shards.len(), Stamp::ZERO),
             Self::Release(holds) => (holds.len(), Stamp::ZERO),
             Self::Trim(trims) => (trims.len(), Stamp::ZERO),
             Self::Expire { trims, .. } => (trims.len(), Stamp::ZERO),

@@ -110,7 +110,9 @@ impl Authorizer {
                 | Query::LastThrough(..)
                 | Query::OnEveryReplica,
             )
-            | Operation::Command(Command::AcceptClocks(_)) => self.account.is_administrator(),
+            | Operation::Command(Command::AcceptClocks(_) | Command::DoubtSeals(_)) => {
+                self.account.is_administrator()
+            }
             Operation::Command(Command::Publish(items)) => {
                 !items.is_empty() && items.iter().all(|it| self.may_write(it.tag) && is_sound(it))
             }

@@ -12,7 +12,8 @@ use super::{
 };
 use crate::position::LogEnd;
 use crate::{
-    DiskId, NodeId, Placement, ReplicaStatus, Role, ShardId, SliceRange, Stamp, Tag, Topology,
+    Command, DiskId, NodeId, Placement, ReplicaStatus, Role, ShardId, SliceRange, Stamp, Tag,
+    Topology,
 };
 
 /// How far a recovery moves the term beyond every one that is known. The lost replicas may have held
@@ -35,6 +36,9 @@ pub struct Plan {
     pub moves: KnownMoves,
     #[serde(skip)]
     guests: KnownGuests,
+    /// The shards that serve, in a cluster whose format lets them be warned.
+    #[serde(skip)]
+    running: Vec<ShardId>,
     /// What most of the nodes' clocks have reached.
     #[serde(skip)]
     wall_ms: u64,
@@ -137,6 +141,8 @@ impl Plan {
             let obstacle =
                 if !is_stopped(&statuses, |node| answering.contains(&node) && holds(node)) {
                     plan.lost_slices.extend(lost_slices(&answers).map(|lost| (shard, lost)));
+                    let has_leader = answers.iter().any(|it| it.status.role == Role::Leader);
+                    plan.running.extend((has_leader && topology.format() >= 22).then_some(shard));
                     find_dependence(&answers).filter(|_| !silent.is_empty())
                 } else if let Some(obstacle) = find_obstacle(&answers, placement) {
                     Some(obstacle)
@@ -211,6 +217,15 @@ impl Plan {
     pub fn clocks_ahead_ms(&self, now_ms: u64) -> Option<u64> {
         let lead_ms = self.wall_ms.saturating_sub(now_ms.max(self.after_history_ms));
         (lead_ms > MAX_CLOCK_LEAD_MS && !self.shards.is_empty()).then_some(lead_ms)
+    }
+
+    /// What the running shards must be told before the plan is made again and carried out. A mover that has a
+    /// seal which the recovery loses has then either been seen to deliver it, or never can.
+    pub fn warnings(&self) -> impl Iterator<Item = (ShardId, Command)> {
+        let lossy =
+            Vec::from_iter(self.shards.iter().filter(|it| it.may_lose_tail).map(|it| it.shard));
+        let warned = if lossy.is_empty() { &[][..] } else { &self.running };
+        warned.iter().map(move |&shard| (shard, Command::DoubtSeals(lossy.clone())))
     }
 
     /// The steps that restart the shards. Each must wait until its shard's [holds](ShardPlan::holds)

@@ -147,6 +147,9 @@ pub struct ShardState {
     /// The latest ones, oldest first.
     #[serde(with = "FieldSince::<19>")]
     pub recoveries: Vec<Recovery>,
+    /// How often it has been told to [doubt other shards' seals](Command::DoubtSeals).
+    #[serde(with = "FieldSince::<22>")]
+    seal_doubts: u64,
 }
 
 impl ShardState {
@@ -169,6 +172,7 @@ impl ShardState {
             counters: Counters::default(),
             skipped: Vec::new(),
             digests: 0,
+            seal_doubts: 0,
             has_proposal_in_term: false,
             enforced: Enforced::default(),
             lineage: TermHistory::default(),
@@ -362,6 +366,7 @@ impl ShardState {
                 self.clock.skew().map_or(Ok(()), |skew| Err(Refusal::ClockSkew(skew)))?;
             }
             Command::AcceptLoss(ranges) => self.losses.add(ranges, &self.tags),
+            Command::DoubtSeals(shards) => self.doubt_seals(&shards),
             Command::Withdraw(number) => self.withdraw(number),
             Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
         }

@@ -10,7 +10,8 @@
 //! writers and tags come only with the last range. So nothing arrives before all of its producers.
 //!
 //! A recovery of the new home may lose earlier pieces, and with it the old home may lose its seal. So each
-//! piece names the recovery that the first step reported, and after a later one its mover must start again.
+//! piece names the recovery that the first step reported, and after a later one its mover must start again. A new home
+//! that is not recovered itself is told to [doubt](Command::DoubtSeals) the seals, which counts as such a recovery.
 //!
 //! A refusal is for good, even if its reason passes. Otherwise one mover could give up while
 //! another seals, and nobody would adopt. If it was the seal that was refused, the new home is told
@@ -284,6 +285,12 @@ impl ShardState {
         self.tags.stays.stop_expecting(&lossy_shards, self.format >= 21);
     }
 
+    pub(super) fn doubt_seals(&mut self, shards: &[ShardId]) {
+        self.writers.stays.stop_expecting(shards, true);
+        self.tags.stays.stop_expecting(shards, true);
+        self.seal_doubts += 1;
+    }
+
     /// Makes up for a seal that a recovery has lost. A new one would lie above what the next home has
     /// stored since.
     fn note_departure(&mut self, departure: Departure) {
@@ -317,10 +324,11 @@ impl ShardState {
         self.writers.stays.all(&what.writers, &holds) && self.tags.stays.all(&what.tags, &holds)
     }
 
-    /// The time of the last recovery, which no earlier one shares. Movers are told of it from format 21 on.
+    /// The time of the last recovery, which no earlier one shares, plus a nanosecond for each doubt of seals. Movers are told of it from format 21 on.
     fn recovered_at(&self) -> Option<Stamp> {
         let last = self.recoveries.last().filter(|_| self.format >= 21);
-        last.map(|it| Stamp(it.at_ms.saturating_mul(1_000_000)))
+        let at = Stamp(last.map_or(0, |it| it.at_ms.saturating_mul(1_000_000)));
+        (last.is_some() || self.seal_doubts > 0).then(|| at.plus(self.seal_doubts))
     }
 
     pub(super) fn expect(&mut self, what: Move) -> Result<Answer, Refusal> {

@@ -6,7 +6,7 @@ use tagline_log::NodeId;
 use tagline_log::recovery::{Order, Plan, Progress, Recovery};
 
 use super::World;
-use crate::ms;
+use crate::{RecordingClient, SharedHistory, ms};
 
 /// A run of the command whose plan has been confirmed. To drop it is to kill the command.
 pub struct RecoverCommand {
@@ -56,6 +56,9 @@ impl World {
             Vec::from_iter(self.nodes()).into_iter().for_each(|node| self.set_clock(node, 0));
             return false;
         }
+        if !self.warn_running_shards(plan) {
+            return false;
+        }
         let (mut command, deadline) = (RecoverCommand::confirmed(plan), self.now + ms(8000));
         loop {
             match command.advance(self) {
@@ -63,6 +66,18 @@ impl World {
                 outcome => return outcome == Progress::Done,
             }
         }
+    }
+
+    fn warn_running_shards(&mut self, plan: &Plan) -> bool {
+        if plan.warnings().next().is_none() {
+            return true;
+        }
+        let history = SharedHistory::default();
+        let user = self.launch(|topology, seed| RecordingClient::new(&history, topology, seed));
+        plan.warnings().for_each(|(shard, warning)| _ = self.client(user).call(shard, warning));
+        let is_warned = self.run_until(ms(8000), |world| world.client(user).is_settled());
+        self.kill(user);
+        is_warned
     }
 
     /// Lets time pass in which no node reaches a controller.

@@ -5,7 +5,7 @@ use tagline_log::{
     PublishItem, Query, ReadError, ReadSpec, Refusal, Seek, ShardId, ShardLimit, Stamp, Tag,
     Violation, WriterId, WriterSpec,
 };
-use tagline_sim::{Fate, MovingClient, ReadId, Shape, ms};
+use tagline_sim::{Fate, MovingClient, ReadId, Shape, Stop, ms};
 
 use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
@@ -328,6 +328,27 @@ fn a_move_that_was_given_up_leaves_nothing_expected_even_if_its_first_step_comes
     stage.relocate(HOME, THIRD);
     stage.relocate(THIRD, SECOND);
     assert_eq!(stage.save(clerk, ORDERS).shard, SECOND);
+}
+
+#[test]
+fn a_mover_that_sleeps_through_the_loss_of_its_seal_gives_the_tag_no_second_home() {
+    let mut stage = Stage::new(Shape { nodes: 5, shards: 3, replicas: 3 }, None);
+    let what = Move { number: 1, from: HOME, to: THIRD, writers: vec![CLERK], tags: vec![ORDERS] };
+    let last_answer =
+        |it: &Stage| it.history.borrow().calls.last().unwrap().answer.clone().unwrap().1;
+    stage.command(THIRD, Command::Expect(what.clone()));
+    NODES[..2].iter().for_each(|&node| stage.cut(node, NODES[2]));
+    stage.command(HOME, Command::Seal(what));
+    let Ok(Answer::Sealed(handover)) = last_answer(&stage) else { panic!("it was not sealed") };
+    NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    let plan = stage.recover();
+    assert!(plan.may_lose_records() && plan.shards.iter().all(|it| it.shard != THIRD));
+    stage.command(THIRD, Command::Adopt(handover));
+    assert_eq!(last_answer(&stage), Err(Refusal::GivenUp.into()));
+    let clerk = stage.clerk(1);
+    assert_eq!(stage.save(clerk, ORDERS).shard, HOME);
+    stage.relocate(HOME, THIRD);
+    assert_eq!(stage.save(clerk, ORDERS).shard, THIRD);
 }
 
 #[test]

@@ -283,15 +283,22 @@ fn a_recovery_keeps_the_room_for_a_move_that_is_sealed() {
 }
 
 #[test]
-#[should_panic(expected = "two shards take the tag's records")]
-fn known_issue_a_new_home_that_is_not_recovered_adopts_what_a_lost_seal_returned() {
-    let (mut cluster, [_, from, to]) = (Cluster::after_two_moves(21), SHARDS);
-    let (_, stale) = cluster.sealed.pop().unwrap();
-    // The mover has frozen with its handover, so the new home has only had the first step.
-    let unrecovered = ShardState::decode(&cluster.pasts[2][1].0, to).unwrap();
-    cluster.recover([cluster.pasts[0].len() - 1, cluster.pasts[1].len() - 2, 1]);
-    cluster.shards[2].state = unrecovered;
-    assert_eq!([from, to].map(|shard| cluster.publish(shard)), [true, false]);
-    _ = cluster.run(to, Command::Adopt(stale));
-    assert!(!cluster.publish(from) || !cluster.publish(to), "two shards take the tag's records");
+fn a_new_home_that_is_not_recovered_adopts_nothing_that_a_lost_seal_returned() {
+    for has_another_mover_begun in [false, true] {
+        let (mut cluster, [_, from, to]) = (Cluster::after_two_moves(22), SHARDS);
+        let (_, stale) = cluster.sealed.pop().unwrap();
+        // The mover has frozen with its handover, so the new home has only had the first step.
+        let unrecovered = ShardState::decode(&cluster.pasts[2][1].0, to).unwrap();
+        cluster.recover([cluster.pasts[0].len() - 1, cluster.pasts[1].len() - 2, 1]);
+        cluster.shards[2].state = unrecovered;
+        cluster.run(to, Command::DoubtSeals(vec![from])).unwrap();
+        let what = Move { number: 2, from, to, writers: vec![WRITER], tags: vec![LOCAL] };
+        if has_another_mover_begun {
+            cluster.run(to, Command::Expect(what.clone())).unwrap();
+        }
+        assert_eq!(cluster.run(to, Command::Adopt(stale)), Err(Refusal::GivenUp));
+        assert_eq!([from, to].map(|shard| cluster.publish(shard)), [true, false]);
+        cluster.relocate(what);
+        assert_eq!([from, to].map(|shard| cluster.publish(shard)), [false, true]);
+    }
 }

@@ -354,6 +354,7 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
             Command::Backup(_) => 0,
             Command::Hold(holds) => 30 * holds.len(),
             Command::AcceptLoss(ranges) => 30 * ranges.len(),
+            Command::DoubtSeals(shards) => 4 * shards.len(),
             Command::Release(holds) => 20 * holds.len(),
             Command::Trim(trims) => 20 * trims.len(),
             Command::Expire { trims, .. } => 30 * trims.len(),

@@ -235,6 +235,12 @@ fn ask_operator() -> std::io::Result<bool> {
 }
 
 async fn carry_out(client: &Client, plan: &Plan, patience: Duration) -> anyhow::Result<()> {
+    let warn = async |(shard, warning)| {
+        let failure =
+            || format!("shard {shard} has stopped serving, so nothing was done. {RUN_AGAIN}");
+        client.call(shard, warning).await.with_context(failure)
+    };
+    try_join_all(plan.warnings().map(warn)).await?;
     // The operator may have taken minutes, in which a lost node came back.
     let current = examine(&Admin::new(client.clone())).await?.plan;
     ensure!(current.id() == plan.id(), "the cluster has changed, so nothing was done. {RUN_AGAIN}");
