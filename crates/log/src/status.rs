@@ -33,6 +33,9 @@ pub struct NodeStatus {
     /// Whether one of its replicas has stopped copying its shard for lack of room.
     #[serde(with = "crate::FieldSince::<21>")]
     pub has_stalled_copy: bool,
+    /// A random number that tells this process from any other of its node. None before format 22.
+    #[serde(with = "crate::FieldSince::<22>")]
+    pub process: Option<u64>,
 }
 
 impl NodeStatus {

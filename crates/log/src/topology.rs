@@ -104,6 +104,10 @@ pub struct Placement {
     /// was restored, and is then the same for all shards, including those that are added later.
     #[serde(with = "FieldSince::<19>")]
     pub offset_floor: u64,
+    /// The [process](crate::NodeStatus::process) of each founder when the shard was added. Never changes. No other
+    /// process takes part before all peers have answered it, so two of one node cannot both vote.
+    #[serde(with = "FieldSince::<22>")]
+    pub processes: BTreeMap<NodeId, u64>,
 }
 
 impl Placement {
@@ -116,6 +120,17 @@ impl Placement {
     pub fn on_disks(self, disk_of: impl Fn(NodeId) -> Option<DiskId>) -> Self {
         let disks = self.founders.iter().filter_map(|&node| Some((node, disk_of(node)?))).collect();
         Self { disks, ..self }
+    }
+
+    /// The same shard, founded by the processes that `process_of` names for its founders.
+    pub fn in_processes(self, process_of: impl Fn(NodeId) -> Option<u64>) -> Self {
+        let named = self.founders.iter().filter_map(|&node| Some((node, process_of(node)?)));
+        Self { processes: named.collect(), ..self }
+    }
+
+    /// Whether this process of a node is one of the shard's founders, as far as that was recorded.
+    pub fn is_founded_by(&self, node: NodeId, process: u64) -> bool {
+        self.founders.contains(&node) && self.processes.get(&node).is_none_or(|&it| it == process)
     }
 
     /// The same shard once its move has ended. The nodes that were leaving then delete their copies.

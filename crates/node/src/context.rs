@@ -108,6 +108,7 @@ impl Context {
             leaving: Vec::new(),
             former: BTreeSet::new(),
             offset_floor: 0,
+            processes: BTreeMap::new(),
             disks: BTreeMap::new(),
         };
         self.topology.shards.get(&shard).unwrap_or(&NOWHERE)

@@ -95,6 +95,8 @@ pub struct Node {
     /// No process of this node has had a replica of any shard from this one on.
     first_unmade_shard: Option<ShardId>,
     other_processes: u64,
+    /// See [`NodeStatus::process`].
+    process: u64,
     ends_questions: read_index::EndsQuestions,
     /// Whether this process has found that it went back in time.
     was_rewound: bool,
@@ -175,6 +177,8 @@ impl Node {
             certificate_expiry_s: None,
             first_unmade_shard: None,
             other_processes: 0,
+            // The other half is the salt, which no client may learn.
+            process: seed >> 32,
             ends_questions: Vec::new(),
             was_rewound: false,
             is_given_up: false,
@@ -238,7 +242,9 @@ impl Node {
             if placement.holders().any(|holder| holder == cx.me) {
                 let create = || Replica::new(shard, &placement.founders, Default::default(), cx);
                 let replica = self.replicas.entry(shard).or_insert_with(create);
-                if unmade.is_some_and(|it| shard >= it) && placement.founders.contains(&cx.me) {
+                if unmade.is_some_and(|it| shard >= it)
+                    && placement.is_founded_by(cx.me, self.process)
+                {
                     replica.note_first_incarnation();
                 }
             }
@@ -449,6 +455,7 @@ impl Node {
             symptom: cx.health.symptom,
             certificate_expiry_s: self.certificate_expiry_s,
             other_processes: self.other_processes,
+            process: (cx.topology.format() >= 22).then_some(self.process),
             has_stalled_copy: self.replicas.values().any(|replica| replica.is_copy_out_of_room(cx)),
         }
     }

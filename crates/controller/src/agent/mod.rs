@@ -220,7 +220,7 @@ async fn send_beat(
         None => *controller.insert(admin.client().leader(ShardId::CONTROL).await.ok()?),
     };
     let status = admin.client().status(id).await.ok()?;
-    let node = Node { disk: status.enrolled_disk(), ..node.clone() };
+    let node = Node { disk: status.enrolled_disk(), process: status.process, ..node.clone() };
     let milestones = offers.due(&status);
     let leads = status.replicas.iter().filter(|it| it.role == Role::Leader);
     let led = leads.clone().map(|replica| (replica.shard, replica.voters.len())).collect();

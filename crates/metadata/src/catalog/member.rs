@@ -28,6 +28,9 @@ pub struct Node {
     /// The newest format that its build can work in.
     #[serde(with = "FieldSince::<19>")]
     pub newest_format: u32,
+    /// See [`tagline_log::NodeStatus::process`]. New shards are founded by that process.
+    #[serde(with = "FieldSince::<22>")]
+    pub process: Option<u64>,
 }
 
 impl Node {

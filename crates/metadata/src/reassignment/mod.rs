@@ -90,7 +90,8 @@ impl Catalog {
         }
         let offset_floor = self.shards.values().map(|it| it.offset_floor).max().unwrap_or(0);
         let placement = Placement { offset_floor, ..Placement::new(chosen) };
-        Ok(Change::NewShard(shard, placement.on_disks(|id| self.nodes[&id].disk)))
+        let placement = placement.on_disks(|id| self.nodes[&id].disk);
+        Ok(Change::NewShard(shard, placement.in_processes(|id| self.nodes[&id].process)))
     }
 
     /// The shard that a partition or a task is on.

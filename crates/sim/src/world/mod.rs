@@ -232,7 +232,10 @@ impl World {
     /// A shard that it adds is created on the disks that the catalog would list for its founders.
     pub fn announce(&mut self, mut topology: Topology) {
         for (_, place) in topology.shards.range_mut(self.topology().next_shard()..) {
-            *place = place.clone().on_disks(|node| self.hosts.get(&node).map(Host::listed_disk_id));
+            let process_of = |node| self.hosts.get(&node)?.process.as_ref()?.node.status().process;
+            let on_disks =
+                place.clone().on_disks(|node| self.hosts.get(&node).map(Host::listed_disk_id));
+            *place = on_disks.in_processes(process_of);
         }
         self.topologies.push(Topology { version: self.topology().version + 1, ..topology });
     }

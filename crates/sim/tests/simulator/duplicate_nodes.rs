@@ -228,3 +228,26 @@ fn known_issue_two_processes_on_copies_of_one_disk_both_found_a_new_shard() {
     let sides = [[first, old], [second, REPLACED]].map(|side| side.into_iter().any(leads));
     assert_ne!(sides, [true; 2], "both sides lead the new shard");
 }
+
+#[test]
+fn two_processes_of_one_node_do_not_both_found_a_new_shard() {
+    const NEW: ShardId = ShardId(1);
+    let (mut stage, [near, far, ..]) = (Stage::group(3), NODES);
+    stage.run_for(ms(100));
+    stage.move_address(REPLACED);
+    let old = stage.twin(REPLACED);
+    separate(&mut stage, &[near, old], &[far, REPLACED]);
+    stage.disk(REPLACED).restore(&stage.disk(old).snapshot());
+    stage.start(REPLACED).unwrap();
+    stage.run_for(ms(1000));
+    let processes = [near, old, far, REPLACED];
+    processes.into_iter().for_each(|node| stage.tell_of_unmade_shards(node));
+    stage.run_for(ms(10));
+    let mut topology = stage.topology().clone();
+    topology.shards.insert(NEW, Placement::new(vec![near, far, REPLACED]));
+    stage.announce(topology);
+    processes.into_iter().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(10_000));
+    let leads = |node: &&NodeId| stage.replica(**node, NEW).unwrap().role == Role::Leader;
+    assert_eq!(processes.iter().filter(leads).count(), 1);
+}

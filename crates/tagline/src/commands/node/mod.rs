@@ -256,6 +256,7 @@ impl Args {
             pid: std::process::id(),
             dir: std::path::absolute(&self.dir)?.display().to_string(),
             disk: None,
+            process: None,
             newest_format: tagline_log::format::newest(),
         })
     }
