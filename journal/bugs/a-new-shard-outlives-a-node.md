@@ -13,10 +13,6 @@ and acknowledged records were lost. It now forgets the word then too (`a_founder
 
 **Tests.** `a_new_shard_starts_although_a_founder_has_died` and `a_founder_that_restarts_on_a_disk_from_before_the_shard_does_not_found_it_again`, in `crates/sim/tests/simulator/membership_changes.rs`. The simulator's `growth` gives its nodes the same word.
 
-**Two processes of one node.** A review suspected that two processes with one id, on copies of one disk, could both be told that a shard is new. A scripted test showed it: a partition kept them apart, and the shard had two leaders, each with a majority.
-From format 22, each process draws a number that its heartbeats put into the catalog, and a new shard's placement names that number for each founder. Only that process does without silent peers.
-The test is `two_processes_of_one_node_do_not_both_found_a_new_shard`. A founder that restarts just before its shard is added now waits for all peers, until its next heartbeat is saved.
-
 **Cost.** One more inquiry in the protocol, which no user may send.
 
 **What remains.** If one founder dies and another restarts before the shard has healed, an operator must vouch, as in any shard.

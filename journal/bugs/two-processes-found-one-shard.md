@@ -9,4 +9,9 @@ But a new shard got no leader if a founder had been down since the others starte
 
 **What is left to try.** A shard's placement could name each founder's process, as it names its disk. That changes the format.
 
-**Test.** `known_issue_two_processes_on_copies_of_one_disk_both_found_a_new_shard` is expected to fail.
+**Fix.** From format 22, each process draws a number that its heartbeats put into the catalog, and a new shard's placement names that number for each founder. Only that process does without silent peers.
+The control shard has one order, so it names one process for each node, whatever the network does.
+
+**Cost.** A founder that restarts just before its shard is added, and whose next heartbeat is not yet saved, waits for all of its peers.
+
+**Test.** `two_processes_on_copies_of_one_disk_do_not_both_found_a_new_shard`, which was an expected failure.

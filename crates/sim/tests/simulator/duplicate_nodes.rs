@@ -205,8 +205,7 @@ fn a_node_whose_clock_was_set_back_runs_on_when_it_hears_of_its_predecessor() {
 
 /// A node's machine is cloned with its disk, and each of its peers can reach only one of the two.
 #[test]
-#[should_panic(expected = "both sides lead the new shard")]
-fn known_issue_two_processes_on_copies_of_one_disk_both_found_a_new_shard() {
+fn two_processes_on_copies_of_one_disk_do_not_both_found_a_new_shard() {
     let (mut stage, [first, second, ..], new) = (Stage::group(3), NODES, ShardId(1));
     stage.nodes().for_each(|node| stage.tell_of_unmade_shards(node));
     stage.run_for(ms(100));
@@ -226,28 +225,5 @@ fn known_issue_two_processes_on_copies_of_one_disk_both_found_a_new_shard() {
     stage.run_for(ms(8000));
     let leads = |machine| stage.node(machine).is_some_and(|it| it.leading().any(|it| it.0 == new));
     let sides = [[first, old], [second, REPLACED]].map(|side| side.into_iter().any(leads));
-    assert_ne!(sides, [true; 2], "both sides lead the new shard");
-}
-
-#[test]
-fn two_processes_of_one_node_do_not_both_found_a_new_shard() {
-    const NEW: ShardId = ShardId(1);
-    let (mut stage, [near, far, ..]) = (Stage::group(3), NODES);
-    stage.run_for(ms(100));
-    stage.move_address(REPLACED);
-    let old = stage.twin(REPLACED);
-    separate(&mut stage, &[near, old], &[far, REPLACED]);
-    stage.disk(REPLACED).restore(&stage.disk(old).snapshot());
-    stage.start(REPLACED).unwrap();
-    stage.run_for(ms(1000));
-    let processes = [near, old, far, REPLACED];
-    processes.into_iter().for_each(|node| stage.tell_of_unmade_shards(node));
-    stage.run_for(ms(10));
-    let mut topology = stage.topology().clone();
-    topology.shards.insert(NEW, Placement::new(vec![near, far, REPLACED]));
-    stage.announce(topology);
-    processes.into_iter().for_each(|node| stage.offer_topology(node));
-    stage.run_for(ms(10_000));
-    let leads = |node: &&NodeId| stage.replica(**node, NEW).unwrap().role == Role::Leader;
-    assert_eq!(processes.iter().filter(leads).count(), 1);
+    assert_ne!(sides[0], sides[1], "exactly one side must lead the new shard");
 }
