@@ -134,6 +134,22 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow().cutoff().expiry - 1
     }
 
+    /// Raises the floor of a map from `State::expiring_once`. Entries at or below it go once they are old enough.
+    pub fn raise_floor(&mut self, floor: Time) {
+        self.arena.borrow_mut().raise_floor(floor);
+    }
+
+    /// No entry that is held, or has been let go, has an expiry above this. It reads no entry.
+    pub fn greatest_expiry(&self) -> Time {
+        self.arena.borrow().greatest_expiry().max(self.floor())
+    }
+
+    /// The time of what is being handled, if some entries are still only in the log.
+    #[inline]
+    pub(crate) fn time_while_loading(&self) -> Option<Time> {
+        (!self.arena.borrow().is_all_here()).then(|| self.moment.get().time)
+    }
+
     /// Gives the floor, and starts a new one at `Time::MIN`. This is for a `Movable`
     /// process, since the old floor says nothing of the keys that other partitions have had.
     pub fn take_floor(&mut self) -> Time {

@@ -171,6 +171,8 @@ impl Job {
 
     /// How far back the job reaches for input that is very late, or is sent again. The default is a day, or the
     /// [grace](Job::grace) if that is longer. An upgrade may change it.
+    ///
+    /// A store from [`State::once`](crate::State::once) remembers each event for this long.
     pub fn horizon(&mut self, horizon: Duration) {
         self.horizon = Some(horizon);
     }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use tagline_state::encoding::put;
 use tagline_state::{
     BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
-    OfferKey, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer, key_hash,
+    OfferKey, Once, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer,
+    key_hash,
 };
 
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
@@ -221,6 +222,23 @@ impl<K: Key> State<K> {
         lifetime: Duration,
     ) -> Expiring<Q, V> {
         let arena = self.keep_arena::<Q, V>(name, millis(lifetime), ExpireBy::Floor);
+        self.add_floor(name, arena)
+    }
+
+    /// Remembers events by their keys and times for the job's [horizon](super::job::Job::horizon), and says of each
+    /// whether it is new, seen, or too old to tell.
+    pub fn once<Q: Data>(&mut self, name: &str) -> Once<Q> {
+        let mut arena = BlockStore::new();
+        arena.hold_for(self.graph.borrow().horizon.clone(), 0, ExpireBy::Floor);
+        let arena = self.add_arena::<Q, Vec<Time>>(name, arena);
+        Once::new(self.add_floor(name, arena))
+    }
+
+    fn add_floor<Q: Data, V: Data>(
+        &mut self,
+        name: &str,
+        arena: Rc<RefCell<BlockStore>>,
+    ) -> Expiring<Q, V> {
         let floor = Floor::new(arena.clone());
         let (name, offers) = (format!("{name} floor"), &floor.offers);
         self.keep::<OfferKey, Offer>("a floor", &name, offers.store(), offers.view());
@@ -267,10 +285,19 @@ impl<K: Key> State<K> {
         lifetime: Time,
         expire_by: ExpireBy,
     ) -> Rc<RefCell<BlockStore>> {
-        let arena = Rc::new(RefCell::new(BlockStore::new()));
-        arena.borrow_mut().hold_for(self.graph.borrow().grace.clone(), lifetime, expire_by);
-        self.read_age();
+        let mut arena = BlockStore::new();
+        arena.hold_for(self.graph.borrow().grace.clone(), lifetime, expire_by);
         self.graph.borrow_mut().lifetimes.push((self.stage, lifetime));
+        self.add_arena::<Q, V>(name, arena)
+    }
+
+    fn add_arena<Q: Data, V: Data>(
+        &mut self,
+        name: &str,
+        arena: BlockStore,
+    ) -> Rc<RefCell<BlockStore>> {
+        let arena = Rc::new(RefCell::new(arena));
+        self.read_age();
         self.followed.push(self.clock.clone());
         self.keep::<Q, V>("expiring", name, arena.clone(), Expiring::<Q, V>::view(arena.clone()));
         self.note_map::<Q>(name, 1);

@@ -58,6 +58,11 @@ impl BlockStore {
         self.clocks.cutoff
     }
 
+    /// No entry in its blocks expires later than this.
+    pub fn greatest_expiry(&self) -> Time {
+        self.ring.iter().map(|(_, block)| block.summary.last_expiry).max().unwrap_or(Time::MIN)
+    }
+
     /// The watermark that it was last given.
     #[inline]
     pub fn watermark(&self) -> Time {
