@@ -68,6 +68,12 @@ pub trait Movable: Process {
     /// Is called for each key once all entries have arrived, so that those that have met can be acted on.
     /// It may be called again for the same key.
     fn on_moved(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+
+    /// As [`Movable::on_moved`], for a process that needs to know where the state was. Only after
+    /// [`Placement::ByProducers`] can a key's entries have come from several partitions.
+    fn on_moved_from(&mut self, key: &Self::Key, _: Placement, out: &mut Out<'_, Self::Out>) {
+        self.on_moved(key, out);
+    }
 }
 
 impl<K: Key, T: Data> Keyed<K, T> {
@@ -142,8 +148,8 @@ impl<P: Movable> Walk<P> {
                 return false;
             }
             ProgressCounter::beat();
-            if pass == Pass::Reconcile {
-                running.call(step, |process, out| process.on_moved(key, out));
+            if let Pass::Reconcile(placement) = pass {
+                running.call(step, |process, out| process.on_moved_from(key, placement, out));
             } else if let Some(partition) = Some(partition_of(key)).filter(|&it| it != here)
                 && let Some(entry) = running.call(step, |process, _| process.take_entry(key))
             {

@@ -60,12 +60,11 @@ pub enum ItemKind {
     Entry(usize),
 }
 
-/// One of the two passes over a process's keys.
+/// One of the two passes over a process's keys. Each says where a key's state was before the move.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pass {
-    /// It says where each key's state has been until now.
     Send(Placement),
-    Reconcile,
+    Reconcile(Placement),
 }
 
 /// Goes on with a pass as far as the turn allows, and says whether it has come to the end.

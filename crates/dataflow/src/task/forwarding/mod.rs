@@ -267,7 +267,9 @@ impl Forwarding {
         let next = match (self.phase, self.phase_of_all()) {
             (own, all) if all < own => return,
             (Phase::Sending, _) if finishes(Pass::Send(placement), self.lanes) => Phase::Sent,
-            (Phase::Sent, _) if finishes(Pass::Reconcile, self.lanes) => Phase::Reconciled,
+            (Phase::Sent, _) if finishes(Pass::Reconcile(placement), self.lanes) => {
+                Phase::Reconciled
+            }
             (Phase::Reconciled, _) => Phase::Running,
             _ => return,
         };
