@@ -34,6 +34,8 @@ def judge(history: History, inputs: Inputs, out: dict[str, dict[str, list[Fields
         for outcomes in case.stories():
             if not (fault := holding.fault_of_rows(outcomes)):
                 break
+        if not fault and not all(case.may_have_cause(row) for row in case.unbilled):
+            fault = "rule 6 cause"
         if fault:
             yield fault, f"{case.impressions} and {case.clicks} gave {case.charges} and {case.unbilled}"
         if fault != "rule 2 outcomes":
@@ -90,7 +92,11 @@ class Holding:
 
     def may_replace(self, first: Event, repeat: Event) -> bool:
         """Whether an impression whose id came before may be held in its turn."""
-        return first.ts != repeat.ts and self._age_s(first, repeat.latest) > self.holding_s and self._may_expire(first)
+        return self._age_s(first, repeat.latest) > self.holding_s and self._may_expire(first)
+
+    def repeats(self, one: Event, other: Event) -> bool:
+        """Whether a charge of one impression counts for another with its id."""
+        return abs(one.ts - other.ts) <= self.history.attribution_ms + self.history.skew_ms
 
     def may_be_too_old(self, impression: Event) -> bool:
         """Whether its own partition may have let go of one with a `ts` as high."""
@@ -145,6 +151,17 @@ class Case:
             if any(self._allows(held, outcomes) for held in self._held_sets()):
                 yield outcomes
 
+    def may_have_cause(self, row: Fields) -> bool:
+        """Billing's version 2 gives no cause."""
+        clicks = [it for it in self.clicks if _is_of_click(row, it)]
+        if "cause" not in row:
+            return True
+        if row["reason"] != "no_impression":
+            return False
+        if row["cause"] == "outside_attribution":
+            return any(not self.holding.matches(click, it) for click in clicks for it in self.impressions)
+        return row["cause"] in ("expired", "not_seen")
+
     def watermark_met(self, charge: Fields) -> float:
         causes = [it for it in self.clicks if _is_of_click(charge, it)] + [it for it in self.impressions if _is_on_terms(charge, it)]
         return max(it.watermark for it in causes)
@@ -187,7 +204,8 @@ class Case:
             return click.latest > rules.history.held_from and may_be_unmatched(click)
 
         def is_allowed(click: Event, row: Fields | None, charged: list[tuple[Event, Event]]) -> bool:
-            may_be_duplicate = any(rules.matches(click, impression) and _may_precede(first, click) for first, impression in charged)
+            matched = [it for it in held if rules.matches(click, it)]
+            may_be_duplicate = any(rules.repeats(it, impression) and _may_precede(first, click) for first, impression in charged for it in matched)
             if row is None:  # the row of a duplicate waits behind a click that is held
                 return may_be_held(click) or (may_be_duplicate and any(may_be_held(it) for it, its_row in outcomes if its_row is None))
             return {None: True, "duplicate": may_be_duplicate, "no_impression": may_be_unmatched(click)}.get(row.get("reason"), False)
@@ -195,12 +213,12 @@ class Case:
         return any(all(is_allowed(*outcome, charged) for outcome in outcomes) for charged in self._chargings(charges, held))
 
     def _chargings(self, charges: list[tuple[Event, Fields]], fresh: Sequence[Event]) -> Iterator[list[tuple[Event, Event]]]:
-        """Each way to give every charged click an impression of its own."""
+        """Each way to give every charged click an impression of its own, with a `ts` of its own."""
         if not charges:
             yield []
             return
         (click, row), *rest = charges
         for impression in fresh:
             if self.holding.matches(click, impression) and _is_on_terms(row, impression):
-                for others in self._chargings(rest, [it for it in fresh if it is not impression]):
+                for others in self._chargings(rest, [it for it in fresh if it.ts != impression.ts]):
                     yield [(click, impression), *others]

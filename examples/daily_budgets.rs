@@ -1,4 +1,4 @@
-//! Version 3 of billing, which adds budgets that start afresh at each midnight, UTC.
+//! Version 4 of billing, which adds budgets that start afresh at each midnight, UTC.
 //!
 //! It has a new input, a new shuffle, a new state and a new output. A running billing job takes all of that
 //! in one upgrade, and its ledger goes on:
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tagline_billing::billing_with;
 use tagline_stream::{Definition, Id, Job, Out, Sink, Source, Time};
 
-const DAILY_BUDGETS: Definition = Definition::new("billing", billing).version(3);
+const DAILY_BUDGETS: Definition = Definition::new("billing", billing).version(4);
 const DAY_MS: Time = 24 * 3_600_000;
 
 #[derive(Deserialize)]

@@ -5,49 +5,20 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    AgedTimers, Chores, Either, Expiring, Out, Packed, Process, Side, State, Time, millis,
+    AgedTimers, Chores, Either, Expiring, Novelty, Once, Out, Packed, Process, Side, State, Time,
+    millis,
 };
 
 use crate::events::{Click, Id, Impression};
 use crate::old_floors::OldFloors;
+use crate::outcomes::{Billable, Cause, Outcome, Reason, Unbilled};
+use crate::version::Version;
 use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
 const RELEASE_CLICKS: usize = 256;
-
-/// A click that is to be charged.
-#[derive(Serialize, Deserialize)]
-pub struct Billable {
-    /// The click's id.
-    pub click_id: Id,
-    /// The id of the impression that it matched.
-    pub impression_id: Id,
-    /// That impression's advertiser.
-    pub advertiser: Id,
-    /// That impression's `cpc`, in micros.
-    pub amount: u64,
-    /// The click's event time.
-    pub ts: Time,
-}
-
-#[derive(Serialize)]
-pub struct Unbilled {
-    pub click_id: Id,
-    pub impression_id: Id,
-    pub reason: Reason,
-    pub ts: Time,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub late: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Reason {
-    Duplicate,
-    NoImpression,
-}
-
-type Outcome = Either<Billable, Unbilled>;
+/// The floor of the charges when none has been forgotten. No `ts` is negative.
+const NONE_FORGOTTEN: Time = -1;
 
 /// An impression. Its `ts` is its expiry less the attribution that the job started with.
 #[derive(Serialize, Deserialize)]
@@ -65,7 +36,7 @@ pub struct Limits {
     pub skew: Duration,
 }
 
-pub struct Join {
+pub struct Join<V: Version> {
     attribution: Time,
     /// From an impression's `ts` to its expiry. Floors are expiries too, so this never changes.
     expiry_offset: Time,
@@ -73,15 +44,17 @@ pub struct Join {
     skew: Time,
     /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution.
     pub held: Expiring<Packed, Held>,
+    /// The id and the `ts` of each impression that was charged within the horizon. Version 2 lacks this.
+    pub charges: Option<Once<Packed>>,
     pub old_floors: OldFloors,
-    pub waiting: WaitingClicks,
+    pub waiting: WaitingClicks<V>,
     /// One for each click that found no impression. These follow the watermark of `impressions` alone.
     deadlines: AgedTimers<Id>,
     /// The ids that may have more clicks to release.
     releases: Chores<Id>,
 }
 
-impl Join {
+impl<V: Version> Join<V> {
     pub fn new(state: &mut State<Id>, limits: Limits) -> Self {
         let Limits { grace, skew, .. } = limits;
         // An expiry must not saturate, since it stands for the impression's `ts` too.
@@ -100,38 +73,102 @@ impl Join {
             waiting: WaitingClicks::new(state),
             deadlines: state.aged_timers("young clicks", deadlines),
             releases: state.chores("unfinished releases"),
+            charges: V::REMEMBERS.then(|| state.once("charges").without_read_back().on_demand()),
+        }
+    }
+
+    /// Earlier versions remembered no charges. So the first time that this is called, all that they dropped or
+    /// still hold comes to count as forgotten. It must be called before the join's state is changed.
+    #[inline]
+    pub fn inherit_floor(&mut self) {
+        if let Some(charges) = self.charges.as_mut().filter(|it| it.floor() < NONE_FORGOTTEN) {
+            let latest = self.held.greatest_expiry().saturating_sub(self.expiry_offset);
+            charges.raise_floor(latest.max(NONE_FORGOTTEN));
         }
     }
 
     fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
-        let (key, expiry) = (pack(id), out.time() + self.expiry_offset);
-        // Rule 6: one at or below the floor may have been charged and let go already.
-        let is_old = expiry <= self.held.floor() || self.old_floors.cover(&impression, expiry);
-        if is_old || self.held.get_held(&key).is_some() {
+        let (key, ts) = (pack(id), out.time());
+        let expiry = self.expiry(ts);
+        if let Some((first, its_expiry)) = self.held.get_held(&key) {
+            // Rule 2: it may have been sent again with its click, which must still find it.
+            if V::REMEMBERS && its_expiry == expiry {
+                self.held.insert_capped(&key, &first, expiry, Time::MIN);
+            }
             return;
         }
-        let Impression { advertiser, cpc, steady, .. } = impression;
-        let mut held = Held { advertiser: pack(&advertiser), cpc, charged: false };
-        if self.waiting.has_any(id) {
-            self.match_waiting(id, &mut held, expiry, out);
+        let novelty = self.novelty(&key, &impression, ts);
+        if novelty == Novelty::TooOld {
+            return self.waiting.note_impression(id, self.click_times(expiry), true);
         }
-        self.held.insert_capped(&key, &held, expiry, steady + self.expiry_offset);
+        let Impression { advertiser, cpc, steady, .. } = impression;
+        let mut held =
+            Held { advertiser: pack(&advertiser), cpc, charged: novelty == Novelty::Seen };
+        if self.waiting.has_any(id) {
+            self.match_waiting(id, &mut held, expiry, steady, out);
+        }
+        self.held.insert_capped(&key, &held, expiry, self.expiry(steady));
     }
 
-    /// Gives the waiting clicks that match this impression their outcomes.
+    /// Rules 1 and 6: whether an impression that is not held was charged before it was dropped.
+    #[inline]
+    fn novelty(&mut self, key: &Packed, impression: &Impression, ts: Time) -> Novelty {
+        if self.old_floors.cover(impression, self.expiry(ts)) {
+            return Novelty::TooOld;
+        } else if ts > self.latest_repeat() {
+            return Novelty::New;
+        }
+        let tolerance = (self.attribution + self.skew) as u64;
+        let charges = self.charges.as_mut();
+        match charges.map_or(Novelty::TooOld, |it| it.check_within(key, ts, tolerance)) {
+            // Had it come before, it would still be held.
+            Novelty::TooOld if ts > self.latest_dropped() => Novelty::New,
+            novelty => novelty,
+        }
+    }
+
+    /// That of an impression with this `ts`.
+    #[inline]
+    pub fn expiry(&self, ts: Time) -> Time {
+        ts + self.expiry_offset
+    }
+
+    /// No impression that has been dropped had a later `ts`.
+    #[inline]
+    fn latest_dropped(&self) -> Time {
+        self.held.floor().saturating_sub(self.expiry_offset)
+    }
+
+    /// A later impression cannot repeat one that has been dropped, so it needs no lookup among the charges.
+    #[inline]
+    fn latest_repeat(&self) -> Time {
+        self.latest_dropped().saturating_add(self.attribution + self.skew)
+    }
+
+    /// Gives the waiting clicks that match this impression their outcomes. `logged` is the present time.
     pub fn match_waiting(
         &mut self,
         id: &Id,
         held: &mut Held,
         expiry: Time,
+        logged: Time,
         out: &mut Out<'_, Outcome>,
     ) {
         let (times, overdue) = (self.click_times(expiry), self.overdue());
         if held.charged {
-            self.waiting.mark_duplicates(id, times, overdue);
-        } else if let Some(click) = self.waiting.charge_first(id, times, overdue) {
+            self.waiting.mark_duplicates(id, times.clone(), overdue);
+            self.release_and_rearm(id, out);
+        } else if let Some(click) = self.waiting.charge_first(id, times.clone(), overdue) {
+            self.remember_charge(&pack(id), expiry, logged);
             charge(id, held, click, out);
             self.release_and_rearm(id, out);
+        }
+        self.waiting.note_impression(id, times, false);
+    }
+
+    pub fn remember_charge(&mut self, key: &Packed, expiry: Time, logged: Time) {
+        if let Some(charges) = &mut self.charges {
+            charges.insert(key, expiry - self.expiry_offset, logged);
         }
     }
 
@@ -152,19 +189,36 @@ impl Join {
         out: &mut Out<'_, Outcome>,
     ) {
         let (key, ts, reason) = (pack(id), out.time(), Some(Reason::NoImpression));
-        let mut click =
-            Waiting { click_id, ts, reason, birth: out.birth(), is_late: logged - ts > self.grace };
-        match self.held.get_held(&key).filter(|&(_, expiry)| self.click_times(expiry).contains(&ts))
-        {
+        let (birth, is_late) = (out.birth(), logged - ts > self.grace);
+        let mut click = Waiting { click_id, ts, reason, birth, is_late, cause: None };
+        let found = self.held.get_held(&key);
+        let is_found = found.is_some();
+        match found.filter(|&(_, expiry)| self.click_times(expiry).contains(&ts)) {
             Some((held, _)) if held.charged => click.reason = Some(Reason::Duplicate),
             Some((mut held, expiry)) => {
+                self.remember_charge(&key, expiry, logged);
                 charge(id, &mut held, click, out);
                 return self.held.insert_capped(&key, &held, expiry, Time::MIN);
             }
-            None => self.deadlines.set(id, self.deadline(&click)),
+            None => {
+                click.cause = Some(self.cause(ts, is_found));
+                self.deadlines.set(id, self.deadline(&click));
+            }
         }
         self.waiting.push(id, click);
         self.release(id, out);
+    }
+
+    /// Why a click that has just come matches nothing. `is_found` if an impression with its id is held.
+    fn cause(&mut self, ts: Time, is_found: bool) -> Cause {
+        let earliest_expiry = self.expiry((ts - self.attribution).max(0));
+        if is_found {
+            Cause::OutsideAttribution
+        } else if earliest_expiry <= self.held.floor().max(self.old_floors.greatest()) {
+            Cause::Expired
+        } else {
+            Cause::NotSeen
+        }
     }
 
     /// Rule 1: the times of the clicks that match an impression with this expiry.
@@ -185,9 +239,13 @@ impl Join {
         let overdue = self.overdue();
         for _ in 0..RELEASE_CLICKS {
             let Some(click) = self.waiting.pop_due(id, overdue) else { return };
-            if let Waiting { click_id, ts, reason: Some(reason), is_late, .. } = click {
-                let late = is_late && reason == Reason::NoImpression;
-                let row = Unbilled { click_id, impression_id: id.clone(), reason, ts, late };
+            if let Waiting { click_id, ts, reason: Some(reason), is_late, cause, .. } = click {
+                let is_unmatched = reason == Reason::NoImpression;
+                // Version 2 noted no cause. Only a late click can have come after its impression was dropped.
+                let cause = cause.unwrap_or(if is_late { Cause::Expired } else { Cause::NotSeen });
+                let cause = (V::REMEMBERS && is_unmatched).then_some(cause);
+                let (impression_id, late) = (id.clone(), is_late && is_unmatched);
+                let row = Unbilled { click_id, impression_id, reason, ts, late, cause };
                 out.emit_at(ts, Either::Right(row));
             }
         }
@@ -218,20 +276,28 @@ fn charge(id: &Id, held: &mut Held, click: Waiting, out: &mut Out<'_, Outcome>) 
     );
 }
 
-impl Process for Join {
+impl<V: Version> Process for Join<V> {
     type Key = Id;
     type In = Either<Impression, Click>;
     type Out = Outcome;
 
     fn on_event(&mut self, id: &Id, event: Self::In, out: &mut Out<'_, Outcome>) {
+        self.inherit_floor();
         match event {
             Either::Left(impression) => self.on_impression(id, impression, out),
             Either::Right(click) => self.on_click(id, click, out),
         }
     }
 
-    fn prefetch(&mut self, id: &Id, _: &Self::In) {
-        self.held.prefetch(&pack(id));
+    fn prefetch(&mut self, id: &Id, event: &Self::In) {
+        let (key, latest_repeat) = (pack(id), self.latest_repeat());
+        self.held.prefetch(&key);
+        if let Some(charges) = &mut self.charges {
+            let is_click = matches!(event, Either::Right(_));
+            charges.prefetch_if(&key, |ts| {
+                is_click || ts <= latest_repeat || self.waiting.has_any(id)
+            });
+        }
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{Either, Out, Time};
 
 use crate::events::{Budget, Id};
-use crate::join::Billable;
+use crate::outcomes::Billable;
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry {

@@ -15,7 +15,10 @@ mod ledger;
 mod moving;
 mod number;
 mod old_floors;
+mod outcomes;
+mod room;
 mod spend;
+mod version;
 mod waiting_clicks;
 
 use std::time::Duration;
@@ -23,27 +26,46 @@ use std::time::Duration;
 use tagline_stream::{Definition, Job, Partitioner, Priority, Sink, Source, Stream};
 
 use events::{Bid, Budget, BulkEvent, Click, Impression};
-use join::{Join, Limits, Unbilled};
+use join::{Join, Limits};
 use ledger::{Account, Charge, Cutoff, Entry};
+use outcomes::Unbilled;
+use room::WhenFull;
 use spend::{Activity, Counts, Spend};
+use version::{Version, Version2, Version3};
 
-pub use join::Billable;
+pub use outcomes::Billable;
 
 /// The job, for a worker to run.
-pub const BILLING: Definition = Definition::new("billing", billing).version(2);
+pub const BILLING: Definition =
+    Definition::new("billing", |job| _ = billing_with(job, |_| ())).version(3).from_format(22);
+/// The version of release 0.5.0, which a job runs until `tagline job upgrade`.
+pub const BILLING_2: Definition =
+    Definition::new("billing", |job| _ = billing_2_with(job, |_| ())).version(2);
 
 const MINUTE: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(24 * 3600);
 /// What version 1 kept, and this one does not need.
 const DROPPED_STATES: [&str; 4] =
     ["notices", "suspected ids", "unnamed suspects", "watermarks at notices"];
 
-fn billing(job: &mut Job) {
-    _ = billing_with(job, |_| ());
-}
-
 /// All of billing, for a later version to add to. Gives a stream of what `derive` takes from each click that
 /// is charged.
 pub fn billing_with<T: 'static>(
+    job: &mut Job,
+    derive: impl Fn(&Billable) -> T + 'static,
+) -> Stream<T> {
+    define::<Version3, T>(job, derive)
+}
+
+/// The same as release 0.5.0 had it, for a program that must go on running what it built on that.
+pub fn billing_2_with<T: 'static>(
+    job: &mut Job,
+    derive: impl Fn(&Billable) -> T + 'static,
+) -> Stream<T> {
+    define::<Version2, T>(job, derive)
+}
+
+fn define<V: Version, T: 'static>(
     job: &mut Job,
     derive: impl Fn(&Billable) -> T + 'static,
 ) -> Stream<T> {
@@ -57,6 +79,13 @@ pub fn billing_with<T: 'static>(
     job.adjustable("grace");
     job.adjustable("lateness");
     job.grace(grace);
+    if V::REMEMBERS {
+        let horizon = job.duration("horizon", DAY.max(attribution.saturating_add(grace)));
+        job.horizon(horizon);
+        job.adjustable("horizon");
+        job.param("when-full", WhenFull::Refuse);
+        job.adjustable("when-full");
+    }
     job.name_stages(["join", "ledger"]);
     DROPPED_STATES.into_iter().for_each(|name| job.drop_state(name));
 
@@ -77,7 +106,7 @@ pub fn billing_with<T: 'static>(
         .key_by(|impression| impression.impression_id.clone())
         .partitioned_by(partitioner)
         .connect(clicks.key_by(|click| click.impression_id.clone()).partitioned_by(partitioner))
-        .process_movable(|state| Join::new(state, limits))
+        .process_movable(|state| Join::<V>::new(state, limits))
         .split();
     unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id.clone()));
 

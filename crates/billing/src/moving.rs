@@ -2,10 +2,12 @@
 //! at a rescale that gives ids other own partitions.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Keys, Movable, Out, Packed, Placement, Time};
+use tagline_stream::{Keys, Movable, Once, Out, Packed, Placement, Time};
 
 use crate::events::Id;
-use crate::join::{Held, Join, Reason, pack};
+use crate::join::{Held, Join, pack};
+use crate::outcomes::{Outcome, Reason};
+use crate::version::Version;
 use crate::waiting_clicks::Waiting;
 
 /// A piece of the join's state, on its way to another partition.
@@ -25,36 +27,82 @@ pub enum Entry {
         partition: u32,
         floor: Time,
     },
+    /// The `ts` of each impression with this id whose charge is remembered.
+    Charges {
+        key: Packed,
+        times: Vec<Time>,
+    },
+    /// A partition's floors of impressions and of charges. Every partition goes on from the greatest of each.
+    Floors {
+        dropped: Time,
+        forgotten: Time,
+    },
 }
 
-impl Movable for Join {
-    type Entry = Entry;
-
-    fn keys(&self) -> Keys<Id> {
-        Box::new(self.held.keys().map(|key| key.text()).chain(self.waiting.ids()))
-    }
-
-    fn take_entry(&mut self, id: &Id) -> Option<Entry> {
+impl<V: Version> Join<V> {
+    fn take_next(&mut self, id: &Id) -> Option<Entry> {
         let key = pack(id);
-        if let Some((held, expiry)) = self.held.get_held(&key) {
+        let times = self.charges.as_mut().map(|it| it.take(&key));
+        if let Some(times) = times.filter(|it| !it.is_empty()) {
+            return Some(Entry::Charges { key, times });
+        } else if let Some((held, expiry)) = self.held.get_held(&key) {
             self.held.remove(&key);
             return Some(Entry::Impression { key, held, expiry });
         }
         Some(Entry::Click { id: id.clone(), click: self.waiting.pop_if(id, |_| true)? })
     }
 
-    fn take_entries_for_all(&mut self, partition: u32, placement: Placement) -> Vec<Entry> {
-        let floors = self.old_floors.to_share(partition, placement, self.held.take_floor());
-        floors.into_iter().map(|(partition, floor)| Entry::Floor { partition, floor }).collect()
+    /// Has the clicks that wait meet an impression that was in another partition.
+    fn match_moved(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
+        let key = pack(id);
+        let Some((mut held, expiry)) = self.held.get_held(&key) else { return };
+        let was_charged = held.charged;
+        self.match_waiting(id, &mut held, expiry, Time::MIN, out);
+        // `keys` comes to whatever is written meanwhile, so a write at every visit would never end.
+        if held.charged != was_charged {
+            self.held.insert_capped(&key, &held, expiry, Time::MIN);
+        }
+    }
+}
+
+impl<V: Version> Movable for Join<V> {
+    type Entry = V::Entry;
+
+    fn keys(&self) -> Keys<Id> {
+        let charged = self.charges.as_ref().map(Once::keys).into_iter().flatten();
+        Box::new(self.held.keys().chain(charged).map(|key| key.text()).chain(self.waiting.ids()))
     }
 
-    fn on_entry(&mut self, entry: Entry, logged: Time) {
-        match entry {
+    fn take_entry(&mut self, id: &Id) -> Option<V::Entry> {
+        self.take_next(id).map(Into::into)
+    }
+
+    fn take_entries_for_all(&mut self, partition: u32, placement: Placement) -> Vec<V::Entry> {
+        self.inherit_floor();
+        // Where no charges are remembered a floor refuses impressions, so it must apply only to its partition's.
+        let is_shared = V::REMEMBERS && placement != Placement::ByProducers;
+        let own_floor = if is_shared { Time::MIN } else { self.held.take_floor() };
+        let old = self.old_floors.to_share(partition, placement, own_floor);
+        let old = old.into_iter().map(|(partition, floor)| Entry::Floor { partition, floor });
+        let (dropped, forgotten) = (self.held.floor(), self.charges.as_ref().map(Once::floor));
+        let floors = forgotten.map(|forgotten| Entry::Floors { dropped, forgotten });
+        old.chain(floors).map(Into::into).collect()
+    }
+
+    fn on_entry(&mut self, entry: V::Entry, logged: Time) {
+        self.inherit_floor();
+        match entry.into() {
             // Rule 6: of two with one id, one that was charged stays, and the later if both were.
             Entry::Impression { key, held, expiry } => {
+                // An earlier version may have charged it.
+                if held.charged {
+                    self.remember_charge(&key, expiry, logged);
+                }
                 let other = self.held.get_held(&key).map(|(other, expiry)| (other.charged, expiry));
                 if other < Some((held.charged, expiry)) {
-                    self.held.insert_capped(&key, &held, expiry, Time::MIN);
+                    // In version 2, the floor that it would lift refuses impressions.
+                    let cap = if V::REMEMBERS { self.expiry(logged) } else { Time::MIN };
+                    self.held.insert_capped(&key, &held, expiry, cap);
                 }
             }
             Entry::Click { id, click } => {
@@ -64,22 +112,23 @@ impl Movable for Join {
                 self.waiting.push(&id, click);
             }
             Entry::Floor { partition, floor } => self.old_floors.raise(partition, floor, logged),
+            Entry::Charges { key, times } => {
+                let charges = self.charges.as_mut().expect("version 2 has no such entries");
+                times.into_iter().for_each(|ts| charges.insert(&key, ts, logged));
+            }
+            Entry::Floors { dropped, forgotten } => {
+                self.held.raise_floor(dropped);
+                self.charges.iter_mut().for_each(|it| it.raise_floor(forgotten));
+            }
         }
     }
 
-    /// A click may only now be in the same partition as its impression.
-    fn on_moved(&mut self, id: &Id, out: &mut Out<'_, Self::Out>) {
+    /// Clicks that were in their own partition have met their impression, and a move must not judge them again.
+    fn on_moved_from(&mut self, id: &Id, placement: Placement, out: &mut Out<'_, Outcome>) {
         if !self.waiting.has_any(id) {
             return;
-        }
-        let key = pack(id);
-        if let Some((mut held, expiry)) = self.held.get_held(&key) {
-            let was_charged = held.charged;
-            self.match_waiting(id, &mut held, expiry, out);
-            // `keys` comes to whatever is written meanwhile, so a write at every visit would never end.
-            if held.charged != was_charged {
-                self.held.insert_capped(&key, &held, expiry, Time::MIN);
-            }
+        } else if placement == Placement::ByProducers {
+            self.match_moved(id, out);
         }
         self.release(id, out);
     }

@@ -1,4 +1,5 @@
-//! Rule 6 across moves of state: what each partition had dropped before its ids went elsewhere.
+//! Rule 6 across the moves of state that remembered no charges: the upgrade from version 1, and the rescales of
+//! version 2. It keeps what each partition had dropped before its ids went elsewhere.
 //!
 //! A partition's *floor* is the greatest expiry that it has dropped. It says something only of the ids that
 //! the partition had, so at a move each partition sends its floor to all, and starts a new one. An impression
@@ -66,18 +67,32 @@ pub struct OldFloors {
     /// Each [subject's](Subject) floor, and when that was first sent. `None` has the greatest floor and the
     /// earliest time of all but the [`Subject::Own`].
     floors: Table<Option<u32>, (Time, Time)>,
-    /// Worked out from those when it is needed, so that a new impression needs no lookup.
+    /// These two are worked out from those when they are needed, so that a new impression needs no lookup.
     epochs: Option<Vec<Epoch>>,
+    greatest: Option<Time>,
 }
 
 impl OldFloors {
     pub fn new(state: &mut State<Id>) -> Self {
-        Self { floors: state.table("floors before the move"), epochs: None }
+        Self { floors: state.table("floors before the move"), epochs: None, greatest: None }
+    }
+
+    /// No impression that was dropped before a move had a later expiry.
+    #[inline]
+    pub fn greatest(&mut self) -> Time {
+        *self.greatest.get_or_insert_with(|| {
+            let mut greatest = Time::MIN;
+            self.floors.for_each(|_, &(floor, _)| greatest = greatest.max(floor));
+            greatest
+        })
     }
 
     /// Whether the impression may have been charged and dropped before a move.
     pub fn cover(&mut self, impression: &Impression, expiry: Time) -> bool {
-        let Self { floors, epochs } = self;
+        if expiry > self.greatest() {
+            return false;
+        }
+        let Self { floors, epochs, .. } = self;
         let epochs = epochs.get_or_insert_with(|| epochs_of(floors));
         let mut covering = |key| floors.get(&key).filter(|it| expiry <= it.0).map(|it| it.1);
         for &Epoch { partitioner, partitions, .. } in epochs.iter().filter(|it| expiry <= it.floor)
@@ -134,7 +149,7 @@ impl OldFloors {
             let known = self.floors.get(key).map_or((floor, sent), |known| *known);
             self.floors.insert(key, (floor.max(known.0), sent.min(known.1)));
         }
-        self.epochs = None;
+        (self.epochs, self.greatest) = (None, None);
     }
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{Time, Window};
 
 use crate::events::{Bid, Id, Impression};
-use crate::join::Billable;
+use crate::outcomes::Billable;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Counts {

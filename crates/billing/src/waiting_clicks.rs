@@ -1,8 +1,8 @@
 //! Rule 2 for the clicks of one id that wait, of which a broken client can make millions.
 //!
-//! No call does work in proportion to their number again and again, and none changes many of them. That
-//! rests on one fact: the times at which an id's impressions match clicks only rise. An impression
-//! counts only once the one before it has been let go, and then only if it is later than that one.
+//! No call changes many of them: what an impression means for the clicks that it finds waiting is noted once,
+//! and applied to each as it is taken. An id's impressions may come in any order of time, but each counts
+//! only once the one before it has been dropped. So there is one in `attribution + grace` at most.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{Birth, Keys, Queues, State, Table, Time};
 
 use crate::events::Id;
-use crate::join::Reason;
+use crate::outcomes::{Cause, Reason};
+use crate::version::Version;
 
 /// A queue is searched as a tree, in which each node covers this many clicks or smaller nodes.
 const FANOUT: u64 = 64;
@@ -27,6 +28,8 @@ pub struct Waiting {
     /// Whether it was logged over the grace after its `ts`.
     #[serde(default)]
     pub is_late: bool,
+    /// Why it matched nothing when it came. Version 2 did not note that.
+    pub cause: Option<Cause>,
 }
 
 impl Waiting {
@@ -61,6 +64,16 @@ struct Duplicates {
     overdue: Overdue,
 }
 
+/// The last impression that found clicks waiting.
+#[derive(Serialize, Deserialize)]
+struct Sighting {
+    /// They come before this number in the queue.
+    end: u64,
+    /// The times of the clicks that match it.
+    times: RangeInclusive<Time>,
+    is_refused: bool,
+}
+
 /// A node of the tree: the clicks that have `width` numbers from `start`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Node {
@@ -80,30 +93,72 @@ struct Search<'a> {
 enum Finding {
     /// The number of the first click that matches.
     Match(u64),
-    /// Nothing. This is the least time there that a later impression could match.
-    Earliest(Time),
+    Nothing(Gap),
+}
+
+/// The times at which no click of a node can be matched.
+#[derive(Clone, Copy)]
+struct Gap {
+    passed: Passed,
+    /// The earliest click that was too late for the impression.
+    end: Time,
+}
+
+/// The clicks that an impression passed over, although they were not too late for it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Passed {
+    /// The latest that was too early.
+    latest: Time,
+    /// The latest time and birth of those that were overdue. A longer grace may hold them again.
+    overdue: Option<(Time, Birth)>,
+}
+
+impl Gap {
+    const WHOLE: Self =
+        Self { passed: Passed { latest: Time::MIN, overdue: None }, end: Time::MAX };
+
+    fn narrow(&mut self, Self { passed, end }: Self) {
+        let both = self.passed.overdue.into_iter().chain(passed.overdue);
+        self.passed.overdue = both.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
+        self.passed.latest = self.passed.latest.max(passed.latest);
+        self.end = self.end.min(end);
+    }
+
+    fn covers(self, Search { times, overdue, .. }: &Search<'_>) -> bool {
+        self.passed.latest < *times.start()
+            && self.end > *times.end()
+            && self
+                .passed
+                .overdue
+                .is_none_or(|(ts, birth)| ts < overdue.ts && birth < overdue.birth)
+    }
 }
 
 /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
-pub struct WaitingClicks {
-    clicks: Queues<Id, Waiting>,
-    /// In order of both their ends and their times.
+pub struct WaitingClicks<V: Version> {
+    clicks: Queues<Id, V::Waiting>,
+    /// In order of their ends.
     duplicates: Queues<Id, Duplicates>,
-    /// The last [`Finding::Earliest`] of each full node that has been searched in vain.
-    earliest: Table<(Id, Node), Time>,
+    /// The end of the last [`Gap`] of each full node that has been searched in vain.
+    gap_ends: Table<(Id, Node), Time>,
+    /// The rest of that gap. Version 2 does without, since an id's impressions only rise in time there.
+    passed: Option<Table<(Id, Node), Passed>>,
+    sightings: Option<Table<Id, Sighting>>,
 }
 
-impl WaitingClicks {
+impl<V: Version> WaitingClicks<V> {
     pub fn new(state: &mut State<Id>) -> Self {
         Self {
             clicks: state.queues("waiting clicks"),
             duplicates: state.queues("waiting duplicates"),
-            earliest: state.table("earliest waiting clicks"),
+            gap_ends: state.table("earliest waiting clicks"),
+            passed: V::REMEMBERS.then(|| state.table("passed waiting clicks")),
+            sightings: V::REMEMBERS.then(|| state.table("impressions that found clicks")),
         }
     }
 
     pub fn push(&mut self, id: &Id, click: Waiting) {
-        self.clicks.push(id, click);
+        self.clicks.push(id, click.into());
     }
 
     pub fn ids(&self) -> Keys<Id> {
@@ -120,7 +175,8 @@ impl WaitingClicks {
 
     /// A click, with its reason so far.
     fn get(&mut self, id: &Id, number: u64) -> Waiting {
-        let mut click = self.clicks.get(id, number).expect("a queue has no gaps").clone();
+        let stored = self.clicks.get(id, number).expect("a queue has no gaps").clone();
+        let mut click: Waiting = stored.into();
         if click.reason == Some(Reason::NoImpression) && self.is_duplicate(id, number, &click) {
             click.reason = Some(Reason::Duplicate);
         }
@@ -144,48 +200,69 @@ impl WaitingClicks {
         if number + 1 < end {
             self.mark_duplicates(id, times, overdue);
         }
-        let mut click = self.clicks.get_mut(id, number).expect("it was just found");
-        click.reason = None;
-        Some(click.clone())
+        let mut stored = self.clicks.get_mut(id, number).expect("it was just found");
+        let click = Waiting { reason: None, ..stored.clone().into() };
+        *stored = click.clone().into();
+        Some(click)
     }
 
     /// Makes duplicates of the held clicks that have one of these times.
     pub fn mark_duplicates(&mut self, id: &Id, times: RangeInclusive<Time>, overdue: Overdue) {
-        self.duplicates.push(id, Duplicates { end: self.clicks.numbers(id).end, times, overdue });
+        let (end, last) = (self.clicks.numbers(id).end, self.duplicates.numbers(id).next_back());
+        let last = last.and_then(|number| self.duplicates.get(id, number));
+        if last.is_none_or(|last| last.end < end || last.times != times) {
+            self.duplicates.push(id, Duplicates { end, times, overdue });
+        }
     }
 
-    /// A node is searched in vain again only if one more of its clicks has been passed for good, or if it has
-    /// overdue clicks that would match. An id gets one search in `attribution + grace` at most.
+    /// Notes for the causes of the clicks that wait that an impression has come, which matches these times.
+    pub fn note_impression(&mut self, id: &Id, times: RangeInclusive<Time>, is_refused: bool) {
+        let numbers = self.clicks.numbers(id);
+        if let Some(sightings) = self.sightings.as_mut().filter(|_| !numbers.is_empty()) {
+            sightings.insert(id, Sighting { end: numbers.end, times, is_refused });
+        }
+    }
+
+    /// A node is searched in vain again only if one of its clicks lies between the times of the two searches, or is held again.
     fn search(&mut self, search: &Search<'_>, node: Node) -> Finding {
         let (&Search { id, ref numbers, times, overdue }, end) = (search, node.start + node.width);
         if node.width == 1 {
-            let click = self.get(id, node.start);
-            return match click.ts {
-                ts if ts < *times.start() || click.reason != Some(Reason::NoImpression) => {
-                    Finding::Earliest(Time::MAX)
-                }
-                // A longer grace may hold an overdue click again, so it is not passed for good.
-                ts if ts > *times.end() || overdue.has(&click) => Finding::Earliest(ts),
-                _ => Finding::Match(node.start),
-            };
+            let (click, mut gap) = (self.get(id, node.start), Gap::WHOLE);
+            match click.ts {
+                _ if click.reason != Some(Reason::NoImpression) => {}
+                ts if ts < *times.start() => gap.passed.latest = ts,
+                ts if ts > *times.end() => gap.end = ts,
+                _ if !overdue.has(&click) => return Finding::Match(node.start),
+                ts if V::REMEMBERS => gap.passed.overdue = Some((ts, click.birth)),
+                ts => gap.end = ts,
+            }
+            return Finding::Nothing(gap);
         }
-        if let Some(earliest) =
-            self.earliest.get(&(id.clone(), node)).filter(|it| **it > *times.end())
-        {
-            return Finding::Earliest(*earliest);
+        let key = (id.clone(), node);
+        if let Some(gap) = self.gap(&key).filter(|gap| gap.covers(search)) {
+            return Finding::Nothing(gap);
         }
-        let (width, mut earliest) = (node.width / FANOUT, Time::MAX);
+        let (width, mut gap) = (node.width / FANOUT, Gap::WHOLE);
         let first = node.start.max(numbers.start) / width * width;
         for start in (first..end.min(numbers.end)).step_by(width as usize) {
             match self.search(search, Node { start, width }) {
-                Finding::Earliest(time) => earliest = earliest.min(time),
+                Finding::Nothing(part) => gap.narrow(part),
                 found => return found,
             }
         }
         if end <= numbers.end {
-            self.earliest.insert(&(id.clone(), node), earliest);
+            self.passed.iter_mut().for_each(|passed| passed.insert(&key, gap.passed));
+            self.gap_ends.insert(&key, gap.end);
         }
-        Finding::Earliest(earliest)
+        Finding::Nothing(gap)
+    }
+
+    fn gap(&mut self, key: &(Id, Node)) -> Option<Gap> {
+        let passed = match &mut self.passed {
+            Some(passed) => *passed.get(key)?,
+            None => Gap::WHOLE.passed,
+        };
+        Some(Gap { passed, end: *self.gap_ends.get(key)? })
     }
 
     /// Takes the first click, with its final reason, unless it is still held.
@@ -196,33 +273,38 @@ impl WaitingClicks {
     /// Takes the first click, with its reason so far, if it passes the test.
     pub fn pop_if(&mut self, id: &Id, test: impl FnOnce(&Waiting) -> bool) -> Option<Waiting> {
         let number = self.clicks.numbers(id).next()?;
-        let click = Some(self.get(id, number)).filter(test)?;
+        let mut click = Some(self.get(id, number)).filter(test)?;
         self.clicks.pop_if(id, |_| true);
+        click.cause = self.take_sighting(id, number, click.ts).or(click.cause);
         let end = number + 1;
         while self.duplicates.pop_if(id, |it| it.end <= end).is_some() {}
         let widths = std::iter::successors(Some(FANOUT), |width| width.checked_mul(FANOUT));
         for width in widths.take_while(|&width| end.is_multiple_of(width)) {
-            self.earliest.remove(&(id.clone(), Node { start: end - width, width }));
+            let key = (id.clone(), Node { start: end - width, width });
+            self.passed.iter_mut().for_each(|passed| _ = passed.remove(&key));
+            self.gap_ends.remove(&key);
         }
         Some(click)
     }
 
-    /// Whether an impression found this click waiting, and matched it.
-    ///
-    /// A binary search gives the first that came after the click and reached as far as its time. If that
-    /// one was too late for it, so were all after it.
-    fn is_duplicate(&mut self, id: &Id, number: u64, click: &Waiting) -> bool {
-        let (mut candidates, mut is_matched) = (self.duplicates.numbers(id), false);
-        while !candidates.is_empty() {
-            let middle = candidates.start.midpoint(candidates.end);
-            let found = self.duplicates.get(id, middle).expect("a queue has no gaps");
-            if number < found.end && click.ts <= *found.times.end() {
-                is_matched = found.times.contains(&click.ts) && !found.overdue.has(click);
-                candidates.end = middle;
-            } else {
-                candidates.start = middle + 1;
-            }
+    /// The cause that an impression has given the first click since that came, if one has.
+    fn take_sighting(&mut self, id: &Id, number: u64, ts: Time) -> Option<Cause> {
+        let sightings = self.sightings.as_mut()?;
+        let (end, cause) = sightings.get(id).map(|it| match it.times.contains(&ts) {
+            true => (it.end, it.is_refused.then_some(Cause::Expired)),
+            false => (it.end, Some(Cause::OutsideAttribution)),
+        })?;
+        if number + 1 >= end {
+            sightings.remove(id);
         }
-        is_matched
+        cause.filter(|_| number < end)
+    }
+
+    /// Whether an impression that was charged found this click waiting, and matched it.
+    fn is_duplicate(&mut self, id: &Id, number: u64, click: &Waiting) -> bool {
+        self.duplicates.numbers(id).any(|it| {
+            let found = self.duplicates.get(id, it).expect("a queue has no gaps");
+            number < found.end && found.times.contains(&click.ts) && !found.overdue.has(click)
+        })
     }
 }

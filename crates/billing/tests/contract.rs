@@ -175,13 +175,12 @@ fn a_repeated_impression_is_counted_but_never_charged_again() {
     }
     job.age();
     assert_eq!(job.rows("charges", &["click_id", "amount"]), ["c1 7"]);
-    assert_eq!(job.unbilled(), ["again duplicate", "again no_impression"]);
+    assert_eq!(job.unbilled(), ["again duplicate", "again duplicate"]);
     assert_eq!(job.spend(), ["0 0 3 1 7", "0 0 1 0 0"]);
 }
 
-/// Nothing tells the second from a first impression that is late, so neither may be held.
 #[test]
-fn an_impression_that_is_sent_again_after_its_expiry_is_not_held_for_a_later_click() {
+fn an_impression_that_is_sent_again_after_its_expiry_is_held_as_charged() {
     let mut job = Exchange::new();
     for click_id in ["c1", "again"] {
         job.impression("i", 7, 1_000);
@@ -191,7 +190,7 @@ fn an_impression_that_is_sent_again_after_its_expiry_is_not_held_for_a_later_cli
         job.0.run();
     }
     assert_eq!(job.rows("charges", &["click_id", "amount"]), ["c1 7"]);
-    assert_eq!(job.unbilled(), ["again no_impression"]);
+    assert_eq!(job.unbilled(), ["again duplicate"]);
 }
 
 #[test]

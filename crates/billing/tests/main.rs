@@ -10,6 +10,7 @@ mod model;
 mod pages;
 mod placement;
 mod producers;
+mod remembering;
 mod repartitioning;
 mod rules;
 mod silent_side;

@@ -281,8 +281,7 @@ fn old_input_that_is_sent_again_to_a_stalled_partition_is_not_charged_again() {
 }
 
 #[test]
-#[should_panic(expected = "the producers' partitioner has cost charges")]
-fn known_issue_a_stalled_partition_costs_no_charge_whatever_the_producers_partitioner() {
+fn a_stalled_partition_costs_no_charge_whatever_the_producers_partitioner() {
     let [own, other] =
         [Partitioner::Murmur2, Partitioner::Crc32].map(|it| charged_after_stall(it, it).len());
     assert_eq!(own, STALL_IDS as usize);

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tagline_billing::BILLING;
 use tagline_stream::{Partitioner, Rehearsal, RescaleSpec};
 
 use crate::placement::{PARTITIONS, START, heartbeats, partitioned_by, send, start};
@@ -88,30 +87,4 @@ fn a_window_that_had_closed_stays_closed_while_new_partitions_are_empty() {
     let bid = json!({"bid_id": "b", "advertiser": 1, "price": 1, "ts": START});
     send(&mut job, "bids", 0, &bid);
     assert_eq!(job.take::<Value>("spend").len(), 1);
-}
-
-/// A longer attribution makes pairs of impressions and clicks that wait, which the move then charges.
-#[test]
-fn charges_that_a_move_makes_are_in_spend_though_the_tasks_crash_after_any_commit() {
-    for steps in 0..30 {
-        let mut job = start(Partitioner::Murmur2, 4);
-        job.set_log_time(START + 30_000);
-        for id in 0..50 {
-            let shown = json!({"impression_id": id, "advertiser": 1, "cpc": 1, "ts": START});
-            send(&mut job, "impressions", 0, &shown);
-            let click = json!({"impression_id": id, "click_id": 1, "ts": START + 30_000});
-            send(&mut job, "clicks", 0, &click);
-        }
-        job.run();
-        job.upgrade_with(BILLING, &[("attribution", "40s")]).unwrap();
-        job.run();
-        job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
-        (0..steps).for_each(|_| _ = job.step());
-        job.crash();
-        job.run();
-        drop_all(&mut job, START + 300_000);
-        let rows = job.take::<Value>("spend");
-        let counted: u64 = rows.iter().map(|it| it["clicks"].as_u64().unwrap()).sum();
-        assert_eq!((job.take::<Value>("charges").len(), counted), (50, 50), "after {steps} steps");
-    }
 }

@@ -51,7 +51,8 @@ impl Migration {
     pub fn run(&self, definitions: &[Definition]) -> anyhow::Result<String> {
         let draft = output::Draft::create(&self.to)?;
         let mut cluster = Cluster::read(&self.from, &self.lost)?;
-        let definitions = [&[tagline_billing::BILLING], definitions].concat();
+        // The folders get format 18, in which a cluster cannot run a later version.
+        let definitions = [&[tagline_billing::BILLING_2], definitions].concat();
         for job in cluster.catalog.jobs.clone().values() {
             job::convert(&mut cluster, job, &definitions)
                 .with_context(|| format!("job {} cannot be carried over", job.plan.name))?;

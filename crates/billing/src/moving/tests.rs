@@ -7,8 +7,9 @@ use tagline_stream::{
     Definition, Job, JobSpec, Partitioner, Rehearsal, Scheduler, Sink, Source, Time,
 };
 
-use crate::events::{BulkEvent, Click, Impression};
+use crate::events::{BulkEvent, Click, Id, Impression};
 use crate::join::{Join, Limits};
+use crate::version::Version3;
 
 const PARTITIONS: u32 = 4;
 const MINUTE: Duration = Duration::from_secs(60);
@@ -34,7 +35,16 @@ fn join<const CHECKS: bool>(job: &mut Job) {
         grace: MINUTE,
         skew: Duration::ZERO,
     };
-    let (charges, unbilled) = both.process_movable(|state| Join::new(state, limits)).split();
+    let (charges, unbilled) =
+        both.process_movable(|state| Join::<Version3>::new(state, limits)).split();
+    let (charges, advertisers) = charges.branch(|it| it.advertiser.clone());
+    advertisers
+        .key_by(Id::clone)
+        .tumbling(MINUTE)
+        .merging_late_events()
+        .aggregate("counts", |count: &mut u64, _| *count += 1, |count, more| *count += more)
+        .map(|window| window.value)
+        .write(Sink::json("counts"));
     charges.write(Sink::json("charges"));
     unbilled.write(Sink::json("unbilled"));
 }
@@ -179,4 +189,22 @@ fn old_input_that_is_sent_again_to_any_partition_while_state_moves_is_not_charge
     ids("gone").for_each(|(at, id)| pair(&mut job, at, &id));
     job.set_log_time(START + HOUR_MS + 2);
     assert_eq!(charged(&mut job), names(&[]));
+}
+
+#[test]
+fn charges_that_a_move_makes_are_in_their_window_though_the_tasks_crash_after_any_commit() {
+    for steps in 0..30 {
+        let mut job = start();
+        for (at, id) in ids("apart") {
+            show(&mut job, at, &id);
+            click(&mut job, at + 1, &id, 0);
+        }
+        job.run();
+        upgrade(&mut job);
+        (0..steps).for_each(|_| _ = job.step());
+        job.crash();
+        move_on(&mut job, 0..PARTITIONS);
+        let counted: u64 = job.take::<u64>("counts").iter().sum();
+        assert_eq!((charged(&mut job), counted), (names(&["apart"]), 16), "after {steps} steps");
+    }
 }

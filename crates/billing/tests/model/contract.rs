@@ -36,7 +36,7 @@ pub struct Event {
     pub logged: i64,
     /// How things stood just before it.
     pub moment: Moment,
-    /// The latest `ts` that its partition may have let go by then.
+    /// For a click, the latest `ts` of an impression that its partition may have let go by then.
     pub floor: i64,
 }
 
@@ -120,7 +120,7 @@ impl Model {
         let (moment, ts) = (self.moment(partition), value["ts"].as_i64().unwrap());
         let earlier = self.events.iter().filter(|it| it.0.0 == partition).flat_map(|it| it.1);
         let gone = earlier.filter(|it| !it.is_click && it.may_be_let_go(moment, self.limits));
-        let floor = if is_click { None } else { gone.map(|it| it.ts.min(it.logged)).max() };
+        let floor = if is_click { gone.map(|it| it.ts.min(it.logged)).max() } else { None };
         let floor = floor.unwrap_or(i64::MIN);
         let event = Event { value: value.clone(), is_click, ts, logged, moment, floor };
         self.events.entry((partition, text(value, "impression_id"))).or_default().push(event);

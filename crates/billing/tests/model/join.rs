@@ -4,6 +4,7 @@
 //! through the id's events, and drops those that the outcomes contradict.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use serde_json::Value;
 
@@ -14,8 +15,10 @@ use super::contract::{Event, Limits};
 struct Course {
     held: Option<usize>,
     is_charged: bool,
-    /// The impression that was let go last.
-    gone: Option<usize>,
+    /// The last copy of that impression, from which its age counts.
+    last_copy: usize,
+    /// The later impressions that repeat one which has been charged. No test that uses this outlasts the horizon.
+    repeats: Rc<BTreeSet<usize>>,
     /// The clicks that have been charged or called duplicates, and have met no impression yet.
     unexplained: BTreeSet<usize>,
 }
@@ -34,12 +37,12 @@ impl History<'_> {
         let mut courses = vec![Course::default()];
         for (at, event) in self.events.iter().enumerate() {
             // It matters that an impression has been let go only once something would meet it.
-            let may_go = |held: usize| {
-                self.events[held].may_be_let_go(event.moment, self.limits)
-                    && (!event.is_click || self.matches(held, at))
+            let may_go = |course: &&Course| {
+                course.held.is_some_and(|held| !event.is_click || self.matches(held, at))
+                    && self.events[course.last_copy].may_be_let_go(event.moment, self.limits)
             };
-            let forgetful = courses.iter().filter(|it| it.held.is_some_and(may_go)).cloned();
-            let forget = |it: Course| Course { held: None, is_charged: false, gone: it.held, ..it };
+            let forgetful = courses.iter().filter(may_go).cloned();
+            let forget = |it: Course| Course { held: None, is_charged: false, last_copy: 0, ..it };
             courses.extend(Vec::from_iter(forgetful.map(forget)));
             courses = match event.is_click {
                 true => courses.into_iter().filter_map(|it| self.take_click(it, at)).collect(),
@@ -64,7 +67,7 @@ impl History<'_> {
 
     fn take_click(&self, mut course: Course, click: usize) -> Option<Course> {
         if course.held.is_some_and(|held| self.matches(held, click)) {
-            return self.meet(course, click);
+            return self.meet(course, click, click);
         }
         let is_matched = self.rows[click].is_some_and(|row| row["reason"] != "no_impression");
         course.unexplained.extend(is_matched.then_some(click));
@@ -72,16 +75,21 @@ impl History<'_> {
     }
 
     fn take_impression(&self, courses: Vec<Course>, at: usize) -> Vec<Course> {
-        let Event { ts, floor, .. } = self.events[at];
-        let is_new = |gone: usize| {
-            let gone = &self.events[gone];
-            ts != gone.ts && ts > gone.ts.min(gone.logged)
+        let take = |mut course: Course| {
+            let is_charged = course.repeats.contains(&at);
+            if is_charged {
+                Rc::make_mut(&mut course.repeats).remove(&at);
+            }
+            match course.held.map(|held| self.events[held].ts == self.events[at].ts) {
+                Some(true) => Some(Course { last_copy: at, ..course }),
+                Some(false) => Some(course),
+                None => {
+                    self.hold(Course { held: Some(at), last_copy: at, is_charged, ..course }, at)
+                }
+            }
         };
-        let holders = courses.iter().filter(|it| it.held.is_none() && it.gone.is_none_or(is_new));
-        let holders = holders.map(|it| Course { held: Some(at), gone: None, ..it.clone() });
-        let holders = BTreeSet::from_iter(holders).into_iter().filter_map(|it| self.hold(it, at));
-        let others = courses.into_iter().filter(|it| it.held.is_some() || ts <= floor);
-        holders.chain(BTreeSet::from_iter(others)).collect()
+        let courses = BTreeSet::from_iter(courses).into_iter().filter_map(take);
+        Vec::from_iter(BTreeSet::from_iter(courses))
     }
 
     /// Has a new impression meet the clicks that wait.
@@ -94,7 +102,7 @@ impl History<'_> {
                 None => !course.is_charged && !self.may_be_duplicate(click),
             };
             if course.unexplained.remove(&click) {
-                course = self.meet(course, click)?;
+                course = self.meet(course, click, at)?;
             } else if is_passed_over && !self.events[click].may_be_let_go(moment, self.limits) {
                 return None;
             }
@@ -102,9 +110,9 @@ impl History<'_> {
         Some(course)
     }
 
-    /// Has a click meet the impression that is held, which it matches.
-    fn meet(&self, course: Course, click: usize) -> Option<Course> {
-        let shown = &self.events[course.held?].value;
+    /// Has a click meet the impression that is held, which it matches, at the event `now`.
+    fn meet(&self, mut course: Course, click: usize, now: usize) -> Option<Course> {
+        let Event { value: shown, ts, .. } = &self.events[course.held?];
         let is_right = match (course.is_charged, self.rows[click]) {
             (true, Some(row)) => row["reason"] == "duplicate",
             (true, None) => self.is_behind_another(click),
@@ -113,12 +121,36 @@ impl History<'_> {
             }
             (false, None) => false,
         };
+        if is_right && !course.is_charged {
+            let Limits { attribution, skew, .. } = self.limits;
+            let is_repeat = |it: &Event| !it.is_click && (it.ts - ts).abs() - skew <= attribution;
+            let later = now + 1..self.events.len();
+            Rc::make_mut(&mut course.repeats)
+                .extend(later.filter(|&it| is_repeat(&self.events[it])));
+        }
         is_right.then_some(Course { is_charged: true, ..course })
     }
 
     fn matches(&self, impression: usize, click: usize) -> bool {
         let Limits { skew, attribution, .. } = self.limits;
         (-skew..=attribution).contains(&(self.events[click].ts - self.events[impression].ts))
+    }
+
+    /// Whether a `no_impression` row of this click may give this cause.
+    pub fn may_have_cause(&self, click: usize, cause: &Value) -> bool {
+        let mut impressions = (0..self.events.len()).filter(|&it| !self.events[it].is_click);
+        match cause.as_str() {
+            Some("outside_attribution") => impressions.any(|it| !self.matches(it, click)),
+            // A repeat may have been passed over while the first was held.
+            Some("not_seen") => {
+                impressions.next().is_none_or(|it| it > click || !self.matches(it, click))
+            }
+            Some("expired") => {
+                let Event { ts, floor, .. } = self.events[click];
+                ts - self.limits.attribution <= floor
+            }
+            _ => false,
+        }
     }
 
     /// Whether an earlier click has no row yet.

@@ -7,6 +7,7 @@ mod floors;
 mod hot_id;
 mod join;
 mod outputs;
+mod rounds;
 
 use std::time::Duration;
 
@@ -167,23 +168,23 @@ fn play(seed: u64, rescales: bool) {
 }
 
 /// Each seed has a thread, whose name shows in its panic.
-fn play_side_by_side(seeds: std::ops::Range<u64>, rescales: bool) {
+fn play_side_by_side(seeds: std::ops::Range<u64>, play: fn(u64)) {
     std::thread::scope(|scope| {
         for seed in seeds {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            thread.spawn_scoped(scope, move || play(seed, rescales)).unwrap();
+            thread.spawn_scoped(scope, move || play(seed)).unwrap();
         }
     });
 }
 
 #[test]
 fn odd_traffic_is_billed_by_the_contract_in_any_schedule() {
-    play_side_by_side(0..12, false);
+    play_side_by_side(0..12, |seed| play(seed, false));
 }
 
 #[test]
 fn odd_traffic_is_billed_by_the_contract_through_any_number_of_rescales() {
-    play_side_by_side(104..109, true);
+    play_side_by_side(104..109, |seed| play(seed, true));
 }
 
 #[test]

@@ -76,6 +76,8 @@ impl Outputs {
                 assert!(!is_early && row["impression_id"] == *id && row["ts"] == click.ts, "{row}");
                 let is_late = is_unmatched && click.logged - click.ts > limits.grace;
                 assert_eq!(row.get("late"), is_late.then_some(&json!(true)), "{row}");
+                let has_cause = row.get("cause").map(|it| history.may_have_cause(at, it));
+                assert_eq!(has_cause, is_unmatched.then_some(true), "{row}");
                 rows_seen += 1;
             }
         }

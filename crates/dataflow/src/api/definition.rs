@@ -22,6 +22,7 @@ const FINGERPRINT_SEED: u64 = 0;
 pub struct Definition {
     kind: &'static str,
     version: u32,
+    least_format: u32,
     define: Define,
 }
 
@@ -40,7 +41,7 @@ impl fmt::Debug for Define {
 impl Definition {
     /// Version 1 of the kind of job that is started by this name.
     pub const fn new(kind: &'static str, define: fn(&mut Job)) -> Self {
-        Self { kind, version: 1, define: Define::Function(define) }
+        Self { kind, version: 1, least_format: 0, define: Define::Function(define) }
     }
 
     /// The same for a kind of job that is put together at run time, as from a file of rules.
@@ -52,13 +53,26 @@ impl Definition {
         define: impl Fn(&mut Job) + Sync + RefUnwindSafe + 'static,
     ) -> Self {
         let define = Define::Closure(Box::leak(Box::new(define)));
-        Self { kind: kind.into().leak(), version: 1, define }
+        Self { kind: kind.into().leak(), version: 1, least_format: 0, define }
     }
 
     /// The same with another number. Raise it whenever the job's behaviour changes, so that the
     /// new code runs only once it is rolled out. A program may have several versions of one kind.
     pub const fn version(self, version: u32) -> Self {
         Self { version, ..self }
+    }
+
+    /// The same for a version of a built-in job that the last release lacks. No job gets it until the cluster uses
+    /// this format, so that the way back to that release stays open.
+    #[doc(hidden)]
+    pub const fn from_format(self, least_format: u32) -> Self {
+        Self { least_format, ..self }
+    }
+
+    /// Those of `definitions` that a job can be given in a cluster of this format.
+    #[doc(hidden)]
+    pub fn usable(definitions: &[Self], format: u32) -> Vec<Self> {
+        definitions.iter().filter(|it| it.least_format <= format).copied().collect()
     }
 
     /// Its name.

@@ -145,6 +145,7 @@ impl StartArgs {
         catalog: &Catalog,
     ) -> anyhow::Result<(Definition, JobSpec, Graph)> {
         let Self { kind, partitions, tasks, standbys, params, reprocess, .. } = self.clone();
+        let definitions = &Definition::usable(definitions, catalog.format());
         let newest = Definition::find(definitions, &kind, None).with_context(|| {
             let kinds: BTreeSet<_> = definitions.iter().map(Definition::kind).collect();
             let kinds = Vec::from_iter(kinds).join(", ");

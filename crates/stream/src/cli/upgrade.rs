@@ -63,7 +63,8 @@ impl UpgradeArgs {
         let name = &self.job.name;
         for _ in 0..MAX_ATTEMPTS {
             let job = self.job.find_after_handover(admin).await?;
-            let definition = self.definition(&job, definitions)?;
+            let format = admin.catalog().await?.format();
+            let definition = self.definition(&job, definitions, format)?;
             let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
             let (rollout, code) =
                 (Rollout::upgrade(&job, &definition, &params, definitions)?, definition.code());
@@ -93,9 +94,21 @@ impl UpgradeArgs {
     }
 
     /// The version of the job's code that was asked for.
-    fn definition(&self, job: &Job, definitions: &[Definition]) -> anyhow::Result<Definition> {
+    fn definition(
+        &self,
+        job: &Job,
+        definitions: &[Definition],
+        format: u32,
+    ) -> anyhow::Result<Definition> {
         let (name, code) = (&self.job.name, &job.plan.release.code);
-        let definition = Definition::find(definitions, &code.kind, self.to).with_context(|| {
+        let find = |definitions: &[_]| Definition::find(definitions, &code.kind, self.to);
+        let definition = find(&Definition::usable(definitions, format)).with_context(|| {
+            if let Some(later) = find(definitions) {
+                return format!(
+                    "{} needs a newer format; first run `tagline upgrade finish`",
+                    later.code()
+                );
+            }
             let version = self.to.map(|it| format!("version {it} of ")).unwrap_or_default();
             format!("this program does not have {version}{}", code.kind)
         })?;

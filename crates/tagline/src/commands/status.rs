@@ -107,7 +107,9 @@ fn print(status: &Status) -> std::io::Result<()> {
         let mut notes = job.inputs.iter().filter_map(|input| input.forwarding_note());
         notes.try_for_each(|note| line(format_args!("\nnote: job {} {note}", job.name)))?;
     }
-    super::upgrade::next_step(status).map_or(Ok(()), |it| line(format_args!("\nnote: {it}")))?;
+    super::upgrade::next_steps(status)
+        .iter()
+        .try_for_each(|it| line(format_args!("\nnote: {it}")))?;
     let failures = status.tasks.iter().filter_map(|task| {
         Some(format!("task {} of {} failed: {}", task.name, task.job, task.report.error.as_ref()?))
     });
@@ -117,7 +119,7 @@ fn print(status: &Status) -> std::io::Result<()> {
 }
 
 fn advice(status: &Status) -> impl Iterator<Item = String> {
-    single_replicas(status).into_iter().chain(super::upgrade::next_step(status))
+    single_replicas(status).into_iter().chain(super::upgrade::next_steps(status))
 }
 
 /// This is a choice and not a fault, so it is not among the warnings by which scripts judge a cluster's health.

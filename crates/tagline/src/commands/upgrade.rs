@@ -9,7 +9,9 @@ use serde::Serialize;
 use tagline_log::{Query, ShardId};
 use tagline_metadata::status::{Role, Status};
 use tagline_metadata::{Admin, Edit};
+use tagline_stream::Definition;
 
+use super::worker::JOBS;
 use crate::output::{self, line, list, table};
 
 const POLL_PAUSE: Duration = Duration::from_millis(20);
@@ -33,6 +35,8 @@ struct Progress {
     processes: BTreeMap<u32, Vec<u32>>,
     /// The shards that are not known to have switched to the cluster's format.
     shards_behind: Vec<ShardId>,
+    /// The jobs that run a built-in version although the cluster's format allows a newer one.
+    jobs_behind: Vec<String>,
 }
 
 pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
@@ -45,8 +49,8 @@ pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
 }
 
 /// What is left to do, if an upgrade has been begun.
-pub fn next_step(status: &Status) -> Option<String> {
-    Progress::of(status).next_step()
+pub fn next_steps(status: &Status) -> Vec<String> {
+    Progress::of(status).next_steps()
 }
 
 /// Returns once every shard has switched. Each does so before its next entry, even if this is interrupted.
@@ -82,7 +86,19 @@ impl Progress {
             processes.entry(process.newest_format).or_default().push(process.id);
         }
         let behind = status.shards.iter().filter(|shard| shard.format < Some(format));
-        Self { format, processes, shards_behind: behind.map(|shard| shard.id).collect() }
+        let usable = Definition::usable(JOBS, format);
+        let version =
+            |kind, version| Some(Definition::find(&usable, kind, version)?.code().version);
+        let jobs_behind = status.jobs.iter().filter(|job| {
+            version(&job.kind, Some(job.version))
+                .is_some_and(|it| Some(it) < version(&job.kind, None))
+        });
+        Self {
+            format,
+            processes,
+            shards_behind: behind.map(|shard| shard.id).collect(),
+            jobs_behind: jobs_behind.map(|job| job.name.clone()).collect(),
+        }
     }
 
     /// The newest format that any process knows.
@@ -90,7 +106,17 @@ impl Progress {
         self.processes.keys().copied().fold(self.format, u32::max)
     }
 
-    fn next_step(&self) -> Option<String> {
+    fn next_steps(&self) -> Vec<String> {
+        let jobs = self.jobs_behind.iter().map(|name| {
+            format!(
+                "job {name} still runs the last release's version. To get this release's fixes, run \
+                 `tagline job upgrade {name}`"
+            )
+        });
+        self.format_step().into_iter().chain(jobs).collect()
+    }
+
+    fn format_step(&self) -> Option<String> {
         let target = Some(self.target()).filter(|&it| it > self.format)?;
         let old = Vec::from_iter(self.processes.range(..target).flat_map(|(_, ids)| ids));
         Some(match old.len() {
@@ -112,6 +138,6 @@ impl Progress {
         if !self.shards_behind.is_empty() {
             line(format_args!("\nshards {} have yet to switch", list(&self.shards_behind)))?;
         }
-        self.next_step().map_or(Ok(()), |step| line(format_args!("\n{step}")))
+        self.next_steps().iter().try_for_each(|step| line(format_args!("\n{step}")))
     }
 }

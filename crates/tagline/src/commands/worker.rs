@@ -5,7 +5,8 @@ use tagline_stream::Definition;
 use tagline_stream::cli::WorkerArgs;
 
 /// The kinds of job that this program can start and run.
-pub const JOBS: &[Definition] = &[tagline_billing::BILLING, tagline_sql::SQL, crate::tally::TALLY];
+pub const JOBS: &[Definition] =
+    &[tagline_billing::BILLING, tagline_billing::BILLING_2, tagline_sql::SQL, crate::tally::TALLY];
 
 #[derive(clap::Args)]
 pub struct Args {

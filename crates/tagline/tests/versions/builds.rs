@@ -5,8 +5,8 @@ use tagline_stream::{Definition, Job, Out, Sink, Source};
 
 pub fn definition(build: &str) -> Definition {
     match build {
-        "billing-3" => tagline_billing::BILLING.version(3),
-        "billing-4" => Definition::new("billing", billing_with_counts).version(4),
+        "billing-4" => tagline_billing::BILLING.version(4),
+        "billing-5" => Definition::new("billing", billing_with_counts).version(5),
         "sums-1" => Definition::new("sums", |job| sums::<Sum>(job, "first")),
         "sums-2" => Definition::new("sums", |job| sums::<Sum>(job, "second")).version(2),
         "sums-misfit" => Definition::new("sums", |job| sums::<Signed>(job, "third")).version(3),

@@ -34,7 +34,7 @@ pub fn billing_grows_through_crashes_and_no_lookup_is_behind_a_consumer() {
     fleet.tagline(&format!("job start billing --tasks 24 --param {times}"));
     fleet.tagline("stream create notes --partitions 3");
     fleet.tagline(&format!("stream write notes{}", r#" "early""#.repeat(NOTES as usize)));
-    let new = [(); 3].map(|()| fleet.add_worker("billing-4"));
+    let new = [(); 3].map(|()| fleet.add_worker("billing-5"));
     let status = fleet.0.cli().status().unwrap();
     let nodes = Vec::from_iter(status.nodes_of(Role::Log));
     let load = "bench billing --json --audit --rate 3000 --seconds 8 --attribution 1s --grace 10s \
@@ -54,7 +54,7 @@ pub fn billing_grows_through_crashes_and_no_lookup_is_behind_a_consumer() {
             scope.spawn(|| fleet.tagline(&format!("{load} --cluster {}", fleet.0.address())));
         scope.spawn(|| {
             thread::sleep(Duration::from_secs(2));
-            let upgrade = scope.spawn(|| fleet.run("billing-4", "upgrade billing"));
+            let upgrade = scope.spawn(|| fleet.run("billing-5", "upgrade billing"));
             while fleet.tasks_on(new[0]) == 0 && !upgrade.is_finished() {}
             new[0].kill().unwrap();
             Process::new(nodes[0].pid).kill().unwrap();

@@ -87,7 +87,7 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
     let mut fleet = Fleet::new(2);
     let times = "attribution=1s --param lateness=500ms --param grace=2s";
     fleet.tagline(&format!("job start billing --tasks 24 --standbys 1 --param {times}"));
-    let new = [(); 2].map(|()| fleet.add_worker("billing-3"));
+    let new = [(); 2].map(|()| fleet.add_worker("billing-4"));
     let load = "bench billing --json --audit --rate 3000 --seconds 10 --attribution 1s --grace 2s \
                 --lateness 500ms --late 0.1 --duplicates 0.1 --orphans 0.1 --garbage 0.25 \
                 --linger-bids 50ms --linger-impressions 50ms --linger-clicks 2ms";
@@ -95,11 +95,11 @@ fn billing_stays_right_through_an_upgrade_a_crash_in_it_and_a_rollback() {
         let load =
             scope.spawn(|| fleet.tagline(&format!("{load} --cluster {}", fleet.0.address())));
         thread::sleep(Duration::from_secs(2));
-        let refusal = fleet.run("billing-3", "upgrade billing --param skew=2s").unwrap_err();
+        let refusal = fleet.run("billing-4", "upgrade billing --param skew=2s").unwrap_err();
         assert!(refusal.contains("skew was 5s and would be 2s"), "{refusal}");
         assert_eq!(new.map(|it| fleet.tasks_on(it)), [0, 0]);
 
-        let upgrade = scope.spawn(|| fleet.run("billing-3", "upgrade billing"));
+        let upgrade = scope.spawn(|| fleet.run("billing-4", "upgrade billing"));
         let mut victims_tasks = 0;
         while victims_tasks == 0 {
             let was_finished = upgrade.is_finished();
@@ -181,8 +181,8 @@ fn new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs() {
 
 fn another_versions_program_finds_a_key_that_is_in_no_table() {
     let mut fleet = Fleet::new(0);
-    fleet.add_worker("billing-3");
-    fleet.run("billing-3", "start billing --tasks 2").unwrap();
+    fleet.add_worker("billing-4");
+    fleet.run("billing-4", "start billing --tasks 2").unwrap();
     let impression = r#"{"impression_id":"i","advertiser":"a","cpc":1,"ts":1}"#;
     fleet.tagline(&format!("stream write impressions {impression}"));
     let is_found = |_: &_| fleet.tagline("job state billing --key i").contains("impressions[");

@@ -1,0 +1,257 @@
+//! Stalls, resends and wrong clocks, checked row for row against a model that knows only sets.
+//!
+//! Traffic comes in rounds. A round is shorter than the grace, so all of its events meet, in whatever order and
+//! partitions they come. Between two rounds every hold ends. What is left is what the job remembers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tagline_billing::{BILLING, BILLING_2};
+use tagline_stream::{
+    Budget, JobSpec, Memory, Partitioner, Rehearsal, RescaleSpec, Scheduler, Sizes,
+};
+
+use super::{pick, play_side_by_side};
+use crate::pages::Pages;
+use crate::placement::{START, heartbeats, partitioned_by, send};
+
+const MINUTE_MS: i64 = 60_000;
+const ATTRIBUTION_MS: i64 = 20_000;
+const PAUSE_MS: i64 = 2 * MINUTE_MS;
+const ROUNDS: usize = 14;
+/// A charge is forgotten in the fifth round after its own at the earliest.
+const SHORT_HORIZON: (&str, usize) = ("9m", 5);
+
+/// An impression, and what has become of it.
+#[derive(Clone, Copy)]
+struct Ad {
+    ts: i64,
+    /// Whether its producer's clock is fast. It is then held for longer than a round.
+    is_ahead: bool,
+    was_shown: bool,
+    is_charged: bool,
+}
+
+/// How many copies of each of an ad's events one round has.
+#[derive(Clone, Copy)]
+struct Copies {
+    impressions: usize,
+    clicks: usize,
+    /// Those that are just outside the attribution.
+    late_clicks: usize,
+}
+
+#[derive(Default)]
+struct Model {
+    ads: Vec<Ad>,
+    /// Rule 6 lets the job refuse an impression that is no later than this.
+    floor: i64,
+    /// The latest `ts` of an impression in an earlier round.
+    latest_shown: i64,
+    /// Whether a task may run version 2 in this round.
+    is_old_version: bool,
+}
+
+impl Model {
+    /// Whether the rules leave it open if these events are charged.
+    fn is_open(&self, ad: Ad, copies: Copies) -> bool {
+        let may_be_held = ad.was_shown && (ad.is_ahead || ad.ts <= self.floor);
+        let is_whole = copies.impressions > 0;
+        ad.is_ahead && (!is_whole || copies.late_clicks > 0)
+            || !ad.is_charged && if is_whole { ad.ts <= self.floor } else { may_be_held }
+    }
+
+    /// How the rows of the ad's clicks begin, and then those of its late clicks.
+    fn take(&mut self, id: usize, copies: Copies) -> Vec<&'static str> {
+        let (ad, mut rows) = (&mut self.ads[id], Vec::new());
+        let unmatched = |row| if self.is_old_version { "unbilled no_impression" } else { row };
+        let (row, late_row) = match copies.impressions {
+            _ if ad.ts <= self.floor && (ad.was_shown || copies.impressions > 0) => {
+                ("unbilled", "unbilled no_impression")
+            }
+            1.. => {
+                if copies.clicks > 0 && !std::mem::replace(&mut ad.is_charged, true) {
+                    rows.push("charged");
+                }
+                ("unbilled duplicate", unmatched("unbilled no_impression outside_attribution"))
+            }
+            0 if ad.was_shown => ("unbilled no_impression expired", "unbilled no_impression"),
+            0 if ad.ts - ATTRIBUTION_MS > self.latest_shown => {
+                [unmatched("unbilled no_impression not_seen"); 2].into()
+            }
+            0 => ["unbilled no_impression"; 2].into(),
+        };
+        ad.was_shown |= copies.impressions > 0;
+        rows.resize(copies.clicks, row);
+        rows.extend(vec![late_row; copies.late_clicks]);
+        rows
+    }
+
+    fn end_round(&mut self) {
+        let shown = self.ads.iter().filter(|it| it.was_shown);
+        self.latest_shown = shown.map(|it| it.ts).max().unwrap_or(0);
+        if self.is_old_version {
+            self.floor = self.latest_shown;
+        }
+    }
+}
+
+/// The rows of each ad, in the order of [`Model::take`].
+type Rows<T> = BTreeMap<usize, Vec<T>>;
+
+/// Adds some ads, and chooses the events of one round. Gives those in any order, and the rows that are due.
+fn plan_round(
+    model: &mut Model,
+    rng: &mut SmallRng,
+    [now, logged]: [i64; 2],
+) -> (Vec<(&'static str, Value)>, Rows<&'static str>) {
+    let (old_ads, mut events, mut due) = (model.ads.len(), Vec::new(), Rows::new());
+    for _ in 0..rng.random_range(10..60) {
+        let is_ahead = !model.is_old_version && rng.random_ratio(1, 20);
+        let stall = pick(rng, &[1_000, 1_000, 3 * MINUTE_MS, 40 * MINUTE_MS]);
+        let ts = if is_ahead { logged + 10 * MINUTE_MS } else { now - rng.random_range(0..stall) };
+        model.ads.push(Ad { ts, is_ahead, was_shown: false, is_charged: false });
+    }
+    let resent_percent = pick(rng, &[0, 10, 100]);
+    for id in 0..model.ads.len() {
+        let [impressions, clicks, late_clicks] =
+            [&[0, 1, 1, 1, 2][..], &[0, 1, 1, 3], &[0, 0, 0, 1]].map(|it| pick(rng, it));
+        let (ad, copies) = (model.ads[id], Copies { impressions, clicks, late_clicks });
+        if id < old_ads && !rng.random_ratio(resent_percent, 100) || model.is_open(ad, copies) {
+            continue;
+        }
+        let click = |name, ts| ("clicks", json!({"impression_id": id, "click_id": name, "ts": ts}));
+        let shown = json!({"impression_id": id, "advertiser": id % 5, "cpc": id, "ts": ad.ts});
+        events.extend(vec![("impressions", shown); impressions]);
+        events.extend(vec![click("fitting", ad.ts + id as i64 % 3 * ATTRIBUTION_MS / 2); clicks]);
+        events.extend(vec![click("late", ad.ts + ATTRIBUTION_MS + 1); late_clicks]);
+        due.extend(Some((id, model.take(id, copies))).filter(|(_, rows)| !rows.is_empty()));
+    }
+    events.shuffle(rng);
+    (events, due)
+}
+
+fn take_rows(job: &mut Rehearsal) -> Rows<String> {
+    let mut all = Vec::new();
+    for row in ["charges", "unbilled"].into_iter().flat_map(|it| job.take::<Value>(it)) {
+        let text = |field: &str| row[field].as_str().unwrap_or_default().to_owned();
+        let id: usize = text("impression_id").parse().unwrap();
+        let outcome = match row.get("amount") {
+            Some(amount) => Some("charged".into()).filter(|_| amount == id).expect("its own cpc"),
+            None => format!("unbilled {} {}", text("reason"), text("cause")),
+        };
+        all.push((id, text("click_id"), outcome));
+    }
+    all.sort_unstable();
+    let mut rows = Rows::<String>::new();
+    all.into_iter().for_each(|(id, _, outcome)| rows.entry(id).or_default().push(outcome));
+    rows
+}
+
+fn start(rng: &mut SmallRng, is_old_version: bool) -> Scheduler {
+    let params = [("attribution", "20s"), ("grace", "10s")];
+    let params = params.map(|(name, value)| (name.into(), value.into())).into();
+    let (partitions, tasks) = (Some(rng.random_range(2..5)), Some(rng.random_range(2..7)));
+    let spec = JobSpec { partitions, tasks, params, ..JobSpec::default() };
+    let job = match is_old_version {
+        true => Rehearsal::in_format(21, &[], BILLING_2, &spec),
+        false => Rehearsal::with(BILLING, &spec),
+    };
+    let sizes = Sizes { fingerprint_bits: pick(rng, &[7, 32]), ..Sizes::TINY };
+    let budget = Budget::new(pick(rng, &[0, usize::MAX]));
+    let memory = Memory::new(budget, Box::<Pages>::default(), sizes, rng.random());
+    Scheduler::new(job.unwrap().with_memory(memory), rng.random(), pick(rng, &[20, 200, 1000]))
+}
+
+fn rescale(job: &mut Rehearsal, rng: &mut SmallRng) {
+    let spec = RescaleSpec {
+        tasks: Some(rng.random_range(2..8)),
+        input_partitions: Some(job.partitions("clicks") + u32::from(rng.random_ratio(1, 3))),
+        ..partitioned_by(pick(rng, &Partitioner::ALL))
+    };
+    job.rescale_with(&spec).unwrap();
+}
+
+/// Sends one round's events as producers with any partitioner would, while tasks crash and are rescaled.
+fn send_round(cluster: &mut Scheduler, rng: &mut SmallRng, events: &[(&str, Value)]) {
+    let rescale_at = rng.random_range(0..3 * events.len().max(1));
+    for (at, (stream, event)) in events.iter().enumerate() {
+        if at == rescale_at && !cluster.is_rolling_out() {
+            rescale(cluster.job(), rng);
+        }
+        let (job, key) = (cluster.job(), event["impression_id"].to_string());
+        let placer = pick(rng, &Partitioner::ALL);
+        send(job, stream, placer.partition(key.as_bytes(), job.partitions(stream)), event);
+        if at % (events.len() / 6 + 1) == 0 {
+            job.pass_age(Duration::from_secs(1));
+        }
+        cluster.run(rng.random_range(0..30));
+    }
+    while cluster.is_rolling_out() {
+        cluster.run(100);
+    }
+    let job = cluster.drained();
+    job.run();
+    assert!(!job.is_rescaling());
+}
+
+fn play(seed: u64) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let upgrade_round = pick(rng, &[None, None, Some(1), Some(4)]);
+    let has_short_horizon = rng.random_ratio(1, 3);
+    let horizon = [("horizon", if has_short_horizon { SHORT_HORIZON.0 } else { "1day" })];
+    let (mut cluster, mut model) = (start(rng, upgrade_round.is_some()), Model::default());
+    let (mut log_times, mut logged, mut lead) = (Vec::new(), START, 0);
+    for round in 0..ROUNDS {
+        model.is_old_version = Some(round) <= upgrade_round;
+        if !model.is_old_version && !has_short_horizon && rng.random_ratio(1, 4) {
+            lead = 25 * MINUTE_MS - lead;
+        }
+        // The log's time does not go back with the clocks.
+        let now = START + round as i64 * PAUSE_MS + lead;
+        logged = logged.max(now);
+        log_times.push(logged);
+        cluster.job().set_log_time(logged);
+        if let Some(forgotten) = round.checked_sub(SHORT_HORIZON.1).filter(|_| has_short_horizon) {
+            model.floor = model.floor.max(log_times[forgotten]);
+        }
+        let (events, due) = plan_round(&mut model, rng, [now, logged]);
+        let (first, rest) = events.split_at(events.len() / 2);
+        if round == upgrade_round.unwrap_or(0) {
+            first.iter().for_each(|(stream, event)| send(cluster.job(), stream, 0, event));
+            cluster.run(rng.random_range(0..2_000));
+            cluster.job().raise_format();
+            cluster.roll_out(|job| job.upgrade_with(BILLING, &horizon)).unwrap();
+            send_round(&mut cluster, rng, rest);
+        } else {
+            send_round(&mut cluster, rng, &events);
+        }
+
+        logged = logged.max(now + PAUSE_MS);
+        let job = cluster.drained();
+        heartbeats(job, logged);
+        job.run();
+        job.pass_age(Duration::from_millis(PAUSE_MS as u64));
+        job.run();
+        let mut rows = take_rows(job);
+        for (id, due) in due {
+            let rows = rows.remove(&id).unwrap_or_default();
+            let is_right = rows.len() == due.len()
+                && rows.iter().zip(&due).all(|(row, start)| row.starts_with(start));
+            assert!(is_right, "in round {round}, ad {id} got {rows:?} and not {due:?}");
+        }
+        assert!(rows.is_empty(), "in round {round}, these rows have no clicks: {rows:?}");
+        model.end_round();
+    }
+    assert!(model.ads.iter().filter(|it| it.is_charged).count() > 100);
+}
+
+#[test]
+fn stalled_and_resent_events_are_billed_as_the_model_says_through_crashes_rescales_and_the_upgrade()
+{
+    play_side_by_side(0..16, play);
+}

@@ -1,0 +1,213 @@
+//! Rule 6: what is remembered of a charge, for how long, and what version 2 leaves behind.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tagline_billing::{BILLING, BILLING_2};
+use tagline_stream::{Definition, JobSpec, Partitioner, Rehearsal};
+
+use crate::placement::{START, heartbeats, partitioned_by};
+
+const SECOND: i64 = 1_000;
+const MINUTE: i64 = 60_000;
+
+/// Billing with 20 s of attribution and 10 s of grace, and its present time.
+struct Exchange {
+    job: Rehearsal,
+    now: i64,
+}
+
+impl Exchange {
+    fn new(definition: Definition, partitions: u32) -> Self {
+        let params = [("attribution", "20s"), ("grace", "10s")];
+        let params = params.map(|(name, value)| (name.into(), value.into())).into();
+        let spec = JobSpec { partitions: Some(partitions), params, ..JobSpec::default() };
+        let mut job = Rehearsal::with(definition, &spec).unwrap();
+        job.set_log_time(START);
+        Self { job, now: START }
+    }
+
+    fn with_horizon(horizon: &str, partitions: u32) -> Self {
+        let mut exchange = Self::new(BILLING, partitions);
+        exchange.job.upgrade_with(BILLING, &[("horizon", horizon)]).unwrap();
+        exchange
+    }
+
+    fn show(&mut self, id: &str, ts: i64) {
+        let shown = json!({"impression_id": id, "advertiser": "acme", "cpc": 1, "ts": ts});
+        self.job.send("impressions", id, &shown);
+    }
+
+    fn click(&mut self, id: &str, ts: i64) {
+        self.job.send("clicks", id, &json!({"impression_id": id, "click_id": "c", "ts": ts}));
+    }
+
+    fn pass(&mut self, ms: i64) {
+        self.job.run();
+        self.now += ms;
+        heartbeats(&mut self.job, self.now);
+        self.job.run();
+        self.job.pass_age(Duration::from_millis(ms as u64));
+        self.job.run();
+    }
+
+    /// Lets a minute pass, in which every hold ends. Gives each click's outcome: charged, or else its cause or reason.
+    fn settle(&mut self) -> Vec<String> {
+        self.pass(MINUTE);
+        let rows = ["charges", "unbilled"].map(|it| self.job.take::<Value>(it)).concat();
+        let outcome = |row: &Value| {
+            row["cause"].as_str().or(row["reason"].as_str()).unwrap_or("charged").to_owned()
+        };
+        rows.iter().map(outcome).collect()
+    }
+
+    /// Sends an impression and its click, and gives the click's outcome.
+    fn pair(&mut self, id: &str, ts: i64) -> String {
+        self.show(id, ts);
+        self.click(id, ts);
+        self.settle().concat()
+    }
+}
+
+#[test]
+fn version_2_is_the_one_that_release_0_5_0_declares() {
+    assert_eq!(BILLING_2.code().fingerprint, 8_095_957_581_781_383_778);
+}
+
+#[test]
+fn a_stalled_pair_is_charged_once_until_a_later_charge_has_been_forgotten() {
+    let mut it = Exchange::with_horizon("10m", 1);
+    assert_eq!(it.pair("first", START), "charged");
+    assert_eq!(it.pair("stalled", START - 1), "charged");
+    it.pass(5 * MINUTE);
+    assert_eq!([it.pair("first", START), it.pair("stalled", START - 1)], ["duplicate"; 2]);
+    it.pass(3 * MINUTE);
+    assert_eq!([it.pair("first", START), it.pair("too old", START)], ["expired"; 2]);
+    assert_eq!(it.pair("just in time", START + 1), "charged");
+}
+
+#[test]
+fn impressions_that_were_never_charged_refuse_nothing() {
+    let mut it = Exchange::with_horizon("1m", 1);
+    it.show("unclicked", START);
+    it.pass(60 * MINUTE);
+    assert_eq!(it.pair("stalled", START - MINUTE), "charged");
+}
+
+#[test]
+fn a_repeat_counts_as_charged_if_it_is_within_the_attribution_and_the_skew_of_a_charge() {
+    let mut it = Exchange::new(BILLING, 1);
+    assert_eq!(it.pair("i", START), "charged");
+    let outcomes = [25_000, -25_000, -25_001, 25_001, 0].map(|by| it.pair("i", START + by));
+    assert_eq!(outcomes, ["duplicate", "duplicate", "charged", "charged", "duplicate"]);
+}
+
+#[test]
+fn a_charge_that_is_dated_ahead_is_remembered_beyond_the_horizon_and_refuses_nothing_later() {
+    let mut it = Exchange::with_horizon("1m", 1);
+    assert_eq!(it.pair("ahead", START + 30 * MINUTE), "charged");
+    it.pass(40 * MINUTE);
+    it.show("unclicked", it.now);
+    it.pass(2 * MINUTE);
+    assert_eq!(it.pair("stalled", START + 1), "charged");
+    assert_eq!(it.pair("ahead", START + 30 * MINUTE), "duplicate");
+}
+
+#[test]
+fn an_impression_that_is_sent_again_just_before_it_would_be_dropped_is_held_anew() {
+    let mut it = Exchange::new(BILLING, 1);
+    it.show("i", START);
+    it.pass(29 * SECOND);
+    it.show("i", START);
+    it.pass(29 * SECOND);
+    it.click("i", START);
+    assert_eq!(it.settle(), ["charged"]);
+}
+
+#[test]
+fn a_click_that_is_sent_again_before_its_impression_is_a_duplicate() {
+    let mut it = Exchange::new(BILLING, 1);
+    assert_eq!(it.pair("i", START), "charged");
+    it.click("i", START);
+    it.show("i", START);
+    assert_eq!(it.job.take::<Value>("unbilled")[0]["reason"], "duplicate");
+}
+
+#[test]
+fn clicks_that_wait_in_line_are_duplicates_of_impressions_that_came_in_any_order_of_time() {
+    let mut it = Exchange::new(BILLING, 1);
+    it.click("i", START + 10 * MINUTE);
+    for ts in [START, START - 2 * MINUTE, START - MINUTE] {
+        (0..2).for_each(|_| it.click("i", ts));
+        it.show("i", ts);
+        assert_eq!(it.settle(), ["charged"]);
+    }
+    it.pass(10 * MINUTE);
+    assert_eq!(it.settle(), ["outside_attribution", "duplicate", "duplicate", "duplicate"]);
+}
+
+#[test]
+fn each_unmatched_click_has_its_cause() {
+    let mut it = Exchange::with_horizon("5m", 1);
+    it.click("orphan", START);
+    assert_eq!(it.settle(), ["not_seen"]);
+    let now = it.now;
+    it.click("before", now - 6 * SECOND);
+    ["before", "after", "dropped"].into_iter().for_each(|id| it.show(id, now));
+    it.click("after", now + 21 * SECOND);
+    assert_eq!(it.settle(), ["outside_attribution"; 2]);
+    it.click("dropped", now + 20 * SECOND);
+    it.click("orphan", now + 20 * SECOND + 1);
+    assert_eq!(it.settle(), ["expired", "not_seen"]);
+}
+
+#[test]
+fn what_version_2_charged_is_not_charged_again_and_later_stalls_are_billed() {
+    let mut it = Exchange::new(BILLING_2, 3);
+    assert_eq!(it.pair("dropped", START), "charged");
+    assert_eq!(it.pair("dropped", START), "no_impression");
+    let upgraded_at = it.now;
+    it.show("held", upgraded_at);
+    it.click("held", upgraded_at);
+    it.click("waiting", upgraded_at);
+    it.job.run();
+    it.job.upgrade(BILLING).unwrap();
+    assert_eq!(it.settle(), ["charged", "not_seen"]);
+    for number in 0..20 {
+        it.show(&number.to_string(), it.now);
+    }
+    for partitioner in [Partitioner::Murmur2, Partitioner::Crc32, Partitioner::Fnv1a] {
+        it.job.rescale_with(&partitioned_by(partitioner)).ok();
+        it.pass(MINUTE);
+        assert_eq!([it.pair("dropped", START), it.pair("held", upgraded_at)], ["expired"; 2]);
+        assert_eq!(it.pair(&format!("stalled under {partitioner}"), upgraded_at + 1), "charged");
+    }
+}
+
+#[test]
+fn a_forgotten_charge_is_refused_in_its_new_partition() {
+    let mut it = Exchange::with_horizon("2m", 5);
+    assert_eq!(it.pair("i", START), "charged");
+    it.pass(3 * MINUTE);
+    for partitioner in [Partitioner::Crc32, Partitioner::Fnv1a] {
+        it.job.rescale_with(&partitioned_by(partitioner)).unwrap();
+        it.job.run();
+        assert_eq!(it.pair("i", START), "expired");
+    }
+}
+
+#[test]
+fn a_rescale_does_not_charge_clicks_that_were_too_late_under_an_earlier_attribution() {
+    for definition in [BILLING_2, BILLING] {
+        let mut it = Exchange::new(definition, 5);
+        for id in (0..20).map(|it| it.to_string()) {
+            it.show(&id, START - 30 * SECOND);
+            it.click(&id, START);
+        }
+        it.job.run();
+        it.job.upgrade_with(definition, &[("attribution", "40s")]).unwrap();
+        it.job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
+        let outcomes = it.settle();
+        assert!(outcomes.len() == 20 && !outcomes.contains(&"charged".into()), "{outcomes:?}");
+    }
+}
