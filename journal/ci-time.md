@@ -1,5 +1,7 @@
 # CI overlaps what depends on no clock, and nothing else
 
+[A queue](ci-queue.md) has since replaced these phases.
+
 **Decision.** Lints and the simulator run beside the builds, light suites run beside each other, and long loops over seeds are spread over cores.
 No test was dropped or shortened. A full run had taken 41 minutes, and for **400 s of that, a suite that needs about one core had all 32**.
 
