@@ -26,10 +26,12 @@ mod builder;
 mod columns;
 mod compression;
 mod error;
+mod framing;
 mod header;
 mod key;
 mod logical_types;
 mod lz4;
+mod number;
 mod record;
 mod unpacker;
 mod varint;
@@ -40,10 +42,12 @@ pub use columns::{
 };
 pub use compression::Compression;
 pub use error::BatchError;
+pub use framing::Unframed;
 pub use header::{
     Batch, HEADER_BYTES, Producer, batches, set_append_time, set_base_offset, set_leader_epoch,
 };
 pub use key::{KeyError, KeyFormat, KeyValue, RAW_KEY_HEADER, needs_raw_key_header, read_key};
 pub use logical_types::{Destination, LogicalTypeError, decode_logical_types};
+pub use number::{NotWhole, whole_number};
 pub use record::{Header, Headers, Record, Records};
 pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};

@@ -9,9 +9,9 @@ use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use tagline_stream::FlatValue::{Plain, Whole};
 use tagline_stream::{FlatObject, FlatValue, Message};
+use tagline_stream::{NotWhole, whole_number};
 
 use crate::events::Id;
-use crate::number::{NotWhole, whole};
 
 const MAX_ID_BYTES: usize = 512;
 const NOT_A_NUMBER: &str = "is neither a number nor a string of digits alone";
@@ -110,12 +110,14 @@ impl<'a> Field<'a> {
     fn unusual_number(self, max: u64) -> Result<u64, String> {
         let number = match self.required()? {
             Value::Flat(Whole(number)) => Ok(number),
-            Value::Json(text) if matches!(text.as_bytes()[0], b'-' | b'0'..=b'9') => whole(text),
-            Value::Flat(Plain(text)) if is_digits(text) => whole(text),
+            Value::Json(text) if matches!(text.as_bytes()[0], b'-' | b'0'..=b'9') => {
+                whole_number(text)
+            }
+            Value::Flat(Plain(text)) if is_digits(text) => whole_number(text),
             Value::Flat(Plain(_)) => return Err(self.error(NOT_A_NUMBER)),
             Value::Json(text) => {
                 let digits = string(text).filter(|text| is_digits(text));
-                whole(&digits.ok_or_else(|| self.error(NOT_A_NUMBER))?)
+                whole_number(&digits.ok_or_else(|| self.error(NOT_A_NUMBER))?)
             }
         };
         match number {

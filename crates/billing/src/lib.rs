@@ -13,7 +13,6 @@ mod join;
 mod json;
 mod ledger;
 mod moving;
-mod number;
 mod old_floors;
 mod outcomes;
 mod room;

@@ -31,7 +31,7 @@ pub use error::PlanError;
 pub use evolution::Rollout;
 pub use graph::Params;
 pub use graph::cluster_format::ClusterFormat;
-pub use json::{FlatObject, FlatValue};
+pub use json::{FlatObject, FlatValue, NotWhole, whole_number};
 pub use message::{Decoded, LogClocks, Message};
 pub use operators::as_of_join::AsOf;
 pub use operators::distinct::DistinctSets;

@@ -25,6 +25,7 @@ pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
 pub use tagline_dataflow::{ClusterFormat, DistinctSets, Unfinished};
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replay, RescaleSpec};
+pub use tagline_dataflow::{NotWhole, whole_number};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
 pub use tagline_metadata::{Partitioner, Priority};
 pub use tagline_state::Id;

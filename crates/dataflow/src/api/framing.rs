@@ -1,22 +1,11 @@
-//! Finding the JSON in a record's value, behind or inside what Kafka's usual serializers add to it.
-//!
-//! ```text
-//! value    = [0, schema id: u32], [byte order mark], (json | envelope)
-//! envelope = {"schema": anything, "payload": json}
-//! ```
-//!
-//! No JSON text starts with either prefix, so a bare value is never taken for a framed one.
-
-use std::collections::BTreeMap;
+//! A message's value as JSON, without [what serializers add to it](Unframed).
 
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
+use tagline_batch::Unframed;
 use tagline_state::encoding::as_text;
 
 use crate::json::QuickReader;
 use crate::message::Message;
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 impl<'a> Message<'a> {
     /// Its value, for a decoder of JSON: without a schema registry's five bytes or a byte order mark,
@@ -28,8 +17,7 @@ impl<'a> Message<'a> {
         {
             return self.value;
         }
-        let whole = without_prefixes(self.value?);
-        Some(connect_payload(whole).unwrap_or(whole))
+        Some(Unframed::new(self.value?).json())
     }
 
     /// The same as text, unless it is not UTF-8.
@@ -50,45 +38,14 @@ pub(crate) fn from_json_quickly<T: DeserializeOwned>(
 
 /// Deserializes [`Message::json`]. A type that describes the envelope itself is given all of it.
 fn from_json<T: DeserializeOwned>(message: &Message<'_>) -> Result<T, String> {
-    let whole = without_prefixes(message.value.ok_or("the value is null")?);
-    let event = match connect_payload(whole) {
+    let Unframed { whole, payload } = Unframed::new(message.value.ok_or("the value is null")?);
+    let event = match payload {
         Some(payload) => serde_json::from_slice(payload)
             .or_else(|error| serde_json::from_slice(whole).map_err(|_| error)),
         // Text is checked once as a whole, and bytes string by string.
         None => as_text(whole).map_or_else(|| serde_json::from_slice(whole), serde_json::from_str),
     };
     event.map_err(|error| error.to_string())
-}
-
-#[inline]
-fn without_prefixes(value: &[u8]) -> &[u8] {
-    let value = match value {
-        [0, _, _, _, _, rest @ ..] => rest,
-        _ => value,
-    };
-    value.strip_prefix(BYTE_ORDER_MARK).unwrap_or(value)
-}
-
-/// The start of the first name tells nearly every bare event from an envelope.
-#[inline]
-fn connect_payload(json: &[u8]) -> Option<&[u8]> {
-    match json.trim_ascii_start().strip_prefix(b"{")?.trim_ascii_start() {
-        [b'"', b's', b'c' | b'\\', ..] | [b'"', b'p', b'a' | b'\\', ..] | [b'"', b'\\', ..] => {
-            parse_envelope(json)
-        }
-        _ => None,
-    }
-}
-
-#[cold]
-fn parse_envelope(json: &[u8]) -> Option<&[u8]> {
-    let first_name = json.split(|&byte| byte == b'"').nth(1)?;
-    if !(matches!(first_name, b"schema" | b"payload") || first_name.contains(&b'\\')) {
-        return None;
-    }
-    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(json).ok()?;
-    let payload = *fields.get("payload")?;
-    (fields.len() == 2 && fields.contains_key("schema")).then(|| payload.get().as_bytes())
 }
 
 #[cfg(test)]

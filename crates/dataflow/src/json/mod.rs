@@ -5,3 +5,4 @@ mod structs;
 
 pub use flat::{FlatObject, FlatValue};
 pub(crate) use structs::{QuickReader, from_row};
+pub use tagline_batch::{NotWhole, whole_number};

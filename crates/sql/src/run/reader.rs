@@ -3,7 +3,7 @@
 //! The usual record is read in one quick pass, or from the columns in which the log has stored it. At anything
 //! unusual those give up, and the full parser decides.
 
-use tagline_batch::{Destination, KeyFormat, KeyValue, decode_logical_types, read_key};
+use tagline_batch::{Destination, KeyFormat, KeyValue, Unframed, decode_logical_types, read_key};
 use tagline_stream::{FlatObject, JsonField, Message, Time};
 
 use crate::names::is_same_name;
@@ -130,9 +130,8 @@ impl RowReader {
     /// Connect's envelope with its values written plainly, if it has any that only its schema explains.
     #[cold]
     fn decode_envelope(&self, message: &Message<'_>) -> Result<Option<String>, Fault> {
-        let ([0, _, _, _, _, whole @ ..] | whole) = message.value.unwrap_or_default();
-        let whole = whole.strip_prefix("\u{feff}".as_bytes()).unwrap_or(whole);
-        if self.table.ignores_schema || message.json().is_none_or(|it| it.len() == whole.len()) {
+        let Unframed { whole, payload } = Unframed::new(message.value.unwrap_or_default());
+        if self.table.ignores_schema || payload.is_none() {
             return Ok(None);
         }
         let Table { columns, primary_key, .. } = &self.table;
@@ -160,8 +159,7 @@ impl RowReader {
         _ = json::for_each_field(message.json_text()?, |name, _| {
             payload_has_column |= self.column_of(name).is_some();
         });
-        let ([0, _, _, _, _, whole @ ..] | whole) = message.value?;
-        let whole = str::from_utf8(whole).ok()?.trim_start_matches('\u{feff}');
+        let whole = str::from_utf8(Unframed::new(message.value?).whole).ok()?;
         (self.envelope_columns == 2 || !payload_has_column).then_some(whole)
     }
 

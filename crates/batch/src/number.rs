@@ -6,13 +6,16 @@
 /// Why a number is not a `u64`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum NotWhole {
+    /// It is below zero.
     Negative,
+    /// It has a fraction.
     Fractional,
+    /// It takes over 64 bits.
     TooLarge,
 }
 
-/// `text` must be a JSON number, or only digits.
-pub fn whole(text: &str) -> Result<u64, NotWhole> {
+/// The whole number that `text` stands for. It must be a JSON number, or only digits.
+pub fn whole_number(text: &str) -> Result<u64, NotWhole> {
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let digits = || integer.bytes().chain(fraction.bytes()).filter(u8::is_ascii_digit);
@@ -56,23 +59,23 @@ mod tests {
         for _ in 0..50_000 {
             let number = (rng.random::<u64>() >> rng.random_range(0..64)).max(1);
             let text = spell(&number.to_string(), 0, &mut rng);
-            assert_eq!(whole(&text), Ok(number), "{text}");
-            assert_eq!(whole(&format!("-{text}")), Err(NotWhole::Negative));
+            assert_eq!(whole_number(&text), Ok(number), "{text}");
+            assert_eq!(whole_number(&format!("-{text}")), Err(NotWhole::Negative));
             let nearly = spell(&format!("{number}{:030}", 1), -30, &mut rng);
-            assert_eq!(whole(&nearly), Err(NotWhole::Fractional), "{nearly}");
+            assert_eq!(whole_number(&nearly), Err(NotWhole::Fractional), "{nearly}");
             let power = rng.random_range(0..20);
             let scaled = spell(&number.to_string(), power, &mut rng);
             let expected = number.checked_mul(10_u64.pow(power as u32)).ok_or(NotWhole::TooLarge);
-            assert_eq!(whole(&scaled), expected, "{scaled}");
+            assert_eq!(whole_number(&scaled), expected, "{scaled}");
         }
     }
 
     #[test]
     fn an_exponent_of_any_size_is_judged_at_once() {
         let endless = "9".repeat(40);
-        assert_eq!(whole(&format!("1e{endless}")), Err(NotWhole::TooLarge));
-        assert_eq!(whole(&format!("1e-{endless}")), Err(NotWhole::Fractional));
-        assert_eq!(whole(&format!("-0.0e{endless}")), Ok(0));
-        assert_eq!(whole("18446744073709551616"), Err(NotWhole::TooLarge));
+        assert_eq!(whole_number(&format!("1e{endless}")), Err(NotWhole::TooLarge));
+        assert_eq!(whole_number(&format!("1e-{endless}")), Err(NotWhole::Fractional));
+        assert_eq!(whole_number(&format!("-0.0e{endless}")), Ok(0));
+        assert_eq!(whole_number("18446744073709551616"), Err(NotWhole::TooLarge));
     }
 }
