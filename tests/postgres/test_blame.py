@@ -28,6 +28,58 @@ class BlameTest(SinkFixture):
             self.expect([(1,), (2,)], f"(SELECT n FROM {name}) t")
             self.assert_rejected(1)
 
+    def test_nor_does_a_missing_partition_or_policy_or_a_constraint_that_no_field_reaches(self) -> None:
+        self.postgres.sql("""CREATE TABLE batches (id int PRIMARY KEY); CREATE TABLE copies (id serial UNIQUE, n int, who text NOT NULL);
+            CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO copies (n) VALUES (NEW.n); RETURN NEW; END'""")
+        partition, trigger = "CREATE TABLE {0}_rest PARTITION OF {0} DEFAULT", "CREATE TRIGGER k AFTER INSERT ON {0} FOR EACH ROW EXECUTE FUNCTION keep()"
+        for name, table, error, cure in [
+            ("by_default", ", at date DEFAULT now()) PARTITION BY RANGE (at)", "no partition", partition),
+            ("by_field", ") PARTITION BY RANGE (n)", "no partition", partition),
+            ("outdated", ", at date DEFAULT now() CONSTRAINT past CHECK (at < '2021-01-01'))", "past", "ALTER TABLE {0} DROP CONSTRAINT past"),
+            ("batched", ", batch int DEFAULT 7 REFERENCES batches)", "foreign key", "INSERT INTO batches VALUES (7)"),
+            ("unset", ", who text NOT NULL DEFAULT nullif('', ''))", "not-null", "ALTER TABLE {0} ALTER who SET DEFAULT ''"),
+            ("copied", f"); {trigger}", "not-null", "ALTER TABLE copies ALTER who SET DEFAULT ''"),
+            ("recopied", f"); {trigger}; INSERT INTO copies (id) SELECT generate_series(100, 9999); SELECT setval('copies_id_seq', 100)",
+             "duplicate key", "DELETE FROM copies"),
+            ("closed", "); ALTER TABLE {0} ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "no policy for INSERT", "CREATE POLICY p ON {0} USING (true)"),
+        ]:
+            with self.subTest(name):
+                self.name = name
+                self.postgres.sql(f"CREATE TABLE {name} (n int{table.format(name)}")
+                self.cluster.run("stream", "create", name)
+                self.start()
+                self.send((None, {"n": 1}), (None, {"n": "bad"}), (None, {"n": 2}))
+                self.await_error(error)
+                self.postgres.sql(cure.format(name))
+                self.expect([(1,), (2,)], f"(SELECT n FROM {name}) t")
+                self.assert_rejected(1)
+
+    def test_a_constraint_that_a_field_reaches_rejects_its_record(self) -> None:
+        self.postgres.sql("CREATE TABLE shops (id int PRIMARY KEY); INSERT INTO shops VALUES (1)")
+        self.prepare("sales", """n int PRIMARY KEY, shop int DEFAULT 1 REFERENCES shops, code text NOT NULL, at date DEFAULT now(),
+                                 twice int GENERATED ALWAYS AS (2 * n) STORED CHECK (twice < 100)""")
+        self.postgres.sql("CREATE UNIQUE INDEX ON sales (lower(code)); CREATE TABLE refunds (sale int DEFAULT 1 REFERENCES sales)")
+        self.start("--key", "n")
+        self.send(("1", {"code": "a"}))
+        self.expect([(1,)], "(SELECT n FROM sales) t")
+        self.postgres.sql("INSERT INTO refunds DEFAULT VALUES")
+        self.send(("2", {"code": "b", "shop": 2}), ("3", {"shop": 1}), ("4", {"code": "A"}), ("50", {"code": "c"}), ("1", None), ("6", {"code": "d"}))
+        self.expect([(1,), (6,)], "(SELECT n FROM sales) t")
+        self.assert_rejected(1, 2, 3, 4, 5)
+
+    def test_no_policy_swallows_a_tombstone_but_a_trigger_may(self) -> None:
+        self.prepare("guarded", "n int PRIMARY KEY, is_gone bool DEFAULT false")
+        self.postgres.sql("""ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY s ON guarded FOR SELECT USING (true);
+            CREATE POLICY i ON guarded FOR INSERT WITH CHECK (true); CREATE POLICY u ON guarded FOR UPDATE USING (true);
+            CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE guarded SET is_gone = true WHERE n = OLD.n; RETURN NULL; END';
+            CREATE TRIGGER mark BEFORE DELETE ON guarded FOR EACH ROW WHEN (OLD.n = 3) EXECUTE FUNCTION mark()""")
+        self.start("--key", "n")
+        self.send(*[(None, {"n": n}) for n in (1, 2, 3)], *[(str(n), None) for n in (1, 2, 3, 4)])
+        self.await_error("no policy for DELETE")
+        self.postgres.sql("CREATE POLICY d ON guarded FOR DELETE USING (n <> 2)")
+        self.expect([(2, False), (3, True)])
+        self.assert_rejected(4)
+
     def test_a_bad_value_or_a_triggers_refusal_rejects_its_record_whatever_the_code(self) -> None:
         self.postgres.sql("""CREATE EXTENSION hstore; CREATE FUNCTION guard() RETURNS trigger LANGUAGE plpgsql AS $$
             BEGIN IF NEW.code IS NOT NULL THEN RAISE EXCEPTION 'no' USING ERRCODE = NEW.code; END IF; RETURN NEW; END $$""")

@@ -54,6 +54,41 @@ class ValueTest(SinkFixture):
         self.send(*[(None, {"at": at}) for at in times], (times[-1], None))
         self.expect([(seconds, "Asia/Tokyo") for seconds in (0, 1, 60, 120, 3600)], "(SELECT extract(epoch FROM at), zone FROM zoned) t")
 
+    def test_a_type_without_a_zone_gets_a_time_in_utc_however_its_offset_is_written(self) -> None:
+        self.prepare("zoneless", "at timestamp PRIMARY KEY, day date, hour time, ats timestamp[], zone text DEFAULT current_setting('TimeZone')")
+        self.cluster.run(*self.command("--key", "at", "--rejects", "zoneless-rejects", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo")))
+        times = ["2027-01-05 04:30:00", "2027-01-05T04:30:00Z", "2027-01-04T23:30:00-05:00", "2027-01-04 23:30 America/New_York",
+                 "Mon, 04 Jan 2027 23:30:00 -0500", "Jan 5 2027 04:30"]
+        for count, at in enumerate(times, 1):
+            self.send(("2027-01-05T13:30:00+09:00", None), (None, {"at": "soon"}), (None, {"at": at, "day": at, "hour": "23:30-05", "ats": [at] * count}))
+            self.expect([("2027-01-05 04:30:00", "2027-01-05", "04:30:00", count, True, "Asia/Tokyo")],
+                        "(SELECT at::text, day::text, hour::text, cardinality(ats), at = ALL(ats), zone FROM zoneless) t")
+        self.assertEqual(len(self.rejects()), len(times))
+
+    def test_a_record_is_read_as_jobs_read_it_and_a_long_name_as_postgres_reads_it(self) -> None:
+        name = "стоимость_клика_с_учётом_комиссии_агентства"
+        self.prepare("prices", f"{name} bigint PRIMARY KEY")
+        self.cluster.run(*self.command("--key", name))
+        self.send(*[(None, f'{prefix}{{"{name}":{number}}}') for prefix, number in (("\0\0\0\0\7", "1"), ("\ufeff", "2"), ("", "3.0"), ("", "4E0"))],
+                  (f'\0\0\0\0\7{{"{name}":2.0}}', None))
+        self.expect([(1,), (3,), (4,)])
+
+    def test_no_text_is_cut_in_silence_but_for_spaces_which_a_tombstone_loses_too(self) -> None:
+        self.prepare("clipped", 'id varchar(2) PRIMARY KEY, label name, flag "char"')
+        self.cluster.run(*self.command("--key", "id", "--rejects", "clipped-rejects"))
+        self.send(("a   ", {"flag": "y"}), ("a   ", None), ("b", {"label": "x" * 64}), ("c", {"flag": "yes"}), ("de", {"flag": "y"}), ("def ", None))
+        self.send(("z", {"flag": "n"}))
+        self.expect([("de", None, "y"), ("z", None, "n")])
+        self.assertEqual([it["offset"] for it in self.rejects()], [2, 3])
+
+    def test_an_appended_row_does_not_get_round_the_tables_rules(self) -> None:
+        self.prepare("ruled", "n int")
+        self.postgres.sql("CREATE TABLE negatives (n int); CREATE RULE aside AS ON INSERT TO ruled WHERE NEW.n < 0 DO INSTEAD INSERT INTO negatives VALUES (NEW.n)")
+        self.cluster.run(*self.command())
+        self.send((None, {"n": -1}), (None, {"n": 1}))
+        self.expect([(1,)])
+        self.expect([(-1,)], "negatives")
+
     def test_a_table_that_an_earlier_release_began_keeps_its_keys_until_it_is_filled_anew(self) -> None:
         self.prepare("inherited", "id bytea PRIMARY KEY, at timestamptz")
         command = self.command("--key", "id", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo"))

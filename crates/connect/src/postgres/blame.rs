@@ -1,10 +1,12 @@
 //! Whether an error is a row's own fault, which rejects it, or the table's or the server's, which stops
-//! the sink. A code alone does not tell, so the row's values and the table's defaults are tried apart.
+//! the sink. A code alone does not tell, so the row's values and the table's defaults are tried apart,
+//! and a broken constraint is traced to its columns. Where that shows nothing, the sink stops.
 
 use tokio_postgres::Error;
 use tokio_postgres::error::{DbError, SqlState};
 
 use super::columns::Cell;
+use super::policies::{DELETE, INSERT, Policies, SELECT, UPDATE};
 use super::{PostgresTable, shorten};
 use crate::sink::{Misfit, Stop};
 
@@ -18,16 +20,22 @@ const LIST_DEFAULTS: &str = "
     LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
     WHERE a.attrelid = $1 AND a.attname = ANY($2) AND coalesce(d.adbin, t.typdefaultbin) IS NOT NULL";
 
-/// Those of the named columns that a sequence fills, and that are in the key of an index.
-const LIST_COUNTERS: &str = "
-    SELECT FROM pg_attribute a LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
-    WHERE a.attrelid = $1 AND a.attname = ANY($2)
-        AND (a.attidentity <> '' OR pg_get_expr(d.adbin, 0) LIKE '%nextval(%')
-        AND a.attname IN (
-            SELECT attname FROM pg_index JOIN pg_attribute
-            ON attrelid = indrelid AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])
-            WHERE indexrelid IN (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                WHERE nspname = $3 AND relname = $4))";
+/// For each column of a constraint or an index, or for one named column: its name, whether it has a default,
+/// whether that is a sequence's, and whether its table is the target or a partition of that. An expression, a
+/// whole row or a generated column has no name here.
+const LIST_CONSTRAINED: &str = "
+    SELECT a.attname::text, (a.atthasdef OR a.attidentity <> '') IS TRUE,
+        (a.attidentity <> '' OR pg_get_expr(d.adbin, 0) LIKE '%nextval(%') IS TRUE,
+        c.oid = $1 OR $1 IN (SELECT relid FROM pg_partition_ancestors(c.oid))
+    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace CROSS JOIN unnest(coalesce(
+        (SELECT coalesce(conkey, '{}') FROM pg_constraint WHERE conrelid = c.oid AND conname = $4 LIMIT 1),
+        (SELECT (indkey::int2[])[0:indnkeyatts - 1] FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+            WHERE indrelid = c.oid AND i.relname = $4),
+        (SELECT array_agg(attnum) FROM pg_attribute WHERE attrelid = c.oid AND attname = $5),
+        '{0}')) k(number)
+    LEFT JOIN pg_attribute a ON (a.attrelid, a.attnum) = (c.oid, k.number) AND a.attgenerated = ''
+    LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
+    WHERE n.nspname = $2 AND c.relname = $3";
 
 /// Whether some row could have caused it. If not, the transaction ends at once.
 pub fn may_be_about_row(error: &DbError) -> bool {
@@ -70,7 +78,7 @@ impl PostgresTable {
             let is_nested = it.where_().is_some_and(|it| it.contains('\n'));
             !(it.code().code().starts_with("42") && is_nested)
         });
-        if !is_bad_value && (!is_about_data(error) || self.is_from_default(cells, error).await?) {
+        if !is_bad_value && !self.is_refused_for_itself(cells, error).await? {
             return Ok(None);
         }
         let context = error.where_().and_then(|it| it.split_once(", column ")?.1.split(':').next());
@@ -80,20 +88,88 @@ impl PostgresTable {
         Ok(Some(Misfit(reason(error) + if is_bad_value { &column } else { "" })))
     }
 
-    /// Whether the defaults that the row needs fail so by themselves, or a sequence has repeated a number.
-    async fn is_from_default(&self, cells: &[Cell<'_>], error: &DbError) -> Result<bool, Stop> {
-        let Self { session, target, writer, .. } = self;
-        let absent = writer.columns.iter().zip(cells).filter(|(_, it)| **it == Cell::Absent);
+    /// The reason to reject a tombstone whose row is still there. If no policy has kept it, a trigger or
+    /// a rule has, and so the table has dealt with the tombstone as its owner wants.
+    pub(super) async fn blame_kept_row(&self, cells: &[Cell<'_>]) -> Result<Option<Misfit>, Stop> {
+        let policies = Policies::of(&self.session, self.target.oid).await?;
+        policies.require(DELETE)?;
+        let condition = policies.condition(DELETE);
+        let test = async |it: &_| self.writer.row_meets(it, cells, &condition).await;
+        let reason = "a policy of row-level security forbids deleting its row";
+        Ok((!self.session.call(test).await?).then(|| Misfit(reason.into())))
+    }
+
+    /// Whether a row whose values can all be parsed was refused for what its record says.
+    async fn is_refused_for_itself(
+        &self,
+        cells: &[Cell<'_>],
+        error: &DbError,
+    ) -> Result<bool, Stop> {
+        let columns = &self.writer.columns;
+        let absent = columns.iter().zip(cells).filter(|(_, it)| **it == Cell::Absent);
         let absent = Vec::from_iter(absent.map(|(column, _)| column.name.clone()));
-        if absent.is_empty() {
+        // Even if the record has chosen the missing partition, that may only be late in being made.
+        if !is_about_data(error) || error.routine() == Some("ExecFindPartition") {
             return Ok(false);
-        } else if *error.code() == SqlState::UNIQUE_VIOLATION {
-            let [schema, index] = [error.schema(), error.constraint()].map(|it| it.unwrap_or(""));
-            let found =
-                session.execute(LIST_COUNTERS, &[&target.oid, &absent, &schema, &index]).await?;
-            return Ok(found > 0);
+        } else if error.routine() == Some("ExecWithCheckOptions") {
+            // With a context, the policy is that of a table which a trigger writes.
+            if error.where_().is_some() {
+                return Ok(false);
+            }
+            let policies = Policies::of(&self.session, self.target.oid).await?;
+            policies.require(INSERT)?;
+            if columns.iter().any(|it| it.is_key) {
+                policies.require(SELECT).and(policies.require(UPDATE))?;
+            }
+        } else if !is_refusal(error) && !self.has_say_in_constraint(cells, &absent, error).await? {
+            return Ok(false);
         }
-        let defaults = session.query(LIST_DEFAULTS, &[&target.oid, &absent]).await?;
+        Ok(!self.is_from_default(&absent, error).await?)
+    }
+
+    /// Whether the record gives a value to the constraint that the error names, if it names one.
+    async fn has_say_in_constraint(
+        &self,
+        cells: &[Cell<'_>],
+        absent: &[String],
+        error: &DbError,
+    ) -> Result<bool, Stop> {
+        let names = [error.schema(), error.table(), error.constraint(), error.column()];
+        let [schema, table, constraint, column] = names.map(Option::unwrap_or_default);
+        if table.is_empty() {
+            return Ok(true);
+        }
+        let values =
+            [&self.target.oid as _, &schema as _, &table as _, &constraint as _, &column as _];
+        let (mut has_say, is_unique) = (false, *error.code() == SqlState::UNIQUE_VIOLATION);
+        for row in self.session.query(LIST_CONSTRAINED, &values).await? {
+            let [has_default, is_counter, is_target] = [1, 2, 3].map(|at| row.get::<_, bool>(at));
+            let is_given = match row.get::<_, Option<String>>(0) {
+                None => true,
+                Some(name) if is_target => !absent.contains(&name),
+                // Another table refers to the row that the record would delete or change.
+                Some(_) if error.where_().is_none() => true,
+                // What a trigger writes to another table may come from the record, unless it has a default there.
+                Some(_) if *error.code() == SqlState::NOT_NULL_VIOLATION => {
+                    cells.contains(&Cell::Null)
+                }
+                Some(_) => !has_default,
+            };
+            if is_unique && is_counter && !is_given {
+                return Ok(false);
+            }
+            has_say |= is_given;
+        }
+        Ok(has_say)
+    }
+
+    /// Whether the defaults of these columns fail so by themselves.
+    async fn is_from_default(&self, absent: &Vec<String>, error: &DbError) -> Result<bool, Stop> {
+        let Self { session, target, .. } = self;
+        if absent.is_empty() || *error.code() == SqlState::UNIQUE_VIOLATION {
+            return Ok(false);
+        }
+        let defaults = session.query(LIST_DEFAULTS, &[&target.oid, absent]).await?;
         let defaults = Vec::from_iter(defaults.iter().map(|it| it.get::<_, &str>(0))).join(", ");
         let evaluated =
             session.batch_execute(&format!("SELECT {defaults}; ROLLBACK TO written")).await;

@@ -2,31 +2,36 @@
 //!
 //! They are the stamps at the offsets -1, -2 and so on of `tagline_sink_rejected`, since a sink's user may
 //! have no right to add a table or a column, or to delete a row. A number that is missing is zero.
-//! Partition -1 has one number, which is the format in which the copying began.
+//! The highest number of partition -1 is the format by whose rules keys are read. Formats before 21 noted none.
 
 use std::collections::BTreeMap;
 
 use tagline_log::Stamp;
 use tokio_postgres::Error;
 
+use super::columns::Rules;
 use super::progress::{OWN, ProgressTable};
 use super::session::Session;
 use crate::sink::{Histories, History, Owner};
 
 impl ProgressTable {
-    /// Below format 21 it notes nothing, since a task may then move to a worker that would not look.
     pub async fn note_first_format(&self, session: &Session, format: u32) -> Result<(), Error> {
         let Self { name, rejected, target, stream, .. } = self;
         let sql = format!(
             "INSERT INTO {rejected} SELECT $1::oid, $2, -1, -1, $3
-             WHERE $3 >= 21 AND NOT EXISTS (SELECT FROM {name} p WHERE {OWN}) ON CONFLICT DO NOTHING"
+             WHERE NOT EXISTS (SELECT FROM {name} p WHERE {OWN}) ON CONFLICT DO NOTHING"
         );
         session.execute(&sql, &[&target.oid, stream, &i64::from(format)]).await.map(drop)
     }
 
-    pub async fn has_first_format(&self, session: &Session) -> Result<bool, Error> {
-        let sql = format!("SELECT FROM {} p WHERE {OWN} AND partition = -1", self.rejected);
-        Ok(session.execute(&sql, &[&self.target.oid, &self.stream]).await? > 0)
+    /// Those by which the table's keys were read.
+    pub async fn rules(&self, session: &Session) -> Result<Rules, Error> {
+        let sql = format!(
+            "SELECT coalesce(max(stamp), 0) FROM {} p WHERE {OWN} AND partition = -1",
+            self.rejected
+        );
+        let rows = session.query(&sql, &[&self.target.oid, &self.stream]).await?;
+        Ok(Rules::of_format(rows[0].get::<_, i64>(0) as u32))
     }
 
     pub async fn histories(&self, session: &Session) -> Result<Histories, Error> {

@@ -7,10 +7,12 @@ mod address;
 mod blame;
 mod columns;
 mod history;
+mod policies;
 mod progress;
 mod session;
 mod target;
 mod tls;
+mod utc;
 mod writer;
 
 use futures::future::join;
@@ -18,7 +20,7 @@ use tagline_metadata::Job;
 use tokio_postgres::Error;
 
 pub use address::Address;
-use columns::{Cell, push_cells};
+use columns::{Cell, Rules, push_cells};
 use progress::ProgressTable;
 pub use session::Session;
 use target::{Description, Target};
@@ -39,8 +41,8 @@ pub struct PostgresTable {
     writer: RowWriter,
     /// Whether rows have been written since the transaction's savepoint.
     has_written: bool,
-    /// Whether the copying into this table began before format 21. It is known after the claim.
-    is_old: bool,
+    /// Those by which the table's keys were read. They are known after the claim.
+    rules: Rules,
 }
 
 impl PostgresTable {
@@ -67,7 +69,7 @@ impl PostgresTable {
             progress,
             writer,
             has_written: false,
-            is_old: false,
+            rules: Rules::Present,
         };
         table.lock().await?.check(&table.session).await?;
         table.session.batch_execute("ROLLBACK").await?;
@@ -86,7 +88,7 @@ impl PostgresTable {
             target.name
         );
         let (begun, description) =
-            join(session.batch_execute(&begin), target.describe(session, key, self.is_old)).await;
+            join(session.batch_execute(&begin), target.describe(session, key, self.rules)).await;
         begun?;
         Ok(RowWriter::new(target.name.clone(), description?))
     }
@@ -99,7 +101,7 @@ impl Table for PostgresTable {
 
     async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop> {
         self.progress.claim(&self.session, owner, claim).await?;
-        self.is_old = !self.progress.has_first_format(&self.session).await?;
+        self.rules = self.progress.rules(&self.session).await?;
         Ok(())
     }
 
@@ -157,6 +159,13 @@ impl Table for PostgresTable {
         if std::mem::take(&mut self.has_written) {
             self.session.batch_execute("RELEASE written; SAVEPOINT written").await?;
         }
+        if let Err(error) = utc::convert(&self.session, &self.writer.columns, &mut cells).await {
+            let error = self.survive(error).await?;
+            return match blame::is_about_data(&error) {
+                true => Ok(Err(Misfit(blame::reason(&error)))),
+                false => Err(Stop::Failed(format!("Postgres says: {}", blame::reason(&error)))),
+            };
+        }
         let (mut method, mut is_last_try) = (Method::Insert, rows.len() > 1);
         let error = loop {
             match self
@@ -173,6 +182,17 @@ impl Table for PostgresTable {
                     return Ok(Err(Misfit(
                         "it would change a column that is GENERATED ALWAYS".into(),
                     )));
+                }
+                Ok(Written::NotDeleted) => {
+                    let misfit = match rows {
+                        [_] => self.blame_kept_row(&cells).await?,
+                        _ => Some(Misfit("some row was not deleted".into())),
+                    };
+                    self.has_written = misfit.is_none();
+                    if misfit.is_some() {
+                        self.session.batch_execute("ROLLBACK TO written").await?;
+                    }
+                    return Ok(misfit.map_or(Ok(()), Err));
                 }
                 Ok(Written::NoRow) => method = Method::Insert,
                 Err(error) if is_last_try => break self.survive(error).await?,

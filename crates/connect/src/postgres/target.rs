@@ -2,7 +2,7 @@
 
 use tokio_postgres::types::{Oid, Type};
 
-use super::columns::{Column, Kind};
+use super::columns::{Column, Kind, Rules, as_identifier};
 use super::quote;
 use super::session::Session;
 use crate::sink::Stop;
@@ -34,7 +34,7 @@ const DESCRIBE: &str = "
         (SELECT format_type(CASE WHEN b.is_array THEN typarray ELSE oid END, b.modifier) FROM pg_type
             WHERE oid = b.oid AND b.modifier >= 0 AND typcategory IN ('N', 'D', 'T')),
         (SELECT bool_and((SELECT relpersistence = 'p' AND relkind <> 'f' FROM pg_class WHERE oid = parts.oid)) FROM parts),
-        row_security_active($1), a.atttypid
+        row_security_active($1), a.atttypid, b.modifier, (SELECT relhasrules FROM pg_class WHERE oid = $1)
     FROM pg_attribute a JOIN types b USING (attnum)
     WHERE a.attrelid = $1 AND to_regclass($2) = $1
     ORDER BY attnum, depth DESC";
@@ -55,6 +55,8 @@ pub struct Description {
     pub types: Vec<Oid>,
     /// Whether row-level security applies to the sink's user.
     pub has_row_security: bool,
+    /// Whether it may have rules, as `CREATE RULE` makes them.
+    pub is_rewritten: bool,
 }
 
 impl Target {
@@ -81,30 +83,16 @@ impl Target {
         &self,
         session: &Session,
         key: &[String],
-        is_old: bool,
+        rules: Rules,
     ) -> Result<Description, Stop> {
         let column = |row: &tokio_postgres::Row| {
-            let kind = match Type::from_oid(row.get(1)) {
-                Some(Type::JSON | Type::JSONB) => Kind::Json,
-                Some(Type::TIMESTAMPTZ) if is_old => Kind::LocalTimestamp,
-                Some(Type::TIMESTAMP | Type::TIMESTAMPTZ) => Kind::Timestamp,
-                Some(Type::BYTEA) => Kind::Bytes,
-                Some(
-                    Type::INT2
-                    | Type::INT4
-                    | Type::INT8
-                    | Type::NUMERIC
-                    | Type::FLOAT4
-                    | Type::FLOAT8,
-                ) => Kind::Number,
-                _ => Kind::Other,
-            };
-            let name = row.get(0);
+            let name: String = row.get(0);
+            let is_key = key.iter().any(|it| as_identifier(it) == name);
             Column {
-                is_key: key.contains(&name),
-                is_old_key: is_old && key.contains(&name),
+                is_key,
+                rules: if is_key || rules == Rules::Format20 { rules } else { Rules::Present },
                 name,
-                kind,
+                kind: kind(row.get(1), row.get(9)),
                 is_array: row.get(2),
                 has_default: row.get(3),
                 is_fixed: row.get(4),
@@ -113,15 +101,35 @@ impl Target {
         };
         let rows = session.query(DESCRIBE, &[&self.oid, &self.name]).await?;
         let columns = Vec::from_iter(rows.iter().map(column));
-        let problem = match key.iter().find(|&name| !columns.iter().any(|it| it.name == *name)) {
+        let is_missing = |name: &&String| !columns.iter().any(|it| it.name == as_identifier(name));
+        let problem = match key.iter().find(is_missing) {
             _ if columns.is_empty() => "was replaced, or has no column to write".into(),
             _ if !rows[0].get::<_, bool>(6) => return Err(self.not_logged()),
             Some(name) => format!("has no column {name:?} for --key"),
             None => {
                 let types = rows.iter().map(|it| it.get(8)).collect();
-                return Ok(Description { columns, types, has_row_security: rows[0].get(7) });
+                let (has_row_security, is_rewritten) = (rows[0].get(7), rows[0].get(10));
+                return Ok(Description { columns, types, has_row_security, is_rewritten });
             }
         };
         Err(Stop::Failed(format!("table {} {problem}", self.name)))
+    }
+}
+
+fn kind(oid: Oid, modifier: i32) -> Kind {
+    match Type::from_oid(oid) {
+        Some(Type::JSON | Type::JSONB) => Kind::Json,
+        Some(Type::TIMESTAMPTZ) => Kind::Timestamptz,
+        Some(Type::TIMESTAMP) => Kind::Timestamp,
+        Some(Type::DATE) => Kind::Date,
+        Some(Type::TIME) => Kind::Time,
+        Some(Type::BYTEA) => Kind::Bytes,
+        Some(Type::INT2 | Type::INT4 | Type::INT8) => Kind::Integer,
+        Some(Type::NUMERIC | Type::FLOAT4 | Type::FLOAT8) => Kind::Number,
+        // The modifier counts four bytes of a header too.
+        Some(Type::VARCHAR) if modifier > 4 => Kind::Varchar(modifier as usize - 4),
+        Some(Type::NAME) => Kind::NAME,
+        Some(Type::CHAR) => Kind::Truncating(1),
+        _ => Kind::Other,
     }
 }

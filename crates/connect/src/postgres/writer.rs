@@ -46,6 +46,8 @@ pub enum Written {
     NoRow,
     /// A row has kept an identity other than its record's.
     NotIdentity,
+    /// Under row-level security, a tombstone has left its row in the table.
+    NotDeleted,
 }
 
 /// Writes the rows of one transaction. A prepared statement keeps its parameters' types, so it is right
@@ -55,7 +57,8 @@ pub struct RowWriter {
     table: String,
     pub columns: Vec<Column>,
     types: Vec<Oid>,
-    /// Postgres refuses `COPY` under row-level security.
+    has_row_security: bool,
+    /// Postgres refuses `COPY` under row-level security, and lets it get round a table's rules.
     can_copy: bool,
     statements: HashMap<String, Statement>,
 }
@@ -83,10 +86,10 @@ impl RowStatement {
 impl RowWriter {
     pub fn new(
         table: String,
-        Description { columns, types, has_row_security }: Description,
+        Description { columns, types, has_row_security, is_rewritten }: Description,
     ) -> Self {
-        let can_copy = !has_row_security && !columns.iter().any(|it| it.is_key);
-        Self { table, columns, types, can_copy, statements: HashMap::new() }
+        let can_copy = !has_row_security && !is_rewritten && !columns.iter().any(|it| it.is_key);
+        Self { table, columns, types, has_row_security, can_copy, statements: HashMap::new() }
     }
 
     /// This must come before the transaction's end, after which a pooler gives the session to others.
@@ -150,23 +153,28 @@ impl RowWriter {
             }
             let types = self.types.iter().zip(run[0].0).filter(|(_, it)| !is_absent(it));
             let types = Vec::from_iter(types.map(|(&oid, _)| oid));
-            // PgBouncer keeps a closed statement, with its parameters' types, for the next of equal text.
-            let sql = format!("{sql} /* types {types:?} */");
-            let statement = match types.iter().all(|&oid| Type::from_oid(oid).is_some()) {
-                true => RowStatement::Prepared(self.prepare(client, sql).await?),
-                false => RowStatement::Unnamed(sql.into()),
-            };
+            let (first, is_tombstone) = run[0];
+            let mut statements = vec![self.row_statement(client, sql, &types).await?];
+            // Postgres gives no error for a row that a policy keeps from being deleted.
+            if is_tombstone && self.has_row_security {
+                let sql = self.look_up(first, "false");
+                statements.push(self.row_statement(client, sql, &types).await?);
+            }
             for &(cells, _) in run {
-                let statement = statement.clone();
-                let values = Vec::from_iter(cells.iter().filter(|it| !is_absent(it)));
-                changes.push_back(async move {
-                    let kept: Vec<_> = statement.run(client, values).await?.try_collect().await?;
-                    Ok::<_, Error>(match kept.first() {
-                        None if is_checked && method == Method::Update => Written::NoRow,
-                        Some(row) if !row.get::<_, bool>(0) => Written::NotIdentity,
-                        _ => Written::All,
-                    })
-                });
+                for statement in &statements {
+                    let statement = statement.clone();
+                    let values = Vec::from_iter(cells.iter().filter(|it| !is_absent(it)));
+                    changes.push_back(async move {
+                        let kept: Vec<_> =
+                            statement.run(client, values).await?.try_collect().await?;
+                        Ok::<_, Error>(match kept.first() {
+                            None if is_checked && method == Method::Update => Written::NoRow,
+                            Some(_) if is_tombstone => Written::NotDeleted,
+                            Some(row) if !row.get::<_, bool>(0) => Written::NotIdentity,
+                            _ => Written::All,
+                        })
+                    });
+                }
             }
         }
         // Each is sent when it is first polled, and they are first polled in the order of their pushing.
@@ -176,6 +184,47 @@ impl RowWriter {
             }
         }
         Ok(Written::All)
+    }
+
+    /// Whether the row that a tombstone's cells name meets a condition.
+    pub async fn row_meets(
+        &self,
+        client: &Client,
+        cells: &[Cell<'_>],
+        condition: &str,
+    ) -> Result<bool, Error> {
+        let sql = self.look_up(cells, &format!("({condition}) IS TRUE"));
+        let values = Vec::from_iter(cells.iter().filter(|it| **it != Cell::Absent));
+        let rows = RowStatement::Unnamed(sql.into()).run(client, values).await?;
+        Ok(rows.try_collect::<Vec<_>>().await?.iter().all(|it| it.get(0)))
+    }
+
+    async fn row_statement(
+        &mut self,
+        client: &Client,
+        sql: String,
+        types: &[Oid],
+    ) -> Result<RowStatement, Error> {
+        // PgBouncer keeps a closed statement, with its parameters' types, for the next of equal text.
+        let sql = format!("{sql} /* types {types:?} */");
+        Ok(match types.iter().all(|&oid| Type::from_oid(oid).is_some()) {
+            true => RowStatement::Prepared(self.prepare(client, sql).await?),
+            false => RowStatement::Unnamed(sql.into()),
+        })
+    }
+
+    /// The condition that only the row with the key of these cells meets.
+    fn has_key(&self, cells: &[Cell<'_>]) -> String {
+        let present = self.columns.iter().zip(cells).filter(|(_, it)| **it != Cell::Absent);
+        let key = present.zip(1..).filter(|((it, _), _)| it.is_key).map(|((column, _), number)| {
+            let rounding = column.rounded_to.as_ref().map(|it| format!("::{it}"));
+            format!("{} = ${number}{}", quote(&column.name), rounding.unwrap_or_default())
+        });
+        Vec::from_iter(key).join(" AND ")
+    }
+
+    fn look_up(&self, cells: &[Cell<'_>], expression: &str) -> String {
+        format!("SELECT {expression} FROM {} WHERE {}", self.table, self.has_key(cells))
     }
 
     fn names(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<String> {
@@ -200,27 +249,23 @@ impl RowWriter {
         } else if key.is_empty() {
             return (self.insertion(cells), false);
         }
-        let [mut has_key, mut has_identity, mut changes] = [const { Vec::new() }; 3];
+        let [mut has_identity, mut changes] = [const { Vec::new() }; 2];
         let present = self.columns.iter().zip(cells).filter(|(_, it)| **it != Cell::Absent);
-        for ((column, _), number) in present.zip(1..) {
+        for ((column, _), number) in present.zip(1..).filter(|((it, _), _)| !it.is_key) {
             let name = quote(&column.name);
-            match &column.rounded_to {
-                Some(rounded) if column.is_key => {
-                    has_key.push(format!("{name} = ${number}::{rounded}"))
-                }
-                _ if column.is_key => has_key.push(format!("{name} = ${number}")),
+            match method {
                 _ if column.is_fixed => {
                     has_identity.push(format!("{name} IS NOT DISTINCT FROM ${number}"))
                 }
-                _ if method == Method::Update => changes.push(format!("{name} = ${number}")),
-                _ => changes.push(format!("{name} = excluded.{name}")),
+                Method::Update => changes.push(format!("{name} = ${number}")),
+                Method::Insert => changes.push(format!("{name} = excluded.{name}")),
             }
         }
-        let (has_key, changes) = (has_key.join(" AND "), changes.join(", "));
+        let (has_key, changes) = (self.has_key(cells), changes.join(", "));
         let check =
             if has_identity.is_empty() { "true".into() } else { has_identity.join(" AND ") };
         let upsert = format!("{} ON CONFLICT ({key}) DO", self.insertion(cells));
-        let look_up = format!("SELECT {check} FROM {table} WHERE {has_key}");
+        let look_up = self.look_up(cells, &check);
         match (method, changes.is_empty(), has_identity.is_empty()) {
             _ if is_tombstone => (format!("DELETE FROM {table} WHERE {has_key}"), false),
             (Method::Insert, true, true) => (format!("{upsert} NOTHING"), false),

@@ -11,7 +11,7 @@ fn column(name: &str, kind: Kind) -> Column {
         is_array: false,
         has_default: false,
         is_key: false,
-        is_old_key: false,
+        rules: Rules::Present,
         is_fixed: false,
         rounded_to: None,
     }
@@ -83,6 +83,41 @@ fn connects_envelope_is_taken_off_keys_and_values() {
     }
     let kept = [column("payload", Kind::Json), column("n", Kind::Other)];
     assert_eq!(line(&kept, "", Some(&wrap(r#"{"n":1}"#))).unwrap(), "{\"n\":1}\t\\N\n");
+}
+
+#[test]
+fn a_registrys_framing_and_a_byte_order_mark_are_taken_off_keys_and_values() {
+    let columns = [key("a"), column("n", Kind::Other)];
+    for prefix in ["\0\0\0\0\x07", "\u{feff}"] {
+        let (key, value) = (format!(r#"{prefix}{{"a":5}}"#), format!(r#"{prefix}{{"n":1}}"#));
+        assert_eq!(line(&columns, &key, Some(&value)).unwrap(), "5\t1\n");
+    }
+    let bytes = [Column { kind: Kind::Bytes, ..key("a") }];
+    assert_eq!(line(&bytes, "\0\0\0\0\x071", None).unwrap(), "\\\\x000000000731\n");
+    assert_eq!(line(&[key("a")], "\0\0\0\0\x00123", None).unwrap(), "\0\0\0\0\x00123\n");
+}
+
+#[test]
+fn an_integer_may_be_spelt_in_any_way_but_is_never_rounded() {
+    let columns = [column("n", Kind::Integer)];
+    for (json, text) in [
+        ("250000.0", "250000"),
+        ("-2.5E5", "-250000"),
+        (r#""7.00""#, "7"),
+        ("9007199254740993.0", "9007199254740993"),
+        ("250000.00000000001", "250000.00000000001"),
+        ("true", "true"),
+    ] {
+        assert_eq!(line(&columns, "", Some(&format!(r#"{{"n":{json}}}"#))).unwrap().trim(), text);
+    }
+}
+
+#[test]
+fn a_long_name_is_cut_as_postgres_cuts_it_unless_two_become_one() {
+    let (long, columns) = ("я".repeat(40), [key(&"я".repeat(31))]);
+    assert_eq!(line(&columns, "k", Some(&format!(r#"{{"{long}":1}}"#))).unwrap(), "1\n");
+    assert_eq!(line(&columns, &format!(r#"{{"{long}":1}}"#), None).unwrap(), "1\n");
+    assert!(line(&columns, "k", Some(&format!(r#"{{"{long}a":1,"{long}b":2}}"#))).is_err());
 }
 
 #[test]
