@@ -18,5 +18,5 @@ pub use error::SqlError;
 pub use local::{LocalRun, ResultRow, Select};
 pub use parse::is_complete;
 pub use plan::most_written_partitions;
-pub use run::{PLAN_PARAM, QUERY_PARAM, SQL};
+pub use run::{PLAN_PARAM, QUERY_PARAM, ResultKey, SQL};
 pub use session::{Action, Insert, Session};

@@ -15,9 +15,11 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tagline_dataflow::inspect::{Found, TableReplica};
+use tagline_dataflow::inspect::{
+    CODE_HEADER, FindKeyNormalizer, Found, KeyNormalizer, NO_ENTRY, OTHER_KEY_FORM, TableReplica,
+};
 use tagline_log::{Client, NodeMemory};
 use tagline_metadata::Job;
 use tokio::runtime::Builder;
@@ -32,8 +34,16 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_TABLES: usize = 16;
 
+/// What a table has for a key.
+enum Answer {
+    Found(Found),
+    NoEntry,
+    /// Only the job's code could tell which key the text names, for this reason.
+    OtherKeyForm(String),
+}
+
 /// Where a lookup's answer goes. It is dropped if the copy has to be made again.
-type Reply = oneshot::Sender<Result<Option<Found>, Problem>>;
+type Reply = oneshot::Sender<Result<Answer, Problem>>;
 type Keys = mpsc::UnboundedSender<(String, Reply)>;
 
 struct Request {
@@ -48,7 +58,11 @@ pub struct Lookups(mpsc::UnboundedSender<Request>);
 
 impl Lookups {
     /// Starts the thread. `connect` is called within its runtime.
-    pub fn start(memory: NodeMemory, connect: impl FnOnce() -> Client) -> io::Result<Self> {
+    pub fn start(
+        memory: NodeMemory,
+        find_normalizer: FindKeyNormalizer,
+        connect: impl FnOnce() -> Client,
+    ) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let client = {
             let _inside = runtime.enter();
@@ -57,17 +71,12 @@ impl Lookups {
         let (sender, requests) = mpsc::unbounded_channel();
         let thread = std::thread::Builder::new().name("lookups".into());
         thread.spawn(move || {
-            LocalSet::new().block_on(&runtime, dispatch(client, memory, requests))
+            LocalSet::new().block_on(&runtime, dispatch(client, memory, find_normalizer, requests))
         })?;
         Ok(Self(sender))
     }
 
-    async fn get(
-        &self,
-        job: &Arc<Job>,
-        table: &str,
-        key: &str,
-    ) -> Option<Result<Option<Found>, Problem>> {
+    async fn get(&self, job: &Arc<Job>, table: &str, key: &str) -> Option<Result<Answer, Problem>> {
         let (reply, answer) = oneshot::channel();
         self.0
             .send(Request { job: job.clone(), table: table.into(), key: key.into(), reply })
@@ -80,14 +89,15 @@ impl Lookups {
 async fn dispatch(
     client: Client,
     memory: NodeMemory,
+    find_normalizer: FindKeyNormalizer,
     mut requests: mpsc::UnboundedReceiver<Request>,
 ) {
-    let mut followers = BTreeMap::<_, (u32, Keys)>::new();
+    let mut followers = BTreeMap::<_, (u32, Keys, Option<KeyNormalizer>)>::new();
     let memory = budget::MemoryShare::new(memory);
     while let Some(Request { job, table, key, reply }) = requests.recv().await {
         let name = (job.id, table);
         if !followers.get(&name).is_some_and(|it| it.0 >= job.revision && !it.1.is_closed()) {
-            followers.retain(|other, (_, keys)| *other != name && !keys.is_closed());
+            followers.retain(|other, (_, keys, _)| *other != name && !keys.is_closed());
             let replica = match followers.len() {
                 MAX_TABLES.. => Err(Problem(
                     StatusCode::SERVICE_UNAVAILABLE,
@@ -104,9 +114,13 @@ async fn dispatch(
             };
             let (sender, keys) = mpsc::unbounded_channel();
             spawn_local(follower::run(client.clone(), replica, memory.another(), keys));
-            followers.insert(name.clone(), (job.revision, sender));
+            followers.insert(name.clone(), (job.revision, sender, find_normalizer(&job, &name.1)));
         }
-        drop(followers[&name].1.send((key, reply)));
+        let (_, keys, normalizer) = &followers[&name];
+        match normalizer.as_ref().map(|it| it(&key)).unwrap_or(Ok(key)) {
+            Ok(key) => drop(keys.send((key, reply))),
+            Err(why) => drop(reply.send(Err(Problem(StatusCode::BAD_REQUEST, why)))),
+        }
     }
 }
 
@@ -123,7 +137,7 @@ pub async fn state(
     State(console): State<Shared>,
     mut principal: Principal,
     Path(Target { job, table, key }): Path<Target>,
-) -> Result<impl IntoResponse, Problem> {
+) -> Result<Response, Problem> {
     let ask = async {
         let mut is_confirmed = false;
         loop {
@@ -150,8 +164,15 @@ pub async fn state(
         "the table could not be brought up to date in time; see `tagline status`, and ask again";
     let found = timeout(TIMEOUT, ask).await;
     let found = found.map_err(|_| Problem(StatusCode::SERVICE_UNAVAILABLE, late.into()))??;
-    let none = || Problem(StatusCode::NOT_FOUND, format!("{table} has no entry for {key:?}"));
-    let Found { json, position } = found.ok_or_else(none)?;
-    let body = format!(r#"{{"value":{json},"position":"{position}"}}"#);
-    Ok(([(header::CONTENT_TYPE, "application/json")], body))
+    let coded = |status, code, text| (status, [(CODE_HEADER, code)], text).into_response();
+    Ok(match found {
+        Answer::Found(Found { json, position }) => {
+            let body = format!(r#"{{"value":{json},"position":"{position}"}}"#);
+            ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+        }
+        Answer::NoEntry => {
+            coded(StatusCode::NOT_FOUND, NO_ENTRY, format!("{table} has no entry for {key:?}"))
+        }
+        Answer::OtherKeyForm(why) => coded(StatusCode::NOT_IMPLEMENTED, OTHER_KEY_FORM, why),
+    })
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use tagline_dataflow::inspect::{InspectError, TableReplica};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
 
-use super::Reply;
+use super::{Answer, Reply};
 
 struct Lookup {
     key: Vec<u8>,
@@ -44,7 +44,7 @@ impl Rounds {
                 let owner = self.replica.owner(&key);
                 self.queue(Lookup { key, owner, reply });
             }
-            Err(error) => drop(reply.send(Err(error.into()))),
+            Err(error) => drop(reply.send(Ok(Answer::OtherKeyForm(error.to_string())))),
         }
     }
 
@@ -89,11 +89,18 @@ impl Rounds {
         });
         for lookup in Vec::from_iter(reached.flat_map(|(round, _)| round.lookups)) {
             let owner = lookup.owner.or_else(|| self.replica.owner(&lookup.key));
-            let found = owner.map(|task| self.replica.get(task, &lookup.key));
-            match found.unwrap_or_else(|| self.replica.not_found()) {
-                Ok(None) if lookup.owner.is_some() => self.queue(Lookup { owner: None, ..lookup }),
-                found => drop(lookup.reply.send(found.map_err(Into::into))),
-            }
+            let answer = match owner.map(|task| self.replica.get(task, &lookup.key)) {
+                Some(Ok(None)) if lookup.owner.is_some() => {
+                    self.queue(Lookup { owner: None, ..lookup });
+                    continue;
+                }
+                Some(found) => found.map(|it| it.map_or(Answer::NoEntry, Answer::Found)),
+                None => match self.replica.not_found() {
+                    Ok(_) => Ok(Answer::NoEntry),
+                    Err(why) => Ok(Answer::OtherKeyForm(why.to_string())),
+                },
+            };
+            drop(lookup.reply.send(answer.map_err(Into::into)));
         }
     }
 }

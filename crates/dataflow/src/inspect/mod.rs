@@ -4,6 +4,7 @@
 //! seconds or minutes. The job's parameter `history` keeps it longer.
 
 mod explain;
+mod lookup;
 mod state;
 mod table_replica;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use crate::task::TaskError;
 
 pub use crate::plan::outline::{Outline, StageOutline};
 pub use explain::{Explanation, InputRange, explain};
+pub use lookup::{CODE_HEADER, FindKeyNormalizer, KeyNormalizer, NO_ENTRY, OTHER_KEY_FORM};
 pub use state::{StateEntry, StateQuery, StateView, state};
 pub use table_replica::{Found, TableReplica, tables};
 

@@ -14,6 +14,7 @@ mod input;
 mod join;
 mod kept_rows;
 mod large_sum;
+mod lookup_key;
 mod pending;
 mod reader;
 mod rejects;
@@ -28,6 +29,7 @@ use std::time::Duration;
 
 use tagline_stream::{Definition, Job, Sink};
 
+pub use lookup_key::ResultKey;
 pub(crate) use scan::{BATCH_PARAM, END_HEADER};
 
 use self::calculation::Calculation;

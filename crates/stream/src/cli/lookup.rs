@@ -3,10 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::TryFutureExt;
+use futures::future::try_join;
+use http_body_util::{BodyExt, Empty};
+use hyper::body::Bytes;
+use hyper::client::conn::http1;
+use hyper::header::{CONNECTION, HOST};
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::value::{RawValue, to_raw_value};
-use tagline_dataflow::inspect::{StateEntry, StateView};
+use tagline_dataflow::inspect::{CODE_HEADER, NO_ENTRY, OTHER_KEY_FORM, StateEntry, StateView};
 use tagline_log::Position;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -27,16 +35,15 @@ pub(super) async fn look_up(
     let mut is_unsure = false;
     for (table, key) in wanted {
         let response = timeout(TIMEOUT, get(address, [job, table, key])).await.ok()?.ok()?;
-        if response.starts_with("HTTP/1.0 404") && response.contains(" has no entry for ") {
-            continue;
-        } else if response.starts_with("HTTP/1.0 501")
-            && response.contains(" is not how this table stores ")
-        {
-            is_unsure = true;
-            continue;
+        let code = response.headers().get(CODE_HEADER).and_then(|it| it.to_str().ok());
+        is_unsure |= code == Some(OTHER_KEY_FORM);
+        match (response.status(), code) {
+            (StatusCode::OK, _) => {}
+            (_, Some(NO_ENTRY | OTHER_KEY_FORM)) => continue,
+            _ => return None,
         }
-        let (_, body) = response.strip_prefix("HTTP/1.0 200")?.split_once("\r\n\r\n")?;
-        let mut fields: BTreeMap<&str, Box<RawValue>> = serde_json::from_str(body).ok()?;
+        let mut fields: BTreeMap<&str, Box<RawValue>> =
+            serde_json::from_slice(response.body()).ok()?;
         let position = fields.get("position")?.get().trim_matches('"').parse().ok()?;
         let (key, value) = (to_raw_value(key).ok()?, fields.remove("value")?);
         view.position = view.position.max(position);
@@ -51,13 +58,20 @@ pub(super) async fn look_up(
     (!is_unsure || !view.entries.is_empty()).then_some(view)
 }
 
-async fn get(address: &str, path: [&str; 3]) -> std::io::Result<String> {
-    let escape = |text: &str| String::from_iter(text.bytes().map(|byte| format!("%{byte:02X}")));
-    let [job, table, key] = path.map(escape);
-    let request = format!("GET /api/jobs/{job}/state/{table}/{key} HTTP/1.0\r\n\r\n");
-    let (mut socket, mut response) = (TcpStream::connect(address).await?, String::new());
-    socket.write_all(request.as_bytes()).await?;
-    socket.read_to_string(&mut response).await.map(|_| response)
+async fn get(address: &str, path: [&str; 3]) -> anyhow::Result<Response<Bytes>> {
+    let [job, table, key] = path.map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
+    let socket = TcpStream::connect(address).await?;
+    let request = Request::get(format!("/api/jobs/{job}/state/{table}/{key}"))
+        // A node on loopback refuses most names.
+        .header(HOST, socket.peer_addr()?.to_string())
+        .header(CONNECTION, "close")
+        .body(Empty::<Bytes>::new())?;
+    let (mut sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
+    let answer = sender.send_request(request).and_then(async |response| {
+        let (head, body) = response.into_parts();
+        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+    });
+    Ok(try_join(answer, connection).await?.0)
 }
 
 #[cfg(test)]
@@ -71,7 +85,7 @@ mod tests {
     async fn a_table_whose_keys_are_of_another_type_hides_no_other_tables_entry() {
         let node = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = node.local_addr().unwrap().to_string();
-        let unfit = "HTTP/1.0 501\r\n\r\n\"acme\" is not how this table stores its keys";
+        let unfit = "HTTP/1.0 501\r\ntagline-code: other-key-form\r\n\r\n";
         let found = "HTTP/1.0 200\r\n\r\n{\"value\":7,\"position\":\"1.1\"}";
         std::thread::spawn(move || {
             for answer in [unfit, found, unfit] {

@@ -88,7 +88,8 @@ fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyho
                 args.serve(cluster.contact()?, membership, definitions).await
             }
             Command::State(args) => {
-                println!("{}", args.show(&cluster, &cluster.connect().await?, definitions).await?);
+                let admin = cluster.connect().await?;
+                println!("{}", args.show(&cluster, &admin, definitions, |_, _| None).await?);
                 Ok(())
             }
             Command::Upgrade(args) => {

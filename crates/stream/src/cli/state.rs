@@ -1,7 +1,7 @@
 //! Showing a job's committed state.
 
 use anyhow::Context;
-use tagline_dataflow::inspect::{self, StateEntry, StateQuery, StateView};
+use tagline_dataflow::inspect::{self, FindKeyNormalizer, StateEntry, StateQuery, StateView};
 use tagline_log::Position;
 use tagline_metadata::Admin;
 use tagline_security::ClusterArg;
@@ -38,8 +38,9 @@ impl StateArgs {
         cluster: &ClusterArg,
         admin: &Admin,
         definitions: &[Definition],
+        find_normalizer: FindKeyNormalizer,
     ) -> anyhow::Result<String> {
-        let Self { name, key, state, stage, at, json } = self;
+        let Self { name, mut key, state, stage, at, json } = self;
         let catalog = admin.catalog().await?;
         let Some(job) = catalog.job(&name) else {
             return Err(admin.job_not_found(&name).await.into());
@@ -51,6 +52,16 @@ impl StateArgs {
         // A node has only tables. That is enough if no more is wanted, or this program could read no more.
         let mut tables = inspect::tables(job);
         tables.retain(|&table| state.as_deref().is_none_or(|it| it == table));
+        if let Some(key) = &mut key
+            && let Some(normalize) = tables.iter().find_map(|table| find_normalizer(job, table))
+        {
+            match normalize(key) {
+                Ok(stored) => *key = stored,
+                Err(why) if state.is_some() => anyhow::bail!(why),
+                // It may be a key of other state.
+                Err(_) => {}
+            }
+        }
         if let (Some(key), None, None) = (&key, &stage, at)
             && (state.is_some() || find(Some(code.version)).is_none())
             && !(tables.is_empty() || cluster.is_secured())

@@ -4,10 +4,11 @@ use std::io::{IsTerminal, Write, stderr, stdin};
 use std::time::Duration;
 
 use anyhow::Context;
+use tagline_dataflow::inspect::KeyNormalizer;
 use tagline_log::{Failure, Refusal};
 use tagline_metadata::status::{JobStatus, Status};
 use tagline_metadata::{Admin, AdminError, Edit, stopped_jobs};
-use tagline_sql::{PLAN_PARAM, QUERY_PARAM};
+use tagline_sql::{PLAN_PARAM, QUERY_PARAM, ResultKey, SQL};
 use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
 use tokio::time::{sleep, timeout};
 
@@ -61,6 +62,13 @@ pub enum Action {
     },
 }
 
+/// Only the result of a SQL job has keys that can be written in several ways.
+pub fn key_normalizer(job: &tagline_metadata::Job, table: &str) -> Option<KeyNormalizer> {
+    let release = Some(&job.plan.release).filter(|it| it.code.kind == SQL.kind())?;
+    let key = ResultKey::of(release.params.get(PLAN_PARAM)?, table)?;
+    Some(Box::new(move |text| key.normalize(text)))
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
     match args.action {
@@ -76,7 +84,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             status => print_jobs(&status.jobs)?,
         },
         Action::Show { name, json } => show(&admin, &name, json).await?,
-        Action::State(state) => line(state.show(&args.cluster, &admin, JOBS).await?)?,
+        Action::State(state) => {
+            line(state.show(&args.cluster, &admin, JOBS, key_normalizer).await?)?
+        }
         Action::Stop { name } => {
             let version = admin.edit(Edit::StopJob(name.clone())).await?;
             timeout(FENCE_PATIENCE, fence_tasks(&admin, &name, version)).await.context(

@@ -36,6 +36,44 @@ async fn an_upserted_stream_is_compacted_whoever_has_made_it() {
 }
 
 #[tokio::test]
+async fn a_row_is_looked_up_by_its_keys_value_however_that_is_written() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let sql = "CREATE TABLE views (uid STRING, price DECIMAL(5, 2));
+        CREATE TABLE caps (uid STRING, price DECIMAL(5, 2), PRIMARY KEY (uid, price));
+        CREATE TABLE prices (price DECIMAL(5, 2) PRIMARY KEY); CREATE TABLE users (uid STRING PRIMARY KEY);
+        INSERT INTO caps SELECT DISTINCT uid, price FROM views;
+        INSERT INTO prices SELECT DISTINCT price FROM views; INSERT INTO users SELECT DISTINCT uid FROM views";
+    cluster.cli().run(&["sql", "-e", sql]).unwrap();
+    let views = [r#"{"uid":"é","price":1.5}"#, r#"{"uid":"{\"a\":1}","price":2}"#];
+    cluster.cli().run(&["stream", "write", "views", views[0], views[1]]).unwrap();
+    let status = |table: &str, key: &str| {
+        let key = String::from_iter(key.bytes().map(|it| format!("%{it:02X}")));
+        crate::monitoring::get(cluster.address(), &format!("/api/jobs/{table}/state/{table}/{key}"))
+            .0
+    };
+    let stored =
+        [("caps", r#"{"uid":"é","price":1.50}"#), ("prices", "1.50"), ("users", r#"{"a":1}"#)];
+    crate::harness::status_when(&connect(&cluster).await, "each has its row", |_| {
+        stored.iter().all(|(table, key)| status(table, key) == 200)
+    })
+    .await;
+    let respelt = r#"{ "price": 1.5, "uid": "\u00e9" }"#;
+    for (table, key, expected) in [
+        ("caps", respelt, 200),
+        ("caps", r#"{"uid": "e", "price": 1.5}"#, 404),
+        ("caps", r#"{"uid": "é"}"#, 400),
+        ("prices", "1.5", 200),
+        ("prices", "dear", 404),
+        ("users", r#"{"a": 1}"#, 404),
+    ] {
+        assert_eq!(status(table, key), expected, "{key} in {table}");
+    }
+    let state = |key| cluster.cli().run(&["job", "state", "caps", "--state", "caps", "--key", key]);
+    assert!(state(respelt).unwrap().contains("caps["));
+    assert!(state(r#"{"uid":"e","price":1}"#).unwrap().contains("no entries"));
+}
+
+#[tokio::test]
 async fn a_resumed_job_keeps_its_standbys_unless_they_are_set() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     let admin = connect(&cluster).await;

@@ -136,7 +136,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let connections = server.take_foreign_connections().expect("a new server has them");
     let visitors = server.take_visitors().expect("a new server has them");
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
-    let lookups = tagline_console::Lookups::start(memory, || server.client())?;
+    let lookups =
+        tagline_console::Lookups::start(memory, super::job::key_normalizer, || server.client())?;
     let topologies = server.topology();
     let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_SURVEYS);
     let mut agent = Agent::start(server, &cluster, args.dir, node.clone(), survey_sender);
