@@ -8,4 +8,6 @@
 
 **Fix.** A new job or a `SELECT` is refused if a SQL job that writes its input is sure to leave a partition empty. The refusal names the idle timeout. A partition that only happens to be quiet holds windows back like any other, and `status` warns of it.
 
-**Test.** `a_window_that_would_wait_for_ever_for_another_jobs_empty_partitions_is_refused`.
+**Test.** `a_window_that_would_wait_for_ever_for_a_job_without_event_time_is_refused`.
+
+Since format 22, a job with windows [announces its watermark](../chained-jobs.md), and only the others need the refusal.

@@ -24,6 +24,9 @@ pub(crate) mod at {
 
 pub(crate) const MAGIC: u8 = 2;
 
+/// The stored base offset of a batch whose writer announces its watermark. A fetch gives it a true one.
+const ANNOUNCED: i64 = i64::MIN + 1;
+
 const CODEC_MASK: u16 = 0b111;
 /// The codec of a batch of columns. That of its records, for a fetch, is in the attributes' upper byte.
 const COLUMNS: u16 = 7;
@@ -77,6 +80,11 @@ impl<'a> Batch<'a> {
     /// The first record's offset. It has a meaning only in the answer to a fetch.
     pub fn base_offset(self) -> i64 {
         i64::from_be_bytes(self.field(at::BASE_OFFSET))
+    }
+
+    /// Whether it has been [marked as announced](mark_as_announced).
+    pub fn is_announced(self) -> bool {
+        self.base_offset() == ANNOUNCED
     }
 
     /// How many records the header claims.
@@ -242,4 +250,9 @@ pub fn set_base_offset(bytes: &mut [u8], offset: i64) {
         header[at::BASE_OFFSET..at::LENGTH].copy_from_slice(&offset.to_be_bytes());
         header[at::LEADER_EPOCH..at::MAGIC].copy_from_slice(&(-1_i32).to_be_bytes());
     }
+}
+
+/// Notes in the batch that starts `bytes` that the job which writes it announces its watermark. No Kafka client sees that.
+pub fn mark_as_announced(bytes: &mut [u8]) {
+    set_base_offset(bytes, ANNOUNCED);
 }

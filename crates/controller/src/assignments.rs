@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::ordmap::DiffItem;
 use tagline_log::ShardId;
-use tagline_metadata::{AssignedTask, AssignedTasks, Assignment, Catalog, JobId, TaskId, WorkerId};
+use tagline_metadata::{
+    Access, AssignedTask, AssignedTasks, Assignment, Catalog, JobId, TaskId, WorkerId,
+};
 
 #[derive(Default)]
 struct WorkerAssignments {
@@ -23,6 +25,8 @@ pub(crate) struct AssignmentIndex {
     saved: Catalog,
     /// Those of its jobs.
     fingerprints: BTreeMap<JobId, u64>,
+    /// Its [`AssignedTasks::job_outputs`].
+    job_outputs: BTreeMap<u32, bool>,
     sheets: BTreeMap<WorkerId, WorkerAssignments>,
 }
 
@@ -67,6 +71,12 @@ impl AssignmentIndex {
             let has_part =
                 |sheet: &WorkerAssignments| sheet.tasks.keys().any(|task| task.job == job);
             touched.extend(self.sheets.iter().filter(|it| has_part(it.1)).map(|it| *it.0));
+        }
+        if before.jobs.diff(&self.saved.jobs).next().is_some()
+            || before.format() != self.saved.format()
+        {
+            let before = std::mem::replace(&mut self.job_outputs, job_outputs(&self.saved));
+            touched.extend(self.sheets.keys().filter(|_| before != self.job_outputs));
         }
         // A worker must know where to look for the next controller before it loses this one, and its tasks must hear
         // of a new format.
@@ -129,9 +139,18 @@ impl AssignmentIndex {
             hangs,
             topology_version,
             format,
+            job_outputs: self.job_outputs.clone(),
             ..AssignedTasks::default()
         })
     }
+}
+
+fn job_outputs(catalog: &Catalog) -> BTreeMap<u32, bool> {
+    let jobs = catalog.jobs.values().filter(|_| catalog.format() >= 22);
+    let uses = jobs.flat_map(|job| job.plan.streams.iter().zip(&job.stream_spaces));
+    let inputs =
+        uses.filter(|it| it.0.access == Access::Read).filter_map(|it| catalog.stream_in(*it.1));
+    inputs.filter(|it| it.was_ever_an_output()).map(|it| (it.space, it.owner.is_some())).collect()
 }
 
 fn parts(assignment: &Assignment) -> impl Iterator<Item = (WorkerId, AssignedTask)> {

@@ -50,6 +50,21 @@ impl Tag {
         self.0 == Self::ticks(self.space()).0
     }
 
+    /// The tag in which the job that writes a stream announces its watermarks, given that stream's first partition.
+    pub const fn announcements(first_partition: Self) -> Self {
+        Self::shared(first_partition.anchor(), first_partition.space(), Self::MAX_INDEX)
+    }
+
+    /// Whether it is the tag of some stream's [announcements](Tag::announcements).
+    pub const fn is_announcements(self) -> bool {
+        self.is_lossy() && !self.is_ticks()
+    }
+
+    /// Whether a read passes over its slices that have been trimmed, as with ticks and announcements.
+    pub const fn is_lossy(self) -> bool {
+        self.is_shared() && self.index() == Self::MAX_INDEX
+    }
+
     /// The shard that knows which shards write this tag.
     pub const fn anchor(self) -> ShardId {
         ShardId((self.0 & (SHARED - 1)) as u16)

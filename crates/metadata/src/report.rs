@@ -30,6 +30,9 @@ pub struct AssignedTasks {
     /// The format that the cluster uses.
     #[serde(with = "FieldSince::<21>")]
     pub format: u32,
+    /// The space of each stream that one job reads and another has written, and whether that one still does.
+    #[serde(with = "FieldSince::<22>")]
+    pub job_outputs: BTreeMap<u32, bool>,
 }
 
 /// A worker's part in one task.

@@ -140,10 +140,11 @@ impl Authorizer {
         catalog.stream_in(tag.space()).filter(|it| it.tag(tag.index()) == Some(tag)).cloned()
     }
 
-    /// The stream that has the tag as a partition, or keeps a partition's survivors in it.
+    /// The stream that has the tag as a partition, or keeps a partition's survivors or its announcements in it.
     fn stream_with_records_in(&self, tag: Tag) -> Option<Arc<Stream>> {
-        let compacted = self.catalog.borrow().stream_in(tag.space()).cloned();
-        self.stream(tag).or(compacted.filter(|it| it.keeps_survivors_in(tag)))
+        let stream = self.catalog.borrow().stream_in(tag.space()).cloned();
+        self.stream(tag)
+            .or(stream.filter(|it| it.keeps_survivors_in(tag) || it.announcements() == tag))
     }
 
     /// Tags that are no stream's, such as a job's state, are for those who may read every stream.

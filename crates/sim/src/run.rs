@@ -48,6 +48,8 @@ pub enum Subject {
     Rescale,
     /// A job whose rescales also change its partitioner and add partitions, so that its state moves.
     Repartition,
+    /// A job with windows over another job's windows. In some seeds either is rescaled, or the first moves.
+    Chain,
     /// Idempotent producers, on shards that soon forget them.
     Producers,
     /// The real controller and retention, while streams and a job are changed and deleted.
@@ -120,6 +122,7 @@ impl SeededRun {
                     | Subject::Releases
                     | Subject::Rescale
                     | Subject::Repartition
+                    | Subject::Chain
                     | Subject::Forwarding
                     | Subject::Grace
                     | Subject::Age
@@ -176,6 +179,7 @@ impl SeededRun {
             | Subject::Releases
             | Subject::Rescale
             | Subject::Repartition
+            | Subject::Chain
             | Subject::Grace
             | Subject::Forwarding => jobs::play(&mut world, self.subject),
         }));

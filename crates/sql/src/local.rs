@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tagline_batch::{KeyFormat, RAW_KEY_HEADER, Record};
+use tagline_batch::{Batch, KeyFormat, RAW_KEY_HEADER, Record};
 use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time, millis};
 
 use crate::bind::Column;
@@ -167,8 +167,21 @@ impl LocalRun<'_> {
         self.job.send_batch(stream, partition, records);
     }
 
-    /// The same for records as the log has them, with any header that names the format of a deletion's key.
-    pub fn feed_records(&mut self, place: (&str, u32), logged: Time, records: &[Record<'_>]) {
+    /// Takes an announcement of the job that writes a stream.
+    pub fn feed_announcement(&mut self, stream: &str, logged: Time, data: &[u8]) {
+        self.pass_time(logged);
+        self.job.send_announcement(stream, data);
+    }
+
+    /// As [`LocalRun::feed`], for records of a batch as the log has them. A header may name the format of a deletion's key.
+    pub fn feed_records(
+        &mut self,
+        place: (&str, u32),
+        logged: Time,
+        batch: Batch<'_>,
+        records: &[Record<'_>],
+    ) {
+        self.job.set_announced(batch.is_announced());
         let is_marked =
             |it: &Record<'_>| it.value.is_none() && KeyFormat::in_headers(it.headers()).is_some();
         self.pass_time(logged);

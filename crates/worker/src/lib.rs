@@ -33,6 +33,7 @@ pub use process::serve::WorkerArgs;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::ops::Bound;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -188,10 +189,12 @@ impl Worker {
             self.reports.remove(&task);
             self.wake(task);
         }
-        self.runners.values_mut().for_each(|runner| runner.format = duties.format);
+        let job_outputs = Rc::new(duties.job_outputs.clone());
         for task in Vec::from_iter(self.runners.keys().copied()) {
             let runner = self.runners.get_mut(&task).expect("just listed");
-            if runner.note_reconnections(duties.reconnections) {
+            let has_news = (runner.format, &runner.job_outputs) != (duties.format, &job_outputs);
+            (runner.format, runner.job_outputs) = (duties.format, job_outputs.clone());
+            if runner.note_reconnections(duties.reconnections) || has_news {
                 self.wake(task);
             }
         }

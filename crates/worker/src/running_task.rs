@@ -290,7 +290,7 @@ fn spec(link: &TaskSession<'_>, task: &Task, feed: InputGroup) -> ReadSpec {
     let tag_starts = task.separate_starts(feed);
     ReadSpec {
         from: if tag_starts.is_some() { Start::Earliest } else { Start::After(cursor) },
-        tag_starts: tag_starts.unwrap_or_default(),
+        tag_starts: tag_starts.unwrap_or_else(|| task.announcement_starts(feed).collect()),
         order,
         window_bytes: WINDOW_BYTES,
         push_interval,

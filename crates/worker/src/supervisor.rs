@@ -84,6 +84,7 @@ impl Supervisor {
             jobs: self.duties.jobs.clone(),
             asked_at: self.duties.asked_at,
             format: self.duties.format,
+            job_outputs: self.duties.job_outputs.clone(),
             reconnections: self.duties.reconnections,
             ..AssignedTasks::default()
         };

@@ -45,6 +45,8 @@ pub(super) struct SourceIntake<T> {
     pub is_steady: bool,
     pub is_provisional: bool,
     pub is_timed_by_log: bool,
+    /// See [`Intake::hold_watermark`].
+    pub is_watermark_held: bool,
     pub watermark: Watermark,
     pub uncapped: Watermark,
     pub meter: Rc<InputMeter>,
@@ -93,8 +95,9 @@ impl<T> SourceIntake<T> {
             Ok(decoded) => self.timed(decoded),
             Err(error) => return self.reject(step, message, error),
         };
-        let reached = self.watermark_of(&decoded, message, cap);
-        if reached < decoded.time().saturating_sub(self.lateness) {
+        let is_held = self.is_watermark_held && matches!(decoded, Decoded::Event(..));
+        let reached = if is_held { Time::MIN } else { self.watermark_of(&decoded, message, cap) };
+        if !is_held && reached < decoded.time().saturating_sub(self.lateness) {
             self.uncapped
                 .raise(decoded.watermark(WatermarkCap::plain(message.logged), self.lateness));
         }
@@ -114,8 +117,9 @@ impl<T> SourceIntake<T> {
         logged: Time,
         shown: &Watermark,
     ) {
-        let Self { batch, watermark, meter, lateness, .. } = self;
-        let watermark_after = |time: Time| time.min(logged).saturating_sub(*lateness);
+        let Self { batch, watermark, meter, lateness, is_watermark_held, .. } = self;
+        let cap = if *is_watermark_held { Time::MIN } else { logged };
+        let watermark_after = |time: Time| time.min(cap).saturating_sub(*lateness);
         loop {
             let (offset, before) = (batch.next_offset, watermark.get());
             let rise = batch.times_before(end).iter().position(|&it| watermark_after(it) > before);
@@ -155,6 +159,10 @@ impl<T: 'static> Intake for SourceIntake<T> {
     fn peek(&mut self, message: &Message<'_>, cap: WatermarkCap) -> Option<Time> {
         let decoded = (self.decode)(message, cap.clocks()).ok()?;
         Some(self.watermark_of(&self.timed(decoded), message, cap))
+    }
+
+    fn hold_watermark(&mut self, is_held: bool) {
+        self.is_watermark_held = is_held;
     }
 
     fn seek(&mut self, offset: u64) -> Range<u64> {

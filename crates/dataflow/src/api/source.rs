@@ -25,6 +25,9 @@ use crate::watermark::{Watermark, millis};
 /// cannot close everyone's windows. A quiet partition holds event time back until it gets an event or a
 /// heartbeat, unless the source has an [idle timeout](Source::idle_timeout).
 ///
+/// If the stream is the output of a job that waits for its own watermark after a shuffle, as for a window, then all
+/// partitions have one watermark. It moves as if the records were sorted by their event time in that job.
+///
 /// A leap of the nodes' clocks may be an outage or an error. A record that would carry the watermark over
 /// one waits for up to 30 s, and is capped like those of a [steady](Source::steady) source if the clocks
 /// go back in that time.
@@ -204,6 +207,7 @@ impl<T: 'static> Source<T> {
             is_steady,
             is_provisional,
             is_timed_by_log,
+            is_watermark_held: false,
             watermark: clock.clone(),
             uncapped: uncapped.clone(),
             meter: meter.clone(),
@@ -223,6 +227,7 @@ impl<T: 'static> Source<T> {
                 saved: Table::new(),
             }),
             follows_log_clock,
+            is_timed_by_log: is_timed_by_log || follows_log_clock || idle_timeout == Some(0),
             clock,
             uncapped,
             has_probation: !(is_steady || is_timed_by_log),

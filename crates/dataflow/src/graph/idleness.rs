@@ -44,6 +44,8 @@ pub struct Tick {
     pub is_from_home: bool,
     /// The offset of the partition's next record.
     pub offset: u64,
+    /// The tick takes its watermark no further than this.
+    pub limit: Time,
 }
 
 impl Idleness {
@@ -53,7 +55,7 @@ impl Idleness {
     }
 
     pub fn take(&mut self, tick: Tick) {
-        let Tick { age, last_birth, next_birth, time, is_from_home, offset } = tick;
+        let Tick { age, last_birth, next_birth, time, is_from_home, offset, limit } = tick;
         let saved = self.saved.get(&()).map(|it| *it);
         let slack = if is_from_home { 0 } else { FOREIGN_TICK_MS };
         if age <= saved.map_or(0, |it| it.age).saturating_add(slack) {
@@ -75,7 +77,7 @@ impl Idleness {
         }
         if quiet.since <= then {
             let time = then.saturating_add(quiet.lead.min(lead));
-            quiet.watermark = quiet.watermark.max(time.saturating_sub(self.lateness));
+            quiet.watermark = quiet.watermark.max(time.saturating_sub(self.lateness).min(limit));
         }
         self.saved.insert(&(), quiet);
     }

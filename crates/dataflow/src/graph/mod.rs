@@ -105,6 +105,8 @@ pub struct SourceNode {
     pub idleness: Option<idleness::Idleness>,
     /// See [`Source::following_log_clock`](crate::api::Source::following_log_clock).
     pub follows_log_clock: bool,
+    /// Whether its events are known to have the times at which they were logged.
+    pub is_timed_by_log: bool,
     /// Decodes its records.
     pub intake: Box<dyn Intake>,
     /// What the job said with [`Source::priority`](crate::api::Source::priority).
@@ -118,6 +120,11 @@ pub struct SourceNode {
 }
 
 impl SourceNode {
+    /// Whether it takes its watermark from the job that writes its stream, for the batches that are announced.
+    pub fn follows_writer(&self) -> bool {
+        self.clock.is_awaited() && !self.is_timed_by_log && self.frontier.is_none()
+    }
+
     /// The watermark that it has yet to catch up with, if any.
     pub fn held_back_from(&self) -> Option<Time> {
         Some(self.uncapped.get()).filter(|&uncapped| uncapped > self.clock.get())
@@ -147,6 +154,9 @@ pub trait Intake {
 
     /// Decodes one record only for the watermark that it brings. A record that would be rejected has none.
     fn peek(&mut self, message: &Message<'_>, cap: WatermarkCap) -> Option<Time>;
+
+    /// Says whether the events that are pushed or released from now on leave the watermark where it is.
+    fn hold_watermark(&mut self, is_held: bool);
 
     /// The offsets of the records of its batch that are not released yet. If `offset` is not the first of those, it
     /// first drops the batch, and begins an empty one there.

@@ -1,16 +1,21 @@
 //! A task's part in its operators' [annexes](crate::graph::annex).
 
-use tagline_state::Changelog;
+use tagline_state::{Changelog, SharedStore};
 
 use super::Task;
 use super::operator_chain::OperatorChain;
 use crate::graph::annex::{Annex, AnnexKind};
 
-pub(super) fn with_annexes(changelog: Changelog, lanes: &[OperatorChain]) -> Changelog {
+/// Besides those of its operators, the task has one of its own, which is given after its host.
+pub(super) fn with_annexes(
+    changelog: Changelog,
+    lanes: &[OperatorChain],
+    [host, own]: [SharedStore; 2],
+) -> Changelog {
     let hosts = lanes.iter().flat_map(|lane| &lane.graph.stores);
-    changelog.with_annexes(
-        hosts.flat_map(|host| host.annexes.iter().map(|it| (&host.store, it.slot, &it.store))),
-    )
+    let annexes =
+        hosts.flat_map(|host| host.annexes.iter().map(|it| (&host.store, it.slot, &it.store)));
+    changelog.with_annexes(annexes.chain([(&host, 0, &own)]))
 }
 
 impl Task {

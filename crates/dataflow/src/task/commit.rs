@@ -8,9 +8,9 @@ use std::time::Duration;
 use tagline_log::Position;
 use tagline_metadata::lag::Progress;
 
-use super::Task;
 use super::forwarding::Forwarding;
 use super::marker::Marker;
+use super::{ANNOUNCEMENT_FORMAT, Task};
 
 /// How long progress without output waits for a marker.
 const PROGRESS_DELAY: Duration = Duration::from_millis(500);
@@ -53,7 +53,8 @@ impl Task {
     /// The next record to append, if one is due. Call it after every turn, until it gives none.
     pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
         self.pinning.pass_time_if_young(now);
-        if self.has_changes() || self.cadence.is_wanted {
+        let has_news = self.may_announce() && self.readers.iter().any(|it| it.has_news());
+        if self.has_changes() || self.cadence.is_wanted || has_news {
             self.cadence.changed_at.get_or_insert(now);
         }
         if self.cadence.is_opening && self.announcers.iter().any(|it| it.has_news()) {
@@ -79,6 +80,11 @@ impl Task {
 
     pub(super) fn has_changes(&self) -> bool {
         self.step.outbox.state_bytes > 0 || !self.step.outbox.is_empty()
+    }
+
+    fn may_announce(&self) -> bool {
+        !(self.readers.is_empty() || self.handover.is_paused())
+            && self.graph().cluster_format.has(ANNOUNCEMENT_FORMAT)
     }
 
     fn commit_due(&self) -> Option<Duration> {
@@ -116,6 +122,9 @@ impl Task {
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
+        if self.may_announce() {
+            self.readers.iter_mut().for_each(|it| it.announce(now, &mut outputs));
+        }
         let progress = Progress::new(self.inputs.consumed);
         outputs.extend(self.aging.commit(&self.lanes));
         self.save_trim_point();

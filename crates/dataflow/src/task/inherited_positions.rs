@@ -59,11 +59,11 @@ impl Task {
         })
     }
 
-    /// The stamp after which each of a feed's partitions goes on, if it is read from its own position.
+    /// The stamp after which each of a feed's partitions, and each tag of their announcements, goes on from its own position.
     pub fn partition_starts(&self, feed: InputGroup) -> impl Iterator<Item = (Tag, Stamp)> {
         let partitions = self.inputs.partitions().filter(move |&(_, its_feed)| its_feed == feed);
         let start =
             |tag| self.inputs.furthest(tag).map_or(Stamp::ZERO, |(it, _)| it.stamp.previous());
-        partitions.map(move |(tag, _)| (tag, start(tag)))
+        partitions.map(move |(tag, _)| (tag, start(tag))).chain(self.writers.starts(feed))
     }
 }

@@ -11,11 +11,29 @@ use tagline_state::encoding::take;
 use super::clock_jump::steady;
 use super::handover::raise_partition;
 use super::inputs::Input;
+use super::operator_chain::settle;
 use super::{Task, TaskError};
 use crate::graph::idleness::{FOREIGN_TICK_MS, Tick};
 use crate::graph::{InputGroup, SourceNode};
 
 impl Task {
+    /// Does all that is due in the first stage, before its clocks rise without a record. Says no if the turn was over first.
+    pub(super) fn settle_first_stage(&mut self) -> bool {
+        for index in 0..self.lanes.partition_point(|lane| lane.stage == 0) {
+            if !self.settle_other_lanes(index) {
+                return false;
+            }
+            let (lane, step) = (&mut self.lanes[index], &mut self.step);
+            lane.wake = Some(Duration::ZERO);
+            lane.enter(index, step);
+            lane.show_source_clocks(step);
+            if !settle(&lane.graph, step) || step.is_deferring() {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Notes that it has taken a slice at this position. Tables are read in the log's order, so every
     /// version before that in the same feed has been taken too.
     pub(super) fn raise_frontiers(&mut self, feed: InputGroup, position: Time) {
@@ -54,6 +72,7 @@ impl Task {
                     time: steady(&tick.mark),
                     is_from_home: furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard,
                     offset: furthest.map_or(0, |(reached, _)| reached.offset),
+                    limit: self.writers.idle_limit(tag, idleness.lateness),
                 });
                 clock.raise(idleness.watermark());
                 self.lanes[lane].wake = Some(Duration::ZERO);

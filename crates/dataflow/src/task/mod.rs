@@ -9,6 +9,7 @@ mod additions;
 mod aging;
 mod alignment_backlog;
 mod annexes;
+mod announcements;
 mod census;
 mod clock_jump;
 mod commit;
@@ -42,7 +43,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_log::{Cursor, Position, ShardId, Slice, Tag};
+use tagline_log::{Cursor, Position, ShardId, Slice, Stamp, Tag};
 use tagline_metadata::TaskId;
 use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, Changelog, Shown, Table, Time, Viewer};
@@ -55,6 +56,7 @@ use crate::plan::PlannedJob;
 use crate::watermark::Watermark;
 use additions::{ShuffleStores, revived_senders, separate_feeds};
 use aging::Aging;
+use announcements::{AnnouncementReceiver, AnnouncementSender};
 use clock_jump::ClockJumpCheck;
 use commit::CommitPolicy;
 use forwarding::Forwarding;
@@ -71,6 +73,7 @@ use watermarks::{WatermarkMerger, WatermarkSender, stagger};
 pub use crate::error::TaskError;
 pub use crate::graph::Origin;
 pub(crate) use crate::graph::outbox::Part;
+pub use announcements::ANNOUNCEMENT_FORMAT;
 pub(crate) use forwarding::ForwardingStore;
 pub(crate) use handover::HandoverStore;
 pub use holds::HoldsAndTrims;
@@ -91,8 +94,12 @@ pub struct Task {
     aging: Aging,
     announcers: Vec<WatermarkSender>,
     gatherers: BTreeMap<usize, WatermarkMerger>,
-    /// The watermark of each shuffle whose events bring watermarks of their own, and of each partition as of the
-    /// last handover.
+    /// One for each output whose readers it tells its watermark.
+    readers: Vec<AnnouncementSender>,
+    /// What the jobs that write its inputs have told it.
+    writers: AnnouncementReceiver,
+    /// The watermark of each shuffle whose events bring watermarks of their own, and of each partition as far as
+    /// its own records do not show it.
     received: Table<usize, Time>,
     forwarding: Option<Forwarding>,
     handover: Handover,
@@ -203,8 +210,10 @@ impl Task {
         let changelog =
             Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect(), added);
         let handover = Handover::new(*definition, &wiring.job);
+        let writers = AnnouncementReceiver::new(&wiring, &lanes, &inputs);
+        let changelog = changelog.with_handover_store(handover.store());
         let changelog =
-            annexes::with_annexes(changelog.with_handover_store(handover.store()), &lanes);
+            annexes::with_annexes(changelog, &lanes, [received.store(), writers.store()]);
         let streams = &wiring.job.plan.streams;
         let place = |output: &Output| {
             streams.iter().position(|it| it.name == output.stream).ok_or(DecodeError)
@@ -245,6 +254,8 @@ impl Task {
             reading_lane: None,
             restored_slices: 0,
             last_replayed: Position::default(),
+            readers: AnnouncementSender::all(&wiring, &lanes, number),
+            writers,
             wiring,
             lanes,
             inputs,
@@ -349,7 +360,20 @@ impl Task {
         if self.inputs.partitions().any(|(_, its_feed)| its_feed == feed) {
             tags.push(self.wiring.job.ticks());
         }
+        tags.extend(self.writers.starts(feed).map(|(tag, _)| tag));
         (tags, self.inputs.cursor(feed))
+    }
+
+    /// Those of its tags that have announcements. Each goes on after a stamp of its own, and not from the cursor.
+    pub fn announcement_starts(&self, feed: InputGroup) -> impl Iterator<Item = (Tag, Stamp)> {
+        self.writers.starts(feed)
+    }
+
+    /// Takes note of [which streams jobs write](tagline_metadata::AssignedTasks::job_outputs). It needs a turn after this.
+    pub fn note_job_outputs(&mut self, outputs: &BTreeMap<u32, bool>) {
+        if self.writers.note_job_outputs(outputs) {
+            self.inputs.rewind();
+        }
     }
 
     /// Whether it has dropped all that it was offered since this was last asked. If so, every feed must

@@ -90,11 +90,14 @@ impl OperatorChain {
         unpacker: &mut Unpacker,
     ) -> Result<u64, TaskError> {
         let SourceSlice { inlet, slice, .. } = source;
+        let batch = Batch::parse(&slice.data)?;
+        let node = &mut self.graph.inlets[inlet];
+        node.intake.hold_watermark(batch.is_announced() && node.follows_writer());
         self.show_source_clocks(step);
         if !self.release(step, source, &mut offset, end) {
             return Ok(offset);
         }
-        let (batch, first) = (Batch::parse(&slice.data)?, (offset - slice.mark.offset) as u32);
+        let first = (offset - slice.mark.offset) as u32;
         step.origin = Some(source.origin(offset));
         if !self.fits_a_batch(slice, batch) {
             return self.read_singly(
@@ -137,10 +140,12 @@ impl OperatorChain {
         let (Some(upcoming), mut offset) = (upcoming, first.mark.end_offset()) else {
             return Ok(());
         };
-        // A tick can then raise the watermark beyond any that the batch's own records bring.
+        // An announcement, and for some sources a tick, can raise the watermark beyond any that the batch's own records bring.
         let node = &self.graph.inlets[inlet];
         let ends_at_tick = node.idleness.is_some() || node.follows_log_clock;
-        let upcoming = upcoming.iter().take_while(|it| !(ends_at_tick && it.tag.is_ticks()));
+        let upcoming = upcoming
+            .iter()
+            .take_while(|it| !(it.tag.is_announcements() || ends_at_tick && it.tag.is_ticks()));
         for slice in upcoming.take(BATCH_SLICES).filter(|it| it.tag == first.tag) {
             let is_next = (slice.shard, slice.mark.offset) == (first.shard, offset);
             offset = slice.mark.end_offset();

@@ -64,7 +64,8 @@ impl TruncationCheck {
     }
 
     fn first_lacking(&mut self, slices: &[Slice]) -> Option<(Tag, ShardId)> {
-        for &Slice { tag, shard, mark, .. } in slices {
+        for &Slice { tag, shard, mark, .. } in slices.iter().filter(|it| !it.tag.is_announcements())
+        {
             if self.by_shard.is_empty() && self.by_partition.is_empty() {
                 break;
             }

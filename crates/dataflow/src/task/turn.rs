@@ -132,6 +132,8 @@ impl Task {
         let (tag, shard, mark) = (slice.tag, slice.shard, slice.mark);
         if tag.is_ticks() {
             return Ok((0, self.take_tick(feed, slice)?));
+        } else if tag.is_announcements() {
+            return Ok((0, self.take_announcement(slice, unpacker)?));
         }
         let (_, input) = self.inputs.roles[&tag];
         let is_source = matches!(input, Input::Source { .. });

@@ -1,6 +1,7 @@
 //! Running a job in memory, for its unit tests.
 
 mod age;
+mod chain;
 #[cfg(test)]
 mod format_18;
 mod lookup;
@@ -90,6 +91,9 @@ pub struct Rehearsal {
     rolls_out_slowly: bool,
     /// The format that its tasks are told of.
     format: u32,
+    /// The inputs that they are told another job writes.
+    job_outputs: BTreeMap<u32, bool>,
+    is_announced: bool,
 }
 
 /// A task, with the last stamp that each of its feeds was offered.
@@ -199,6 +203,8 @@ impl Rehearsal {
             memory: Memory::unlimited(),
             rolls_out_slowly: false,
             format,
+            job_outputs: BTreeMap::new(),
+            is_announced: false,
         };
         rehearsal.crash();
         Ok(rehearsal)
@@ -270,6 +276,9 @@ impl Rehearsal {
             if sound.is_ok() && columns.finish(Compression::None, None, &mut stored) {
                 data = stored;
             }
+        }
+        if self.is_announced {
+            tagline_batch::mark_as_announced(&mut data);
         }
         if count > 0 {
             self.append(vec![Part { tag, count, data: data.into() }]);
@@ -399,6 +408,8 @@ impl Rehearsal {
         supply(&self.log, &mut task)?;
         task.resume(1, None)?;
         task.note_format(self.format);
+        task.note_job_outputs(&self.job_outputs);
+        task.poll_rewound();
         task.follow_rescale(&self.catalog.jobs[&task.id().job]);
         let mut reader = Reader { task, feeds: Vec::new(), is_ready: false };
         reader.subscribe();

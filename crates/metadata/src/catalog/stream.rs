@@ -120,6 +120,16 @@ impl Stream {
         self.survivor_tags(tag.index() % SURVIVORS_INDEX, tag.anchor()).contains(&tag)
     }
 
+    /// The tag in which a job that writes it announces its watermarks.
+    pub fn announcements(&self) -> Tag {
+        Tag::announcements(Tag::local(self.homes[0], self.space, 0))
+    }
+
+    /// Whether a job writes it, or once did.
+    pub fn was_ever_an_output(&self) -> bool {
+        self.owner.is_some() || self.former_owner.is_some()
+    }
+
     /// Every partition's tag, in order.
     pub fn tags(&self) -> impl Iterator<Item = Tag> {
         (0..self.partitions()).filter_map(|partition| self.tag(partition))

@@ -7,6 +7,7 @@ pub(crate) mod age;
 mod agent;
 mod backup;
 mod cache;
+mod chain;
 mod check;
 pub(crate) mod cluster_recovery;
 mod consumer;
@@ -77,6 +78,8 @@ pub struct Deployment {
     /// What each living worker should be doing, which it may not have been told.
     duties: BTreeMap<WorkerId, BTreeMap<TaskId, AssignedTask>>,
     last_claim: u64,
+    /// What workers are told of [`AssignedTasks::job_outputs`].
+    job_outputs: BTreeMap<u32, bool>,
     /// Set if workers have next to no memory, to the chance of each fault at each use of a cache.
     cache_fault_chance: Option<f64>,
 }
@@ -161,6 +164,7 @@ impl Deployment {
             consumer,
             duties: BTreeMap::new(),
             last_claim: 0,
+            job_outputs: BTreeMap::new(),
             cache_fault_chance: None,
         }
     }
@@ -257,6 +261,7 @@ impl Deployment {
             tasks,
             jobs: jobs.into_iter().chain(outgoing).collect(),
             asked_at: world.now(),
+            job_outputs: self.job_outputs.clone(),
             ..AssignedTasks::default()
         };
         world.client(worker).news = Some(duties);

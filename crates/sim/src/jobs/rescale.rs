@@ -13,6 +13,7 @@ use tagline_metadata::{AssignedTask, Catalog, Change, JobId};
 use tagline_stream::{Definition, Partitioner, RescaleSpec};
 
 use super::Deployment;
+use super::chain::FOLLOWER;
 use super::evolving_job::RELEASES;
 use super::job::{MOVING, PAYMENTS, TALLY};
 use super::tables::TABLES;
@@ -34,7 +35,7 @@ impl Deployment {
     pub fn rescale(&mut self, world: &mut World, tasks: u32) -> bool {
         let code = &self.job.plan.release.code;
         let definition = Definition::find(
-            &[&[TALLY, MOVING, TABLES], &RELEASES[..]].concat(),
+            &[&[TALLY, MOVING, FOLLOWER, TABLES], &RELEASES[..]].concat(),
             &code.kind,
             Some(code.version),
         );

@@ -9,6 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_log::{Answer, Query, ShardId, Stamp};
 use tagline_metadata::AssignedTask;
 
+use super::chain::Follower;
 use super::growth::Grower;
 use super::releases::Releaser;
 use super::rescale::Rescaler;
@@ -35,13 +36,17 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     let is_rescaled = subject == Subject::Rescale;
     let subject =
         if is_rescaled { RESCALED[world.rng.random_range(0..RESCALED.len())] } else { subject };
-    let is_rescaled = is_rescaled || subject == Subject::Repartition;
+    let is_rescaled = is_rescaled
+        || subject == Subject::Repartition
+        || subject == Subject::Chain && world.rng.random();
     let is_growing = match subject {
         Subject::Age => return super::age::play(world, is_rescaled),
         Subject::Backup => return super::live_backup::play(world, is_rescaled),
-        Subject::State | Subject::Forwarding | Subject::Releases | Subject::Repartition => {
-            world.rng.random_ratio(1, 3)
-        }
+        Subject::State
+        | Subject::Forwarding
+        | Subject::Releases
+        | Subject::Repartition
+        | Subject::Chain => world.rng.random_ratio(1, 3),
         _ => !matches!(subject, Subject::Job | Subject::Grace),
     };
     let mut nemesis = Nemesis::new(world);
@@ -66,6 +71,7 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     {
         deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
     }
+    let mut follower = (subject == Subject::Chain).then(|| Follower::start(world, &mut deployment));
     let mut manager = Manager::new(world, deployment);
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();
@@ -79,6 +85,7 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         ticker.iter().for_each(|&ticker| manager.deployment.stay_within_grace(world, ticker));
         nemesis.torment(world);
         manager.meddle(world);
+        follower.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
         releaser.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
         if rescaler.as_ref().is_some_and(|it| it.meddle(world, &mut manager.deployment)) {
             ticker
@@ -104,7 +111,10 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     nemesis.calm_down(world)?;
     grower.finish(world, &mut deployment)?;
     count_trims(world, &deployment)?;
-    Ok(deployment.finish(world))
+    let second = follower.map(|it| it.settle(world, &mut deployment)).transpose()?;
+    let mut breaches = deployment.finish(world);
+    breaches.extend(second.and_then(|it| it.check_sums(world).err()));
+    Ok(breaches)
 }
 
 pub(super) fn draw_setup(world: &mut World) -> Setup {

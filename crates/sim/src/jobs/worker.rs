@@ -9,6 +9,7 @@ use tagline_stream::{Definition, Memory, Worker};
 
 use super::WorkerId;
 use super::cache::cramped_memory;
+use super::chain::FOLLOWER;
 use super::cluster_recovery::MIRROR;
 use super::evolving_job::RELEASES;
 use super::job::{AUTHOR, MOVING, PREFETCHES, TALLY};
@@ -50,7 +51,7 @@ impl WorkerProcess {
         let (session, worker) = (
             Session::new(topology, seed),
             Threads::new(move || {
-                Worker::new(&[&[TALLY, MOVING, TABLES, MIRROR], &RELEASES[..]].concat())
+                Worker::new(&[&[TALLY, MOVING, FOLLOWER, TABLES, MIRROR], &RELEASES[..]].concat())
                     .with_memory(memory.clone())
             }),
         );

@@ -172,6 +172,11 @@ fn a_join_to_a_table_and_an_idle_timeout_follow_the_logs_order() {
 }
 
 #[test]
+fn a_jobs_windows_do_not_depend_on_the_failures_of_the_job_that_it_reads() {
+    passes_and_reaches(Subject::Chain, 8, &["chain: sums checked", "rescale: handed over"]);
+}
+
+#[test]
 fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
     let branches = ["only the recent markers", "fetched a block", "cache lost or changed"];
     passes_and_reaches(Subject::State, 25, &branches);

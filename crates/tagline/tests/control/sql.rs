@@ -129,29 +129,52 @@ fn a_script_with_a_hint_still_resumes_the_job_that_an_earlier_release_made_of_it
     assert!(run(&hinted.replace("kept", "fresh")).is_err());
 }
 
+/// A script whose job `b` has so many tasks for its four partitions, and whose last statement has windows over those.
+fn chain(tasks: u32, first: &str, option: &str, start: &str) -> String {
+    let columns = "(k INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)";
+    format!(
+        "CREATE TABLE a {columns}; CREATE TABLE b {columns} WITH ('topic' = 'b{tasks}' {option});
+        CREATE TABLE c {columns} WITH ('topic' = 'c{tasks}'); SET 'partitions' = '4'; SET 'tasks' = '{tasks}';
+        INSERT INTO b {first}; {start} SELECT SUM(k) AS k, window_start
+        FROM TUMBLE(TABLE b, DESCRIPTOR(ts), INTERVAL '2' SECOND) GROUP BY window_start, window_end"
+    )
+}
+
 #[test]
-fn a_window_that_would_wait_for_ever_for_another_jobs_empty_partitions_is_refused() {
+fn a_window_that_would_wait_for_ever_for_a_job_without_event_time_is_refused() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
-    let run = |(key, tasks): (&str, u32), option: &str, start: &str| {
-        let columns = "(k INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)";
-        let windows = |from| {
-            format!(
-                "SELECT MAX(k), window_end FROM TUMBLE(TABLE {from}, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY {key} window_start, window_end"
-            )
-        };
-        let sql = format!(
-            "CREATE TABLE a {columns}; CREATE TABLE b {columns} WITH ('topic' = 'b{tasks}' {option}); CREATE TABLE c {columns} WITH ('topic' = 'c{tasks}');
-            SET 'partitions' = '4'; SET 'tasks' = '{tasks}'; INSERT INTO b {}; {start} {}", windows("a"), windows("b")
-        );
-        cluster.cli().run(&["sql", "-e", &sql])
+    let run = |tasks, option, start| {
+        cluster.cli().run(&[
+            "sql",
+            "-e",
+            &chain(tasks, "SELECT DISTINCT k, ts FROM a", option, start),
+        ])
     };
-    for (job, start) in [(("k,", 6), "INSERT INTO c"), (("", 8), "INSERT INTO c"), (("k,", 6), "")]
-    {
-        let error = format!("{:?}", run(job, "", start).unwrap_err());
+    for start in ["INSERT INTO c", ""] {
+        let error = format!("{:?}", run(6, "", start).unwrap_err());
         assert!(error.contains("would never close"), "{error}");
     }
-    run(("k,", 6), ", 'scan.watermark.idle-timeout' = '30s'", "INSERT INTO c").unwrap();
-    run(("k,", 8), "", "INSERT INTO c").unwrap();
+    run(6, ", 'scan.watermark.idle-timeout' = '30s'", "INSERT INTO c").unwrap();
+    run(8, "", "INSERT INTO c").unwrap();
+}
+
+#[test]
+fn a_job_and_a_bare_select_close_windows_over_windows_that_leave_partitions_empty() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let first =
+        "SELECT SUM(k), window_start FROM TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+        GROUP BY window_start, window_end";
+    cluster.cli().run(&["sql", "-e", &chain(6, first, "", "INSERT INTO c")]).unwrap();
+    let rows = [0, 1, 2, 3].map(|it| format!(r#"{{"k":1,"ts":"2020-01-01 00:00:0{it}"}}"#));
+    for partition in ["0", "1", "2", "3"] {
+        let words = ["stream", "write", "a", "-p", partition].into_iter();
+        cluster.cli().run(&Vec::from_iter(words.chain(rows.iter().map(String::as_str)))).unwrap();
+    }
+    let of_job = "CREATE TABLE c6 (k INT); SELECT k FROM c6".into();
+    for select in [of_job, chain(6, first, "", "")] {
+        let said = cluster.cli().run(&["sql", "--json", "-e", &(select + " LIMIT 1")]).unwrap();
+        assert!(said.contains(r#"{"k":8"#), "{said}");
+    }
 }
 
 #[test]

@@ -105,6 +105,8 @@ pub(super) struct Runner {
     pub asked_at: Duration,
     /// The [format](tagline_metadata::AssignedTasks::format) in its worker's duties. Its session may not hear of that.
     pub format: u32,
+    /// The [`job_outputs`](tagline_metadata::AssignedTasks::job_outputs) in those duties.
+    pub job_outputs: Rc<BTreeMap<u32, bool>>,
     /// The last fence that showed its claim to be good.
     good_fence: Option<Position>,
     /// How far each input is known to go.
@@ -147,6 +149,7 @@ impl Runner {
             is_claim_in_doubt: false,
             asked_at: Duration::ZERO,
             format: 0,
+            job_outputs: Rc::default(),
             good_fence: None,
             ends: BTreeMap::new(),
             timeliness: Timeliness::Starting,
@@ -453,6 +456,7 @@ impl Runner {
             }
             State::Running(live, _) => {
                 task.note_format(self.format.max(link.session.topology().format()));
+                task.note_job_outputs(&self.job_outputs);
                 if self.inheritance.is_under_way() {
                     self.inheritance.turn(now, link, task, self.is_changing_over)?;
                 }

@@ -10,7 +10,6 @@ mod senders;
 mod ticks;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
@@ -18,7 +17,7 @@ use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, SharedStore, Table, Time};
 
 use super::inputs::{Input, Inputs};
-use super::operator_chain::{OperatorChain, settle};
+use super::operator_chain::OperatorChain;
 use super::{Part, Task, TaskError};
 use crate::graph::InputGroup;
 use crate::plan::PlannedJob;
@@ -178,17 +177,8 @@ impl Task {
     /// Takes the tick at the front of a feed, once all that was due before it is done. Says no if the
     /// turn was over first.
     pub(super) fn take_tick(&mut self, feed: InputGroup, tick: &Slice) -> Result<bool, TaskError> {
-        for index in 0..self.lanes.partition_point(|lane| lane.stage == 0) {
-            if !self.settle_other_lanes(index) {
-                return Ok(false);
-            }
-            let (lane, step) = (&mut self.lanes[index], &mut self.step);
-            lane.wake = Some(Duration::ZERO);
-            lane.enter(index, step);
-            lane.show_source_clocks(step);
-            if !settle(&lane.graph, step) || step.is_deferring() {
-                return Ok(false);
-            }
+        if !self.settle_first_stage() {
+            return Ok(false);
         }
         self.time_quiet_partitions(feed, tick)?;
         self.aging.ticks.take(feed, tick)?;

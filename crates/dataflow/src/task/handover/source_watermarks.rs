@@ -67,6 +67,7 @@ impl Task {
     }
 
     pub(super) fn inherit_source_watermarks(&mut self, parents: &[Parent]) {
+        self.writers.inherit(parents.iter().map(|it| &it.task.writers));
         let (mut saved, mut least) = (BTreeMap::new(), BTreeMap::<u32, Option<Time>>::new());
         for Parent { task, .. } in parents {
             task.received.for_each(|key, &time| saved.extend([(key, time)]));

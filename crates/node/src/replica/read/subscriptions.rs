@@ -354,7 +354,7 @@ impl Subscriber {
     /// The tags that have slices beyond the cursor, each with the stamp to read after.
     fn unread(&self, state: &ShardState) -> impl Iterator<Item = (Tag, Stamp)> {
         let cursors = self.tags.iter().map(|&(tag, after)| {
-            let passed_over = if tag.is_ticks() { state.tags.trimmed(tag) } else { Stamp::ZERO };
+            let passed_over = if tag.is_lossy() { state.tags.trimmed(tag) } else { Stamp::ZERO };
             // The store may count what was given up as trimmed.
             (tag, state.losses.skip(tag, after.max(self.cursor).max(passed_over)))
         });

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tagline_batch::{Batch, Unpacker};
+use tagline_dataflow::task::ANNOUNCEMENT_FORMAT;
 use tagline_log::{Client, ReadSpec, SliceMeta, Tag, TagInfo};
 use tagline_metadata::{Admin, Catalog, Stream};
 use tagline_monitor::print_to_stderr;
@@ -40,6 +41,11 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
     spec.through = start.filter(|_| select.is_batch);
     // A slice stays whole when only its first records are deleted.
     let starts = BTreeMap::from_iter(infos.iter().map(|it| (it.tag, it.expired_below)));
+
+    let written = streams.iter().filter(|it| it.was_ever_an_output());
+    if !select.is_batch && catalog.format() >= ANNOUNCEMENT_FORMAT {
+        spec.tags.extend(written.map(Stream::announcements));
+    }
 
     let mut run = select
         .start(&Vec::from_iter(streams.iter().map(|it| (it.name.as_str(), it.partitions()))))?;
@@ -94,11 +100,16 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
                 .iter()
                 .find(|it| it.space == slice.tag.space())
                 .expect("its tag was asked for");
-            let mut records =
-                unpacker.records(Batch::parse(&slice.data)?)?.collect::<Result<Vec<_>, _>>()?;
+            let logged = slice.mark.logged_ms as i64;
+            if slice.tag.is_announcements() {
+                run.feed_announcement(&stream.name, logged, &slice.data);
+                continue;
+            }
+            let batch = Batch::parse(&slice.data)?;
+            let mut records = unpacker.records(batch)?.collect::<Result<Vec<_>, _>>()?;
             records.retain(|it| slice.mark.offset + u64::from(it.index) >= starts[&slice.tag]);
             let place = (stream.name.as_str(), slice.tag.index());
-            run.feed_records(place, slice.mark.logged_ms as i64, &records);
+            run.feed_records(place, logged, batch, &records);
             if Some(slice.mark.stamp) >= start {
                 run.catch_up();
             }

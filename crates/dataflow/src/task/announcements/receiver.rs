@@ -1,0 +1,288 @@
+//! What a task makes of the announcements for its inputs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tagline_batch::{Unpacker, batches};
+use tagline_log::{ShardId, Slice, Stamp, Tag, format};
+use tagline_state::encoding::DecodeError;
+use tagline_state::{SharedStore, Table, Time};
+
+use super::{Announcement, tag_of};
+use crate::graph::InputGroup;
+use crate::message::{Message, WatermarkCap};
+use crate::plan::PlannedJob;
+use crate::task::handover::raise_partition;
+use crate::task::inputs::{Input, Inputs};
+use crate::task::operator_chain::OperatorChain;
+use crate::task::watermarks::ENDED;
+use crate::task::{Task, TaskError};
+
+/// When more witnesses wait than this, those that are closest to others are dropped. The watermark then moves in larger steps.
+const MAX_WAITING_WITNESSES: usize = 64;
+/// The tasks of so many generations can write at once.
+const GENERATIONS: usize = 2;
+
+/// A row that was announced, as this job sees it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Witness {
+    /// Its time in the job that wrote it.
+    timestamp: Time,
+    /// The watermark that it gives this job.
+    watermark: Time,
+}
+
+/// All that has been heard of the job that writes a stream.
+#[derive(Clone, Serialize, Deserialize)]
+struct WriterProgress {
+    lineage: u32,
+    /// The watermark of each task, in the generations that were heard last. The most recent comes last.
+    generations: Vec<(u32, Vec<Time>)>,
+    /// The highest watermark that all tasks of one generation have reached.
+    watermark: Time,
+    /// The witnesses that it has not passed, in order of their timestamps.
+    waiting: Vec<Witness>,
+    /// The last that it has passed.
+    passed: Option<Witness>,
+    /// The stamp of the last announcement from each shard.
+    read_to: BTreeMap<ShardId, Stamp>,
+}
+
+impl WriterProgress {
+    fn new(lineage: u32) -> Self {
+        let (generations, waiting, passed, read_to) = Default::default();
+        Self { lineage, generations, watermark: Time::MIN, waiting, passed, read_to }
+    }
+
+    /// Takes an announcement and its witnesses, and gives the reader's watermark that follows from them.
+    fn hear(&mut self, said: &Announcement, witnesses: Vec<Witness>) -> Result<Time, DecodeError> {
+        if said.lineage != self.lineage {
+            *self = Self { read_to: std::mem::take(&mut self.read_to), ..Self::new(said.lineage) };
+        }
+        // A restore gives the id of a generation out again, perhaps for another number of tasks.
+        let is_same =
+            |it: &(u32, Vec<Time>)| (it.0, it.1.len() as u32) == (said.generation, said.senders);
+        let mut tasks = match self.generations.iter().position(is_same) {
+            Some(at) => self.generations.remove(at).1,
+            None => vec![Time::MIN; said.senders as usize],
+        };
+        let own = tasks.get_mut(said.sender as usize).ok_or(DecodeError)?;
+        *own = said.watermark.max(*own);
+        self.watermark = self.watermark.max(tasks.iter().copied().fold(Time::MAX, Time::min));
+        self.generations.push((said.generation, tasks));
+        self.generations.drain(..self.generations.len().saturating_sub(GENERATIONS));
+
+        let (passed, early): (Vec<_>, _) =
+            witnesses.into_iter().partition(|it| it.timestamp < self.watermark);
+        let count = self.waiting.partition_point(|it| it.timestamp < self.watermark);
+        let passed = self.waiting.drain(..count).chain(passed).max_by_key(|it| it.watermark);
+        early.into_iter().for_each(|it| self.add(it));
+        self.passed = passed.or(self.passed);
+        Ok(passed.map_or(Time::MIN, |it| it.watermark))
+    }
+
+    fn add(&mut self, witness: Witness) {
+        match self.waiting.binary_search_by_key(&witness.timestamp, |it| it.timestamp) {
+            Ok(at) => {
+                self.waiting[at].watermark = witness.watermark.max(self.waiting[at].watermark)
+            }
+            Err(at) => self.waiting.insert(at, witness),
+        }
+        if self.waiting.len() > MAX_WAITING_WITNESSES {
+            let gaps = self
+                .waiting
+                .array_windows()
+                .map(|[before, _, after]| after.timestamp - before.timestamp);
+            let (_, before) = gaps.zip(0..).min().expect("there are many");
+            self.waiting.remove(before + 1);
+        }
+    }
+
+    /// The stamp up to which the announcements of all shards have been taken, in a feed of this kind.
+    fn read_through(&self, feed: InputGroup) -> Stamp {
+        let stamps = self.read_to.values().copied();
+        let last = if feed.is_ordered() { stamps.max() } else { stamps.min() };
+        last.map_or(Stamp::ZERO, Stamp::previous)
+    }
+}
+
+/// An input of which the task has a partition, and whose watermark may come from the job that writes it.
+struct Followed {
+    tag: Tag,
+    feed: InputGroup,
+    inlet: usize,
+    /// Whether a job writes it now, or only did once. None if neither is known, and its tag is not read.
+    has_writer: Option<bool>,
+}
+
+pub(in crate::task) struct AnnouncementReceiver {
+    inputs: Vec<Followed>,
+    /// By the stream's space.
+    writers: Table<u32, WriterProgress>,
+}
+
+impl AnnouncementReceiver {
+    pub fn new(wiring: &PlannedJob, lanes: &[OperatorChain], inputs: &Inputs) -> Self {
+        let followed = lanes[0].graph.inlets.iter().enumerate().filter(|it| it.1.follows_writer());
+        let followed = followed.filter_map(|(inlet, it)| {
+            let tag = tag_of(&wiring.job, &it.stream);
+            let (_, feed) = inputs.partitions().find(|it| it.0.space() == tag.space())?;
+            Some(Followed { tag, feed, inlet, has_writer: None })
+        });
+        Self { inputs: followed.collect(), writers: Table::of_own_types() }
+    }
+
+    pub fn store(&self) -> SharedStore {
+        self.writers.store()
+    }
+
+    fn progress<T>(&self, space: u32, look: impl Fn(&WriterProgress) -> T) -> Option<T> {
+        let mut found = None;
+        self.writers
+            .for_each(|it, progress| _ = (it == space).then(|| found.insert(look(progress))));
+        found
+    }
+
+    /// The tags of announcements that a feed reads, each with the stamp after which it goes on.
+    pub fn starts(&self, feed: InputGroup) -> impl Iterator<Item = (Tag, Stamp)> {
+        let read = self.inputs.iter().filter(move |it| it.feed == feed && it.has_writer.is_some());
+        read.map(move |it| {
+            (it.tag, self.progress(it.tag.space(), |it| it.read_through(feed)).unwrap_or_default())
+        })
+    }
+
+    /// How far an idle timeout may take a partition's watermark. Its quiet may be an outage of the job that writes it.
+    pub fn idle_limit(&self, partition: Tag, lateness: Time) -> Time {
+        let space = partition.space();
+        let limit = |it: &WriterProgress| {
+            let lag = it.passed.map_or(lateness, |it| it.timestamp.saturating_sub(it.watermark));
+            it.watermark.saturating_sub(lag)
+        };
+        let input = self.inputs.iter().find(|it| it.tag.space() == space);
+        let written = input.filter(|it| it.has_writer != Some(false));
+        written.and_then(|_| self.progress(space, limit)).unwrap_or(Time::MAX)
+    }
+
+    /// Goes on from the parent that had read the least. Its announcements cover no row that another had yet to read.
+    /// Without an order between shards there may be no such parent, and the task reads them all again.
+    pub fn inherit<'a>(&mut self, parents: impl Iterator<Item = &'a Self> + Clone) {
+        for &Followed { tag, feed, .. } in self.inputs.iter().filter(|it| it.feed.is_ordered()) {
+            let readers = parents.clone().filter(|it| it.inputs.iter().any(|it| it.tag == tag));
+            let heard = readers.map(|it| it.progress(tag.space(), WriterProgress::clone));
+            let least = heard.min_by_key(|it| it.as_ref().map(|it| it.read_through(feed)));
+            least.flatten().into_iter().for_each(|it| self.writers.insert(&tag.space(), it));
+        }
+    }
+
+    /// Takes note of [`AssignedTasks::job_outputs`](tagline_metadata::AssignedTasks::job_outputs). Says whether
+    /// a feed has gained a tag.
+    pub fn note_job_outputs(&mut self, outputs: &BTreeMap<u32, bool>) -> bool {
+        let mut has_gained = false;
+        for input in &mut self.inputs {
+            let has_writer = outputs.get(&input.tag.space()).copied();
+            has_gained |= input.has_writer.is_none() && has_writer.is_some();
+            input.has_writer = has_writer.or(input.has_writer);
+        }
+        has_gained
+    }
+}
+
+impl Task {
+    /// Takes the announcement at the front of a feed, once all that was due before it is done. Says no if the turn
+    /// was over first.
+    pub(in crate::task) fn take_announcement(
+        &mut self,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<bool, TaskError> {
+        let (space, Slice { shard, mark, .. }) = (slice.tag.space(), slice);
+        let is_old = |it: &WriterProgress| it.read_to.get(shard) >= Some(&mark.stamp);
+        if self.writers.progress(space, is_old) == Some(true) {
+            return Ok(true);
+        } else if !self.settle_first_stage() {
+            return Ok(false);
+        }
+        let Self { writers: receiver, lanes, inputs, received, probation, .. } = self;
+        let inlet = receiver.inputs.iter().find(|it| it.tag == slice.tag).ok_or(DecodeError)?.inlet;
+        let said: Announcement = format::decode(&slice.data).map_err(|_| DecodeError)?;
+        let (graph, mut witnesses) = (&mut lanes[0].graph, Vec::new());
+        let batch = batches(&said.witnesses).next().filter(|_| graph.span.contains(mark.logged_ms));
+        for record in batch.map(|it| unpacker.records(it)).transpose()?.into_iter().flatten() {
+            let record = record?;
+            let (key, value, headers) = (record.key, record.value, record.headers());
+            let (timestamp, logged) = (record.timestamp_ms, mark.logged_ms as Time);
+            let message = Message { key, value, headers, partition: 0, offset: 0, logged };
+            let cap = WatermarkCap::new(mark, timestamp)
+                .disproved(probation.is_disproved(slice))
+                .believed(probation.is_believed(slice));
+            // A heartbeat can end only its own partition.
+            let watermark = graph.inlets[inlet].intake.peek(&message, cap).filter(|&it| it < ENDED);
+            witnesses.extend(watermark.map(|watermark| Witness { timestamp, watermark }));
+        }
+        let known = receiver.writers.get(&space).map(|it| it.clone());
+        let mut progress = known.unwrap_or_else(|| WriterProgress::new(said.lineage));
+        let watermark = progress.hear(&said, witnesses)?;
+        progress.read_to.insert(*shard, mark.stamp);
+        receiver.writers.insert(&space, progress);
+        for (&tag, &(_, input)) in inputs.roles.iter().filter(|it| it.0.space() == space) {
+            if let Input::Source { lane, inlet } = input {
+                raise_partition(received, tag, &lanes[lane].graph.inlets[inlet].clock, watermark);
+                lanes[lane].wake = Some(Duration::ZERO);
+            }
+        }
+        self.reading_lane = None;
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Has one of two tasks say its watermark. A witness gives the reader a watermark of ten times its timestamp.
+    fn say(
+        progress: &mut WriterProgress,
+        (lineage, generation, sender): (u32, u32, u32),
+        watermark: Time,
+        witness: Option<Time>,
+    ) -> Time {
+        let said = Announcement {
+            lineage,
+            generation,
+            sender,
+            senders: 2,
+            watermark,
+            witnesses: Vec::new(),
+        };
+        let witness = witness.map(|timestamp| Witness { timestamp, watermark: 10 * timestamp });
+        progress.hear(&said, Vec::from_iter(witness)).unwrap()
+    }
+
+    #[test]
+    fn a_witness_counts_once_all_tasks_of_some_generation_have_passed_it() {
+        let progress = &mut WriterProgress::new(1);
+        assert_eq!(say(progress, (1, 1, 0), 9, Some(4)), Time::MIN);
+        assert_eq!(say(progress, (1, 1, 0), 9, Some(8)), Time::MIN);
+        assert_eq!(say(progress, (1, 2, 1), 9, None), Time::MIN);
+        assert_eq!(say(progress, (1, 1, 1), 8, None), 40);
+        assert_eq!(say(progress, (1, 2, 0), 9, None), 80);
+    }
+
+    #[test]
+    fn a_removed_jobs_watermark_does_not_vouch_for_its_successor() {
+        let progress = &mut WriterProgress::new(1);
+        (0..2).for_each(|sender| _ = say(progress, (1, 1, sender), Time::MAX, None));
+        assert_eq!(say(progress, (7, 2, 0), 9, Some(8)), Time::MIN);
+        assert_eq!(say(progress, (7, 2, 1), 9, None), 80);
+    }
+
+    #[test]
+    fn few_witnesses_wait_for_a_task_that_is_behind_and_they_are_spread_evenly() {
+        let progress = &mut WriterProgress::new(1);
+        (0..1_000).for_each(|time| _ = say(progress, (1, 1, 0), time + 1, Some(time)));
+        assert!(progress.waiting.len() <= MAX_WAITING_WITNESSES);
+        assert!((4_500..5_000).contains(&say(progress, (1, 1, 1), 500, None)));
+        assert_eq!(say(progress, (1, 1, 1), 1_000, None), 9_990);
+    }
+}

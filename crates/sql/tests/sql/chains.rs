@@ -1,0 +1,145 @@
+//! Jobs that have windows over another job's output.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tagline_sql::SQL;
+use tagline_stream::{Rehearsal, Scheduler};
+
+use crate::harness::{pass_log_time, spec};
+
+const SHOPS: i64 = 12;
+const PARTITIONS: u32 = 4;
+const COUNTS: &str = "INSERT INTO seconds SELECT COUNT(*), window_start
+    FROM TUMBLE(TABLE sales, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY shop, window_start, window_end";
+const JOIN: &str = "INSERT INTO seconds SELECT 1, a.ts FROM sales a JOIN sales b ON a.shop = b.shop AND a.ts = b.ts";
+const SUMS: &str = "INSERT INTO fives SELECT SUM(n)
+    FROM TUMBLE(TABLE seconds, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_start, window_end";
+
+fn job(tasks: u32, options: &str, insert: &str) -> Rehearsal {
+    let sql = format!(
+        "CREATE TABLE sales (shop INT, s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts);
+        CREATE TABLE seconds (n BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) {options};
+        CREATE TABLE fives (n BIGINT);
+        SET 'partitions' = '{PARTITIONS}'; SET 'tasks' = '{tasks}'; {insert}"
+    );
+    Rehearsal::with(SQL, &spec(&sql)).unwrap()
+}
+
+/// Each shop has a sale in each of these seconds.
+fn sell(job: &mut Rehearsal, seconds: std::ops::Range<i64>) {
+    for (second, shop) in seconds.flat_map(|second| (0..SHOPS).map(move |shop| (second, shop))) {
+        let sale = json!({"shop": shop, "s": second}).to_string();
+        job.send_batch("sales", shop as u32 % PARTITIONS, [(None, Some(sale.as_bytes()))]);
+    }
+}
+
+/// The sums that the reader writes once it has all that the writer can give. It must reject nothing.
+#[track_caller]
+fn sums(writer: &mut Rehearsal, reader: &mut Rehearsal) -> Vec<i64> {
+    writer.run();
+    reader.receive_from(writer, "seconds");
+    assert_eq!(reader.take::<Value>("fives-rejects"), [(); 0].map(|()| Value::Null));
+    Vec::from_iter(reader.take::<Value>("fives").iter().map(|it| it["n"].as_i64().unwrap()))
+}
+
+#[test]
+fn windows_are_whole_whether_the_writers_tasks_share_partitions_or_leave_some_empty() {
+    for (insert, tasks) in [COUNTS, JOIN].into_iter().flat_map(|it| [1, 5, 8, 12].map(|n| (it, n)))
+    {
+        let (mut writer, mut reader) = (job(tasks, "", insert), job(5, "", SUMS));
+        sell(&mut writer, 0..22);
+        assert_eq!(sums(&mut writer, &mut reader), [5 * SHOPS; 4], "{tasks} tasks: {insert}");
+    }
+}
+
+#[test]
+fn windows_are_whole_through_crashes_and_rescales_of_both_jobs() {
+    for seed in 0..24 {
+        let insert = [COUNTS, JOIN][seed as usize % 2];
+        let mut writer = Scheduler::new(job(8, "", insert), seed, 30);
+        let mut reader = Scheduler::new(job(5, "", SUMS), seed, 30);
+        for round in 0..14 {
+            sell(writer.job(), 3 * round..3 * round + 3);
+            let choice = (seed + round as u64) as usize;
+            let (job, tasks) = match choice % 5 {
+                0 => (&mut writer, [12, 6, 9][choice % 3]),
+                _ => (&mut reader, [3, 6, 2][choice % 3]),
+            };
+            if choice % 5 < 2 && !job.job().is_rescaling() {
+                job.drained().rescale(tasks).unwrap();
+            }
+            for _ in 0..10 {
+                writer.run(150);
+                reader.job().receive_from(writer.job(), "seconds");
+                reader.run(60);
+            }
+        }
+        assert_eq!(sums(writer.drained(), reader.drained()), [5 * SHOPS; 8], "seed {seed}");
+    }
+}
+
+#[test]
+fn an_outage_of_the_writer_is_no_idleness() {
+    let timeout = "WITH ('scan.watermark.idle-timeout' = '2s')";
+    let (mut writer, mut reader) = (job(6, "", COUNTS), job(5, timeout, SUMS));
+    reader.set_log_time(4_000);
+    sell(&mut writer, 0..4);
+    assert_eq!(sums(&mut writer, &mut reader), [0; 0]);
+    (5..60).for_each(|second| pass_log_time(&mut reader, second * 1000));
+    sell(&mut writer, 4..12);
+    assert_eq!(sums(&mut writer, &mut reader), [5 * SHOPS; 2]);
+
+    // With that timeout, the writer's watermark closes a window that no later row does.
+    for partition in 0..PARTITIONS {
+        writer.send_batch("sales", partition, [(None, Some(&br#"{"shop":0,"s":50}"#[..]))]);
+    }
+    assert_eq!(sums(&mut writer, &mut reader), [0; 0]);
+    (0..5).for_each(|_| reader.pass_age(Duration::from_secs(1)));
+    assert_eq!(sums(&mut writer, &mut reader), [2 * SHOPS]);
+}
+
+#[test]
+fn records_of_clients_move_the_watermark_before_and_after_those_of_a_job() {
+    let (mut writer, mut reader) = (job(6, "", COUNTS), job(5, "", SUMS));
+    let produce = |reader: &mut Rehearsal, second: u32| {
+        let row = format!(r#"{{"n":1,"ts":"1970-01-01 00:00:{second:02}"}}"#);
+        (0..PARTITIONS)
+            .for_each(|it| reader.send_batch("seconds", it, [(None, Some(row.as_bytes()))]));
+    };
+    [0, 5].into_iter().for_each(|second| produce(&mut reader, second));
+    assert_eq!(sums(&mut writer, &mut reader), [4]);
+    sell(&mut writer, 5..13);
+    assert_eq!(sums(&mut writer, &mut reader), [4 + 5 * SHOPS]);
+    produce(&mut reader, 15);
+    assert_eq!(sums(&mut writer, &mut reader), [2 * SHOPS]);
+}
+
+#[test]
+fn nothing_is_announced_until_the_upgrade_is_finished_and_then_stuck_windows_close() {
+    let [mut writer, mut reader] = [(6, COUNTS), (5, SUMS)].map(|(tasks, insert)| {
+        let mut job = job(tasks, "", insert);
+        job.restart_with_format(21);
+        job
+    });
+    sell(&mut writer, 0..12);
+    writer.run();
+    let is_marked =
+        |data: &[u8]| tagline_batch::Batch::parse(data).is_ok_and(|it| it.is_announced());
+    assert!(!writer.stored().any(|it| it.tag.is_announcements() || is_marked(&it.data)));
+    assert_eq!(sums(&mut writer, &mut reader), [0; 0]);
+    [&mut writer, &mut reader].into_iter().for_each(|job| job.restart_with_format(22));
+    sell(&mut writer, 12..13);
+    assert_eq!(sums(&mut writer, &mut reader), [5 * SHOPS; 2]);
+}
+
+#[test]
+#[should_panic(expected = "punctual rows were rejected")]
+fn known_issue_a_job_without_event_time_makes_the_next_jobs_rows_late() {
+    let distinct = "INSERT INTO seconds SELECT 1, ts FROM (SELECT DISTINCT shop, ts FROM sales)";
+    let (mut writer, mut reader) = (job(12, "", distinct), job(5, "", SUMS));
+    sell(&mut writer, 0..22);
+    writer.run();
+    reader.receive_from(&mut writer, "seconds");
+    assert!(reader.take_records("fives-rejects").is_empty(), "punctual rows were rejected");
+}

@@ -1,0 +1,59 @@
+# Event time from one job to the next
+
+## The problem
+
+A job judged its input's time by the records of each partition. That is right for a producer that writes a partition in order. A job that writes after a shuffle does not.
+
+- With more tasks than partitions, two tasks share one. After an outage each writes its backlog in turn, so the second backlog is behind the partition's watermark.
+  In a stress test, one SQL job counted 200 shops' sales for each second, and a second added those up for each five seconds, with a delay of 5 s. The first had 12 tasks for 4 partitions, and its workers were dead for 20 s.
+  Windows that should have counted 1,000 counted as few as 485, and about 1,400 punctual rows were rejected as late. It broke in 3 of 3 runs, and held without the outage or with 8 tasks.
+- With fewer tasks, some partitions get no record. After a rescale from 8 tasks to 6, the second job closed no window in 40 s, in 3 of 3 runs. A refusal at the reader's start did not cover a later rescale, a Rust job, or a task that has no key.
+- The advised idle timeout made it worse: an outage of the writer that outlasts the timeout makes its whole backlog late.
+
+## Options
+
+None of those that were turned down was built. The reasons are arguments, and not measurements.
+
+**What the reader learns.**
+
+| option | verdict |
+| --- | --- |
+| Refuse such layouts and rescales | It misses tasks without keys, and forbids sizes that the writer needs. |
+| The writer's watermark, as the reader's own | This was the first idea. It is wrong for the usual reader, which takes `window_start`: with windows of an hour, rows an hour behind the watermark are still to come. |
+| The same, less the distance that the last row had between the two times | It closes windows without a later row, but is a guess. If the writer is timed by the log and the reader by the event, a pause of the producers makes rows late. |
+| The reader's own guess, capped by the writer's watermark | It cures shared partitions and not empty ones, for which the reader has no row to guess from. |
+| **The writer's watermark, with sample rows** | Chosen. The reader decodes each *witness* with its own decoder, and counts it once all writing tasks have passed its timestamp. It needs to know nothing of columns. |
+
+**How it travels.**
+
+| option | verdict |
+| --- | --- |
+| In the batches' headers | An empty partition has no batch. |
+| As empty batches in each partition | Every Kafka fetch, sink, backup and cleaner would meet slices without offsets. |
+| A tag beside each partition | It must move with the partition, and a task without rows has no witness to give. |
+| **One shared tag for each stream** | Chosen. Its slices are in the writer's markers, so they never overtake their rows, and are lost or restored with them. |
+
+A batch of an announcing job is marked in its base offset, which the checksum does not cover and every fetch overwrites. So each batch says for itself whether it moves a watermark.
+Records of clients, and those that were written before format 22, count as they always did, whenever the reader comes to them.
+
+The controller tells workers which inputs are outputs of jobs. Reading the tag for every input would have made each ordered read wait for one more shard.
+
+## What it promises
+
+A row that the writer had on time is on time for the reader, if the reader's lateness would do for the stream sorted by timestamp. The reader's watermark is then the same in all partitions.
+As with any stream, a window closes only with a later row, or by an idle timeout. That timeout now stops at the writer's watermark, less the distance of the last witness. That distance is a guess, but it can only hold a window longer.
+
+## What it leaves
+
+Only a job that waits for its watermark after a shuffle announces one. For any other, such as billing's ledger or a `DISTINCT`, a quiet input partition is harmless today, and would have stopped its readers' windows.
+Many of those have no event time at all. Their readers still go by partitions, so the SQL refusal stays for them: [the entry](bugs/job-without-event-time-reorders-its-output.md) has what was considered.
+
+## Wrong guesses
+
+- One witness for each marker, its latest row, seemed enough. A join that works off a backlog in one marker writes its latest row at its watermark, so no witness was ever passed. An announcement now has the latest row below the watermark, and up to 31 above it.
+- Dropping every other waiting witness thins the oldest ones again and again. The one that is closest to its neighbours goes instead.
+- A worker gave an idle task no turn when it learnt that its input had a writer, so a task with empty partitions never read the tag. The simulator found that in 2 of its first 400 seeds.
+
+## Tests
+
+`sql/tests/sql/chains.rs` chains two rehearsals through layouts, crashes, rescales of both jobs, an idle timeout, clients' records and the end of an upgrade. `simulate chain` runs two Rust jobs under the log's faults, with moves and rescales.
