@@ -139,7 +139,7 @@ def prepare(cluster, options):
             time.sleep(3)
             if not options.rough_start:
                 return start_job()
-            start_roughly(cluster, Faults(cluster, history, options.seed), words)
+            start_roughly(cluster, Faults(cluster, history, options.seed), words + [f"--take-over={name}" for name in OUTPUTS])
             history.widths.update(cluster.widths())
 
     if not options.topics_first and not options.rough_start:

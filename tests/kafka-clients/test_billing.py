@@ -120,7 +120,8 @@ class Billing(unittest.TestCase):
         write()
         self.assertEqual(producer.flush(PATIENCE_S), 0)
         read_and_commit()
-        start = subprocess.Popen([cluster.executable, *f"job start billing --partitions 6 --cluster {cluster.addresses[0]}".split()])
+        consents = [f"--take-over={name}" for name in OUTPUTS]
+        start = subprocess.Popen([cluster.executable, *f"job start billing --partitions 6 --cluster {cluster.addresses[0]}".split(), *consents])
         while start.poll() is None:
             write()
         self.assertEqual((start.returncode, producer.flush(PATIENCE_S)), (0, 0))
