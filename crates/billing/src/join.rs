@@ -291,11 +291,13 @@ impl<V: Version> Process for Join<V> {
 
     fn prefetch(&mut self, id: &Id, event: &Self::In) {
         let (key, latest_repeat) = (pack(id), self.latest_repeat());
-        self.held.prefetch(&key);
+        let is_here = self.held.try_prefetch(&key);
         if let Some(charges) = &mut self.charges {
-            let is_click = matches!(event, Either::Right(_));
-            charges.prefetch_if(&key, |ts| {
-                is_click || ts <= latest_repeat || self.waiting.has_any(id)
+            charges.prefetch_if(&key, |ts| match event {
+                Either::Left(_) => ts <= latest_repeat || self.waiting.has_any(id),
+                Either::Right(_) => {
+                    is_here && self.held.get_held(&key).is_some_and(|it| !it.0.charged)
+                }
             });
         }
     }

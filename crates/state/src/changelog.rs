@@ -94,6 +94,8 @@ pub struct Changelog {
     needed_from: u64,
     /// Each store's, as of its last delta or the last review. Empty before the first commit.
     needs: Vec<Needs>,
+    /// The live blocks of the largest arena that is fetched on demand, as of the last review.
+    most_blocks: u64,
     /// How many commits there have been since the last review, and the bytes of their changes.
     unreviewed: (usize, usize),
     /// Set at first, and while renewals are behind.
@@ -137,6 +139,7 @@ impl Changelog {
             sizes,
             needed_from: 0,
             needs: Vec::new(),
+            most_blocks: 0,
             unreviewed: (0, 0),
             is_review_due: true,
             replay_start: (0, None),
@@ -279,13 +282,18 @@ impl Changelog {
         self.unreviewed = if is_review { (0, 0) } else { (commits, bytes) };
         if is_review {
             self.needs.resize(self.stores.len(), Needs::default());
+            let on_demand = self.arenas().filter(|arena| arena.is_on_demand);
+            self.most_blocks = on_demand.map(|arena| arena.live_blocks()).max().unwrap_or(0);
             self.is_review_due = !self.renew(place, 2 * bytes + commits * BASE_RENEWAL_BYTES);
         }
         let (mut oldest, mut recent) = (place, place);
         for (index, store) in self.stores.iter().enumerate() {
             if is_review || self.changed.has(index) {
                 let mut store = store.borrow_mut();
-                store.as_arena().into_iter().for_each(|arena| arena.prepare_commit(place));
+                store
+                    .as_arena()
+                    .into_iter()
+                    .for_each(|arena| arena.prepare_commit(place, self.most_blocks));
                 if store.pending_bytes() > 0 {
                     self.scratch.clear();
                     store.write_delta(place, &mut self.scratch);

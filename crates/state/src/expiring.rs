@@ -100,8 +100,16 @@ impl<K: Data, V: Data> Expiring<K, V> {
     where
         Q: Lookup<K> + ?Sized,
     {
+        self.try_prefetch(key);
+    }
+
+    /// The same, and says whether the key can be read at once. Its value may then decide what else is announced.
+    pub fn try_prefetch<Q>(&mut self, key: &Q) -> bool
+    where
+        Q: Lookup<K> + ?Sized,
+    {
         self.encode_key(key);
-        self.arena.borrow_mut().prefetch(&self.key);
+        self.arena.borrow_mut().prefetch(&self.key)
     }
 
     /// The key's value and expiry, unless the time of what is being handled is above that expiry, or

@@ -20,6 +20,8 @@ use crate::encoding::{DecodeError, Time, put, take};
 const LIST_LENGTH: u64 = 128;
 /// An index is logged anyway once this many times the usual bytes of one's blocks have gone by.
 const MAX_GAP: u64 = 8;
+/// The same for a store beside a larger one, in that one's usual bytes. It must not lengthen a takeover's replay.
+const MAX_GAP_BESIDE_LARGER: u64 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct SealedIndex<'a> {
@@ -131,8 +133,13 @@ impl BlockStore {
             .or(self.floor_place())
     }
 
-    /// Decides whether the commit at `place` gets an index.
-    pub(super) fn plan_seal(&mut self, place: u64) {
+    pub(crate) fn live_blocks(&self) -> u64 {
+        self.ring.live().end - self.ring.live().start
+    }
+
+    /// Decides whether the commit at `place` gets an index. The task's largest store that is fetched on demand has
+    /// `most_blocks`.
+    pub(super) fn plan_seal(&mut self, place: u64, most_blocks: u64) {
         let (live, sizes) = (self.ring.live(), self.ring.memory.sizes());
         if let Some(end) = self.seals.demanded.take() {
             self.seals.planned = Some(self.seals.unsealed.partition_point(|it| it.0 < end));
@@ -144,9 +151,14 @@ impl BlockStore {
         let closed_end = live.end - u64::from(self.open.is_some());
         let end = closed_end.min(self.unlogged.first_unsaved().unwrap_or(u64::MAX));
         let ready = self.seals.unsealed.front().map_or(0, |(first, _)| end.saturating_sub(*first));
-        let usual = (sizes.index_blocks as u64).max((live.end - live.start) / LIST_LENGTH);
+        let usual_for = |blocks| (sizes.index_blocks as u64).max(blocks / LIST_LENGTH);
+        let usual = usual_for(self.live_blocks());
+        let most_gap = match self.is_on_demand && self.live_blocks() < most_blocks {
+            true => MAX_GAP_BESIDE_LARGER * usual_for(most_blocks),
+            false => MAX_GAP * usual,
+        };
         let gap = place.saturating_sub(recent_from);
-        let is_overdue = gap > MAX_GAP * usual * sizes.block_bytes as u64;
+        let is_overdue = gap > most_gap * sizes.block_bytes as u64;
         if ready >= usual || is_overdue && (ready > 0 || self.seals.unsealed.is_empty()) {
             self.seals.planned = Some(ready.min(4 * usual) as usize);
             self.unlogged.note_news(true);
