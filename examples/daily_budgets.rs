@@ -15,7 +15,7 @@
 use std::process::ExitCode;
 
 use serde::{Deserialize, Serialize};
-use tagline_billing::billing_with;
+use tagline_billing::billing_3_with;
 use tagline_stream::{Definition, Id, Job, Out, Sink, Source, Time};
 
 const DAILY_BUDGETS: Definition = Definition::new("billing", billing).version(4);
@@ -71,7 +71,7 @@ impl Day {
 }
 
 fn billing(job: &mut Job) {
-    let charges = billing_with(job, |click| {
+    let charges = billing_3_with(job, |click| {
         (click.advertiser.clone(), Entry::Charge { amount: click.amount, ts: click.ts })
     });
     job.read(Source::json("daily-budgets"))

@@ -36,10 +36,10 @@ pub use outcomes::Billable;
 
 /// The job, for a worker to run.
 pub const BILLING: Definition =
-    Definition::new("billing", |job| _ = billing_with(job, |_| ())).version(3).from_format(22);
+    Definition::new("billing", |job| _ = billing_3_with(job, |_| ())).version(3).from_format(22);
 /// The version of release 0.5.0, which a job runs until `tagline job upgrade`.
 pub const BILLING_2: Definition =
-    Definition::new("billing", |job| _ = billing_2_with(job, |_| ())).version(2);
+    Definition::new("billing", |job| _ = billing_with(job, |_| ())).version(2);
 
 const MINUTE: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -49,15 +49,16 @@ const DROPPED_STATES: [&str; 4] =
 
 /// All of billing, for a later version to add to. Gives a stream of what `derive` takes from each click that
 /// is charged.
-pub fn billing_with<T: 'static>(
+pub fn billing_3_with<T: 'static>(
     job: &mut Job,
     derive: impl Fn(&Billable) -> T + 'static,
 ) -> Stream<T> {
     define::<Version3, T>(job, derive)
 }
 
-/// The same as release 0.5.0 had it, for a program that must go on running what it built on that.
-pub fn billing_2_with<T: 'static>(
+/// The same with the rules of version 2, which remembers no charges. A program that was built on this keeps its
+/// state and its fingerprint. To get version 3's rules, it calls [`billing_3_with`] under a higher version number.
+pub fn billing_with<T: 'static>(
     job: &mut Job,
     derive: impl Fn(&Billable) -> T + 'static,
 ) -> Stream<T> {

@@ -75,6 +75,18 @@ impl Definition {
         definitions.iter().filter(|it| it.least_format <= format).copied().collect()
     }
 
+    /// Those of `definitions` that are not built-in versions with the number of a job's `code`. A user's own version of
+    /// a built-in job may have had that number first, and must not be taken for it.
+    #[doc(hidden)]
+    pub fn without_namesakes(definitions: &[Self], code: &CodeVersion) -> Vec<Self> {
+        let is_namesake = |it: &&Self| {
+            it.least_format > 0
+                && (it.kind, it.version) == (&code.kind, code.version)
+                && it.code() != *code
+        };
+        definitions.iter().filter(|it| !is_namesake(it)).copied().collect()
+    }
+
     /// Its name.
     pub fn kind(&self) -> &'static str {
         self.kind

@@ -97,6 +97,7 @@ impl RescaleArgs {
         if job.plan.connector.is_some() {
             catalog.check_rescalable(job)?;
         }
+        let definitions = &Definition::without_namesakes(definitions, code);
         let definition = Definition::find(definitions, &code.kind, Some(code.version));
         let definition = definition.with_context(|| {
             format!("this program does not have {code}; use `rescale {name}` of one that does")

@@ -145,13 +145,14 @@ impl StartArgs {
         catalog: &Catalog,
     ) -> anyhow::Result<(Definition, JobSpec, Graph)> {
         let Self { kind, partitions, tasks, standbys, params, reprocess, .. } = self.clone();
-        let definitions = &Definition::usable(definitions, catalog.format());
+        let earlier = catalog.job(name).map(|job| job.plan.clone()).unwrap_or_default();
+        let definitions = Definition::usable(definitions, catalog.format());
+        let definitions = &Definition::without_namesakes(&definitions, &earlier.release.code);
         let newest = Definition::find(definitions, &kind, None).with_context(|| {
             let kinds: BTreeSet<_> = definitions.iter().map(Definition::kind).collect();
             let kinds = Vec::from_iter(kinds).join(", ");
             format!("this program has no job of the kind {kind}; it has {kinds}")
         })?;
-        let earlier = catalog.job(name).map(|job| job.plan.clone()).unwrap_or_default();
         let version = Some(earlier.release.code.version);
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let standbys = standbys.unwrap_or(earlier.standbys);

@@ -47,6 +47,7 @@ impl StateArgs {
         };
         anyhow::ensure!(job.plan.connector.is_none(), "{name} is a sink, and has no state");
         let code = &job.plan.release.code;
+        let definitions = &Definition::without_namesakes(definitions, code);
         let find = |version| Definition::find(definitions, &code.kind, version);
         let definition = find(Some(code.version)).or_else(|| find(None));
         // A node has only tables. That is enough if no more is wanted, or this program could read no more.

@@ -101,6 +101,7 @@ impl UpgradeArgs {
         format: u32,
     ) -> anyhow::Result<Definition> {
         let (name, code) = (&self.job.name, &job.plan.release.code);
+        let definitions = &Definition::without_namesakes(definitions, code);
         let find = |definitions: &[_]| Definition::find(definitions, &code.kind, self.to);
         let definition = find(&Definition::usable(definitions, format)).with_context(|| {
             if let Some(later) = find(definitions) {

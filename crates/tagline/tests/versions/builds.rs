@@ -5,6 +5,8 @@ use tagline_stream::{Definition, Job, Out, Sink, Source};
 
 pub fn definition(build: &str) -> Definition {
     match build {
+        "billing-2" => tagline_billing::BILLING_2,
+        "billing-3" => Definition::new("billing", billing_of_last_release).version(3),
         "billing-4" => tagline_billing::BILLING.version(4),
         "billing-5" => Definition::new("billing", billing_with_counts).version(5),
         "sums-1" => Definition::new("sums", |job| sums::<Sum>(job, "first")),
@@ -17,9 +19,14 @@ pub fn definition(build: &str) -> Definition {
     }
 }
 
+/// A user's own version, whose number the built-in job has since been given too.
+fn billing_of_last_release(job: &mut Job) {
+    _ = tagline_billing::billing_with(job, |_| ());
+}
+
 /// Also numbers each advertiser's charges and `notes` together, behind a shuffle of their own.
 fn billing_with_counts(job: &mut Job) {
-    tagline_billing::billing_with(job, |click| click.advertiser.to_string())
+    tagline_billing::billing_3_with(job, |click| click.advertiser.to_string())
         .merge(job.read(Source::json("notes")))
         .key_by(String::clone)
         .scan("counts", |count: &mut u64, advertiser, out| {

@@ -27,6 +27,7 @@ fn main() -> ExitCode {
         scope.spawn(new_code_goes_on_from_the_old_state_and_code_that_cannot_never_runs);
     });
     another_versions_program_finds_a_key_that_is_in_no_table();
+    a_users_version_3_is_not_taken_for_the_built_in_one_and_version_2_is_asked_to_upgrade();
     ExitCode::SUCCESS
 }
 
@@ -187,4 +188,22 @@ fn another_versions_program_finds_a_key_that_is_in_no_table() {
     fleet.tagline(&format!("stream write impressions {impression}"));
     let is_found = |_: &_| fleet.tagline("job state billing --key i").contains("impressions[");
     fleet.0.cli().wait_until("the impression is shown", PATIENCE, is_found).unwrap();
+}
+
+fn a_users_version_3_is_not_taken_for_the_built_in_one_and_version_2_is_asked_to_upgrade() {
+    const NOTE: &str = "run `tagline job upgrade billing`";
+    let mut fleet = Fleet::new(1);
+    fleet.run("billing-2", "start billing --tasks 2").unwrap();
+    assert!(fleet.tagline("status").contains(NOTE));
+
+    let own = fleet.add_worker("billing-3");
+    fleet.run("billing-3", "upgrade billing").unwrap();
+    assert_eq!(fleet.tasks_on(own), 2);
+    assert!(!fleet.tagline("status").contains(NOTE));
+    let refusal = fleet.0.cli().run(&["job", "upgrade", "billing"]).unwrap_err().to_string();
+    assert!(refusal.contains("billing is at version 3, and this program has only 2"), "{refusal}");
+
+    fleet.tagline("job upgrade billing --to 2");
+    assert!(fleet.tagline("job upgrade billing").contains("run billing version 3"));
+    assert!(!fleet.tagline("status").contains(NOTE));
 }
