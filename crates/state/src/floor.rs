@@ -8,6 +8,7 @@
 //! in a small table. A period starts as a single birth, and is merged with its neighbours as it gets older. Its length
 //! thus follows the age of its entries, and suits any grace that the job is given later.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -62,6 +63,16 @@ impl Floor {
             next_expiry: Time::MIN,
             last_offer: None,
             delay: 0,
+        }
+    }
+
+    /// Has a rescale's new task take on all of its parents' offers, since they name no keys. Each argument is a
+    /// `RefCell` of a floor.
+    pub fn inherit<'a>(own: &'a dyn Any, parents: &[&'a dyn Any]) {
+        let floor = |it| <dyn Any>::downcast_ref::<RefCell<Self>>(it).expect("it is a floor");
+        let mut own = floor(own).borrow_mut();
+        for &parent in parents {
+            floor(parent).borrow().offers.for_each(|key, &offer| own.add(key, offer));
         }
     }
 

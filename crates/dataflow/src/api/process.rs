@@ -231,7 +231,14 @@ impl<K: Key> State<K> {
         let mut arena = BlockStore::new();
         arena.hold_for(self.graph.borrow().horizon.clone(), 0, ExpireBy::Floor);
         let arena = self.add_arena::<Q, Vec<Time>>(name, arena);
-        Once::new(self.add_floor(name, arena))
+        let times = self.add_floor(name, arena);
+        let floor = self.floors.last().expect("it was just added").clone();
+        let inherit = Division::InSteps(floor, |own, parents, _| {
+            Floor::inherit(own, parents);
+            true
+        });
+        self.graph.borrow_mut().divide_last(inherit);
+        Once::new(times)
     }
 
     fn add_floor<Q: Data, V: Data>(

@@ -134,13 +134,17 @@ impl Clocks {
         self.expire_by == ExpireBy::Floor && self.cutoff.expiry > Cutoff::FIRST.expiry
     }
 
-    /// Takes on readings that let nothing go which any of `others` holds.
+    /// Takes on readings that let nothing go which any of `others` holds. A floor must instead cover all that any has
+    /// let go.
     pub fn follow_slowest<'a>(&mut self, others: impl Iterator<Item = &'a Self> + Clone) {
         let Some(slowest) = others.clone().min_by_key(|it| it.watermark) else { return };
         (self.watermark, self.cutoff) = (slowest.watermark, slowest.cutoff);
         (self.samples, self.logs_samples) = (slowest.samples.clone(), true);
         for Cutoff { expiry, born } in others.map(|it| it.cutoff) {
-            self.cutoff.expiry = self.cutoff.expiry.min(expiry);
+            self.cutoff.expiry = match self.expire_by {
+                ExpireBy::Watermark => self.cutoff.expiry.min(expiry),
+                ExpireBy::Floor => self.cutoff.expiry.max(expiry),
+            };
             self.cutoff.born = self.cutoff.born.min(born);
         }
     }
