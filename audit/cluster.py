@@ -3,30 +3,22 @@
 import contextlib
 import json
 import os
-import random
 import signal
-import socket
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/harness"))
+import launcher
+from launcher import Hang, Up, free_ports, running
+
 PASSWORD = "correct horse battery staple"
-PORT_BLOCK = 24
-_CLAIMS = []  # sockets whose names tell other audits on this machine which ports are taken
-
-
-class Hang(Exception):
-    """Something that should happen by itself did not."""
 
 
 def wait_for(what, condition, seconds=90):
-    deadline = time.time() + seconds
-    while not (result := condition()):
-        if time.time() > deadline:
-            raise Hang(f"waited {seconds} s for {what}")
-        time.sleep(0.1)
-    return result
+    return launcher.wait_for(what, condition, seconds)
 
 
 def visible_ring(folder: Path) -> Path:
@@ -34,28 +26,6 @@ def visible_ring(folder: Path) -> Path:
     source, library = Path(__file__).resolve().parents[1] / "crates/testbed/src/chaos/visible_ring.c", folder.with_suffix(".ring.so")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
     return library
-
-
-def free_ports(count=PORT_BLOCK):
-    """The first of some free ports, below the range that outgoing connections take theirs from. AUDIT_PORTS may name another range."""
-    low, high = map(int, os.environ.get("AUDIT_PORTS", "12000-29999").split("-"))
-    while True:
-        first = random.SystemRandom().randrange(low + -low % PORT_BLOCK, high - count, PORT_BLOCK)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
-            for block in range(first - first % 16, first + count, 16):  # The same claims as in tests/ports.py, whose suites run beside this.
-                claims.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("", block))
-            for port in range(first, first + count):
-                with socket.socket() as probe:  # It must not listen: a child that another thread spawns holds a copy until its exec.
-                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    probe.bind(("127.0.0.1", port))
-            _CLAIMS.append(claims.pop_all())
-            return first
-
-
-def running(pid):
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
-    return False
 
 
 class Cluster:
@@ -95,52 +65,30 @@ class Cluster:
         return wait_for("status to answer", ask)
 
 
-class LocalCluster(Cluster):
-    """`tagline up`. Signals go only to it and to its children."""
+class LocalCluster(Cluster, Up):
+    """`tagline up`, and the faults that can be done to its processes."""
 
     def __init__(self, program, folder, options=(), nodes=3, network=None, environment=()):
-        self.folder, self.port, self.nodes, self.network = folder, free_ports(max(PORT_BLOCK, nodes + 16)), nodes, network
-        self.ever_seen, self.environment = set(), dict(environment)
+        Up.__init__(self, program, folder, ["--log-nodes", str(nodes), *options], free_ports(max(24, nodes + 16)), environment)
+        self.nodes, self.network, self.ever_seen = nodes, network, set()
         self.environment["LD_PRELOAD"] = ":".join(filter(None, [str(visible_ring(folder)), self.environment.get("LD_PRELOAD")]))
         self.faults_landed = 0  # signals that reached a process, and other faults that are known to have had an effect
-        self.options = ["--log-nodes", str(nodes), *options]
         if network:
             self.options += ["--advertise-port", str(network.relay(self.port, nodes))]
-        super().__init__(program, ",".join(f"127.0.0.1:{self.port + n}" for n in range(nodes)))
+        Cluster.__init__(self, program, ",".join(f"127.0.0.1:{self.port + n}" for n in range(nodes)))
         self.start()
 
     def start(self):
-        log = self.folder.with_suffix(".log")
-        with log.open("a") as out:
-            start = out.tell()
-            line = [self.program, "up", "--dir", self.folder, "--port", str(self.port), *self.options]
-            self.up = subprocess.Popen(line, stdout=out, stderr=out, start_new_session=True, env=os.environ | self.environment)
-
-        def ready():
-            if self.up.poll() is not None:
-                raise Hang(f"`up` exited: {log.read_text()[start:]}")
-            return any(line.startswith(b"ready") for line in log.read_bytes()[start:].splitlines())
-
-        wait_for("`up` to be ready", ready)
+        super().start()
         self.children()  # to note their names
 
     def stop(self, how=signal.SIGINT):
-        children = self.children()
-        self.up.send_signal(how)
-        self.up.wait(60)
-        self.faults_landed += bool(children)
-        wait_for("the children of `up` to end", lambda: not any(map(running, children.values())), 30)
+        had_children = bool(self.children())
+        super().stop(how)
+        self.faults_landed += had_children
 
     def children(self):
-        """The pid of each process, by the name of its folder."""
-        found = {}
-        for threads in Path(f"/proc/{self.up.pid}/task").glob("*/children"):
-            with contextlib.suppress(OSError):
-                for pid in threads.read_text().split():
-                    with contextlib.suppress(OSError, ValueError):
-                        words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                        if words[1:2] != ["up"]:
-                            found[Path(words[words.index("--dir") + 1]).name] = int(pid)
+        found = super().children()
         self.ever_seen.update(found)
         return found
 
@@ -196,12 +144,9 @@ class LocalCluster(Cluster):
     @contextlib.contextmanager
     def dead(self, *names):
         """Kills processes, and keeps `up` from restarting them meanwhile."""
-        self.up.send_signal(signal.SIGSTOP)
-        try:
+        with self.held():
             self.signal(names, signal.SIGKILL)
             yield
-        finally:
-            self.up.send_signal(signal.SIGCONT)
 
     def heal(self):
         """Waits until every node runs, every replica has caught up and every task is at work."""

@@ -1,78 +1,40 @@
 """What the cases about sinks share: a Postgres server of their own, and a cluster that copies streams into it."""
-import contextlib
 import json
-import os
-import pathlib
-import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from typing import Any
 
 from harness import Producer, Site, eventually, no_scene
+from postgres_launcher import ACCOUNT, PROGRAMS, PostgresServer
 
-PROGRAMS = max(pathlib.Path("/usr/lib/postgresql").glob("*/bin/initdb"), default=None) or no_scene("Postgres is not installed")
-PROGRAMS = PROGRAMS.parent
-ACCOUNT = "postgres" if os.geteuid() == 0 else None
+__all__ = ["ACCOUNT", "IS_CONTROL", "PROGRAMS", "Postgres", "SinkSite"]
+
+PROGRAMS.exists() or no_scene("Postgres is not installed")
 IS_CONTROL = sys.argv[1:] == ["control"]
 
 
-class Postgres:
+class Postgres(PostgresServer):
     """A server on loopback with the database `ads`. Its owner `sink` is no superuser. With `follows`, it is that server's replica."""
 
     def __init__(self, port: int, settings: Any = "", follows: Any = None) -> None:
-        self.paused: list
-        self.port, self.folder, self.paused = port, pathlib.Path(tempfile.mkdtemp(prefix="postgres-")), []
-        if ACCOUNT:
-            shutil.chown(self.folder, ACCOUNT)
+        super().__init__(port)
         if follows:
             self.run(PROGRAMS / "pg_basebackup", "-h", "127.0.0.1", "-p", follows.port, "-U", "admin", "-D", "data", "-R", "-c", "fast", "-N")
         else:
-            self.run(PROGRAMS / "initdb", "-D", "data", "-U", "admin", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
-        with (self.folder / "data/postgresql.conf").open("a") as file:
-            file.write(f"port={port}\nlisten_addresses='127.0.0.1'\nunix_socket_directories=''\ntimezone='UTC'\n{settings}\n")
+            self.make_files()
+        self.configure("timezone='UTC'", settings)
         self.start()
         if not follows:
             self.sql("CREATE USER sink", "admin", "postgres")
             self.sql("CREATE DATABASE ads OWNER sink", "admin", "postgres")
 
-    def __enter__(self) -> Any:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.resume()
-        self.crash()
-        shutil.rmtree(self.folder, ignore_errors=True)
-
-    def run(self, *command: Any, may_fail: bool = False) -> None:
-        done = subprocess.run(list(map(str, command)), cwd=self.folder, user=ACCOUNT, capture_output=True, text=True, check=False)
-        if done.returncode and not may_fail:
-            no_scene(f"{command[0]}: {done.stderr.strip()}")
-
-    def start(self) -> None:
-        self.run(PROGRAMS / "pg_ctl", "start", "-D", "data", "-l", "log")
-
-    def crash(self) -> None:
-        self.run(PROGRAMS / "pg_ctl", "stop", "-D", "data", "-m", "immediate", may_fail=True)
+    def fail(self, why: str) -> None:
+        no_scene(why)
 
     def promote(self) -> None:
         self.run(PROGRAMS / "pg_ctl", "promote", "-D", "data")
-
-    def pause(self) -> None:
-        """Freezes all of its processes. The kernel still accepts connections for it."""
-        first = int((self.folder / "data/postmaster.pid").read_text().split()[0])
-        os.kill(first, signal.SIGSTOP)
-        self.paused = [first, *map(int, subprocess.run(["ps", "-o", "pid=", "--ppid", str(first)], capture_output=True, check=False).stdout.split())]
-        for process in self.paused:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(process, signal.SIGSTOP)
-
-    def resume(self) -> None:
-        while self.paused:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(self.paused.pop(), signal.SIGCONT)
 
     def url(self, user: str = "sink") -> Any:
         return f"postgres://{user}@127.0.0.1:{self.port}/ads"

@@ -16,8 +16,8 @@ from pathlib import Path
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
-sys.path.append(str(Path(__file__).resolve().parents[1]))
-from ports import free_ports
+sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
+from launcher import Up
 
 TAGLINE = os.environ["TAGLINE"]
 ATTACKS = [
@@ -34,11 +34,10 @@ class Console(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         folder = cls.enterClassContext(tempfile.TemporaryDirectory())
-        shape = f"--port {free_ports(7)} --shards 2 --workers 4 --no-restart".split()
-        up = subprocess.Popen([TAGLINE, "up", "--dir", folder, *shape], stdout=subprocess.PIPE, text=True)
-        cls.addClassCleanup(up.wait)
-        cls.addClassCleanup(up.terminate)
-        cls.address, cls.url = re.match(r"ready (\S+) .* console at (\S+)", up.stdout.readline()).groups()
+        up = Up(TAGLINE, Path(folder, "cluster"), "--shards 2 --workers 4 --no-restart".split())
+        up.start()
+        cls.addClassCleanup(up.kill)
+        cls.address, cls.url = re.search(r"^ready (\S+) .* console at (\S+)", up.output, re.MULTILINE).groups()
         cls.tagline("job", "start", "billing", "--tasks", "400")
         chromium = shutil.which(os.environ.get("CHROMIUM", "chromium"))
         playwright = cls.enterClassContext(sync_playwright())

@@ -19,6 +19,9 @@ from typing import Any
 from confluent_kafka import Consumer, Producer, TopicPartition
 from playwright.sync_api import expect, sync_playwright
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
+from launcher import Up
+
 ROOT = Path(__file__).resolve().parents[2]
 TAGLINE = os.environ["TAGLINE"]
 GROUP = 'readers <b>"of"</b> orders'
@@ -28,9 +31,10 @@ class Consumption(unittest.TestCase):
     def setUp(self) -> None:
         """Two partitions have ten records each, and a group has read three of one and four of the other."""
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.port = int(subprocess.check_output([sys.executable, ROOT / "tests/ports.py", "5"]))
-        up = self.start(TAGLINE, "up", "--dir", f"{self.folder}/cluster", "--port", str(self.port), "--shards", "2", "--workers", "1")
-        self.assertRegex(up.stdout.readline(), "^ready")
+        up = Up(TAGLINE, self.folder / "cluster", ["--shards", "2", "--workers", "1"])
+        up.start()
+        self.addCleanup(up.kill)
+        self.port = up.port
         self.address = f"127.0.0.1:{self.port}"
         self.tagline("stream", "create", "orders", "--partitions", "2")
         producer = Producer({"bootstrap.servers": self.address, "enable.idempotence": True})

@@ -4,29 +4,17 @@ import contextlib
 import json
 import os
 import shutil
-import signal
 import subprocess
-import sys
 import tempfile
-import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from launcher import Up, free_ports, wait_for
+
+__all__ = ["ROOT", "TAGLINE", "Cluster", "free_ports", "wait_for"]
+
 ROOT = Path(__file__).resolve().parents[2]
 TAGLINE = os.environ.get("TAGLINE", str(ROOT / "target/debug/tagline"))
-
-
-def free_ports(count: int) -> int:
-    return int(subprocess.check_output([sys.executable, ROOT / "tests/ports.py", str(count)]))
-
-
-def wait_for(what: str, condition: Callable[[], Any], seconds: float = 60) -> Any:
-    deadline = time.monotonic() + seconds
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"timed out waiting for {what}"
-        time.sleep(0.1)
-    return value
 
 
 class Cluster:
@@ -34,15 +22,13 @@ class Cluster:
 
     def __init__(self, *options: str, backup: Path | None = None) -> None:
         self.folder = Path(tempfile.mkdtemp(prefix="tagline-"))
-        port = free_ports(24)
-        self.address = f"127.0.0.1:{port}"
+        self.supervisor = Up(TAGLINE, self.folder / "cluster", options)
+        self.address = f"127.0.0.1:{self.supervisor.port}"
         self.environment = {**os.environ, "TAGLINE_CLUSTER": self.address}
         if backup:
             self.run("restore", "--from", str(backup), "--dir", str(self.folder / "cluster"))
-        output = self.folder / "up.log"
-        command = [TAGLINE, "up", "--dir", str(self.folder / "cluster"), "--port", str(port), *options]
-        self.process = subprocess.Popen(command, stdout=output.open("w"), stderr=subprocess.STDOUT, start_new_session=True)
-        wait_for("the cluster", lambda: any(line.startswith("ready") for line in output.read_text().splitlines()))
+        self.supervisor.launch()
+        self.supervisor.wait_until_ready(60)
         if "--secure" in options:
             self.environment["TAGLINE_TLS"] = str(self.folder / "cluster/tls/localhost")
 
@@ -67,10 +53,8 @@ class Cluster:
         return next((node["pid"] for node in status["nodes"] if node["id"] == task.get("worker") and node["up"]), None)
 
     def close(self) -> None:
-        self.process.terminate()
+        self.supervisor.up.terminate()
         with contextlib.suppress(subprocess.TimeoutExpired):
-            self.process.wait(10)
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.process.pid, signal.SIGKILL)
-        self.process.wait()
+            self.supervisor.up.wait(10)
+        self.supervisor.kill()
         shutil.rmtree(self.folder, ignore_errors=True)

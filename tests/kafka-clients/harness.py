@@ -12,8 +12,8 @@ import threading
 import time
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1]))
-from ports import free_ports
+sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
+from launcher import Up, free_ports, wait_for
 
 BUILD = Path(os.environ["CLIENTS_BUILD"])
 PATIENCE_S = 120
@@ -22,30 +22,20 @@ DEADLOCK_S = 10
 
 
 def wait_until(what, is_so):
-    deadline = time.monotonic() + PATIENCE_S
-    while not (result := is_so()):
-        assert time.monotonic() < deadline, f"waited in vain until {what}"
-        time.sleep(0.05)
-    return result
+    return wait_for(f"this: {what}", is_so, PATIENCE_S, every=0.05)
 
 
-class Tagline:
+class Tagline(Up):
     """`tagline up`, which restarts the nodes that die."""
 
     def __init__(self, executable, options="--workers 0"):
-        self.executable, self.home, port = executable, tempfile.TemporaryDirectory(), free_ports(8)
-        self.addresses = [f"127.0.0.1:{port + node}" for node in range(3)]
-        self.log = Path(self.home.name, "output.log")
-        self.command, self.starts = f"up --dir {self.home.name}/cluster --port {port} --log-nodes 3 --shards 3 {options}", 0
-        self.start()
-
-    def start(self):
-        self.starts += 1
-        with self.log.open("a") as log:
-            self.up = subprocess.Popen([self.executable, *self.command.split()], stdout=log, stderr=log, start_new_session=True)
+        self.executable, self.home = executable, tempfile.TemporaryDirectory()
+        super().__init__(executable, Path(self.home.name, "cluster"), f"--log-nodes 3 --shards 3 {options}".split(), free_ports(8))
+        self.addresses = [f"127.0.0.1:{self.port + node}" for node in range(3)]
+        self.launch()
 
     def wait_until_ready(self):
-        wait_until("the cluster is ready", lambda: ("\n" + self.log.read_text()).count("\nready") == self.starts)
+        super().wait_until_ready(PATIENCE_S)
 
     def settled_leader(self, shard):
         """The process that leads a shard, once every node is up and every replica is in sync."""
@@ -72,14 +62,11 @@ class Tagline:
         self.settled_leader(0)
         command = [self.executable, "status", "--json", "--cluster", ",".join(self.addresses)]
         nodes = json.loads(subprocess.check_output(command))["nodes"]
-        self.up.send_signal(signal.SIGSTOP)
-        try:
+        with self.held():
             for node in nodes:
                 if node["id"] in ids:
                     os.kill(node["pid"], signal.SIGKILL)
             yield
-        finally:
-            self.up.send_signal(signal.SIGCONT)
 
     def back_up(self):
         """Gives a function that replaces the cluster with one that is restored from this moment."""
@@ -92,14 +79,12 @@ class Tagline:
             shutil.rmtree(folder)
             subprocess.run([self.executable, "restore", "--from", backup, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
             self.start()
-            self.wait_until_ready()
 
         return restore
 
     def stop(self):
-        os.killpg(self.up.pid, signal.SIGKILL)
-        self.up.wait()
-        printed = self.log.read_text()
+        self.kill()
+        printed = self.output
         self.home.cleanup()
         assert "panicked" not in printed, printed
 

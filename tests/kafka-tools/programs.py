@@ -12,8 +12,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-sys.path.append(str(Path(__file__).resolve().parents[1]))
-from ports import free_ports
+sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
+from launcher import Up, free_ports, wait_for
 
 TIMEOUT_S = 120
 MAIN_CLASSES = {
@@ -41,11 +41,7 @@ JAVA = (
 
 
 def wait_until(what: str, look: Callable[[], Any]) -> Any:
-    deadline = time.monotonic() + TIMEOUT_S
-    while not (seen := look()):
-        assert time.monotonic() < deadline, f"waited in vain until {what}"
-        time.sleep(0.2)
-    return seen
+    return wait_for(f"this: {what}", look, TIMEOUT_S, every=0.2)
 
 
 class Site:
@@ -113,17 +109,20 @@ def stop(process: subprocess.Popen[bytes], how: signal.Signals = signal.SIGTERM)
 def cluster(workers: int = 0) -> Iterator[Site]:
     began, name = time.monotonic(), Path(sys.argv[0]).name
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
-        site, log = Site(Path(home)), Path(home, "tagline.log")
+        site = Site(Path(home))
+        shape = f"--log-nodes 3 --shards 2 --workers {workers}".split()
+        up = Up(os.environ["TAGLINE"], site.home / "cluster", shape, site.port, site.environment)
+        up.launch()
         try:
-            site.start(f"tagline up --dir cluster --port {site.port} --log-nodes 3 --shards 2 --workers {workers}")
-            wait_until("the cluster is ready", lambda: "\nready" in "\n" + log.read_text())
+            up.wait_until_ready(TIMEOUT_S)
             yield site
-            assert "panicked" not in log.read_text()
+            assert "panicked" not in up.output
         except BaseException:
             for path in site.home.glob("*.log"):
                 print(f"--- {name}: {path.name}\n{path.read_text()[-4000:]}", file=sys.stderr)
             raise
         finally:
+            up.kill()
             for process in site.processes:
                 if process.poll() is None:
                     os.killpg(process.pid, signal.SIGKILL)
