@@ -8,4 +8,6 @@ update of 10:00 overwrote the row that the last release had made for 11:00.
 **Fix.** The database notes when the copying of a stream into a table begins in format 21. Without that note, times and keys are read as before. The note is not
 in the sink's plan, because a sink that is created again must read its keys as the earlier one did.
 
-**Test.** `test_a_table_that_an_earlier_release_began_keeps_its_keys_until_it_is_filled_anew`.
+Since format 22, such a table is [converted](../converting-sinks-tables.md).
+
+**Test.** The case, and `tests/postgres/test_conversion.py`.

@@ -89,19 +89,6 @@ class ValueTest(SinkFixture):
         self.expect([(1,)])
         self.expect([(-1,)], "negatives")
 
-    def test_a_table_that_an_earlier_release_began_keeps_its_keys_until_it_is_filled_anew(self) -> None:
-        self.prepare("inherited", "id bytea PRIMARY KEY, at timestamptz")
-        command = self.command("--key", "id", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo"))
-        self.cluster.run(*command)
-        wait_for("its offsets", lambda: self.postgres.sql("SELECT 1 FROM tagline_sink_progress WHERE target = 'inherited'::regclass"))
-        self.postgres.sql("DELETE FROM tagline_sink_rejected WHERE target = 'inherited'::regclass")
-        self.postgres.sql("UPDATE tagline_sink_progress SET fence = 0 WHERE target = 'inherited'::regclass")
-        self.send(('"a"', {"at": "1970-01-01 09:00"}))
-        rows = "(SELECT id, extract(epoch FROM at) FROM inherited) t"
-        self.expect([(b'"a"', 0)], rows)
-        self.postgres.sql("TRUNCATE inherited; DELETE FROM tagline_sink_progress WHERE target = 'inherited'::regclass")
-        self.expect([(b"a", 9 * 3600)], rows)
-
     def test_a_time_may_be_any_whole_number_and_a_name_of_any_case(self) -> None:
         self.prepare("spelled", '"été" timestamptz, _timestamp timestamptz')
         self.cluster.run(*self.command())

@@ -1,5 +1,6 @@
 //! Running a sink's task on a worker: the real log, the real clock, and one attempt after another.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
@@ -13,7 +14,7 @@ use tagline_log::{
     Batch, Client, Command, Cursor, Failure, HolderId, Order, Position, ReadSpec, Record, Refusal,
     Seek, ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
 };
-use tagline_metadata::{Access, Admin, InputReport, Phase, TaskId, TaskReport};
+use tagline_metadata::{Access, InputReport, Phase, TaskId, TaskReport};
 use tagline_worker::{Connector, ConnectorTask};
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +25,8 @@ use crate::sink::{Cluster, Extent, Owner, Policy, RowLimit, Stop, attempt};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// A conversion that has failed waits this many times as long as it took, since it is heavy for the database.
+const CONVERSION_BACKOFF: u32 = 10;
 /// What the log may send to one task that it has not taken yet, over all its partitions.
 const READ_AHEAD_BYTES: usize = 16 << 20;
 
@@ -40,7 +43,13 @@ async fn run(task: ConnectorTask) -> Infallible {
         }
     };
     let tags = task.job.partitions(task.id, Access::Read).map(|tag| (tag.index(), tag)).collect();
-    let driver = Driver { client, tags, task, limit: RowLimit::default() };
+    let driver = Driver {
+        client,
+        tags,
+        task: &task,
+        limit: RowLimit::default(),
+        failed_conversion: RefCell::default(),
+    };
     let mut backoff = FIRST_BACKOFF;
     loop {
         let began = Instant::now();
@@ -56,7 +65,7 @@ async fn run(task: ConnectorTask) -> Infallible {
             report.phase = Phase::Failed;
             report.higher_claim = match stop {
                 Stop::Replaced { higher_claim } => higher_claim,
-                Stop::Failed(_) => None,
+                Stop::HasOldKeys | Stop::Failed(_) => None,
             };
         });
         sleep(backoff).await;
@@ -64,17 +73,19 @@ async fn run(task: ConnectorTask) -> Infallible {
     }
 }
 
-struct Driver {
+struct Driver<'a> {
     client: Client,
     /// The tag of each of the task's partitions.
     tags: BTreeMap<u32, Tag>,
-    task: ConnectorTask,
+    task: &'a ConnectorTask,
     limit: RowLimit,
+    /// Why the table's keys could not be converted, and when to try again.
+    failed_conversion: RefCell<Option<(String, Instant)>>,
 }
 
-impl Driver {
+impl Driver<'_> {
     async fn attempt(&self) -> Result<Infallible, Stop> {
-        let ConnectorTask { job, id, claim, .. } = &self.task;
+        let ConnectorTask { job, id, claim, .. } = self.task;
         let layout = SinkLayout::of(job).ok_or(Stop::Failed("its plan cannot be read".into()))?;
         let input = InputReport { stream: layout.spec.stream.clone(), ..InputReport::default() };
         self.report(|report| report.inputs.resize(1, input));
@@ -86,10 +97,39 @@ impl Driver {
         let password = job.plan.connector.as_ref().map(|it| it.password()).unwrap_or_default();
         let (session, watch) = Session::connect(postgres, password, owner.fence).await?;
         let copying = async {
-            let table = PostgresTable::open(session, job, id.index, &layout, &owner).await?;
-            attempt(self, table, &owner, policy, &self.limit).await
+            let format = self.task.format.clone();
+            let mut table =
+                PostgresTable::open(session, format, job, id.index, &layout, &owner).await?;
+            match attempt(self, &mut table, &owner, policy, &self.limit).await {
+                Err(Stop::HasOldKeys) => Err(self.convert(&mut table, &owner).await),
+                outcome => outcome,
+            }
         };
         try_join(copying, watch).await.map(|(never, _)| never)
+    }
+
+    /// Converts the keys of all the sink's partitions, since a row's new key may be another's old one.
+    async fn convert(&self, table: &mut PostgresTable, owner: &Owner) -> Stop {
+        let failed = self.failed_conversion.borrow().clone();
+        if let Some((error, _)) = failed.filter(|it| Instant::now() < it.1) {
+            return Stop::Failed(error);
+        }
+        let ConnectorTask { job, id, .. } = self.task;
+        let tasks = (0..job.plan.tasks.len() as u32).map(|index| TaskId { index, ..*id });
+        let tags = tasks.flat_map(|it| job.partitions(it, Access::Read));
+        let whole = Self {
+            client: self.client.clone(),
+            tags: tags.map(|tag| (tag.index(), tag)).collect(),
+            task: self.task,
+            limit: RowLimit::default(),
+            failed_conversion: RefCell::default(),
+        };
+        let began = Instant::now();
+        let converted = table.convert(&whole, whole.tags.keys().copied(), owner).await;
+        let retry_at = Instant::now() + CONVERSION_BACKOFF * began.elapsed();
+        self.failed_conversion
+            .replace(converted.as_ref().err().map(|it| (it.to_string(), retry_at)));
+        converted.err().unwrap_or(Stop::HasOldKeys)
     }
 
     fn changelog(&self) -> Tag {
@@ -144,12 +184,11 @@ impl From<Failure> for Stop {
     }
 }
 
-impl Cluster for Driver {
+impl Cluster for Driver<'_> {
     type Writer = Writer;
 
     async fn format(&self) -> Result<u32, Stop> {
-        let catalog = Admin::new(self.client.clone()).catalog().await;
-        catalog.map(|it| it.format()).map_err(|error| Stop::Failed(error.to_string()))
+        Ok(self.client.topology().await.format().max(*self.task.format.borrow()))
     }
 
     async fn survey(&self) -> Result<BTreeMap<u32, Extent>, Stop> {

@@ -10,6 +10,7 @@ use tagline_log::Stamp;
 use tokio_postgres::Error;
 
 use super::columns::Rules;
+use super::literal;
 use super::progress::{OWN, ProgressTable};
 use super::session::Session;
 use crate::sink::{Histories, History, Owner};
@@ -22,6 +23,20 @@ impl ProgressTable {
              WHERE NOT EXISTS (SELECT FROM {name} p WHERE {OWN}) ON CONFLICT DO NOTHING"
         );
         session.execute(&sql, &[&target.oid, stream, &i64::from(format)]).await.map(drop)
+    }
+
+    /// The statement which notes that the table's keys are as the present rules read them.
+    pub fn conversion_note(&self) -> String {
+        let Self { rejected, target, stream, .. } = self;
+        let (oid, stream) = (target.oid, literal(stream));
+        format!(
+            "INSERT INTO {rejected} VALUES ({oid}, {stream}, -1, -1, 22) ON CONFLICT DO NOTHING"
+        )
+    }
+
+    pub async fn note_conversion(&self, session: &Session) -> Result<(), Error> {
+        let sql = format!("INSERT INTO {} VALUES ($1::oid, $2, -1, -1, 22)", self.rejected);
+        session.execute(&sql, &[&self.target.oid, &self.stream]).await.map(drop)
     }
 
     /// Those by which the table's keys were read.

@@ -6,7 +6,9 @@
 mod address;
 mod blame;
 mod columns;
+mod conversion;
 mod history;
+mod old_keys;
 mod policies;
 mod progress;
 mod session;
@@ -15,12 +17,14 @@ mod tls;
 mod utc;
 mod writer;
 
-use futures::future::join;
+use futures::future::{join, join3};
 use tagline_metadata::Job;
+use tokio::sync::watch;
 use tokio_postgres::Error;
 
 pub use address::Address;
 use columns::{Cell, Rules, push_cells};
+use old_keys::OldKeys;
 use progress::ProgressTable;
 pub use session::Session;
 use target::{Description, Target};
@@ -41,14 +45,17 @@ pub struct PostgresTable {
     writer: RowWriter,
     /// Whether rows have been written since the transaction's savepoint.
     has_written: bool,
-    /// Those by which the table's keys were read. They are known after the claim.
-    rules: Rules,
+    /// The cluster's.
+    format: watch::Receiver<u32>,
+    /// Set while the table's keys were read by earlier rules than the transaction's.
+    old_keys: Option<OldKeys>,
 }
 
 impl PostgresTable {
     /// Checks that the table can take the sink's rows.
     pub async fn open(
         session: Session,
+        format: watch::Receiver<u32>,
         job: &Job,
         task: u32,
         layout: &SinkLayout,
@@ -62,35 +69,52 @@ impl PostgresTable {
         // The check takes a lock, and would queue behind an `ALTER TABLE` that waits for a frozen task.
         progress.end_predecessors(&session, owner).await?;
         let writer = RowWriter::new(target.name.clone(), Description::default());
-        let table = Self {
+        let mut table = Self {
             session,
             target,
             key: spec.key.clone(),
             progress,
             writer,
             has_written: false,
-            rules: Rules::Present,
+            format,
+            old_keys: None,
         };
-        table.lock().await?.check(&table.session).await?;
+        table.lock("ROW EXCLUSIVE").await?;
+        table.writer.check(&table.session).await?;
         table.session.batch_execute("ROLLBACK").await?;
         Ok(table)
     }
 
     /// Begins a transaction. The columns are read under the table's lock, so one that is added gets its
     /// values from the very next row.
-    async fn lock(&self) -> Result<RowWriter, Stop> {
-        let Self { session, target, key, .. } = self;
+    async fn lock(&mut self, mode: &str) -> Result<(), Stop> {
+        let Self { session, target, key, progress, .. } = self;
         let begin = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL IMMEDIATE;
              SET LOCAL idle_in_transaction_session_timeout = '30s';
              SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL jit = off;
-             LOCK TABLE ONLY {} IN ROW EXCLUSIVE MODE",
+             LOCK TABLE ONLY {} IN {mode} MODE",
             target.name
         );
-        let (begun, description) =
-            join(session.batch_execute(&begin), target.describe(session, key, self.rules)).await;
+        let (begun, description, rules) = join3(
+            session.batch_execute(&begin),
+            target.describe(session, key),
+            progress.rules(session),
+        )
+        .await;
         begun?;
-        Ok(RowWriter::new(target.name.clone(), description?))
+        let (mut description, rules) = (description?, rules?);
+        self.old_keys = None;
+        if rules < Rules::Present {
+            let columns = old_keys::by_rules(&description.columns, rules);
+            // Until the format is raised, a task may move to a worker that has only the old rules.
+            match Rules::of_format(*self.format.borrow()) {
+                Rules::Present => self.old_keys = OldKeys::new(columns),
+                _ => description.columns = columns,
+            }
+        }
+        self.writer = RowWriter::new(self.target.name.clone(), description);
+        Ok(())
     }
 }
 
@@ -100,9 +124,7 @@ impl Table for PostgresTable {
     }
 
     async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop> {
-        self.progress.claim(&self.session, owner, claim).await?;
-        self.rules = self.progress.rules(&self.session).await?;
-        Ok(())
+        self.progress.claim(&self.session, owner, claim).await
     }
 
     async fn note_first_format(&mut self, format: u32) -> Result<(), Stop> {
@@ -135,7 +157,7 @@ impl Table for PostgresTable {
     /// The cursors are not sent until the transaction is known to have begun. After a `BEGIN` that has
     /// failed, their move would commit by itself.
     async fn begin(&mut self, owner: &Owner, from: &Cursors, to: &Cursors) -> Result<(), Stop> {
-        self.writer = self.lock().await?;
+        self.lock("ROW EXCLUSIVE").await?;
         let (is_own, saved) = join(
             self.progress.advance(&self.session, owner, from, to),
             self.session.batch_execute("SAVEPOINT written"),
@@ -165,6 +187,25 @@ impl Table for PostgresTable {
                 true => Ok(Err(Misfit(blame::reason(&error)))),
                 false => Err(Stop::Failed(format!("Postgres says: {}", blame::reason(&error)))),
             };
+        }
+        if let Some(old_keys) = &self.old_keys {
+            let moves = old_keys.moves(rows, &cells);
+            match old_keys.has_any_effect(&self.session, &moves).await {
+                Ok(true) => return Err(Stop::HasOldKeys),
+                Ok(false) => {}
+                // A key that is no value of its type, by either rules, moves no row.
+                Err(error) => {
+                    let error = self.survive(error).await?;
+                    if !blame::is_about_data(&error) {
+                        return Err(Stop::Failed(format!(
+                            "Postgres says: {}",
+                            blame::reason(&error)
+                        )));
+                    } else if rows.len() > 1 {
+                        return Ok(Err(Misfit(blame::reason(&error))));
+                    }
+                }
+            }
         }
         let (mut method, mut is_last_try) = (Method::Insert, rows.len() > 1);
         let error = loop {

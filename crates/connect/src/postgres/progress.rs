@@ -65,6 +65,7 @@ const FIND_ORPHANED_MARK: &str = "
     AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = (target.relname, progress.relnamespace))";
 
 /// The rows of one task.
+#[derive(Clone)]
 pub struct ProgressTable {
     /// Quoted, and with its schema.
     pub name: String,

@@ -34,7 +34,8 @@ const DESCRIBE: &str = "
         (SELECT format_type(CASE WHEN b.is_array THEN typarray ELSE oid END, b.modifier) FROM pg_type
             WHERE oid = b.oid AND b.modifier >= 0 AND typcategory IN ('N', 'D', 'T')),
         (SELECT bool_and((SELECT relpersistence = 'p' AND relkind <> 'f' FROM pg_class WHERE oid = parts.oid)) FROM parts),
-        row_security_active($1), a.atttypid, b.modifier, (SELECT relhasrules FROM pg_class WHERE oid = $1)
+        row_security_active($1), a.atttypid, b.modifier, (SELECT relhasrules FROM pg_class WHERE oid = $1),
+        format_type(a.atttypid, a.atttypmod)
     FROM pg_attribute a JOIN types b USING (attnum)
     WHERE a.attrelid = $1 AND to_regclass($2) = $1
     ORDER BY attnum, depth DESC";
@@ -79,18 +80,14 @@ impl Target {
     }
 
     /// Fails unless the table suits a sink with this key.
-    pub async fn describe(
-        &self,
-        session: &Session,
-        key: &[String],
-        rules: Rules,
-    ) -> Result<Description, Stop> {
+    pub async fn describe(&self, session: &Session, key: &[String]) -> Result<Description, Stop> {
         let column = |row: &tokio_postgres::Row| {
             let name: String = row.get(0);
             let is_key = key.iter().any(|it| as_identifier(it) == name);
             Column {
                 is_key,
-                rules: if is_key || rules == Rules::Format20 { rules } else { Rules::Present },
+                rules: Rules::Present,
+                type_name: row.get(11),
                 name,
                 kind: kind(row.get(1), row.get(9)),
                 is_array: row.get(2),

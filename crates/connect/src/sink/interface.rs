@@ -114,6 +114,9 @@ pub struct Misfit(pub String);
 pub enum Stop {
     #[error("another task has taken over this stream's place in the table")]
     Replaced { higher_claim: Option<u64> },
+    /// A record names another row than it did by the rules of the format in which the table was begun.
+    #[error("the table's keys are being converted to format 22")]
+    HasOldKeys,
     #[error("{0}")]
     Failed(String),
 }

@@ -10,6 +10,7 @@ mod input;
 mod interface;
 mod lost_rejects;
 mod old_rejects;
+mod replay;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ pub use input::RowLimit;
 use input::{Input, Rows};
 pub use interface::*;
 use old_rejects::{OldRejects, RejectedBy};
+pub use replay::replay;
 
 /// The least time from one transaction to the next. Each rewrites a row for every partition that it
 /// has records of, so more would cost the database much and gain a few milliseconds.
@@ -52,20 +54,20 @@ pub struct Policy {
 /// Copies until something goes wrong.
 pub async fn attempt(
     cluster: &impl Cluster,
-    mut table: impl Table,
+    table: &mut impl Table,
     owner: &Owner,
     policy: Policy,
     limit: &RowLimit,
 ) -> Result<Infallible, Stop> {
-    takeover::check_owners(cluster, &mut table, owner).await?;
+    takeover::check_owners(cluster, table, owner).await?;
     let (mut changelog, listed) = Changelog::open(cluster, owner.claim).await?;
     let confirmed_ms = Cell::new(cluster.now_ms());
-    let starts = takeover::claim(cluster, &mut table, owner, policy, changelog.fenced_at).await?;
+    let starts = takeover::claim(cluster, table, owner, policy, changelog.fenced_at).await?;
     let committed = starts.iter().map(|(&at, start)| (at, start.cursor)).collect();
     let mut old_rejects = OldRejects::default();
     if policy.has_rejects {
         changelog.histories = table.histories().await?;
-        lost_rejects::replace(cluster, &mut table, &mut changelog, &committed, &listed).await?;
+        lost_rejects::replace(cluster, table, &mut changelog, &committed, &listed).await?;
         old_rejects = OldRejects::read(cluster, &mut changelog, &committed, &listed).await?;
     }
     let committed = RefCell::new(committed);
@@ -104,25 +106,25 @@ impl<C: Cluster> Task<'_, C> {
         self.committed.borrow().clone()
     }
 
-    async fn copy(&self, mut table: impl Table, mut input: Input<'_>) -> Result<Infallible, Stop> {
+    async fn copy(&self, table: &mut impl Table, mut input: Input<'_>) -> Result<Infallible, Stop> {
         loop {
             let unchecked_ms = self.cluster.now_ms().abs_diff(self.confirmed_ms.get());
             if Duration::from_millis(unchecked_ms) >= CHECK_PERIOD {
-                self.confirm(&mut table).await?;
+                self.confirm(table).await?;
             }
             let idle = self.cluster.sleep(CHECK_PERIOD);
             let mut batch = match select(pin!(input.next()), pin!(idle)).await {
                 Either::Left((batch, _)) => batch?,
                 Either::Right(_) => {
-                    self.confirm(&mut table).await?;
+                    self.confirm(table).await?;
                     continue;
                 }
             };
             let began_ms = self.cluster.now_ms();
             while let Some(part) = self.limit.split(&mut batch) {
-                self.copy_rows(&mut table, part).await?;
+                self.copy_rows(table, part).await?;
             }
-            self.copy_rows(&mut table, batch).await?;
+            self.copy_rows(table, batch).await?;
             let left_ms =
                 COMMIT_INTERVAL_MS.saturating_sub(self.cluster.now_ms().saturating_sub(began_ms));
             if left_ms > 0 {

@@ -43,6 +43,8 @@ pub struct ConnectorTask {
     pub id: TaskId,
     /// See [`Assignment::claim`](tagline_metadata::Assignment::claim).
     pub claim: u64,
+    /// The format that the cluster uses. A log client that only reads may not hear when it is raised.
+    pub format: watch::Receiver<u32>,
     /// What the controller is told of it.
     pub report: watch::Sender<TaskReport>,
 }
@@ -51,6 +53,7 @@ pub(crate) struct ConnectorThreads {
     connectors: Vec<Connector>,
     cluster: Contact,
     reports: Reports,
+    format: watch::Sender<u32>,
     threads: BTreeMap<TaskId, Thread>,
 }
 
@@ -63,11 +66,18 @@ struct Thread {
 
 impl ConnectorThreads {
     pub fn new(connectors: Vec<Connector>, cluster: Contact, reports: Reports) -> Self {
-        Self { connectors, cluster, reports, threads: BTreeMap::new() }
+        Self {
+            connectors,
+            cluster,
+            reports,
+            format: watch::Sender::new(0),
+            threads: BTreeMap::new(),
+        }
     }
 
     /// Takes the connectors' tasks out of `all`, and runs those and no others.
     pub fn take_own(&mut self, all: &mut AssignedTasks) -> io::Result<()> {
+        self.format.send_replace(all.format);
         let mut earlier = std::mem::take(&mut self.threads);
         for (&id, &assigned) in &all.tasks {
             let job = &all.jobs[&id.job];
@@ -95,9 +105,10 @@ impl ConnectorThreads {
         let (cluster, reports, runtime) = (self.cluster.clone(), self.reports.clone(), runtime()?);
         let (report, latest) =
             watch::channel(TaskReport { revision: job.revision, ..TaskReport::default() });
+        let format = self.format.subscribe();
         let work = async move || match assigned {
             AssignedTask::Run { claim } => {
-                outlive_panics(run, ConnectorTask { cluster, job, id, claim, report }).await
+                outlive_panics(run, ConnectorTask { cluster, job, id, claim, format, report }).await
             }
             // There is no state to follow, so it can take over at any time.
             AssignedTask::Standby => {

@@ -9,6 +9,8 @@ const MAX_NAME_BYTES: usize = 63;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
     pub name: String,
+    /// Its type in SQL.
+    pub type_name: String,
     /// Its type, or that of its elements.
     pub kind: Kind,
     pub is_array: bool,

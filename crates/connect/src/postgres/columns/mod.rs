@@ -27,6 +27,12 @@ pub enum Cell<'a> {
     Text(Cow<'a, str>),
 }
 
+impl Cell<'_> {
+    pub fn text(&self) -> Option<&str> {
+        if let Self::Text(text) = self { Some(text) } else { None }
+    }
+}
+
 /// Adds a cell for each column. A tombstone has cells only for the key.
 pub fn push_cells<'a>(
     columns: &[Column],

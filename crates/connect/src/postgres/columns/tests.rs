@@ -7,6 +7,7 @@ use super::*;
 fn column(name: &str, kind: Kind) -> Column {
     Column {
         name: name.into(),
+        type_name: String::new(),
         kind,
         is_array: false,
         has_default: false,

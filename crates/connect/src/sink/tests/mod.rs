@@ -40,7 +40,8 @@ async fn run_task(
         let owner = Owner { cluster: member.cluster.to_string(), claim, fence };
         let policy = Policy { has_key, has_rejects, rewind: Duration::from_millis(REWIND_MS) };
         let Err(stop) =
-            attempt(&member, Connection::open(member.world, fence), &owner, policy, &limit).await;
+            attempt(&member, &mut Connection::open(member.world, fence), &owner, policy, &limit)
+                .await;
         errors.borrow_mut().push(stop.to_string());
         member.sleep(Duration::from_millis(20)).await;
     }
