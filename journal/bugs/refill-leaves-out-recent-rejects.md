@@ -17,7 +17,13 @@ again was in no marker. Either was then taken for a reject that a restore had lo
 **A second tester's finds.** In `refill-by-a-new-sink-repeats-rejects`, a sink that was created again had an empty changelog, and so did not look for old rejects. It now reads their stream once
 (`test_a_new_sink_that_fills_the_table_anew_repeats_no_reject`).
 
-`old-releases-reject-ends-up-in-the-table` stays open, and is expected to fail. A reject of the last release has no header, and is tried again after a loss of more than `--rewind`, as that release did too.
-Once its marker and the database's list are gone, nothing tells it from a reject for another table. Leaving it out would bring back the lost rows above.
+**Rejects from before format 21** have no header. One was tried again after a loss of more than `--rewind`, and could become a row too, as the case `old-releases-reject-ends-up-in-the-table` showed.
+Leaving all of them out would bring back the lost rows above, and we thought that nothing tells them from rejects for another table. But the catalog does: a sink has one table, and if its stream of rejects has the space
+just before its own, then no other job has been there to write it. Such a reject now counts for a filling that also began before format 21.
+
+Saving the database's list of rejects in the changelog at the first start was proposed instead. That fails if Postgres fails over before then, and the list would have to be kept for ever.
+
+**What remains.** If the sink was removed and created again with the same stream of rejects, its rejects from before format 21 are still tried again after such a loss. No record says which table they were for.
+If a release before format 21 refilled the table, and a record that it had rejected then fitted, such a loss now leaves that record among the rejects only.
 
 **Tests.** `test_a_recent_reject_is_tried_again_when_the_table_is_filled_anew` and `test_another_tables_reject_keeps_no_record_out`.

@@ -65,15 +65,19 @@ class ChangeTest(SinkFixture):
                              ALTER TABLE abroad.born ALTER n TYPE int; ALTER TABLE abroad.born RENAME TO altered;
                              GRANT USAGE ON SCHEMA abroad TO tenant; GRANT SELECT, INSERT, UPDATE ON ALL TABLES IN SCHEMA abroad TO tenant""")
         self.send((None, {"n": 2}))
-        for table, was_moved in (("abroad.altered", False), ("abroad.exile", True), ("abroad.blank", True)):
+        for table, has_rows in (("abroad.altered", False), ("abroad.exile", True), ("abroad.blank", False)):
             self.cluster.run("sink", "remove", "exile")
             command = self.command(url=url, table=table)
-            if was_moved:
-                refusal = self.cluster.attempt(*command).stderr
-                self.assertIn("may not read them", refusal)
-                self.postgres.sql(refusal.rpartition("Run: ")[2])
+            if has_rows:
+                self.assertIn("may not read them", self.cluster.attempt(*command).stderr)
+                self.fetch_offsets(command, "tenant", "public")
             self.cluster.run(*command)
             self.expect([(1,), (2,)], table)
+
+    def fetch_offsets(self, command: list[str], user: str, schema: str) -> None:
+        self.postgres.administer(f"GRANT USAGE ON SCHEMA {schema} TO {user}; GRANT SELECT ON {schema}.tagline_sink_progress TO {user}", "ads")
+        self.postgres.administer(self.cluster.attempt(*command).stderr.rpartition("Run: ")[2], "ads")
+        self.postgres.administer(f"REVOKE SELECT ON {schema}.tagline_sink_progress FROM {user}", "ads")
 
     def check_move_and_reload(self, name: str, new_name: str) -> None:
         self.name = name
@@ -97,7 +101,7 @@ class ChangeTest(SinkFixture):
             self.expect([(1,), (1,)], table)
             self.fail("the table was filled twice")
         self.assertIn("may not read them", done.stderr)
-        self.postgres.administer(done.stderr.rpartition("Run: ")[2], "ads")
+        self.fetch_offsets(command, name, f"{name}_from")
         self.cluster.run(*command)
         self.send((None, {"n": 2}))
         self.expect([(1,), (2,)], table)
@@ -105,9 +109,23 @@ class ChangeTest(SinkFixture):
     def test_nor_is_it_filled_again_if_it_was_loaded_from_a_dump_after_the_move(self) -> None:
         self.check_move_and_reload("reloaded", "reloaded")
 
-    def test_known_issue_it_is_filled_again_if_it_was_also_renamed_before_the_dump(self) -> None:
-        with self.assertRaisesRegex(AssertionError, "the table was filled twice"):
-            self.check_move_and_reload("disguised", "renamed")
+    def test_nor_if_it_was_also_renamed_before_the_dump(self) -> None:
+        self.check_move_and_reload("disguised", "renamed")
+
+    def test_a_tenant_may_say_by_itself_that_its_tables_rows_are_not_the_streams(self) -> None:
+        self.postgres.administer(f"CREATE USER lodger PASSWORD '{PASSWORD}' NOINHERIT IN ROLE sink")
+        self.prepare("landlord", "n int")
+        self.cluster.run(*self.command())
+        self.postgres.administer("CREATE SCHEMA lodger AUTHORIZATION lodger; CREATE TABLE lodger.own AS SELECT 0 n; ALTER TABLE lodger.own OWNER TO lodger", "ads")
+        self.addCleanup(self.postgres.administer, "DROP SCHEMA lodger CASCADE", "ads")
+        self.cluster.run("sink", "remove", "landlord")
+        self.addCleanup(self.cluster.attempt, "sink", "remove", "landlord")
+        command = self.command(url=self.postgres.url().replace("//sink:", "//lodger:"), table="lodger.own")
+        note = self.cluster.attempt(*command).stderr.rpartition("run: ")[2]
+        self.postgres.administer(f"SET ROLE lodger; {note}; GRANT USAGE ON SCHEMA lodger TO sink; GRANT SELECT ON own TO sink", "ads")
+        self.cluster.run(*command)
+        self.send((None, {"n": 1}))
+        self.expect([(0,), (1,)], "lodger.own")
 
     def test_a_copy_that_replaces_the_table_gets_its_list_of_rejects_too(self) -> None:
         self.prepare("rebuilt", "n int")

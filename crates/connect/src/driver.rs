@@ -19,7 +19,7 @@ use tagline_worker::{Connector, ConnectorTask};
 use tokio::time::{Instant, sleep};
 
 use crate::SinkSpec;
-use crate::plan::{SinkLayout, code};
+use crate::plan::{SinkLayout, code, owns_all_rejects};
 use crate::postgres::{PostgresTable, Session};
 use crate::sink::{Cluster, Extent, Owner, Policy, RowLimit, Stop, attempt};
 
@@ -92,8 +92,12 @@ impl Driver<'_> {
         let cluster = self.client.cluster().id.to_string();
         let owner = Owner { cluster, claim: *claim, fence: rand::random_range(1..1 << 63) };
         let SinkSpec { postgres, key, rejects, rewind, .. } = &layout.spec;
-        let policy =
-            Policy { has_key: !key.is_empty(), has_rejects: rejects.is_some(), rewind: *rewind };
+        let policy = Policy {
+            has_key: !key.is_empty(),
+            has_rejects: rejects.is_some(),
+            owns_all_rejects: owns_all_rejects(job),
+            rewind: *rewind,
+        };
         let password = job.plan.connector.as_ref().map(|it| it.password()).unwrap_or_default();
         let (session, watch) = Session::connect(postgres, password, owner.fence).await?;
         let copying = async {

@@ -50,6 +50,13 @@ pub(crate) fn code() -> CodeVersion {
     CodeVersion::first("postgres-sink")
 }
 
+/// Whether a sink's stream of rejects has had no other writer. Spaces are given out in order and only once,
+/// so any job that was started after the stream's creation, and before the sink, would have one between theirs.
+pub(crate) fn owns_all_rejects(job: &Job) -> bool {
+    let mut streams = job.plan.streams.iter().zip(&job.stream_spaces);
+    streams.any(|(used, space)| used.access == Access::Write && space + 1 == job.first_space)
+}
+
 impl SinkSpec {
     /// What a job does, if it is a sink.
     pub fn of(job: &Job) -> Option<Self> {

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use tagline_log::Stamp;
 use tokio_postgres::Error;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::types::Oid;
 
 use super::history::history_rows;
 use super::session::{Parameter, Session};
@@ -34,35 +33,18 @@ const END_SESSIONS: &str = "
             AND (current_setting('is_superuser')::bool OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
         THEN pg_terminate_backend(pid) IS NULL ELSE backend_xid IS NOT NULL END";
 
-/// Gives each other schema that has a table of progress, that table, and whether the user sees all of it.
+/// Gives each other schema that has a table of progress, and whether the user sees all of it.
 const LIST_OTHERS: &str = "
-    SELECT nspname::text, c.oid::bigint, has_schema_privilege(n.oid, 'USAGE')
+    SELECT nspname::text, has_schema_privilege(n.oid, 'USAGE')
         AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid)
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relname = $1::name AND relkind = 'r' AND relpersistence <> 't' AND nspname <> $2
-    ORDER BY 3 DESC, 1";
+    ORDER BY 1";
 
-/// Gives the transaction that last changed the table's schema, if any has. That rewrites the table's
-/// dependency on its schema, and leaves the one of its row type as it was created.
-const FIND_LAST_MOVE: &str = "
-    SELECT place.xmin::text::bigint FROM pg_depend place, pg_depend birth
-    WHERE (place.classid, place.objid, place.refclassid) = ('pg_class'::regclass, $1::oid, 'pg_namespace'::regclass)
-    AND (birth.classid, birth.refclassid, birth.refobjid) = ('pg_type'::regclass, 'pg_class'::regclass, $1::oid)
-    AND birth.deptype = 'i' AND birth.xmin <> place.xmin";
-
-/// Gives the *mark* of a table and a stream, which is a hash of their names, and the table of progress
-/// of this name if the user may add the mark to its comment and it is not there yet.
-const FIND_MARK: &str = "
-    SELECT mark, (SELECT oid FROM pg_class WHERE oid = to_regclass($3) AND pg_has_role(relowner, 'USAGE')
-        AND strpos(coalesce(obj_description(oid, 'pg_class'), ''), mark) = 0)
-    FROM pg_class, left(encode(sha256(convert_to($2 || ' ' || relname, 'UTF8')), 'hex'), 16) mark
-    WHERE oid = $1";
-
-/// Whether a table of progress has this mark, although its schema has no table of the target's name.
-const FIND_ORPHANED_MARK: &str = "
-    SELECT FROM pg_class progress, pg_class target
-    WHERE progress.oid = $2::oid AND target.oid = $1 AND strpos(obj_description(progress.oid, 'pg_class'), $3) > 0
-    AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = (target.relname, progress.relnamespace))";
+/// Gives a row if the table may have some. Unlike a look at them, this needs no right.
+const FIND_PAGES: &str = "
+    SELECT FROM (SELECT $1 UNION SELECT relid FROM pg_partition_tree($1)) part(oid)
+    WHERE pg_relation_size(oid) > 0 LIMIT 1";
 
 /// The rows of one task.
 #[derive(Clone)]
@@ -115,38 +97,18 @@ impl ProgressTable {
             partitions,
             share,
         };
-        let found = session.query(FIND_MARK, &[&target.oid, &stream, &table.name]).await?.pop();
-        let found = found.ok_or_else(|| Stop::Failed(format!("table {} is gone", target.name)))?;
-        let mark = found.get(0);
-        table.follow_target(session, mark).await?;
+        table.follow_target(session).await?;
         table.check_not_replaced(session).await?;
-        if let Some(unmarked) = found.get(1) {
-            table.add_mark(session, unmarked, mark).await?;
-        }
         Ok(table)
     }
 
-    /// Every user may read a comment, and a dump keeps it. A sink that is refused this goes on without it.
-    async fn add_mark(&self, session: &Session, oid: Oid, mark: &str) -> Result<(), Error> {
-        let sql = format!(
-            "SET LOCAL lock_timeout = '2s'; LOCK TABLE {} IN SHARE UPDATE EXCLUSIVE MODE;
-             DO $$ BEGIN EXECUTE format('COMMENT ON TABLE %s IS %L', {oid}::regclass,
-                 concat_ws(' ', obj_description({oid}, 'pg_class'), '{mark}')); END $$",
-            self.name
-        );
-        match session.batch_execute(&sql).await {
-            Err(error) if error.as_db_error().is_some() => Ok(()),
-            outcome => outcome,
-        }
-    }
-
     /// Fetches the rows that the target has left behind in any schema that it was moved from.
-    async fn follow_target(&self, session: &Session, mark: &str) -> Result<(), Stop> {
+    async fn follow_target(&self, session: &Session) -> Result<(), Stop> {
         let Self { name, rejected, target, stream, .. } = self;
         let own = format!("target = {} AND stream = {}", target.oid, literal(stream));
+        let mut has_searched_all = true;
         for row in session.query(LIST_OTHERS, &[&NAME, &target.schema]).await? {
-            let (schema, other, is_readable) =
-                (quote(row.get(0)), row.get(1), row.get::<_, bool>(2));
+            let (schema, is_readable) = (quote(row.get(0)), row.get::<_, bool>(1));
             let fetch = |own: &str| {
                 format!(
                     "WITH cursors AS (DELETE FROM {schema}.{NAME} p WHERE {own} RETURNING *), \
@@ -158,12 +120,8 @@ impl ProgressTable {
                 )
             };
             if !is_readable {
-                let Some(note) = self.missing_search(session, other, mark).await? else { continue };
-                return Err(Stop::Failed(format!(
-                    "the table was moved, and its offsets may be in {schema}, where this user may not read \
-                     them. Run: {}; {note};",
-                    fetch(&own)
-                )));
+                has_searched_all = false;
+                continue;
             }
             let find = format!("SELECT FROM {schema}.{NAME} p WHERE {OWN}");
             if session.execute(&find, &[&target.oid, stream]).await? == 0 {
@@ -179,32 +137,26 @@ impl ProgressTable {
                 outcome => outcome?,
             };
         }
-        Ok(())
+        if has_searched_all || !self.has_unexplained_rows(session).await? {
+            return Ok(());
+        }
+        let note = format!("{}, {}, -2, -1, 0", target.oid, literal(stream));
+        Err(Stop::Failed(format!(
+            "the table is not empty, and has no offsets for this stream. If it was moved, they are in its \
+             earlier schema, where this user may not read them: grant it USAGE on that schema, and SELECT \
+             on its {NAME}. If it never had this stream, run: INSERT INTO {rejected} VALUES ({note});"
+        )))
     }
 
-    /// If the target may have left its rows in `other`, gives the statement by which an operator notes
-    /// that they were fetched. The note holds until the target is moved again.
-    async fn missing_search(
-        &self,
-        session: &Session,
-        other: i64,
-        mark: &str,
-    ) -> Result<Option<String>, Error> {
-        let Self { name, rejected, target: Target { oid, .. }, stream, .. } = self;
-        let moved = session.query(FIND_LAST_MOVE, &[oid]).await?.pop();
-        if moved.is_none() && session.execute(FIND_ORPHANED_MARK, &[oid, &other, &mark]).await? == 0
-        {
-            return Ok(None);
-        }
-        let (offset, stamp) = (-other, moved.map_or(0, |it| it.get::<_, i64>(0)));
-        let find = format!(
-            "SELECT FROM {name} p WHERE {OWN} UNION ALL
-             SELECT FROM {rejected} p WHERE {OWN} AND partition = -2 AND record_offset = $3 AND stamp = $4"
+    /// Whether the target may have rows, although its schema knows nothing of the stream being copied into it.
+    async fn has_unexplained_rows(&self, session: &Session) -> Result<bool, Error> {
+        let Self { name, rejected, target, stream, .. } = self;
+        let known = format!(
+            "SELECT FROM {name} p WHERE {OWN} UNION ALL SELECT FROM {rejected} p WHERE {OWN} LIMIT 1"
         );
-        let found = session.execute(&find, &[oid, stream, &offset, &stamp]).await?;
-        let note = format!("{oid}, {}, -2, {offset}, {stamp}", literal(stream));
-        Ok((found == 0)
-            .then(|| format!("INSERT INTO {rejected} VALUES ({note}) ON CONFLICT DO NOTHING")))
+        // In this order, since another task saves its offsets before it writes a row.
+        Ok(session.execute(FIND_PAGES, &[&target.oid]).await? > 0
+            && session.execute(&known, &[&target.oid, stream]).await? == 0)
     }
 
     /// A new table under the old name may be empty, or a copy. Only its maker knows which.

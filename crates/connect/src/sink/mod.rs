@@ -47,6 +47,8 @@ pub struct Policy {
     pub has_key: bool,
     /// Whether a row that does not fit goes to a stream. Otherwise it stops the task.
     pub has_rejects: bool,
+    /// Whether no other sink has ever written that stream.
+    pub owns_all_rejects: bool,
     /// For how long records are held once they are in the table, in case the database loses commits.
     pub rewind: Duration,
 }
@@ -68,7 +70,8 @@ pub async fn attempt(
     if policy.has_rejects {
         changelog.histories = table.histories().await?;
         lost_rejects::replace(cluster, table, &mut changelog, &committed, &listed).await?;
-        old_rejects = OldRejects::read(cluster, &mut changelog, &committed, &listed).await?;
+        old_rejects =
+            OldRejects::read(cluster, policy, &mut changelog, &committed, &listed).await?;
     }
     let committed = RefCell::new(committed);
     let task = Task {

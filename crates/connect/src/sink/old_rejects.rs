@@ -13,7 +13,7 @@ use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_log::Stamp;
 
 use super::changelog::{Changelog, FILLING_HEADER, Listed, quote};
-use super::{Cluster, Cursors, Rejected, Row, Stop};
+use super::{Cluster, Cursors, Policy, Rejected, Row, Stop};
 
 #[derive(Deserialize)]
 struct Reject {
@@ -47,6 +47,7 @@ impl OldRejects {
     /// reject in a marker, without a stamp, so that later attempts read again until they have passed that.
     pub async fn read<C: Cluster>(
         cluster: &C,
+        policy: Policy,
         changelog: &mut Changelog<'_, C>,
         committed: &Cursors,
         listed: &Listed,
@@ -89,9 +90,13 @@ impl OldRejects {
                         && reached.get(&partition) > Some(&offset)
                         && survey[&partition].gaps.skip(offset) == offset
                     {
-                        let filling = changelog.began(partition).0.to_string();
-                        let own = (FILLING_HEADER, Some(filling.as_bytes()));
-                        let by = match record.headers().any(|it| it == own) {
+                        let began = changelog.began(partition);
+                        let is_own = match record.headers().find(|it| it.0 == FILLING_HEADER) {
+                            Some((_, filling)) => filling == Some(began.0.to_string().as_bytes()),
+                            // Before format 21, neither rejects nor tables named a filling.
+                            None => policy.owns_all_rejects && began == Stamp::ZERO,
+                        };
+                        let by = match is_own {
                             true => RejectedBy::ThisFilling,
                             false => RejectedBy::OtherFilling,
                         };

@@ -38,7 +38,12 @@ async fn run_task(
     loop {
         let fence = member.world.borrow_mut().rng.random();
         let owner = Owner { cluster: member.cluster.to_string(), claim, fence };
-        let policy = Policy { has_key, has_rejects, rewind: Duration::from_millis(REWIND_MS) };
+        let policy = Policy {
+            has_key,
+            has_rejects,
+            owns_all_rejects: true,
+            rewind: Duration::from_millis(REWIND_MS),
+        };
         let Err(stop) =
             attempt(&member, &mut Connection::open(member.world, fence), &owner, policy, &limit)
                 .await;
