@@ -33,3 +33,13 @@ A window's rows for different keys that tie, and are then given one key, also ca
 The test is `tied_rows_of_a_window_that_get_one_key_have_one_order_with_any_number_of_tasks`.
 
 Afterwards, 450 fresh seeds of generated jobs gave the same rows with one task and with 19, and live, across crashes and across rescales. Jobs that the planner refuses count among those.
+
+## Ties in SQL
+
+Of 50 keys with equal counts, a window's top three were 0, 1 and 2 with one task, 1, 5 and 7 with seven, and 5, 14 and 19 with eleven.
+
+The first idea was to carry a hash of each row's former key through the shuffle, and sort by that. It would change every shuffled event, and help only where a sorter runs, which a top-N without a window lacks.
+Only a top-N lets the order of tied rows decide, so it now breaks ties by the rows' values, as it already did for rows that can be retracted (`sql/src/plan/ties.rs`). That holds behind a window's aggregate, and for a window's top-N behind any operator with state.
+Nothing new is stored, so running jobs gain it. The test is `which_of_a_windows_tied_rows_rank_first_does_not_depend_on_the_number_of_tasks`, which failed before.
+
+An `INSERT` that gives several of a window's rows one primary key still keeps the last to arrive, as docs/sql.md says. Such a query does not say which row it wants.

@@ -9,6 +9,7 @@ mod partitions;
 mod prune;
 mod stored;
 mod table;
+mod ties;
 mod upsert;
 
 use serde::{Deserialize, Serialize};

@@ -81,8 +81,10 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     job.adjustable(QUERY_PARAM);
     let rejects = Rejects(plan.rejects.clone());
     job.rejects().write(Sink::json(&plan.rejects));
-    let mut builder = Builder { scans: Scans::new(job, &plan.root, can_end), rejects };
-    let result = builder.input(&plan.root, false, plan.upsert_key());
+    let mut root = plan.root.clone();
+    root.append_partitions();
+    let mut builder = Builder { scans: Scans::new(job, &root, can_end), rejects };
+    let result = builder.input(&root, false, plan.upsert_key());
     Some((plan, result))
 }
 
@@ -172,7 +174,7 @@ impl Builder {
                 );
             }
             Operator::TopN(top) => {
-                top_n::run(input(0).keyed(splitter), mode, (top, width), &self.scans.next_name())
+                top_n::run(input(0).keyed(splitter), mode, (top, node), &self.scans.next_name())
             }
         };
         match node.is_updating() {

@@ -8,21 +8,25 @@ use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table, Time, Time
 use super::flow::{Change, ChangeMode, Changes};
 use super::input::{KeyedUpdate, Update};
 use super::pending::Pending;
-use crate::plan::{SortKey, TopN};
+use crate::plan::{Node, SortKey, TopN};
 use crate::value::{GroupKey, PackedRow, Value};
 
-/// Its own rows have `width` columns.
 pub(super) fn run(
     input: Keyed<GroupKey, KeyedUpdate>,
     mode: ChangeMode,
-    (top, width): (TopN, usize),
+    (top, node): (TopN, &Node),
     name: &str,
 ) -> Stream<Changes> {
-    let rules = Rules { top, width, mode };
+    let rules =
+        Rules { top, width: node.width, mode, breaks_ties_by_values: node.breaks_ties_by_values() };
     if rules.top.limit == 1 && rules.top.closes.is_none() && !mode.takes_retractions {
         return input.process(|state| {
             state.divide_by_key();
-            First { rules, rows: state.table(name).on_demand() }
+            First {
+                rules,
+                partition_column: node.partition_column(),
+                rows: state.table(name).on_demand(),
+            }
         });
     }
     input.process(|state| {
@@ -38,8 +42,10 @@ pub(super) fn run(
 
 struct Rules {
     top: TopN,
+    /// How many columns its own rows have.
     width: usize,
     mode: ChangeMode,
+    breaks_ties_by_values: bool,
 }
 
 impl Rules {
@@ -58,6 +64,7 @@ impl Rules {
 
     fn precedes(&self, old: &PackedRow, new: &PackedRow) -> bool {
         match self.compare(old, new) {
+            Ordering::Equal if self.breaks_ties_by_values => old <= new,
             Ordering::Equal => !self.top.is_newest_first,
             unequal => unequal.is_lt(),
         }
@@ -97,6 +104,8 @@ impl Rules {
 /// Keeps one row for each key, of rows that only grow.
 struct First {
     rules: Rules,
+    /// With this, a row replaces any of its own partition. Rows that release 0.5.0 has stored or sent lack that column.
+    partition_column: Option<usize>,
     rows: Table<GroupKey, PackedRow>,
 }
 
@@ -110,9 +119,11 @@ impl Process for First {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
+        let partition = |row: &PackedRow| row.values_from(self.partition_column?).next();
         update.for_each(|Change { row, .. }| {
+            let follows = |old| partition(old).is_some_and(|it| Some(it) == partition(&row));
             match self.rows.get(key).as_deref() {
-                Some(old) if self.rules.precedes(old, &row) => return,
+                Some(old) if self.rules.precedes(old, &row) && !follows(old) => return,
                 old => self.rules.emit(
                     out.time(),
                     old.map_or(&[], std::slice::from_ref),
@@ -156,9 +167,14 @@ impl Process for Ranking {
                 if rows.insert_among_first(key, limit + 1, row.clone(), precedes) {
                     note_change(pending, key, out.time(), || {
                         let mut first = rows.first(key, limit + 1);
-                        // It is the first or the last of those that tie with it.
-                        let end = first.partition_point(|it| precedes(it, &row));
-                        first.remove(end - usize::from(!rules.top.is_newest_first));
+                        // Of rows that are alike, it is the first or the last.
+                        let mut places = first.iter().zip(0..limit + 1).filter(|it| *it.0 == row);
+                        let place = if rules.top.is_newest_first {
+                            places.next()
+                        } else {
+                            places.next_back()
+                        };
+                        first.remove(place.expect("it was just inserted").1);
                         first
                     });
                 }

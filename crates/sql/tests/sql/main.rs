@@ -12,4 +12,5 @@ mod mutations;
 mod refusals;
 mod stored_plans;
 mod tables;
+mod ties;
 mod windows;

@@ -261,23 +261,6 @@ fn a_session_is_written_as_soon_as_the_watermark_has_passed_its_end() {
 }
 
 #[test]
-#[should_panic(expected = "an earlier row was kept as the last")]
-fn known_issue_the_last_row_by_proctime_is_one_that_was_logged_while_clocks_were_ahead() {
-    let mut job = job(
-        "CREATE TABLE t (v INT, arrival AS PROCTIME()); CREATE TABLE kept (n BIGINT PRIMARY KEY, v INT);
-        INSERT INTO kept SELECT n, v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY arrival DESC) AS n FROM t)
-        WHERE n = 1",
-    );
-    for (v, logged) in [(1, 3_600_000), (2, 1_000)] {
-        job.set_log_time(logged);
-        job.send_batch("t", 0, [(None, Some(json!({"v": v}).to_string().as_bytes()))]);
-    }
-    let kept = contents(job.take_records("kept"));
-    assert_eq!(kept.len(), 1);
-    assert_eq!(kept, [r#"{"n":1,"v":2}"#], "an earlier row was kept as the last");
-}
-
-#[test]
 fn no_row_of_a_batch_is_late() {
     let sql = "CREATE TABLE t (s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts) WITH ('scan.watermark.idle-timeout' = '1s');
         SELECT COUNT(*) FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE) GROUP BY window_start, window_end";
