@@ -89,12 +89,7 @@ impl Builder {
 thread_local!(static TREE: RefCell<Tree> = const { RefCell::new(Tree::Read(0)) });
 
 /// None if the planner refuses the job.
-fn rows(
-    tree: &Tree,
-    (partitions, tasks): (u32, u32),
-    disorder: Time,
-    timing: Timing,
-) -> Option<Vec<Vec<u8>>> {
+fn generated_job(tree: &Tree, (partitions, tasks): (u32, u32)) -> Option<Rehearsal> {
     TREE.set(tree.clone());
     let definition = Definition::new("test", |job| {
         job.grace(Duration::ZERO);
@@ -102,12 +97,19 @@ fn rows(
         TREE.with_borrow(|tree| builder.build(tree)).write(Sink::json("out"));
     });
     let spec = JobSpec { partitions: Some(partitions), tasks: Some(tasks), ..JobSpec::default() };
-    let job = Rehearsal::with(definition, &spec).ok()?;
+    Rehearsal::with(definition, &spec).ok()
+}
+
+fn rows(tree: &Tree, layout: (u32, u32), disorder: Time, timing: Timing) -> Option<Vec<Vec<u8>>> {
+    Some(rows_of(generated_job(tree, layout)?, layout.0, disorder, timing))
+}
+
+fn rows_of(job: Rehearsal, partitions: u32, disorder: Time, timing: Timing) -> Vec<Vec<u8>> {
     // In each stage, the last rows may wait to be sorted until the watermark rises once more.
     let ends = [100_000, 200_000, 300_000, 400_000];
     let mut rows = play_until(job, [partitions; 2], disorder, timing, &ends);
     rows.retain(|row| !row.starts_with(b"[1000,"));
-    Some(rows)
+    rows
 }
 
 #[test]
@@ -147,4 +149,36 @@ fn generated_jobs_that_start_with_other_numbers_of_tasks() {
         let [one, many] = [1, 19].map(|tasks| rows(&tree, (3, tasks), 150, Timing::Live));
         assert!(many.is_none() || many == one, "the rows differ for seed {seed}: {tree:?}");
     }
+}
+
+/// Each seed also draws its layout, its depth and whether its state is fetched on demand. `FIRST_SEED` and `END_SEED` choose
+/// other jobs. A run goes on after a mismatch, and prints all that is needed to repeat each.
+#[test]
+fn generated_jobs_in_any_layout_and_with_any_timing() {
+    let env = |name, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
+    let differs = |&seed: &u64| {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let layout = [(1, 1), (1, 6), (3, 1), (3, 5), (3, 9), (2, 12)][random.random_range(0..6)];
+        let (depth, is_cramped) = (random.random_range(2..=3), random.random());
+        let tree = Tree::draw(random, depth);
+        let rows = |timing| {
+            let job = generated_job(&tree, layout)?;
+            let job = if is_cramped && timing != Timing::Live {
+                job.with_memory(no_memory())
+            } else {
+                job
+            };
+            Some(rows_of(job, layout.0, 150, timing))
+        };
+        let live = rows(Timing::Live);
+        let timings = [Timing::Backlog, Timing::Takeovers, Timing::Scheduled];
+        let odd = Vec::from_iter(timings.into_iter().filter(|&it| rows(it) != live));
+        if !odd.is_empty() {
+            println!(
+                "seed {seed} differs in {odd:?}: {tree:?} in {layout:?}, cramped: {is_cramped}"
+            );
+        }
+        !odd.is_empty()
+    };
+    assert_eq!(Vec::from_iter((env("FIRST_SEED", 0)..env("END_SEED", 4)).filter(differs)), [0; 0]);
 }
