@@ -55,3 +55,5 @@ We tried it, and such an impression was charged a second time, with every clock 
 
 To do it only after a leap does not help, by reasoning. A producer may send an old impression again then too, and a mark does not say how far the clocks are behind the steady time, so nothing shows that its `ts` is current.
 Billing would have to remember the charged impressions beyond their expiry, for as long as the clocks might prove wrong, and that is only another choice of W. Its answers are unchanged.
+
+**Billing's version 3 does just that.** It [remembers its charges](../remembering-charges.md) for `horizon`, so only clocks that were ahead by more than that cost a charge.

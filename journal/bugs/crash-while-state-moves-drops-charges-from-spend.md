@@ -14,7 +14,7 @@ After each step of a move, the lane fires its overdue timers and flushes its ope
 
 ## Test
 
-`charges_that_a_move_makes_are_in_spend_though_the_tasks_crash_after_any_commit`. Without the fix, `spend` had 17 of 50 charges.
+`charges_that_a_move_makes_are_in_their_window_though_the_tasks_crash_after_any_commit`. Without the fix, `spend` had 17 of 50 charges.
 
 ## Cost
 

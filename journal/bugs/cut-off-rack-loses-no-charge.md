@@ -14,7 +14,7 @@ The case should run with `partitioner=crc32`, and go by the gap between the two 
 The same review then ran it on three nodes, once each. With `crc32`, as the producers use, none of 41,900 clicks went unbilled. With the default partitioner, 4,228 of 41,850 did.
 So placement changes the result, and **this is an open bug.**
 
-## The cause, and why it stays
+## The cause, and why it stayed at first
 
 **Cause.** It is rule 6's exception. If producers use the job's partitioner, a stalled partition is also its ids' own partition. That gets no newer impression, so its floor stays below the stalled ones.
 With another partitioner, those ids belong to partitions that go on getting impressions from elsewhere. After `attribution + grace`, their floors pass the stalled impressions, which then count as old.
@@ -26,4 +26,8 @@ But 199 impressions that were sent again to the stalled partition were charged t
 **Why no fix is possible.** A stalled impression and a resent one can have the same partition, `ts` and log time. Only a record of every id that was ever dropped tells them apart, and that has no bound.
 One floor for all partitions would make the partitioners alike, but only by losing these charges with all of them. Set `partitioner` to the producers' own, or let `grace` cover the stall.
 
-**Test.** `known_issue_a_stalled_partition_costs_no_charge_whatever_the_producers_partitioner`, in `crates/billing/tests/placement.rs`.
+## Fixed in billing's version 3
+
+"No fix is possible" was wrong. Only the ids that were *charged* need a record, and only for a horizon: see [remembering-charges](../remembering-charges.md).
+
+**Test.** `a_stalled_partition_costs_no_charge_whatever_the_producers_partitioner`, in `crates/billing/tests/placement.rs`.
