@@ -20,7 +20,7 @@ use crate::encoding::{DecodeError, Time, put, take};
 const LIST_LENGTH: u64 = 128;
 /// An index is logged anyway once this many times the usual bytes of one's blocks have gone by.
 const MAX_GAP: u64 = 8;
-/// The same for a store beside a larger one, in that one's usual bytes. It must not lengthen a takeover's replay.
+/// The same for a store beside one of over twice its size, in that one's usual bytes. It must not lengthen a takeover's replay.
 const MAX_GAP_BESIDE_LARGER: u64 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -153,7 +153,7 @@ impl BlockStore {
         let ready = self.seals.unsealed.front().map_or(0, |(first, _)| end.saturating_sub(*first));
         let usual_for = |blocks| (sizes.index_blocks as u64).max(blocks / LIST_LENGTH);
         let usual = usual_for(self.live_blocks());
-        let most_gap = match self.is_on_demand && self.live_blocks() < most_blocks {
+        let most_gap = match self.is_on_demand && self.live_blocks() < most_blocks / 2 {
             true => MAX_GAP_BESIDE_LARGER * usual_for(most_blocks),
             false => MAX_GAP * usual,
         };
