@@ -136,7 +136,9 @@ impl Thread {
 
     /// Counts the rows that the job has written, and forgets its changelogs.
     pub fn read_output(&mut self) {
-        let is_stream = |slice: &Slice| self.job.stream_spaces.contains(&slice.tag.space());
+        let is_stream = |slice: &Slice| {
+            self.job.stream_spaces.contains(&slice.tag.space()) && !slice.tag.is_announcements()
+        };
         for slice in self.output.drain(..).filter(is_stream) {
             let batch = Batch::parse(&slice.data).expect("tasks write sound batches");
             for record in self.unpacker.records(batch).into_iter().flatten().flatten() {
