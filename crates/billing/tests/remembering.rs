@@ -147,6 +147,19 @@ fn clicks_that_wait_in_line_are_duplicates_of_impressions_that_came_in_any_order
 }
 
 #[test]
+fn an_earlier_impression_finds_the_many_clicks_that_were_too_early_for_a_later_one() {
+    let mut it = Exchange::new(BILLING, 1);
+    // The others wait in line behind this one, until a longer grace holds them again.
+    it.click("i", START + 10 * MINUTE);
+    (0..200).for_each(|number| it.click("i", START - MINUTE + number));
+    it.show("i", START);
+    assert!(it.settle().is_empty());
+    it.job.upgrade_with(BILLING, &[("grace", "1h")]).unwrap();
+    it.show("i", START - MINUTE);
+    assert_eq!(it.job.take::<Value>("charges")[0]["ts"], START - MINUTE);
+}
+
+#[test]
 fn each_unmatched_click_has_its_cause() {
     let mut it = Exchange::with_horizon("5m", 1);
     it.click("orphan", START);
