@@ -316,9 +316,9 @@ impl Store {
         self.folder.space(self.unwritten_bytes() + bytes, &self.config)
     }
 
-    /// Whether a copy of another shard may grow, and still leave some room for producers.
-    pub fn has_room_for_new_replicas(&self) -> bool {
-        let kept_bytes = self.config.low_space_bytes / 2 * 3 + self.unwritten_bytes();
+    /// Whether a copy of another shard may grow by so many `bytes`, and still leave some room for producers.
+    pub fn has_room_for_new_replicas(&self, bytes: u64) -> bool {
+        let kept_bytes = self.config.low_space_bytes / 2 * 3 + self.unwritten_bytes() + bytes;
         !self.is_stuck() && self.folder.free_bytes(&self.config) >= kept_bytes
     }
 

@@ -9,6 +9,8 @@ use crate::harness::{HOME, NODES, Stage};
 pub const SMALL_BYTES: u64 = 400 << 10;
 /// Space is low below 96 KiB. Half of that must be left wherever nobody needs the bytes.
 const RESERVE_BYTES: u64 = 48 << 10;
+/// With less than this, even markers are refused.
+const MARKER_BYTES: u64 = 32 << 10;
 
 /// Four nodes. Shard 1 is on nodes 2, 3 and 4, and shard 2 on nodes 3, 4 and 1.
 pub fn cluster() -> Stage {
@@ -285,6 +287,37 @@ fn a_follower_that_copies_many_shards_at_once_keeps_the_room_that_trims_need() {
     stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(0)));
     stage.start(NODES[1]).unwrap();
     stage.finish();
+}
+
+/// A copy that hardly gains on its shard asks for ever larger pages.
+#[test]
+fn a_large_page_of_a_copy_does_not_take_the_room_that_trims_need() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    let user = stage.user();
+    stage.isolate(small);
+    pour(&mut stage, user, &[bulk(1)], 2000);
+    stage.disk(small).set_capacity(1500 << 10);
+    stage.run_for(ms(500));
+    stage.heal();
+    for _ in 0..1000 {
+        while stage.client(user).open_calls() < 16 {
+            stage.client(user).publish(&[((bulk(1), 1, 1400), None)]);
+        }
+        stage.run_for(ms(2));
+    }
+    let free_bytes = lasting_free_bytes(&mut stage, small);
+    assert!(free_bytes >= MARKER_BYTES, "it has only {free_bytes} bytes left");
+    stage.disk(small).set_capacity(1000 * SMALL_BYTES);
+    stage.finish();
+}
+
+/// The most room that a node has during a second, since a rewrite borrows some and gives it back.
+fn lasting_free_bytes(stage: &mut Stage, node: NodeId) -> u64 {
+    let samples = (0..100).map(|_| {
+        stage.run_for(ms(10));
+        stage.disk(node).free_bytes().unwrap() + stage.disk(node).ballast_bytes()
+    });
+    samples.max().unwrap()
 }
 
 /// Whether a trim commits within a minute, when one follower is left behind and the other is harmed.

@@ -220,9 +220,12 @@ impl Replica {
 
     /// A leader hears late that a follower is full, and may have sent it a whole backlog by then.
     /// The backlogs of all its shards can arrive together, before any of them reaches the store.
+    /// So they stop where space becomes very low, and from there on the leaders decide what is needed.
     pub(crate) fn drop_backlog_if_full(&self, message: &mut eraftpb::Message, cx: &mut Context) {
         let is_backlog = message.entries.first().is_some_and(|it| it.index <= message.commit);
-        if is_backlog && cx.store.space_after(cx.unflushed_entry_bytes) >= DiskSpace::Critical {
+        let has_told = cx.store.space() >= DiskSpace::VeryLow;
+        let limit = if has_told { DiskSpace::Critical } else { DiskSpace::VeryLow };
+        if is_backlog && cx.store.space_after(cx.unflushed_entry_bytes) >= limit {
             let committed = message.commit;
             self.drop_records(message, committed);
         }
@@ -309,14 +312,15 @@ impl Replica {
         !cx.store.has_pending_imports(self.shard) && cx.store.space() < limit
     }
 
-    /// Whether this replica may copy more of a snapshot's slices. A newcomer stops while its node
-    /// still serves producers, since its shard has a majority without it.
-    pub(crate) fn has_room_to_catch_up(&self, is_voter: bool, cx: &Context) -> bool {
-        match cx.store.space() {
+    /// Whether this replica may copy more of a snapshot's slices, once it has stored so many `bytes`. A
+    /// newcomer stops while its node still serves producers, since its shard has a majority without it.
+    pub(crate) fn has_room_to_catch_up(&self, bytes: u64, cx: &Context) -> bool {
+        let is_voter = self.copier.is_offered_as_voter(cx.me);
+        match cx.store.space_after(bytes) {
             _ if self.copies_only_the_catalog() => true,
             space if cx.ticks < self.room.needed_until_tick => space < DiskSpace::Exhausted,
             space if is_voter => space < DiskSpace::VeryLow,
-            _ => cx.store.has_room_for_new_replicas(),
+            _ => cx.store.has_room_for_new_replicas(bytes),
         }
     }
 }

@@ -118,6 +118,11 @@ impl ReplicaFetcher {
         self.offer.is_some()
     }
 
+    /// Whether the state on offer has this node among its voters.
+    pub fn is_offered_as_voter(&self, node: NodeId) -> bool {
+        self.offer.as_ref().is_some_and(|offer| offer.state.members.voters.contains(&node))
+    }
+
     /// The last entry behind the state on offer.
     pub fn offered(&self) -> Option<LogEnd> {
         self.offer.as_ref().map(|offer| offer.checkpoint.end)
@@ -285,6 +290,13 @@ impl Replica {
         if self.must_wait_for_room(is_repair, cx) {
             return;
         }
+        // That room is for a page of the usual size, which ends with the slice that fills it.
+        let sizes = page.slices.iter().rev().skip(1).map(|slice| slice.data.len());
+        let excess_bytes = sizes.sum::<usize>().saturating_sub(cx.tuning.page_bytes);
+        if !is_repair && !self.has_room_to_catch_up(excess_bytes as u64, cx) {
+            self.copier.window = CopyWindow::default();
+            return;
+        }
         let copier = &mut self.copier;
         if let (Some(halted), Some(offer)) = (&mut self.halted, &copier.offer) {
             let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
@@ -333,8 +345,7 @@ impl Replica {
 
     /// Whether a snapshot is on offer for whose slices the disk has no room.
     pub(crate) fn is_copy_out_of_room(&self, cx: &Context) -> bool {
-        let is_voter = |offer: &PendingSnapshot| offer.state.members.voters.contains(&cx.me);
-        self.copier.offer.as_ref().is_some_and(|it| !self.has_room_to_catch_up(is_voter(it), cx))
+        self.copier.is_catching_up() && !self.has_room_to_catch_up(0, cx)
     }
 
     /// Gives up copying a snapshot's slices, and has the store note them as damaged instead. They are
