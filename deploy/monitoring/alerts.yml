@@ -31,6 +31,18 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Producers are refused."
+      - alert: TaglineDiskFilling
+        expr: predict_linear(tagline_disk_room_bytes[15m], 3600) < 0 and tagline_disk_room_bytes < tagline_disk_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk is over half full, and at this rate producers will be refused within an hour."
+      - alert: TaglineStateWillNotFit
+        expr: tagline_job_fitting_seconds < tagline_job_promised_seconds
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The state that the job holds for its `grace` will fill the disks. `tagline status` names a `grace` that fits."
       - alert: TaglineClocksWrong
         expr: tagline_replica_clock_skewed == 1
         labels: { severity: page }

@@ -25,3 +25,7 @@ Their first workloads had short ids and large unused fields. Those were run agai
 
 The fix that gave clicks more room [was taken out again](young-state-fills-the-disk-for-good.md#the-fix-was-taken-out-again). Both cases keep the harder workloads, and have the easier ones with `--aged`.
 With the harder ones, `silent-clicks-fill-the-disk` held. In `silent-clicks-partition-locks-out-its-producers` the click was charged, but impressions stayed refused, which is that open bug.
+
+**Traced.** In that case the clicks are taken and charged, so the fix above works. What then fills the disks is state that is at most 22 s old, of a promised 32 s, which no job may drop by default.
+`silent-clicks-fill-the-disk` ends with the same full disks, and by reading it holds only if its last ten impressions fit in what was left of their partition's allowance.
+Both now start billing with [`when-full=shorten`](../room-for-state.md), and their workloads are unchanged. With `--aged` they use the default.

@@ -38,3 +38,8 @@ Leaving those spells out of the floor's reckoning has not been tried.
 Another cure would let age run on full disks once no producer has been refused for a while. It was considered, and not built, because it can lose charges.
 A refused producer may wait for any time before it tries again, so silence does not show that nothing waits. A new leader does not know what the old one refused either.
 A refused click's impression would then age out, or a refused impression would fall below the floor. Both break rule 6, and the stop loses nothing.
+
+## How it ended
+
+Disks that cannot hold the promise force a choice between stopping and losing clicks, so [that choice is now the user's](../room-for-state.md). Under `when-full=shorten` billing drops its oldest state, and the case holds.
+By default it stops and loses nothing, and `status` foresees that and names the cure, which `full-disk-is-cured-as-status-says` checks.

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    AgedTimers, Chores, Either, Expiring, Novelty, Once, Out, Packed, Process, Side, State, Time,
-    millis,
+    AgedTimers, Chores, Either, Expiring, Novelty, Once, Out, Packed, Process, Shortage, Side,
+    State, Time, millis,
 };
 
 use crate::events::{Click, Id, Impression};
 use crate::old_floors::OldFloors;
 use crate::outcomes::{Billable, Cause, Outcome, Reason, Unbilled};
+use crate::room::{RoomPolicy, WhenFull};
 use crate::version::Version;
 use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
 
@@ -34,6 +35,8 @@ pub struct Limits {
     pub initial_attribution: Duration,
     pub grace: Duration,
     pub skew: Duration,
+    /// Version 2 gives up nothing.
+    pub when_full: Option<WhenFull>,
 }
 
 pub struct Join<V: Version> {
@@ -52,6 +55,7 @@ pub struct Join<V: Version> {
     deadlines: AgedTimers<Id>,
     /// The ids that may have more clicks to release.
     releases: Chores<Id>,
+    room: Option<RoomPolicy>,
 }
 
 impl<V: Version> Join<V> {
@@ -73,6 +77,7 @@ impl<V: Version> Join<V> {
             waiting: WaitingClicks::new(state),
             deadlines: state.aged_timers("young clicks", deadlines),
             releases: state.chores("unfinished releases"),
+            room: limits.when_full.map(|it| RoomPolicy::new(it, limits.attribution, grace)),
             charges: V::REMEMBERS.then(|| state.once("charges").without_read_back().on_demand()),
         }
     }
@@ -304,6 +309,13 @@ impl<V: Version> Process for Join<V> {
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         self.release_and_rearm(id, out);
+    }
+
+    fn on_shortage(&mut self, shortage: &mut Shortage) {
+        self.inherit_floor();
+        if let Some(room) = &self.room {
+            room.give_up(shortage, &mut self.charges, [&mut self.held]);
+        }
     }
 
     fn on_chore(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {

@@ -79,11 +79,12 @@ fn define<V: Version, T: 'static>(
     job.adjustable("grace");
     job.adjustable("lateness");
     job.grace(grace);
+    let mut when_full = None;
     if V::REMEMBERS {
         let horizon = job.duration("horizon", DAY.max(attribution.saturating_add(grace)));
         job.horizon(horizon);
         job.adjustable("horizon");
-        job.param("when-full", WhenFull::Refuse);
+        when_full = Some(job.param("when-full", WhenFull::Refuse));
         job.adjustable("when-full");
     }
     job.name_stages(["join", "ledger"]);
@@ -100,7 +101,7 @@ fn define<V: Version, T: 'static>(
     job.rejects().write(Sink::json("rejects"));
 
     // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.
-    let limits = Limits { attribution, initial_attribution, grace, skew };
+    let limits = Limits { attribution, initial_attribution, grace, skew, when_full };
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (billable, unbilled) = impressions
         .key_by(|impression| impression.impression_id.clone())

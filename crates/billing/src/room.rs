@@ -2,6 +2,36 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
+
+use tagline_stream::{Shed, Shortage};
+
+/// The order in which the join gives up its state.
+pub struct RoomPolicy {
+    when_full: WhenFull,
+    /// Rule 6: for how long an impression is held, and so a charge remembered at the least.
+    promised: Duration,
+}
+
+impl RoomPolicy {
+    pub fn new(when_full: WhenFull, attribution: Duration, grace: Duration) -> Self {
+        Self { when_full, promised: attribution.saturating_add(grace) }
+    }
+
+    /// Forgets charges that are older than was promised. Only if there are none, producers are refused and the user
+    /// has chosen so, it drops the oldest of all the state. Either raises the floors, so nothing is charged twice.
+    pub fn give_up(
+        &self,
+        shortage: &mut Shortage,
+        charges: &mut dyn Shed,
+        [impressions]: [&mut dyn Shed; 1],
+    ) {
+        let has_forgotten = shortage.shed_beyond(self.promised, charges);
+        if !has_forgotten && shortage.is_full() && self.when_full == WhenFull::Shorten {
+            shortage.shed_oldest(&mut [charges, impressions]);
+        }
+    }
+}
 
 /// The parameter `when-full`: what happens if even the state that rule 6 promises does not fit.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,5 +12,6 @@ mod placement;
 mod producers;
 mod remembering;
 mod repartitioning;
+mod room;
 mod rules;
 mod silent_side;

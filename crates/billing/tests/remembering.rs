@@ -12,13 +12,13 @@ const SECOND: i64 = 1_000;
 const MINUTE: i64 = 60_000;
 
 /// Billing with 20 s of attribution and 10 s of grace, and its present time.
-struct Exchange {
-    job: Rehearsal,
-    now: i64,
+pub struct Exchange {
+    pub job: Rehearsal,
+    pub now: i64,
 }
 
 impl Exchange {
-    fn new(definition: Definition, partitions: u32) -> Self {
+    pub fn new(definition: Definition, partitions: u32) -> Self {
         let params = [("attribution", "20s"), ("grace", "10s")];
         let params = params.map(|(name, value)| (name.into(), value.into())).into();
         let spec = JobSpec { partitions: Some(partitions), params, ..JobSpec::default() };
@@ -27,22 +27,22 @@ impl Exchange {
         Self { job, now: START }
     }
 
-    fn with_horizon(horizon: &str, partitions: u32) -> Self {
+    pub fn with_horizon(horizon: &str, partitions: u32) -> Self {
         let mut exchange = Self::new(BILLING, partitions);
         exchange.job.upgrade_with(BILLING, &[("horizon", horizon)]).unwrap();
         exchange
     }
 
-    fn show(&mut self, id: &str, ts: i64) {
+    pub fn show(&mut self, id: &str, ts: i64) {
         let shown = json!({"impression_id": id, "advertiser": "acme", "cpc": 1, "ts": ts});
         self.job.send("impressions", id, &shown);
     }
 
-    fn click(&mut self, id: &str, ts: i64) {
+    pub fn click(&mut self, id: &str, ts: i64) {
         self.job.send("clicks", id, &json!({"impression_id": id, "click_id": "c", "ts": ts}));
     }
 
-    fn pass(&mut self, ms: i64) {
+    pub fn pass(&mut self, ms: i64) {
         self.job.run();
         self.now += ms;
         heartbeats(&mut self.job, self.now);
@@ -52,7 +52,7 @@ impl Exchange {
     }
 
     /// Lets a minute pass, in which every hold ends. Gives each click's outcome: charged, or else its cause or reason.
-    fn settle(&mut self) -> Vec<String> {
+    pub fn settle(&mut self) -> Vec<String> {
         self.pass(MINUTE);
         let rows = ["charges", "unbilled"].map(|it| self.job.take::<Value>(it)).concat();
         let outcome = |row: &Value| {
@@ -62,7 +62,7 @@ impl Exchange {
     }
 
     /// Sends an impression and its click, and gives the click's outcome.
-    fn pair(&mut self, id: &str, ts: i64) -> String {
+    pub fn pair(&mut self, id: &str, ts: i64) -> String {
         self.show(id, ts);
         self.click(id, ts);
         self.settle().concat()

@@ -34,6 +34,7 @@ pub async fn page(visitor: Principal, State(console): State<Shared>) -> Result<M
 fn node(page: &mut Metrics, status: &NodeStatus) {
     let one = |value: u64| [(Labels::new(), value as f64)];
     page.gauge("disk_bytes", "What the node's files take", one(status.disk_bytes));
+    page.gauge("disk_room_bytes", "What is left before it is full", one(status.room_bytes));
     page.gauge("disk_full", "1 while producers are refused", one(status.disk_full.into()));
     let is_sick = status.symptom.is_some();
     page.gauge(
@@ -126,6 +127,14 @@ fn cluster(page: &mut Metrics, status: &Status) {
         Some(it.inputs.iter().map(|it| it.placement).sum::<KeyPlacement>().forwarded_share())
     });
     page.gauge("job_forwarded_ratio", "The share of checked events that were misplaced", forwarded);
+    let promised = jobs(|it| Some(it.reach?.promised_ms as f64 / 1e3));
+    page.gauge("job_promised_seconds", "For how long state is to be held", promised);
+    let held = jobs(|it| Some(it.reach?.held_ms as f64 / 1e3));
+    page.gauge("job_held_seconds", "How far back no state has been dropped", held);
+    let remembered = jobs(|it| Some(it.reach?.remembered_ms? as f64 / 1e3));
+    page.gauge("job_remembered_seconds", "The same for what is kept for the horizon", remembered);
+    let fitting = jobs(|it| Some(it.reach?.fitting_ms.map_or(f64::INFINITY, |it| it as f64 / 1e3)));
+    page.gauge("job_fitting_seconds", "The longest hold that the disks have room for", fitting);
     let warnings = jobs(|it| Some(it.warnings.len() as f64));
     page.gauge("job_input_warnings", "Warnings in `status` about the job's input", warnings);
 }

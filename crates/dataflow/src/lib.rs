@@ -24,8 +24,8 @@ mod watermark;
 
 pub use api::{
     AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, NumberedFields, Out,
-    Placement, Process, Reject, Side, Sink, SortedLists, Source, State, Stream, TableSource,
-    Timers, Unfinished, VersionedTable,
+    Placement, Process, Reject, Shortage, Side, Sink, SortedLists, Source, State, Stream,
+    TableSource, Timers, Unfinished, VersionedTable,
 };
 pub use error::PlanError;
 pub use evolution::Rollout;

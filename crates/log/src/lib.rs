@@ -64,7 +64,7 @@ pub use spaces::Spaces;
 pub use status::*;
 pub use survivors::{Compact, Survivors};
 pub use tag::*;
-pub use ticks::{Intake, Tick, Ticked};
+pub use ticks::{Fullness, Intake, Tick, Ticked};
 pub use topology::*;
 pub use validation::{MAX_OPERATION_BYTES, MAX_OPERATION_TAGS, Violation};
 

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Stamp;
+use crate::{FieldSince, Stamp};
 
 /// The argument of [`Command::Tick`](crate::Command::Tick).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,21 @@ pub struct Ticked {
     pub uptime_ms: u64,
     /// How the shard has treated producers.
     pub intake: Intake,
+    /// Set if its disks are short of room, and have freed what earlier trims allow.
+    #[serde(with = "FieldSince::<22>")]
+    pub fullness: Option<Fullness>,
+    /// The furthest that any reader has released this space's ticks.
+    #[serde(with = "FieldSince::<22>")]
+    pub read_through: Stamp,
+}
+
+/// How short of room a shard's disks are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fullness {
+    /// Producers will be refused if the disks go on filling.
+    NearlyFull,
+    /// Producers are refused.
+    Full,
 }
 
 /// The uptime at which each of these last happened under the shard's present leader.

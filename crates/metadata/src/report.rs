@@ -111,6 +111,9 @@ pub struct TaskReport {
     pub restored_slices: u64,
     /// Set if its job has been rescaled, unless the log may not have all that the task has done.
     pub handover: Option<HandoverReport>,
+    /// Set if it holds state for the job's grace.
+    #[serde(with = "FieldSince::<22>")]
+    pub reach: Option<crate::Reach>,
     /// The [`AssignedTasks::reconnections`] since which the log has confirmed that.
     #[serde(skip)]
     pub reconnections: u32,

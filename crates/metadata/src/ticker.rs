@@ -8,6 +8,8 @@
 //! Every tick is stamped above all ticks of the round before. So whatever was logged, on any shard,
 //! in the time that a tick counts comes before that tick in the total order.
 //!
+//! A tick may also tell the job that disks are [short of room](ShortageNotice).
+//!
 //! The ticker keeps nothing. A new one goes on from the greatest reading that any shard has. Two that run
 //! at once each count from their own start, and tasks take the greater, so no time is counted twice.
 
@@ -19,7 +21,8 @@ use serde::{Deserialize, Serialize};
 use tagline_log::{Answer, Command, Failure, ShardId, Stamp, Tag, Tick, Ticked};
 
 use crate::protocol::encode;
-use crate::{Access, Catalog, Job, JobId};
+use crate::shortages::Shortages;
+use crate::{Access, Catalog, Job, JobId, ShortageNotice};
 
 /// How often a driver calls [`Ticker::handle_tick`], and the time between a busy job's rounds.
 pub const PERIOD: Duration = Duration::from_secs(1);
@@ -44,6 +47,13 @@ pub struct Reading {
     pub passed_ms: u64,
     /// It had come no further than this when any record before the next tick was logged.
     pub bound_ms: u64,
+}
+
+impl Reading {
+    /// The slice of a tick.
+    pub fn encode(self, notice: Option<ShortageNotice>) -> Bytes {
+        notice.map_or_else(|| encode(&self), |notice| encode(&(self, notice)))
+    }
 }
 
 /// Names a command of the ticker's, for its answer.
@@ -86,6 +96,7 @@ struct Clock {
     earlier: BTreeMap<ShardId, Ticked>,
     /// Where each partition was in the round before, for as long as the clock shows zero.
     homes_at_zero: Vec<ShardId>,
+    shortages: Shortages,
 }
 
 #[derive(Default)]
@@ -95,6 +106,7 @@ struct Round {
     has_failed: bool,
     /// A partition takes no records while it moves.
     is_moving: bool,
+    notice: Option<ShortageNotice>,
 }
 
 impl Ticker {
@@ -150,7 +162,7 @@ impl Clock {
             }
             self.homes_at_zero = homes;
         }
-        self.round = Round::default();
+        self.round = Round { notice: self.shortages.start_round(self.stamp), ..Round::default() };
         for (_, what) in
             catalog.moves().filter(|(_, it)| inputs().any(|tag| it.tags.contains(&tag)))
         {
@@ -170,12 +182,13 @@ impl Clock {
 
     fn tick(&self, job: &Job, shard: ShardId) -> Tick<Bytes> {
         // A clock that stands still, as on a full disk, stores nothing.
-        let news = self.reading.filter(|_| self.has_changed || !self.earlier.contains_key(&shard));
+        let is_news = self.has_changed || self.round.notice.is_some();
+        let news = self.reading.filter(|_| is_news || !self.earlier.contains_key(&shard));
         Tick {
             space: job.ticks().space(),
             after: self.stamp,
             time_ms: news.map_or(0, |it| it.passed_ms),
-            data: news.map(|it| encode(&it)).unwrap_or_default(),
+            data: news.map(|it| it.encode(self.round.notice)).unwrap_or_default(),
         }
     }
 
@@ -198,6 +211,10 @@ impl Clock {
             return;
         };
         let has_input = self.has_happened(|it| it.intake.took_input_ms);
+        let is_shedding = self.shortages.end_round(self.round.answers.values());
+        if self.round.has_failed && self.round.notice.is_some() {
+            self.shortages.note_lost();
+        }
         // If all producers are ahead of the log, it may well be the log's time that is wrong.
         let is_closed = self.round.has_failed
             || self.round.is_moving
@@ -205,7 +222,8 @@ impl Clock {
             || self.has_happened(|it| it.intake.refused_ahead_ms) && !has_input;
         let open_ms = if is_closed { 0 } else { self.least_uptime_gained_ms() };
         let step_ms = open_ms.min(max_step_ms(self.rounds_without_input));
-        self.rounds_without_input = if has_input { 0 } else { self.rounds_without_input + 1 };
+        self.rounds_without_input =
+            if has_input || is_shedding { 0 } else { self.rounds_without_input + 1 };
         self.reading = Some(self.reading_at(reading.passed_ms.saturating_add(step_ms)));
         self.has_changed = self.reading != Some(reading);
         self.earlier = std::mem::take(&mut self.round.answers);

@@ -40,6 +40,8 @@ pub enum Subject {
     Grace,
     /// A job with timers that wait for age, whose ticker is replaced now and then. Some seeds grow.
     Age,
+    /// A job whose state fills the disks, and which drops the oldest of it to make room.
+    Shedding,
     /// A job with a join to a table, and windows that an idle timeout closes. Some seeds grow, or rescale.
     Tables,
     /// A job whose upgrades change what it stores, and are rolled back or finalized at any moment.
@@ -126,6 +128,7 @@ impl SeededRun {
                     | Subject::Forwarding
                     | Subject::Grace
                     | Subject::Age
+                    | Subject::Shedding
                     | Subject::Tables
                     | Subject::Retention
                     | Subject::Compaction
@@ -160,6 +163,7 @@ impl SeededRun {
             Subject::Producers => {
                 producer_eviction::play(&mut world, &history).map(|()| Vec::new())
             }
+            Subject::Shedding => jobs::shedding::play(&mut world),
             Subject::Age => jobs::age::play(&mut world, false),
             Subject::Tables => jobs::tables::play(&mut world),
             Subject::Links => jobs::cut_links::play(&mut world),

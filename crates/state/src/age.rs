@@ -42,6 +42,11 @@ impl Grace {
         self.0.get()
     }
 
+    /// Whether the two are clones of one.
+    pub fn is(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Changes it for all clones.
     pub fn set(&self, ms: Time) {
         self.0.set(ms);

@@ -44,6 +44,8 @@ const SMALL_STORE_SHARE: u64 = 8;
 /// Beside a large store that is fetched on demand, the others decide how much a takeover replays. Each
 /// is then renewed after this many times its size.
 const RECENT_MULTIPLE: u64 = 12;
+/// How many blocks' worth one [compaction](Changelog::compact) may write. Only the next trim frees room for that.
+const COMPACTION_BLOCKS: usize = 256;
 
 /// A part of the changelog that one of the task's stores waits for.
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +102,8 @@ pub struct Changelog {
     unreviewed: (usize, usize),
     /// Set at first, and while renewals are behind.
     is_review_due: bool,
+    /// Set if the next commit is to [compact](Changelog::compact).
+    is_compaction_due: bool,
     /// The place from which the last commit must be replayed, and the stamp that was found for it.
     replay_start: (u64, Option<Stamp>),
     /// The place and the store of each arena's delta that is not known to be saved.
@@ -142,6 +146,7 @@ impl Changelog {
             most_blocks: 0,
             unreviewed: (0, 0),
             is_review_due: true,
+            is_compaction_due: false,
             replay_start: (0, None),
             unsaved: VecDeque::new(),
             scratch: Vec::new(),
@@ -277,6 +282,7 @@ impl Changelog {
     ) -> Stamp {
         let (commits, bytes) = (self.unreviewed.0 + 1, self.unreviewed.1 + self.pending_bytes());
         let is_review = self.is_review_due
+            || self.is_compaction_due
             || commits >= REVIEW_COMMITS
             || bytes >= REVIEW_BLOCKS * self.sizes.block_bytes;
         self.unreviewed = if is_review { (0, 0) } else { (commits, bytes) };
@@ -285,6 +291,9 @@ impl Changelog {
             let on_demand = self.arenas().filter(|arena| arena.is_on_demand);
             self.most_blocks = on_demand.map(|arena| arena.live_blocks()).max().unwrap_or(0);
             self.is_review_due = !self.renew(place, 2 * bytes + commits * BASE_RENEWAL_BYTES);
+            if std::mem::take(&mut self.is_compaction_due) {
+                self.renew_before(self.compact_start(place));
+            }
         }
         let (mut oldest, mut recent) = (place, place);
         for (index, store) in self.stores.iter().enumerate() {
@@ -317,6 +326,34 @@ impl Changelog {
         let start = self.replay_start.1.unwrap_or_default();
         put(out, &(0_usize, place - self.needed_from, start));
         start
+    }
+
+    /// Has the next commit write some of the oldest entries again, so that more of the changelog can be trimmed.
+    /// Says whether that would free anything, given that the changelog ends at `place`.
+    pub fn compact(&mut self, place: u64) -> bool {
+        let start = self.compact_start(place).saturating_sub(self.sizes.slack_bytes());
+        self.is_compaction_due = true;
+        self.needed_from < start
+    }
+
+    /// Where a compact changelog would start. It has no more than the largest store needs anyway, and is at most
+    /// half as long again as the state.
+    fn compact_start(&self, place: u64) -> u64 {
+        let largest = self.stores.iter().max_by_key(|store| store.borrow().live_bytes());
+        let needed = largest.and_then(|store| store.borrow_mut().oldest()).unwrap_or(place);
+        needed.max(place.saturating_sub(self.live_bytes() / 2 * 3 + self.sizes.slack_bytes()))
+    }
+
+    /// Renews what is before `start`, oldest first.
+    fn renew_before(&mut self, start: u64) {
+        let mut budget = COMPACTION_BLOCKS * self.sizes.block_bytes;
+        let oldest = |store: &SharedStore| store.borrow_mut().oldest().filter(|&it| it < start);
+        while budget > 0
+            && let Some((_, store)) =
+                self.stores.iter().filter_map(|it| Some((oldest(it)?, it))).min_by_key(|it| it.0)
+        {
+            budget = budget.saturating_sub(store.borrow_mut().renew_oldest());
+        }
     }
 
     /// Says whether all that was due has been renewed.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use super::block_store::{BlockStore, Entry};
 use super::keys::keys_of;
-use super::{Floor, Moment, View};
+use super::{Floor, Moment, Shed, ShedScope, View};
 use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, Time, put, recall};
 use crate::keys::Keys;
@@ -199,5 +199,22 @@ impl<K: Data, V: Data> Expiring<K, V> {
     pub fn remove(&mut self, key: &K) {
         self.encode_key(key);
         self.arena.borrow_mut().write(Entry::removal(&self.key));
+    }
+}
+
+/// A map without a floor drops only what the watermark has passed.
+impl<K, V> Shed for Expiring<K, V> {
+    fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
+        match &self.floor {
+            Some(floor) => floor.borrow_mut().oldest_birth(scope),
+            None => Some(self.arena.borrow().cutoff().born.max(0)),
+        }
+    }
+
+    fn shed_before(&mut self, birth: Time, scope: ShedScope) {
+        match &self.floor {
+            Some(floor) => floor.borrow_mut().shed_before(birth, scope),
+            None => self.arena.borrow_mut().shed_before(birth),
+        }
     }
 }

@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{BlockStore, Table};
+use super::{BlockStore, Shed, ShedScope, Table};
 use crate::encoding::Time;
 
 /// A period is at most one such part of its entries' age, and they are held longer by as much.
@@ -83,7 +83,8 @@ impl Floor {
             return;
         }
         let (offered, is_capped) = (expiry.min(cap), cap < expiry);
-        if offered < self.arena.borrow().cutoff().expiry || expiry == Time::MAX {
+        // One that is below the floor cannot raise it, but its offer tells how old the oldest entry is.
+        if is_capped && offered < self.arena.borrow().cutoff().expiry || expiry == Time::MAX {
             return;
         }
         if !is_capped {
@@ -119,11 +120,26 @@ impl Floor {
     /// Takes the offers that the arena's clocks have made due.
     #[inline]
     pub fn advance(&mut self) {
-        let mut arena = self.arena.borrow_mut();
-        let (born, watermark) = (arena.cutoff().born, arena.watermark().saturating_sub(self.delay));
-        if born <= self.next_born && watermark <= self.next_expiry || arena.is_cutoff_early() {
-            return;
+        let (born, watermark) = (self.arena.borrow().cutoff().born, self.watermark());
+        let may_be_due = born > self.next_born || watermark > self.next_expiry;
+        if may_be_due && !self.arena.borrow().is_cutoff_early() {
+            self.take_offers(born, watermark);
         }
+    }
+
+    /// The expiries below this have been passed.
+    #[inline]
+    fn watermark(&self) -> Time {
+        self.arena.borrow().watermark().saturating_sub(self.delay)
+    }
+
+    fn watermark_for(&self, scope: ShedScope) -> Time {
+        if scope == ShedScope::All { Time::MAX } else { self.watermark() }
+    }
+
+    /// Takes the offers of entries that were born and expire before these times.
+    fn take_offers(&mut self, born: Time, watermark: Time) {
+        let mut arena = self.arena.borrow_mut();
         let (mut due, mut next_born, mut next_expiry) = (Vec::new(), Time::MAX, Time::MAX);
         self.offers.for_each(|key, &Offer { expiry, excess }| {
             if key.0 >= born {
@@ -138,5 +154,18 @@ impl Floor {
         self.last_offer = None;
         due.iter().for_each(|key| _ = self.offers.remove(key));
         (self.next_born, self.next_expiry) = (next_born, next_expiry);
+    }
+}
+
+impl Shed for Floor {
+    fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
+        let (watermark, mut births) = (self.watermark_for(scope), Vec::new());
+        self.offers.for_each(|key, it| births.extend((it.expiry < watermark).then_some(key.0)));
+        births.into_iter().min()
+    }
+
+    fn shed_before(&mut self, birth: Time, scope: ShedScope) {
+        self.arena.borrow_mut().shed_before(birth);
+        self.take_offers(birth, self.watermark_for(scope));
     }
 }

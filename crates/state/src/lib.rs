@@ -33,6 +33,7 @@ mod queues;
 pub mod round_trip;
 #[allow(missing_docs, reason = "much is public only for the crates above")]
 pub mod schema;
+mod shed;
 mod slots;
 mod spill;
 mod store_copy;
@@ -44,6 +45,7 @@ pub use encoding::{Data, Key, Time};
 pub use id::Id;
 pub use packed::Packed;
 pub use progress::ProgressCounter;
+pub use shed::{Shed, ShedScope};
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -7,6 +7,7 @@ use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, Time};
 use crate::expiring::Expiring;
 use crate::keys::Keys;
+use crate::shed::{Shed, ShedScope};
 
 /// What a [`Once`] knows of an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,5 +128,15 @@ impl<K: Data> Once<K> {
     {
         let entry = self.times.get_held(key);
         entry.into_iter().flat_map(|(others, latest)| others.into_iter().chain([latest]))
+    }
+}
+
+impl<K> Shed for Once<K> {
+    fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
+        self.times.oldest_birth(scope)
+    }
+
+    fn shed_before(&mut self, birth: Time, scope: ShedScope) {
+        self.times.shed_before(birth, scope);
     }
 }

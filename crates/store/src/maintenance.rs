@@ -37,6 +37,8 @@ pub(super) struct Maintenance {
     is_choice_due: bool,
     /// The replacing of tables, between steps.
     pub rewrite: Option<Box<TableCompaction>>,
+    /// Whether such a replacing has begun, and has neither ended nor been given up.
+    is_rewriting: bool,
     /// How much a rewrite may write before it has to wait.
     allowance_bytes: i64,
     synced_bytes_at_tick: u64,
@@ -61,6 +63,7 @@ impl Maintenance {
             is_survey_due: false,
             is_choice_due: false,
             rewrite: None,
+            is_rewriting: false,
             allowance_bytes: 0,
             synced_bytes_at_tick: 0,
             stuck_at: None,
@@ -161,6 +164,7 @@ impl Store {
         if self.maintenance.rewrite.is_none() && std::mem::take(&mut self.maintenance.is_choice_due)
         {
             self.maintenance.rewrite = self.choose_rewrite();
+            self.maintenance.is_rewriting = self.maintenance.rewrite.is_some();
         }
         let can_wait = self.folder.is_roomy(&self.config) && self.maintenance.suspects.is_empty();
         let is_paused =
@@ -185,6 +189,16 @@ impl Store {
 
     pub(super) fn is_nearly_full(&self) -> bool {
         self.space() > DiskSpace::Plenty || self.folder.is_nearly_full(&self.config)
+    }
+
+    /// Whether a little more growth would keep producers out, although waste is already freed eagerly.
+    pub fn is_running_out(&self) -> bool {
+        self.folder.is_within_half_the_margin(&self.config)
+    }
+
+    /// Whether it is rewriting or removing files, which may free room.
+    pub fn is_freeing_room(&self) -> bool {
+        self.maintenance.is_rewriting || self.folder.next_doomed().is_some()
     }
 
     fn choose_rewrite(&mut self) -> Option<Box<TableCompaction>> {
@@ -262,7 +276,7 @@ impl Store {
     }
 
     fn put_off(&mut self, chore: MaintenanceJob) {
-        self.maintenance.is_resting = true;
+        (self.maintenance.is_resting, self.maintenance.is_rewriting) = (true, false);
         // A rewrite's room is better spent on the cut and the stream.
         let mut abandoned = self.maintenance.rewrite.take();
         match chore {

@@ -14,6 +14,7 @@ pub mod cli;
 
 pub use cli::main;
 pub use tagline_dataflow::Rollout;
+pub use tagline_dataflow::Shortage;
 pub use tagline_dataflow::millis;
 pub use tagline_dataflow::{
     AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, LogClocks, Message,
@@ -27,10 +28,12 @@ pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replay, RescaleSpec};
 pub use tagline_dataflow::{NotWhole, whole_number};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
+pub use tagline_log::Fullness;
 pub use tagline_metadata::{Partitioner, Priority};
 pub use tagline_state::Id;
 pub use tagline_state::Packed;
 pub use tagline_state::ProgressCounter;
+pub use tagline_state::Shed;
 pub use tagline_state::Time;
 pub use tagline_state::{Budget, CacheFile, Expiring, Keys, Lookup, Memory, Queues, Sizes, Table};
 pub use tagline_state::{Data, Key, Novelty, Once};

@@ -15,6 +15,7 @@ use tagline_state::{
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
 use super::chores::Chores;
 use super::keyed::Keyed;
+use super::shortage::Shortage;
 use super::stream::Stream;
 use super::timers::{Side, TimerSignals, Timers};
 use super::upkeep::Upkeep;
@@ -58,6 +59,12 @@ pub trait Process: 'static {
 
     /// Does one of its [`Chores`].
     fn on_chore(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+
+    /// Called when the log's disks are short of room, so that the process can give up some state. If it does not, and
+    /// they fill, producers are refused. Only processes that come before the job's first shuffle are called.
+    ///
+    /// The notice is a record of the log, so a replay gets it between the same events.
+    fn on_shortage(&mut self, _shortage: &mut Shortage) {}
 
     /// Called at the end of each of its task's turns, which take up to some hundreds of events. No commit comes within a
     /// turn, so until now the process may hold events back in a plain field, to emit only the last of each key.
@@ -658,6 +665,11 @@ impl<P: Process> Operator for Running<P> {
         let (outlet, input) = (&self.outlet, &self.input);
         self.process.on_chore(&key, &mut Out { step, outlet, input, firing: None });
         true
+    }
+
+    fn shed(&mut self, step: &mut OperatorContext, shortage: &mut Shortage) {
+        self.process.on_shortage(shortage);
+        (self.upkeep.is_due, step.may_have_due) = (true, true);
     }
 
     fn buffers_events(&self) -> bool {

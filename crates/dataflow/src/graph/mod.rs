@@ -310,6 +310,8 @@ pub struct Graph {
     pub lifetimes: Vec<(usize, Time)>,
     /// The values of the parameters that are not adjustable.
     pub fixed: Params,
+    /// The names of those that are.
+    pub adjustable: Vec<String>,
     /// Subjects and facts for the [shape](Graph::shape), such as the size of a window.
     pub constants: Vec<(String, String)>,
     /// What the job has said about the state that it inherits.

@@ -8,6 +8,7 @@ use tagline_state::Time;
 
 use super::batch::{Batch, HeldBatch, Row, RunAhead};
 use super::context::OperatorContext;
+use crate::api::Shortage;
 use crate::watermark::Watermark;
 
 trait Consumer<T> {
@@ -160,6 +161,9 @@ pub trait Operator {
     fn do_chore(&mut self, _step: &mut OperatorContext) -> bool {
         false
     }
+
+    /// Gives up state, if it is meant to. Its lane is settled.
+    fn shed(&mut self, _step: &mut OperatorContext, _shortage: &mut Shortage) {}
 
     /// At the end of a turn, does what no event has to wait for, as far as [`OperatorContext::spend`] allows.
     fn advance(&mut self, step: &mut OperatorContext);

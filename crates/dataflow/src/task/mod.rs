@@ -28,6 +28,7 @@ mod meter;
 mod offset_reader;
 mod operator_chain;
 mod ranks;
+mod room;
 mod sorter;
 mod sources;
 mod span;

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use tagline_log::Fullness;
+use tagline_metadata::ShortageNotice;
 use tagline_metadata::ticker::Reading;
-use tagline_state::encoding::{put, recall};
+use tagline_state::encoding::take;
 
 use super::Rehearsal;
 use crate::task::Part;
@@ -18,16 +20,27 @@ impl Rehearsal {
     ///
     /// It logs a tick, and does not run the job. State after a shuffle may need some seconds more.
     pub fn pass_age(&mut self, by: Duration) {
-        let (tag, mut data) = (self.wiring.job.ticks(), Vec::new());
+        self.log_tick(by, None);
+    }
+
+    /// Logs one notice that disks are short of room, for [`Process::on_shortage`](crate::api::Process::on_shortage).
+    /// It does not run the job.
+    pub fn announce_shortage(&mut self, fullness: Fullness) {
+        self.log_tick(Duration::ZERO, Some(ShortageNotice { fullness, after: self.stamp }));
+    }
+
+    fn log_tick(&mut self, by: Duration, notice: Option<ShortageNotice>) {
+        let tag = self.wiring.job.ticks();
         let last = self.log.get(&tag).and_then(|tail| tail.slices.back());
-        let before_ms = last.map_or(0, |tick| recall::<Reading>(&tick.data).passed_ms);
+        let reading = last.map(|tick| take::<Reading>(&mut &tick.data[..]).expect("it is a tick"));
+        let before_ms = reading.map_or(0, |it| it.passed_ms);
         let passed_ms = millis(Duration::from_millis(before_ms).saturating_add(by)) as u64;
-        put(&mut data, &Reading { passed_ms, bound_ms: passed_ms });
+        let data = Reading { passed_ms, bound_ms: passed_ms }.encode(notice);
         if self.reads_tables() {
             // Their waits are measured in stamps, which a real log takes from its clock.
             self.stamp = self.stamp.plus(by.min(LONGEST_WAIT).as_nanos() as u64);
         }
-        self.append(vec![Part { tag, count: 1, data: data.into() }]);
+        self.append(vec![Part { tag, count: 1, data }]);
     }
 
     /// Logs the ticks by which each stage learns how far the job's tables have been read, as a cluster does every second.

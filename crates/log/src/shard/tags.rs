@@ -210,6 +210,12 @@ impl Tags {
         })
     }
 
+    /// How far the furthest of those who hold the tag has got.
+    pub fn furthest_hold(&self, tag: Tag) -> Stamp {
+        let holds = self.states.get(&tag).into_iter().flat_map(|state| &state.holds);
+        holds.map(|&(_, held)| held).max().unwrap_or_default()
+    }
+
     pub fn trimmed(&self, tag: Tag) -> Stamp {
         self.states.get(&tag).map_or_else(|| self.end_of_unknown(tag), |state| state.trimmed)
     }

@@ -1,7 +1,7 @@
 //! Applying a [`Command::Tick`](crate::Command::Tick).
 
 use super::{Effects, ShardState};
-use crate::{Intake, Refusal, Tag, Tick, Ticked};
+use crate::{Refusal, Tag, Tick, Ticked};
 
 impl ShardState {
     pub(super) fn tick<'a>(
@@ -21,6 +21,6 @@ impl ShardState {
             self.store(tag, 1, tick.time_ms, tick.data, effects);
         }
         let peak_ms = self.tags.describe(tag, self.shard).last.map_or(0, |last| last.peak_ms);
-        Ok(Ticked { stamp, peak_ms, uptime_ms: self.clock.uptime_ms(), intake: Intake::default() })
+        Ok(Ticked { stamp, peak_ms, uptime_ms: self.clock.uptime_ms(), ..Ticked::default() })
     }
 }

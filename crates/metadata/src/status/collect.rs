@@ -81,7 +81,9 @@ impl Admin {
         let catalog = viewer.restrict_catalog(catalog);
         sightings.values_mut().for_each(|seen| viewer.restrict_reports(&catalog, seen));
         let survey = NodeReplies::new(catalog.clone(), nodes, sightings);
-        (survey.into_status(self.client().cluster(), has_catalog), catalog)
+        let mut status = survey.into_status(self.client().cluster(), has_catalog);
+        status.judge_room();
+        (status, catalog)
     }
 
     /// What each node says of itself and of the workers, if it is not much slower than most.
@@ -159,6 +161,7 @@ impl NodeReplies {
                 watermark_lead_ms: 0,
                 watermark_delay_ms: 0,
                 inputs: InputReport::sum(own.iter().flat_map(|it| it.report.inputs.clone())),
+                reach: None,
                 warnings: Vec::new(),
             });
             tasks.extend(own);
@@ -199,6 +202,7 @@ impl NodeReplies {
             newest_format: node.newest_format,
             codes: Vec::new(),
             disk_bytes: self.nodes.get(id).map_or(0, |it| it.disk_bytes),
+            room_bytes: self.nodes.get(id).map_or(0, |it| it.room_bytes),
             written_bytes: self.nodes.get(id).map_or(0, |it| it.written_bytes),
             disk_full: self.nodes.get(id).is_some_and(|it| it.disk_full),
         });
@@ -215,6 +219,7 @@ impl NodeReplies {
             newest_format: worker.newest_format,
             codes: worker.codes.iter().map(CodeVersion::to_string).collect(),
             disk_bytes: 0,
+            room_bytes: 0,
             written_bytes: 0,
             disk_full: false,
         });
@@ -360,12 +365,6 @@ impl NodeReplies {
             warnings.extend(node.symptom.map(|symptom| {
                 format!("node {id} avoids leading, because {symptom}: check its machine")
             }));
-            if node.disk_full {
-                warnings.push(format!(
-                    "node {id}'s disk is full, so producers are refused: shorten retention, or let \
-                     stopped jobs read their input"
-                ));
-            }
         }
         for job in self.catalog.jobs.values().filter(|job| job.running) {
             let (name, code) = (&job.plan.name, &job.plan.release.code);

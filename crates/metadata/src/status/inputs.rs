@@ -52,8 +52,9 @@ impl Status {
                 warnings.extend(delay.and_then(Delay::warning));
             }
             let JobStatus { name, .. } = job;
-            job.warnings = warnings.iter().map(|it| format!("job {name} {it}")).collect();
-            self.warnings.extend(job.warnings.iter().cloned());
+            let warnings = Vec::from_iter(warnings.iter().map(|it| format!("job {name} {it}")));
+            self.warnings.extend_from_slice(&warnings);
+            job.warnings.extend(warnings);
         }
     }
 }
@@ -167,7 +168,7 @@ impl<'a> Delay<'a> {
 }
 
 /// A length of time, to the second.
-fn span(ms: i64) -> humantime::FormattedDuration {
+pub(super) fn span(ms: i64) -> humantime::FormattedDuration {
     humantime::format_duration(Duration::from_secs(ms.unsigned_abs() / 1000))
 }
 

@@ -9,6 +9,7 @@ mod inputs;
 mod losses;
 mod lost_moves;
 pub(crate) mod relays;
+mod room;
 mod stalls;
 mod stops;
 
@@ -18,6 +19,8 @@ use serde::Serialize;
 use tagline_log::{ClockNotice, ClockSkew, NodeId, ShardId};
 
 use crate::{InputReport, TaskId, TaskReport, WorkerId};
+
+pub use room::JobReach;
 
 /// The whole picture.
 #[derive(Clone, Debug, Serialize)]
@@ -83,6 +86,8 @@ pub struct NodeStatus {
     pub codes: Vec<String>,
     /// What a log node's files take.
     pub disk_bytes: u64,
+    /// How much more they can take before it refuses producers.
+    pub room_bytes: u64,
     /// What a log node has written since it started.
     pub written_bytes: u64,
     /// Whether a log node refuses producers for lack of disk space.
@@ -193,7 +198,9 @@ pub struct JobStatus {
     pub watermark_delay_ms: i64,
     /// What its running tasks have seen in each stream that it reads.
     pub inputs: Vec<InputReport>,
-    /// Those of the [cluster's warnings](Status::warnings) that are about its input.
+    /// How far back it reaches, if its running tasks hold state for a grace.
+    pub reach: Option<JobReach>,
+    /// Those of the [cluster's warnings](Status::warnings) that are about its input, or the state that this leads to.
     pub warnings: Vec<String>,
 }
 

@@ -22,6 +22,7 @@ use tagline_stream::{
 
 use super::age::with_deadlines;
 use super::grace::{late_payments, paired};
+use super::shedding::with_hoard;
 
 pub(super) const TALLY: Definition = Definition::new("tally", |job| tally(job, None));
 /// The same, but its counts are kept in their accounts' own partitions, and move when the partitioner changes.
@@ -212,6 +213,7 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     let payments = if is_late { late_payments(job) } else { payments };
     let payments =
         if job.param("deadlines", false) { with_deadlines(job, payments) } else { payments };
+    let payments = if job.param("hoarding", false) { with_hoard(job, payments) } else { payments };
     let noted = if job.param("growing", false) {
         // A job with state that is tied to partitions cannot be given more of them.
         payments.map(|payment| {

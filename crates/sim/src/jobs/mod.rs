@@ -23,6 +23,7 @@ mod producer;
 pub(crate) mod recovery;
 mod releases;
 mod rescale;
+pub(crate) mod shedding;
 pub(crate) mod tables;
 mod threads;
 mod ticker;

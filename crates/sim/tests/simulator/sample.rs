@@ -125,6 +125,13 @@ fn a_run_whose_last_record_leaves_a_filled_follower_behind_passes_after_one_more
 }
 
 #[test]
+fn backlogs_that_no_commit_needs_leave_a_follower_the_room_to_be_needed_later() {
+    let run = SeededRun { subject: Subject::Room, ..SeededRun::new(111_555_966_468_099) };
+    let breaches = run.run().breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+#[test]
 fn a_leader_hands_over_if_the_only_majority_that_it_reaches_has_a_hung_disk() {
     let breaches = SeededRun { subject: Subject::Minority, ..SeededRun::new(237) }.run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");
@@ -186,6 +193,11 @@ fn a_job_keeps_every_promise_with_next_to_no_memory_and_a_bad_cache() {
 fn timers_wait_for_their_grace_while_tasks_tickers_and_partitions_change_places() {
     let branches = ["timers fired among faults", "ticker replaced", "move made"];
     passes_and_reaches(Subject::Age, 6, &branches);
+}
+
+#[test]
+fn a_job_that_fills_the_disks_makes_room_and_takes_nothing_that_it_dropped_for_new() {
+    passes_and_reaches(Subject::Shedding, 4, &["state shed for room", "the disk has room again"]);
 }
 
 #[test]

@@ -43,7 +43,7 @@ pub(super) struct Clocks {
     pub cutoff: Cutoff,
     pub watermark: Time,
     pub age: Time,
-    grace: Grace,
+    pub grace: Grace,
     /// How much longer than the grace an entry is held after it was written.
     lifetime: Time,
     expire_by: ExpireBy,
@@ -99,6 +99,14 @@ impl Clocks {
         }
         (self.watermark, self.age) = (self.watermark.max(watermark), age);
         self.cutoff.born = self.cutoff.born.max(age.saturating_sub(self.least_age()));
+    }
+
+    /// Has all that was born before `birth` count as old enough.
+    pub fn shed_before(&mut self, birth: Time) {
+        self.cutoff.born = self.cutoff.born.max(birth);
+        if self.expire_by == ExpireBy::Watermark {
+            self.cutoff.expiry = self.cutoff.expiry.max(self.watermark);
+        }
     }
 
     fn follow(&mut self, watermark: Time, age: Time) {

@@ -8,6 +8,7 @@ use super::BlockStore;
 use super::blocks::{Block, Blocks, Body, Summary};
 use super::cutoff::Cutoff;
 use super::entry::entries;
+use crate::age::Grace;
 use crate::encoding::Time;
 
 /// Entries that expire within this many milliseconds of each other are dropped together.
@@ -129,6 +130,23 @@ impl BlockStore {
             self.unlogged.note_news(true);
             self.last_lookup.1 = None;
         }
+    }
+
+    /// Lets entries that were born before `birth` go without waiting for their age.
+    pub fn shed_before(&mut self, birth: Time) {
+        self.clocks.shed_before(birth);
+        self.unlogged.note_news(true);
+        self.last_lookup.1 = None;
+    }
+
+    /// Whether it holds its entries for this grace, or this horizon.
+    pub fn is_held_for(&self, grace: &Grace) -> bool {
+        self.clocks.grace.is(grace)
+    }
+
+    /// About when its oldest entry was logged.
+    pub fn first_birth(&self) -> Option<Time> {
+        self.ring.get(self.ring.live().start).map(|block| block.summary.last_born)
     }
 
     /// Lets nothing more go until the floor is raised again. What has not been dropped is held once more.

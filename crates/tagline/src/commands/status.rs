@@ -104,7 +104,8 @@ fn print(status: &Status) -> std::io::Result<()> {
         print_jobs(&status.jobs)?;
     }
     for job in &status.jobs {
-        let mut notes = job.inputs.iter().filter_map(|input| input.forwarding_note());
+        let notes = job.inputs.iter().filter_map(|input| input.forwarding_note());
+        let mut notes = notes.chain(job.reach.map(|reach| reach.note()));
         notes.try_for_each(|note| line(format_args!("\nnote: job {} {note}", job.name)))?;
     }
     super::upgrade::next_steps(status)

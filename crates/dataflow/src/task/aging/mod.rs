@@ -181,10 +181,16 @@ impl Task {
             return Ok(false);
         }
         self.time_quiet_partitions(feed, tick)?;
-        self.aging.ticks.take(feed, tick)?;
+        let fullness = self.aging.ticks.take(feed, tick)?;
         self.end_quiet_partitions(feed, tick);
         (self.aging.is_saved, self.reading_lane) = (false, None);
         self.show_ticks();
+        // Every feed has the notice.
+        let is_first_feed = || self.inputs.partitions().all(|(_, other)| feed <= other);
+        if let Some(fullness) = fullness.filter(|_| is_first_feed()) {
+            self.cadence.is_wanted |= super::room::announce(fullness, &self.lanes, &mut self.step);
+            self.cadence.is_wanted |= self.changelog.compact(self.markers.end());
+        }
         self.cadence.is_wanted |=
             self.lanes[0].age.logged - self.aging.committed.logged >= IDLE_COMMIT_MS;
         Ok(true)

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{ShardId, Slice, Stamp, Tag};
+use tagline_log::{Fullness, ShardId, Slice, Stamp, Tag};
+use tagline_metadata::ShortageNotice;
 use tagline_metadata::ticker::Reading;
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{Age, Time};
@@ -28,13 +29,23 @@ pub(super) struct Ticks {
 }
 
 impl Ticks {
-    pub fn take(&mut self, feed: InputGroup, tick: &Slice) -> Result<(), DecodeError> {
-        let Reading { passed_ms, bound_ms } = take(&mut &tick.data[..])?;
+    /// Gives the tick's notice of a shortage, unless the feed has had that from another shard.
+    pub fn take(
+        &mut self,
+        feed: InputGroup,
+        tick: &Slice,
+    ) -> Result<Option<Fullness>, DecodeError> {
+        let mut data = &tick.data[..];
+        let Reading { passed_ms, bound_ms } = take(&mut data)?;
+        let notice = (!data.is_empty()).then(|| take::<ShortageNotice>(&mut data)).transpose()?;
+        let mut earlier = self.last.get(&feed).into_iter().flat_map(BTreeMap::values);
+        let notice = notice.filter(|notice| earlier.all(|&(_, stamp)| stamp <= notice.after));
         let time = |ms| Time::try_from(ms).map_err(|_| DecodeError);
         let last = self.last.entry(feed).or_default().entry(tick.shard).or_default();
         *last = (last.0.max(time(passed_ms)?), last.1.max(tick.mark.stamp));
-        self.bound = self.bound.max(time(bound_ms)?);
-        Ok(())
+        // On a full disk the clock stands still. What comes next must yet be younger than what may now be dropped.
+        self.bound = self.bound.saturating_add(notice.is_some().into()).max(time(bound_ms)?);
+        Ok(notice.map(|it| it.fullness))
     }
 
     /// A task that has no partition holds nobody back.

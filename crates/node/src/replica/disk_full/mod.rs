@@ -3,4 +3,5 @@
 pub(crate) mod admission;
 pub(crate) mod awaited_input;
 mod early_trim;
+pub(crate) mod fullness;
 pub(crate) mod incomplete_replicas;

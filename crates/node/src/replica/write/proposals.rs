@@ -24,6 +24,7 @@ use crate::replica::clock::reader::ClockReader;
 use crate::replica::clock::tick_answers;
 use crate::replica::disk_full::admission::takes_room;
 use crate::replica::disk_full::awaited_input::{AwaitedInput, LeftOut};
+use crate::replica::disk_full::fullness;
 use crate::tuning::Tuning;
 
 /// How far above its promises a leader puts the ceiling. It raises it again halfway there.
@@ -52,6 +53,8 @@ pub(super) struct Proposer {
     proposed_ceiling: Stamp,
     awaited_input: AwaitedInput,
     intake: Intake,
+    /// The group's room when the last operation came.
+    group_space: DiskSpace,
     clock_reader: ClockReader,
 }
 
@@ -83,6 +86,7 @@ impl Proposer {
             proposed_ceiling: Stamp::ZERO,
             awaited_input: AwaitedInput::default(),
             intake: Intake::default(),
+            group_space: DiskSpace::Plenty,
             clock_reader: ClockReader::after(gap),
         }
     }
@@ -126,6 +130,7 @@ impl Proposer {
         cx: &Context,
     ) -> Option<LeftOut> {
         tick_answers::note_call(&mut self.intake, operation, space, &state.clock);
+        self.group_space = space;
         if space == DiskSpace::Plenty {
             self.awaited_input = AwaitedInput::default();
         }
@@ -275,7 +280,10 @@ impl Proposer {
         let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
         cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);
         self.clock_reader.handle_applied(self.shard, &state.clock);
-        for ((asker, left_out, space), outcome) in done.askers.into_iter().zip(outcomes) {
+        for ((asker, left_out, space), mut outcome) in done.askers.into_iter().zip(outcomes) {
+            if let (Ok(answer), Some(space)) = (&mut outcome, space) {
+                fullness::report(answer, space, self.group_space, state, &cx.store);
+            }
             let is_paused = space.is_some_and(|it| cx.paused_ages.has(it, cx.ticks));
             let outcome = outcome
                 .map(|it| tick_answers::complete(&mut self.intake, it, &state.clock, is_paused));

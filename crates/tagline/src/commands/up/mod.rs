@@ -268,6 +268,7 @@ mod tests {
             codes: Vec::new(),
             disk_bytes: 0,
             written_bytes: 0,
+            room_bytes: 0,
             disk_full: id == full,
         })
     }

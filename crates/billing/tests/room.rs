@@ -1,0 +1,105 @@
+//! What billing gives up when the log is short of room. Its promised hold is 30 s here.
+
+use tagline_billing::BILLING;
+use tagline_stream::Fullness::{self, Full, NearlyFull};
+
+use crate::placement::START;
+use crate::remembering::Exchange;
+
+const SECOND: i64 = 1_000;
+
+fn exchange(when_full: &str) -> Exchange {
+    let mut exchange = Exchange::new(BILLING, 1);
+    exchange.job.upgrade_with(BILLING, &[("when-full", when_full)]).unwrap();
+    exchange
+}
+
+fn notify(exchange: &mut Exchange, fullness: Fullness, notices: usize) {
+    for _ in 0..notices {
+        exchange.job.run();
+        exchange.job.announce_shortage(fullness);
+        exchange.job.run();
+    }
+}
+
+/// Shows three impressions, five seconds apart. Gives their ids and times.
+fn show_three(exchange: &mut Exchange) -> [(&'static str, i64); 3] {
+    ["a", "b", "c"].map(|id| {
+        exchange.pass(5 * SECOND);
+        exchange.show(id, exchange.now);
+        (id, exchange.now)
+    })
+}
+
+#[test]
+fn nearly_full_disks_cost_the_oldest_charges_first_and_none_is_made_twice() {
+    let mut exchange = exchange("refuse");
+    let pairs = ["a", "b"].map(|id| (id, exchange.now, exchange.pair(id, exchange.now)));
+    notify(&mut exchange, NearlyFull, 1);
+    let again = pairs.map(|(id, ts, first)| [first, exchange.pair(id, ts)]);
+    assert_eq!(again, [["charged", "expired"], ["charged", "duplicate"]]);
+}
+
+#[test]
+fn by_default_full_disks_cost_nothing_that_was_promised() {
+    let mut exchange = exchange("refuse");
+    let shown = show_three(&mut exchange);
+    exchange.click("waiting", START);
+    exchange.click("a", shown[0].1);
+    notify(&mut exchange, Full, 50);
+    exchange.show("waiting", START);
+    shown.into_iter().for_each(|(id, ts)| exchange.click(id, ts));
+    assert_eq!(exchange.settle(), ["charged", "charged", "charged", "charged", "duplicate"]);
+    assert_eq!(exchange.pair("a", shown[0].1), "duplicate");
+}
+
+#[test]
+fn under_shorten_nothing_promised_goes_while_producers_are_still_served() {
+    let mut exchange = exchange("shorten");
+    let shown = show_three(&mut exchange);
+    notify(&mut exchange, NearlyFull, 50);
+    shown.into_iter().for_each(|(id, ts)| exchange.click(id, ts));
+    assert_eq!(exchange.settle(), ["charged"; 3]);
+}
+
+#[test]
+fn under_shorten_each_notice_of_full_disks_drops_only_the_oldest_impressions() {
+    for notices in 1..=3 {
+        let mut exchange = exchange("shorten");
+        let shown = show_three(&mut exchange);
+        notify(&mut exchange, Full, notices);
+        exchange.job.crash();
+        shown.into_iter().for_each(|(id, ts)| exchange.click(id, ts));
+        let expected = [vec!["charged"; 3 - notices], vec!["expired"; notices]].concat();
+        assert_eq!(exchange.settle(), expected);
+    }
+}
+
+#[test]
+fn under_shorten_unpromised_charges_go_before_any_impression() {
+    let mut exchange = exchange("shorten");
+    assert_eq!(exchange.pair("old", START), "charged");
+    let [(id, ts), ..] = show_three(&mut exchange);
+    notify(&mut exchange, Full, 1);
+    exchange.click(id, ts);
+    assert_eq!(exchange.settle(), ["charged"]);
+    assert_eq!(exchange.pair("old", START), "expired");
+}
+
+#[test]
+fn under_shorten_a_pair_that_is_dropped_while_young_is_not_charged_again() {
+    for notices in 0..4 {
+        let mut exchange = exchange("shorten");
+        let shown = show_three(&mut exchange);
+        shown.into_iter().for_each(|(id, ts)| exchange.click(id, ts));
+        notify(&mut exchange, Full, notices);
+        for (id, ts) in shown {
+            exchange.show(id, ts);
+            exchange.click(id, ts);
+        }
+        exchange.show("new", exchange.now + 1);
+        exchange.click("new", exchange.now + 1);
+        let charges = exchange.settle().into_iter().filter(|it| it == "charged").count();
+        assert_eq!(charges, 4, "after {notices} notices");
+    }
+}

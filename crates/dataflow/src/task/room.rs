@@ -1,0 +1,74 @@
+//! What a task does about room in the log: it passes notices of a shortage on, and reports how far its state reaches.
+
+use tagline_log::Fullness;
+use tagline_metadata::Reach;
+use tagline_state::{Changelog, Grace, Store, Time};
+
+use super::operator_chain::OperatorChain;
+use crate::api::Shortage;
+use crate::graph::OperatorContext;
+
+/// Tells the operators of the first stage, whose lanes must be settled. Says whether any gave up state.
+pub(super) fn announce(
+    fullness: Fullness,
+    lanes: &[OperatorChain],
+    step: &mut OperatorContext,
+) -> bool {
+    let mut has_shed = false;
+    for (index, lane) in lanes.iter().enumerate().take_while(|(_, lane)| lane.stage == 0) {
+        let mut shortage = Shortage::new(fullness, lane.age);
+        lane.enter(index, step);
+        lane.graph.operators.iter().for_each(|(_, it)| it.borrow_mut().shed(step, &mut shortage));
+        has_shed |= shortage.has_shed;
+    }
+    has_shed
+}
+
+/// The figures of some of a task's stores.
+#[derive(Default)]
+struct Holding {
+    least_age: Time,
+    held: Option<Time>,
+    oldest: Time,
+    bytes: u64,
+}
+
+impl Holding {
+    /// Those of the stores that hold entries for what `time_of` gives.
+    fn of(lanes: &[OperatorChain], log: &Changelog, time_of: fn(&OperatorChain) -> &Grace) -> Self {
+        let mut sum = Self::default();
+        for arena in log.arenas() {
+            let Some(lane) = lanes.iter().find(|lane| arena.is_held_for(time_of(lane))) else {
+                continue;
+            };
+            let age_of = |birth: Time| lane.age.settled.min(lane.age.logged) - birth.max(0);
+            let held = age_of(arena.cutoff().born).min(arena.least_age());
+            sum.least_age = sum.least_age.max(arena.least_age());
+            sum.held = Some(sum.held.map_or(held, |it| it.min(held)));
+            sum.oldest = sum.oldest.max(arena.first_birth().map_or(0, age_of));
+            sum.bytes += arena.live_bytes();
+        }
+        sum
+    }
+}
+
+/// The reach of a task whose changelog ends at `place`, if it holds state for the grace.
+pub(super) fn reach(lanes: &[OperatorChain], log: &Changelog, place: u64) -> Option<Reach> {
+    let (graph, ms) = (&lanes[0].graph, |time: Time| time.max(0) as u64);
+    let promised = Holding::of(lanes, log, |lane| &lane.graph.grace);
+    let remembered = Holding::of(lanes, log, |lane| &lane.graph.horizon);
+    let promised_bytes = log.live_bytes() - remembered.bytes;
+    // A compact changelog is up to half as long again as its state.
+    let capacity_bytes = place.saturating_sub(log.needed_from()) / 3 * 2;
+    Some(Reach {
+        promised_ms: ms(promised.least_age),
+        grace_ms: ms(graph.grace.get()),
+        held_ms: ms(promised.held.filter(|_| graph.cluster_format.has(22))?),
+        remembered_ms: remembered.held.map(ms),
+        oldest_ms: ms(promised.oldest),
+        promised_bytes,
+        spare_bytes: remembered.bytes.max(capacity_bytes.saturating_sub(promised_bytes)),
+        can_set_grace: graph.adjustable.iter().any(|it| it == "grace"),
+        can_set_when_full: graph.adjustable.iter().any(|it| it == "when-full"),
+    })
+}

@@ -1,0 +1,170 @@
+//! What `status` says about room on the disks: how far back each job reaches, and whether its state will fit.
+//!
+//! A job's state grows in proportion to the time that it covers, until that is the promised hold. So its size and
+//! its oldest entry say what hold would fit in the room that is left. No forecast is made for a job whose state
+//! takes little of any disk, since a short burst would look like a lasting rate.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tagline_log::NodeId;
+
+use super::inputs::span;
+use super::{JobStatus, NodeStatus, ShardStatus, Status, TaskStatus};
+use crate::Reach;
+
+/// There is a forecast for each node of whose disk the job's state takes at least one part in this many.
+const TELLING_SHARE: u64 = 8;
+/// A hold fits if the state would take at most this share of the room that it can have.
+const FITTING_SHARE: f64 = 0.875;
+/// The hold that is advised leaves more slack, so that following the advice ends the warning.
+const ADVISED_SHARE: f64 = 0.75;
+/// A changelog takes up to this much of the disk for each byte of state.
+const LOG_OVERHEAD: f64 = 1.5;
+/// Entries are dropped somewhat after their time. Beyond an eighth and this, it is a watermark that holds them.
+const DROP_DELAY_MS: u64 = 30_000;
+
+/// How far back a job reaches, by the [age](crate::ticker) of its input.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct JobReach {
+    /// For how long it is to hold state: its grace, and the state's own lifetime.
+    pub promised_ms: u64,
+    /// No running task has dropped anything that was logged within this time.
+    pub held_ms: u64,
+    /// The same for what it remembers for its horizon, if anything.
+    pub remembered_ms: Option<u64>,
+    /// The longest hold that the disks would have room for, once its state takes an eighth of one.
+    pub fitting_ms: Option<u64>,
+}
+
+impl JobReach {
+    /// A sentence that follows the job's name.
+    pub fn note(&self) -> String {
+        let [held, promised] = [self.held_ms, self.promised_ms].map(|ms| span(ms as i64));
+        let remembered =
+            self.remembered_ms.map(|it| format!(", and remembers {}", span(it as i64)));
+        format!("holds the last {held} of a promised {promised}{}", remembered.unwrap_or_default())
+    }
+}
+
+/// The hold that one node has room for.
+struct Forecast<'a> {
+    node: &'a NodeStatus,
+    /// With this hold, the job's state would take all the room that it can have.
+    limit_ms: f64,
+}
+
+impl<'a> Forecast<'a> {
+    /// `tasks` are those of one job whose changelogs the node has.
+    fn new(node: &'a NodeStatus, tasks: &[Reach]) -> Option<Self> {
+        let sum = |of: fn(&Reach) -> f64| tasks.iter().map(of).sum::<f64>();
+        let (bytes, spare) = (sum(|it| it.promised_bytes as f64), sum(|it| it.spare_bytes as f64));
+        let bytes_per_ms = sum(|it| it.promised_bytes as f64 / it.oldest_ms.max(1) as f64);
+        let least_bytes = (node.disk_bytes + node.room_bytes) / TELLING_SHARE;
+        let limit_ms = (bytes + spare + node.room_bytes as f64 / LOG_OVERHEAD) / bytes_per_ms;
+        (node.up && bytes > least_bytes as f64).then_some(Self { node, limit_ms })
+    }
+
+    fn fitting_ms(&self) -> u64 {
+        (self.limit_ms * FITTING_SHARE) as u64
+    }
+
+    /// `reach` is that of the task with the oldest state.
+    fn warning(&self, job: &JobStatus, reach: &Reach) -> Option<String> {
+        let Reach { promised_ms, oldest_ms, .. } = *reach;
+        let (name, node, promised) = (&job.name, self.node.id, span(promised_ms as i64));
+        if oldest_ms > promised_ms.saturating_add(promised_ms / 8).saturating_add(DROP_DELAY_MS) {
+            let (oldest, source) = (span(oldest_ms as i64), job.held_by.as_deref()?);
+            return (self.fitting_ms() < oldest_ms).then(|| {
+                format!(
+                    "job {name} fills node {node}'s disk with {oldest} of state, although its grace \
+                     needs only {promised}, because {source} holds its watermark back. Send \
+                     heartbeats to that partition, or add disk space"
+                )
+            });
+        }
+        let fitting = span(self.fitting_ms() as i64);
+        let verb = if self.node.disk_full { "has filled" } else { "is on course to fill" };
+        (self.fitting_ms() < promised_ms).then(|| {
+            format!(
+                "job {name} {verb} node {node}'s disk with state that it must hold for its grace: \
+                 {fitting} of it would fit, and it is to hold {promised}. {}",
+                self.advice(job, reach)
+            )
+        })
+    }
+
+    fn advice(&self, job: &JobStatus, reach: &Reach) -> String {
+        let upgrade = |param: &str| format!("`tagline job upgrade {} --param {param}`", job.name);
+        let lifetime_ms = reach.promised_ms.saturating_sub(reach.grace_ms);
+        let grace_s = ((self.limit_ms * ADVISED_SHARE) as u64).saturating_sub(lifetime_ms) / 1000;
+        let grace = match grace_s {
+            ..600 => format!("{grace_s}s"),
+            _ => format!("{}m", grace_s / 60),
+        };
+        let shortens = job.params.get("when-full").is_some_and(|it| it == "shorten");
+        let cure = match (grace_s, reach.can_set_grace) {
+            (1.., true) => {
+                format!("Add disk space, or run {}", upgrade(&format!("grace={grace}")))
+            }
+            (1.., false) => format!("Add disk space, or upgrade it to a grace of {grace}"),
+            (0, _) if reach.can_set_when_full && !shortens => format!(
+                "No grace is short enough, so add disk space, or let it drop its oldest state \
+                 early with {}",
+                upgrade("when-full=shorten")
+            ),
+            (0, _) => "No grace is short enough, so add disk space".into(),
+        };
+        if shortens { cure + ". Until then it drops its oldest state to make room" } else { cure }
+    }
+}
+
+impl Status {
+    /// Adds each job's reach, and the warnings about disks that are full or that a job will fill.
+    pub(super) fn judge_room(&mut self) {
+        let mut explained = Vec::new();
+        for job in &mut self.jobs {
+            let tasks = self.tasks.iter().filter(|task| task.job == job.name);
+            let reaches = tasks.clone().filter_map(|task| task.report.reach);
+            let Some(oldest) = reaches.clone().max_by_key(|it| it.oldest_ms) else { continue };
+            let by_node = reaches_by_node(tasks, &self.shards);
+            let forecast = |node| Forecast::new(node, by_node.get(&NodeId(node.id))?);
+            let forecasts = Vec::from_iter(self.nodes.iter().filter_map(forecast));
+            let worst = forecasts.iter().min_by_key(|it| it.fitting_ms());
+            job.reach = Some(JobReach {
+                promised_ms: reaches.clone().map(|it| it.promised_ms).max().unwrap_or_default(),
+                held_ms: reaches.clone().map(|it| it.held_ms).min().unwrap_or_default(),
+                remembered_ms: reaches.filter_map(|it| it.remembered_ms).min(),
+                fitting_ms: worst.map(Forecast::fitting_ms),
+            });
+            if let Some(warning) = worst.and_then(|it| it.warning(job, &oldest)) {
+                explained.extend(forecasts.iter().map(|it| (it.node.id, job.name.clone())));
+                job.warnings.push(warning.clone());
+                self.warnings.push(warning);
+            }
+        }
+        for NodeStatus { id, .. } in self.nodes.iter().filter(|node| node.disk_full) {
+            let advice = match explained.iter().find(|it| it.0 == *id) {
+                Some((_, name)) => format!("see the warning about the state of job {name}"),
+                None => "shorten retention, or let stopped jobs read their input".into(),
+            };
+            self.warnings
+                .push(format!("node {id}'s disk is full, so producers are refused: {advice}"));
+        }
+    }
+}
+
+/// The reach of each of these tasks, under every node that has its changelog.
+fn reaches_by_node<'a>(
+    tasks: impl Iterator<Item = &'a TaskStatus>,
+    shards: &[ShardStatus],
+) -> BTreeMap<NodeId, Vec<Reach>> {
+    let replicas = BTreeMap::from_iter(shards.iter().map(|shard| (shard.id, &shard.replicas)));
+    let mut by_node = BTreeMap::<_, Vec<_>>::new();
+    for task in tasks {
+        for &node in replicas.get(&task.shard).copied().into_iter().flatten() {
+            by_node.entry(node).or_default().extend(task.report.reach);
+        }
+    }
+    by_node
+}
