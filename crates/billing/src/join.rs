@@ -179,12 +179,14 @@ impl<V: Version> Join<V> {
 
     /// Sets the deadline of a click that has waited in another partition.
     pub fn resume_deadline(&mut self, id: &Id, click: &Waiting) {
-        self.deadlines.set_moved(id, self.deadline(click), click.birth);
+        self.deadlines.set_moved(id, click.deadline(self.skew), click.birth);
     }
 
-    /// Rule 6: the watermark of `impressions` up to which a click is held.
-    fn deadline(&self, click: &Waiting) -> Time {
-        click.ts + self.skew + 1
+    /// Takes an id's first click, to go on waiting in another partition, which has not seen this one's impressions.
+    pub fn take_click(&mut self, id: &Id) -> Option<Waiting> {
+        let click = self.waiting.pop_if(id, |_| true)?;
+        let birth = self.deadlines.grace_from(click.deadline(self.skew), click.birth);
+        Some(Waiting { birth, ..click })
     }
 
     fn on_click(
@@ -207,7 +209,7 @@ impl<V: Version> Join<V> {
             }
             None => {
                 click.cause = Some(self.cause(ts, is_found));
-                self.deadlines.set(id, self.deadline(&click));
+                self.deadlines.set(id, click.deadline(self.skew));
             }
         }
         self.waiting.push(id, click);
@@ -234,16 +236,19 @@ impl<V: Version> Join<V> {
 
     /// Rule 6: the clicks that are no longer held.
     fn overdue(&self) -> Overdue {
-        let ts = self.deadlines.watermark().saturating_sub(self.skew);
-        Overdue { ts, birth: self.deadlines.grace_start() }
+        let reached = self.deadlines.watermark().min(self.deadlines.least_recent_time());
+        Overdue { ts: reached.saturating_sub(self.skew), birth: self.deadlines.grace_start() }
     }
 
     /// Writes the impression's `unbilled` rows, in order, up to the first click that is still held. The
     /// reason of any other is final, so it does not matter when this is finished.
     pub fn release(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
-        let overdue = self.overdue();
         for _ in 0..RELEASE_CLICKS {
-            let Some(click) = self.waiting.pop_due(id, overdue) else { return };
+            let is_due = |click: &Waiting| {
+                click.reason != Some(Reason::NoImpression)
+                    || self.deadlines.has_waited(click.deadline(self.skew), click.birth)
+            };
+            let Some(click) = self.waiting.pop_if(id, is_due) else { return };
             if let Waiting { click_id, ts, reason: Some(reason), is_late, cause, .. } = click {
                 let is_unmatched = reason == Reason::NoImpression;
                 // Version 2 noted no cause. Only a late click can have come after its impression was dropped.
@@ -262,7 +267,7 @@ impl<V: Version> Join<V> {
     fn release_and_rearm(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         self.release(id, out);
         if let Some(click) = self.waiting.first(id) {
-            self.deadlines.set_from(id, self.deadline(&click), click.birth);
+            self.deadlines.set_from(id, click.deadline(self.skew), click.birth);
         }
     }
 }

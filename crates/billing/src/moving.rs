@@ -49,7 +49,7 @@ impl<V: Version> Join<V> {
             self.held.remove(&key);
             return Some(Entry::Impression { key, held, expiry });
         }
-        Some(Entry::Click { id: id.clone(), click: self.waiting.pop_if(id, |_| true)? })
+        Some(Entry::Click { id: id.clone(), click: self.take_click(id)? })
     }
 
     /// Has the clicks that wait meet an impression that was in another partition.

@@ -33,9 +33,9 @@ pub struct Waiting {
 }
 
 impl Waiting {
-    /// Whether it can still be charged.
-    fn is_held(&self, overdue: Overdue) -> bool {
-        self.reason == Some(Reason::NoImpression) && !overdue.has(self)
+    /// Rule 6: the watermark of `impressions` up to which it is held. An impression before this starts its grace again.
+    pub fn deadline(&self, skew: Time) -> Time {
+        self.ts + skew + 1
     }
 }
 
@@ -263,11 +263,6 @@ impl<V: Version> WaitingClicks<V> {
             None => Gap::WHOLE.passed,
         };
         Some(Gap { passed, end: *self.gap_ends.get(key)? })
-    }
-
-    /// Takes the first click, with its final reason, unless it is still held.
-    pub fn pop_due(&mut self, id: &Id, overdue: Overdue) -> Option<Waiting> {
-        self.pop_if(id, |click| !click.is_held(overdue))
     }
 
     /// Takes the first click, with its reason so far, if it passes the test.

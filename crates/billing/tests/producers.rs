@@ -124,6 +124,9 @@ fn a_click_waits_the_whole_grace_for_a_slow_shipper_and_little_longer() {
     site.job.crash();
     site.impression("slow", then);
     assert_eq!(site.outcomes(), [1, 0]);
+    // That impression has started the other click's grace again.
+    site.wait(HOUR);
+    assert_eq!(site.outcomes(), [0, 0]);
     site.wait(30 * SECOND + HOUR / 20);
     assert_eq!(site.outcomes(), [0, 1]);
 }

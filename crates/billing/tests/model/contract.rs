@@ -38,12 +38,16 @@ pub struct Event {
     pub moment: Moment,
     /// For a click, the latest `ts` of an impression that its partition may have let go by then.
     pub floor: i64,
+    /// The age from which its grace counts. For a click, an older impression moves it for as long as the click is held.
+    pub grace_from: i64,
+    /// The same if an older impression also holds a click again whose row is not written yet, as it may.
+    pub latest_grace_from: i64,
 }
 
 impl Event {
     /// Rule 6.
     pub fn may_be_let_go(&self, now: Moment, limits: Limits) -> bool {
-        let beyond_grace = now.age - self.moment.age - limits.grace;
+        let beyond_grace = now.age - self.grace_from - limits.grace;
         match self.is_click {
             true => beyond_grace > 0 && now.impressions > self.ts + limits.skew,
             false => beyond_grace.min(now.clicks.saturating_sub(self.ts)) > limits.attribution,
@@ -122,8 +126,22 @@ impl Model {
         let gone = earlier.filter(|it| !it.is_click && it.may_be_let_go(moment, self.limits));
         let floor = if is_click { gone.map(|it| it.ts.min(it.logged)).max() } else { None };
         let floor = floor.unwrap_or(i64::MIN);
-        let event = Event { value: value.clone(), is_click, ts, logged, moment, floor };
-        self.events.entry((partition, text(value, "impression_id"))).or_default().push(event);
+        // Without a grace, only the watermark holds a click.
+        let restarts = !is_click && self.limits.grace > 0;
+        let own = self.events.iter_mut().filter(|it| restarts && it.0.0 == partition);
+        for click in
+            own.flat_map(|it| it.1).filter(|it| it.is_click && ts <= it.ts + self.limits.skew)
+        {
+            click.latest_grace_from = moment.age;
+            if !click.may_be_let_go(moment, self.limits) {
+                click.grace_from = moment.age;
+            }
+        }
+        let (value, [grace_from, latest_grace_from]) = (value.clone(), [moment.age; 2]);
+        let event =
+            Event { value, is_click, ts, logged, moment, floor, grace_from, latest_grace_from };
+        let id = text(&event.value, "impression_id");
+        self.events.entry((partition, id)).or_default().push(event);
     }
 
     /// The sums, with these charges, of the windows that have ended by this watermark.

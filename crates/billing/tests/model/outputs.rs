@@ -66,7 +66,10 @@ impl Outputs {
 
             for (at, click) in events.iter().enumerate().filter(|(_, it)| it.is_click) {
                 let Some(row) = history.rows[at] else {
-                    let is_due = a_while_ago.iter().all(|&then| click.may_be_let_go(then, limits));
+                    let is_due = a_while_ago.iter().all(|&then| {
+                        click.may_be_let_go(then, limits)
+                            && then.age > click.latest_grace_from + limits.grace
+                    });
                     assert!(!is_due || history.is_behind_another(at), "{click:?} has no row");
                     continue;
                 };

@@ -1,7 +1,9 @@
 //! Timers that wait for age as well as for the watermark.
 //!
-//! Such timers first wait in queues, which can overflow to disk. Each becomes a plain timer once it is
-//! old enough. Forwarded events do not come in the order of their births, so each period of age has a queue.
+//! Such timers first wait in queues, which can overflow to disk. Forwarded events do not come in the order of their
+//! births, so each period of age has a queue. A timer that is old enough is then [held](DatedTimers) until the
+//! watermark has reached it and [older events](Arrivals) have stopped arriving, or until the horizon. After that it
+//! is a plain timer.
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
@@ -12,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use tagline_state::encoding::{partition_hash, spell};
 use tagline_state::{Grace, Key, Moment, Queues, Time, TimeQueue};
 
+use super::arrivals::Arrivals;
+use super::dated_timers::{DatedTimers, Timer};
 use super::timers::Timers;
+use crate::graph::blocked_events::MAX_DEFERRED_DUE;
 
 /// The length of a period. A timer may wait up to this long behind one that was born after it.
 const PERIOD_MS: Time = 4_000;
@@ -28,34 +33,39 @@ pub struct Birth(pub(crate) Time);
 /// Timers that no producer can fire early. Made by [`State::aged_timers`](super::process::State::aged_timers).
 ///
 /// Each waits for the watermark, and until what set it is older than the job's
-/// [grace](super::job::Job::grace). Use them to give up on an event that has not come. They hold no watermark
-/// back meanwhile, so what they emit is usually late for any window that follows.
+/// [grace](super::job::Job::grace). For up to the job's [horizon](super::job::Job::horizon), that grace starts again at
+/// each event whose time is before the timer's, since its producer is still behind. The events that count are those
+/// whose watermark the timers follow.
+///
+/// Use them to give up on an event that has not come. They hold no watermark back meanwhile, so what they emit is
+/// usually late for any window that follows.
 pub struct AgedTimers<K>(pub(super) Rc<RefCell<YoungTimers<K>>>);
 
 impl<K: Key> AgedTimers<K> {
     /// Has [`Process::on_timer`](super::process::Process::on_timer) called for `key` once the watermark is at or
-    /// above `time`, and the [birth](super::process::Out::birth) of what is being handled is before
-    /// [`AgedTimers::grace_start`]. A timer that is set twice may fire twice.
+    /// above `time`, and the grace is over. That counts from the [birth](super::process::Out::birth) of what is being
+    /// handled, or from [a later one](AgedTimers::grace_from). A timer that is set twice may fire twice.
     pub fn set(&mut self, key: &K, time: Time) {
-        let birth = Birth(self.0.borrow().moment.get().birth);
-        self.set_moved(key, time, birth);
+        let young = &mut *self.0.borrow_mut();
+        young.add(Birth(young.moment.get().birth), key, time);
     }
 
-    /// The same for something that has [moved](super::Movable::on_entry) here, and has brought its birth.
+    /// The same for something that has [moved](super::Movable::on_entry) here, and has brought its birth. What older
+    /// events had arrived in its last partition is not known here, so it should bring what
+    /// [`AgedTimers::grace_from`] gave there. If its grace is over by the birth that it brings, that starts again.
     pub fn set_moved(&mut self, key: &K, time: Time, birth: Birth) {
         let young = &mut *self.0.borrow_mut();
-        young.push(birth, key.clone(), time);
-        young.note_birth(birth);
+        let is_over = birth < young.grace_start && young.grace.get() > 0;
+        young.add(if is_over { Birth(young.moment.get().logged) } else { birth }, key, time);
     }
 
     /// The same for something that was born earlier. Such a timer stays in memory, and setting it twice
     /// is the same as once.
     ///
-    /// A timer that is old enough does not wait again if an upgrade then lengthens the grace. Use this
-    /// when a timer has fired for something that is not before [`AgedTimers::grace_start`].
+    /// Use this when a timer has fired for something that has not [waited](AgedTimers::has_waited) long enough.
     pub fn set_from(&mut self, key: &K, time: Time, birth: Birth) {
         let young = self.0.borrow();
-        young.backdated.borrow_mut().entry(birth.0, &(key.clone(), time));
+        young.dated.borrow_mut().add((birth, key.clone(), time));
         young.note_birth(birth);
     }
 
@@ -68,17 +78,42 @@ impl<K: Key> AgedTimers<K> {
     pub fn grace_start(&self) -> Birth {
         self.0.borrow().grace_start
     }
+
+    /// Whether a timer for `time` that was set at `birth` has nothing left to wait for. The event that is being
+    /// handled does not count yet.
+    pub fn has_waited(&self, time: Time, birth: Birth) -> bool {
+        time <= self.watermark() && self.grace_from(time, birth) < self.grace_start()
+    }
+
+    /// The birth from which the grace of such a timer now counts.
+    pub fn grace_from(&self, time: Time, birth: Birth) -> Birth {
+        self.0.borrow().grace_from(time, birth)
+    }
+
+    /// The least time of the events that were born within the grace, or `Time::MAX` if none was. Timers for later
+    /// times wait, unless they have reached the horizon. Unlike a watermark, it can fall.
+    pub fn least_recent_time(&self) -> Time {
+        self.0.borrow().arrivals.borrow().least_time()
+    }
+
+    /// Has the event that is being handled count as one with this time.
+    pub(crate) fn note_arrival(&mut self, time: Time) {
+        let young = self.0.borrow();
+        young.arrivals.borrow_mut().note(young.moment.get().birth, time);
+    }
 }
 
-/// The aged timers that are not old enough yet.
+/// The aged timers that are not plain ones yet.
 pub(super) struct YoungTimers<K> {
-    queues: Queues<Time, (Birth, K, Time)>,
+    queues: Queues<Time, Timer<K>>,
     /// The periods whose queues are not empty.
     pub periods: Rc<RefCell<TimeQueue<(), ()>>>,
-    /// Those of [`AgedTimers::set_from`], each under its birth.
-    pub backdated: Rc<RefCell<TimeQueue<(K, Time), ()>>>,
+    /// Those that have left the queues, and those of [`AgedTimers::set_from`].
+    pub dated: Rc<RefCell<DatedTimers<K>>>,
+    pub arrivals: Rc<RefCell<Arrivals>>,
     timers: Timers<K>,
     grace: Grace,
+    horizon: Grace,
     moment: Rc<Cell<Moment>>,
     grace_start: Birth,
     /// None in the queue was born before this.
@@ -89,25 +124,31 @@ pub(super) struct YoungTimers<K> {
 
 impl<K: Key> YoungTimers<K> {
     pub fn new(
-        queues: Queues<Time, (Birth, K, Time)>,
+        queues: Queues<Time, Timer<K>>,
         timers: Timers<K>,
-        grace: Grace,
+        [grace, horizon]: [Grace; 2],
         moment: Rc<Cell<Moment>>,
     ) -> Self {
         let [grace_start, next_birth] = [Birth(Time::MIN); 2];
-        let backdated = Rc::new(RefCell::new(TimeQueue::new()));
         let periods = Rc::new(RefCell::new(TimeQueue::new()));
         Self {
             queues,
             periods,
-            backdated,
+            dated: Rc::new(RefCell::new(DatedTimers::new())),
+            arrivals: Rc::new(RefCell::new(Arrivals::new(grace.clone()))),
             timers,
             grace,
+            horizon,
             moment,
             grace_start,
             next_birth,
             uninherited: None,
         }
+    }
+
+    fn add(&mut self, birth: Birth, key: &K, time: Time) {
+        self.push(birth, key.clone(), time);
+        self.note_birth(birth);
     }
 
     fn push(&mut self, birth: Birth, key: K, time: Time) {
@@ -147,14 +188,44 @@ impl<K: Key> YoungTimers<K> {
         taken < INHERITED_AT_ONCE
     }
 
-    /// Takes the lane's settled age, and says whether the first timer is old enough at that.
+    /// Takes the lane's settled age, and says whether there is a timer to [promote](YoungTimers::promote). The arrivals
+    /// must have been given that age.
     #[inline]
     pub fn poll(&mut self, age: Time) -> bool {
         self.grace_start = Birth(age.saturating_sub(self.grace.get()));
         if self.next_birth < self.grace_start {
             self.next_birth = self.first_birth().unwrap_or(Birth(Time::MAX));
         }
-        self.next_birth < self.grace_start || self.has_old_backdated()
+        let mut dated = self.dated.borrow_mut();
+        dated.load();
+        dated.hold_born_before(self.grace_start);
+        self.next_birth < self.grace_start || dated.has_free(self.reached(), self.horizon_start())
+    }
+
+    /// No timer for a time up to this waits for the watermark, or for older events. Without a grace, none is held.
+    #[inline]
+    fn reached(&self) -> Time {
+        match self.grace.get() {
+            0 => Time::MAX,
+            _ => self.timers.clock.watch().min(self.arrivals.borrow().least_time()),
+        }
+    }
+
+    /// A timer that was born before this waits only for the watermark.
+    #[inline]
+    fn horizon_start(&self) -> Birth {
+        Birth(self.grace_start.0.saturating_sub(self.horizon.get()))
+    }
+
+    fn grace_from(&self, time: Time, birth: Birth) -> Birth {
+        let last = self.arrivals.borrow().last_birth_before(time).unwrap_or(birth.0);
+        Birth(last.clamp(birth.0, birth.0.saturating_add(self.horizon.get())))
+    }
+
+    /// Whether the watermark may free too many held timers for one commit, once deferred events have raised it.
+    pub fn may_free_much(&self) -> bool {
+        let reached = self.timers.clock.ceiling().min(self.arrivals.borrow().least_time());
+        self.dated.borrow().has_more_free_than(MAX_DEFERRED_DUE, reached)
     }
 
     fn note_birth(&self, birth: Birth) {
@@ -169,26 +240,25 @@ impl<K: Key> YoungTimers<K> {
         self.queues.get(&period, front).map(|it| it.0)
     }
 
-    fn pop_old(&mut self) -> Option<(K, Time)> {
+    fn pop_old(&mut self) -> Option<Timer<K>> {
         let period = self.periods.borrow().due_by(Time::MAX)?;
-        let (_, key, time) =
-            self.queues.pop_if(&period, |(birth, ..)| *birth < self.grace_start)?;
+        let timer = self.queues.pop_if(&period, |(birth, ..)| *birth < self.grace_start)?;
         if self.queues.numbers(&period).is_empty() {
             self.periods.borrow_mut().pop();
         }
-        Some((key, time))
+        Some(timer)
     }
 
-    #[inline]
-    fn has_old_backdated(&self) -> bool {
-        self.backdated.borrow().due_by(self.grace_start.0.saturating_sub(1)).is_some()
-    }
-
-    /// Leaves the first timer to the watermark, if it is old enough. Says whether it was.
+    /// Takes one timer a step further, if any is ready for that. Says whether one was.
     pub fn promote(&mut self) -> bool {
-        self.pop_old()
-            .or_else(|| self.has_old_backdated().then(|| self.backdated.borrow_mut().pop().0))
-            .map(|(key, time)| self.timers.set(&key, time))
-            .is_some()
+        let reached = self.reached();
+        let free = self.dated.borrow_mut().pop_free(reached, self.horizon_start());
+        let is_free = free.is_some();
+        let Some((birth, key, time)) = free.or_else(|| self.pop_old()) else { return false };
+        match is_free || time <= reached {
+            true => self.timers.set(&key, time),
+            false => self.dated.borrow_mut().add((birth, key, time)),
+        }
+        true
     }
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use tagline_state::{Data, Key};
 
 use super::stream::{Either, Stream};
+use super::timers::Side;
 use crate::graph::InputGroup;
 use crate::watermark::Watermark;
 
@@ -15,8 +16,14 @@ pub struct Keyed<K, T> {
     pub(crate) key_of: Rc<dyn Fn(&T) -> K>,
     /// How its shuffle is to be read, or `None` if each key's events are together already.
     pub(crate) shuffle: Option<InputGroup>,
-    /// The watermark of each side, if it is two streams connected.
-    pub(crate) sides: Option<[Watermark; 2]>,
+    /// Set if it is two streams connected.
+    pub(crate) sides: Option<Sides<T>>,
+}
+
+/// Two streams that are connected.
+pub(crate) struct Sides<T> {
+    pub clocks: [Watermark; 2],
+    pub side_of: fn(&T) -> Side,
 }
 
 impl<K: Key, T: 'static> Keyed<K, T> {
@@ -70,7 +77,10 @@ impl<K: Key, T: Data> Keyed<K, T> {
                 (self.moved_to(to), other.moved_to(to))
             }
         };
-        let sides = Some([left.stream.clock.clone(), right.stream.clock.clone()]);
+        let sides = Some(Sides {
+            clocks: [left.stream.clock.clone(), right.stream.clock.clone()],
+            side_of: |it| if matches!(it, Either::Left(_)) { Side::Left } else { Side::Right },
+        });
         let lefts = left.stream.map(Either::Left);
         let stream = lefts.merge_here(right.stream.map(Either::Right));
         let key_of = Rc::new(move |event: &Either<T, U>| match event {

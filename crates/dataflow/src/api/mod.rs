@@ -1,9 +1,11 @@
 //! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
 
 mod aged_timers;
+pub(crate) mod arrivals;
 mod chores;
 mod columns;
 mod cooling_pace;
+mod dated_timers;
 mod definition;
 mod evolution;
 mod framing;
@@ -33,6 +35,7 @@ pub use intake::Reject;
 pub use job::Job;
 pub use keyed::Keyed;
 pub use movable::{Movable, Placement};
+pub(crate) use process::Counted;
 pub use process::{Out, Process, State};
 pub use shortage::Shortage;
 pub use sink::Sink;

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use tagline_state::encoding::put;
 use tagline_state::{
-    BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Key, Moment, Offer,
-    OfferKey, Once, ProgressCounter, Queues, SharedStore, Table, Time, TimeQueue, View, Warmer,
-    key_hash,
+    Backlog, BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Grace,
+    Key, Moment, Offer, OfferKey, Once, ProgressCounter, Queues, SharedStore, Table, Time,
+    TimeQueue, View, Warmer, key_hash,
 };
 
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
+use super::arrivals::Arrivals;
 use super::chores::Chores;
+use super::dated_timers::DatedTimers;
 use super::keyed::Keyed;
 use super::shortage::Shortage;
 use super::stream::Stream;
@@ -163,6 +165,7 @@ pub struct State<K> {
     signals: Rc<TimerSignals>,
     timers: Vec<Timers<K>>,
     young_timers: Vec<Rc<RefCell<YoungTimers<K>>>>,
+    arrivals: Vec<(Rc<RefCell<Arrivals>>, Counted)>,
     chores: Vec<Chores<K>>,
     arenas: Vec<Rc<RefCell<BlockStore>>>,
     evictors: Vec<Evictor>,
@@ -175,6 +178,15 @@ pub struct State<K> {
     /// If it can have overdue work, the place in the graph of the store that keeps its watermark meanwhile.
     pub(super) watermark_host: Option<usize>,
     maps: Vec<Map>,
+}
+
+/// The events that a process notes among some [`Arrivals`] once it has handled them.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Counted {
+    All,
+    Of(Side),
+    /// Its own code notes those that count.
+    None,
 }
 
 /// A table, queues or an expiring map, and the places in the graph of its stores.
@@ -321,7 +333,7 @@ impl<K: Key> State<K> {
 
     /// Timers that follow the watermark of all the process's input.
     pub fn timers(&mut self, name: &str) -> Timers<K> {
-        self.timers_by(name, self.clock.clone())
+        self.timers_by(name, self.clock.clone(), None)
     }
 
     /// Timers that follow the watermark of one side alone, if the input has two.
@@ -333,19 +345,32 @@ impl<K: Key> State<K> {
         if self.sides.is_some() {
             clock.follow_alone();
         }
-        self.timers_by(name, clock.clone())
+        self.timers_by(name, clock.clone(), self.sides.as_ref().map(|_| side))
     }
 
     /// Timers that wait for what `timers` wait for, and for the job's [grace](super::job::Job::grace) as well.
     pub fn aged_timers(&mut self, name: &str, timers: Timers<K>) -> AgedTimers<K> {
+        let counted = timers.side.map_or(Counted::All, Counted::Of);
+        self.aged_timers_counting(name, timers, counted)
+    }
+
+    /// The same, whose grace only these events start again.
+    pub(crate) fn aged_timers_counting(
+        &mut self,
+        name: &str,
+        timers: Timers<K>,
+        counted: Counted,
+    ) -> AgedTimers<K> {
         self.read_age();
-        let grace = self.graph.borrow().grace.clone();
-        let first = self.graph.borrow().stores.len();
-        let young = YoungTimers::new(self.queues(name), timers, grace, self.moment.clone());
+        let graph = self.graph.borrow();
+        let (limits, first) = ([graph.grace.clone(), graph.horizon.clone()], graph.stores.len());
+        drop(graph);
+        let young = YoungTimers::new(self.queues(name), timers, limits, self.moment.clone());
         let (periods, view) = (young.periods.clone(), TimeQueue::view(young.periods.clone()));
         self.keep::<(), ()>("timers", &format!("{name} periods"), periods, view);
-        let (name, agenda) = (format!("{name} backdated"), young.backdated.clone());
-        self.keep::<(K, Time), ()>("timers", &name, agenda.clone(), TimeQueue::view(agenda));
+        self.keep_arrivals(young.arrivals.clone(), counted);
+        let (store, view) = (young.dated.borrow().store(), DatedTimers::view(young.dated.clone()));
+        self.keep::<(K, Time), ()>("timers", &format!("{name} backdated"), store, view);
         let young = Rc::new(RefCell::new(young));
         let queued = Division::InSteps(young.clone(), YoungTimers::<K>::inherit);
         let divisions =
@@ -353,6 +378,23 @@ impl<K: Key> State<K> {
         self.keyed_stores.extend((first..).zip(divisions));
         self.young_timers.push(young.clone());
         AgedTimers(young)
+    }
+
+    /// Has its expiring state outlast the grace while events arrive that are no later than its expiries. A process
+    /// with aged timers does so anyway, so that they find what they were set for.
+    pub(crate) fn wait_for_older_events(&mut self) {
+        let arrivals = Arrivals::new(self.graph.borrow().grace.clone());
+        self.keep_arrivals(Rc::new(RefCell::new(arrivals)), Counted::All);
+    }
+
+    /// Keeps them in an annex of the store that was kept last. Workers of format 21 pass over an annex that they do
+    /// not know, so this need not wait for format 22.
+    fn keep_arrivals(&mut self, arrivals: Rc<RefCell<Arrivals>>, counted: Counted) {
+        let graph = &mut *self.graph.borrow_mut();
+        let host = graph.stores.last_mut().expect("one was kept");
+        host.add_annex(AnnexKind::Merged, arrivals.borrow().store());
+        graph.arrivals.push((self.stage, arrivals.clone()));
+        self.arrivals.push((arrivals, counted));
     }
 
     /// The keys for which the process has put work off, so that no one call does too much.
@@ -410,16 +452,17 @@ impl<K: Key> State<K> {
         process
     }
 
-    fn timers_by(&mut self, name: &str, clock: Watermark) -> Timers<K> {
+    fn timers_by(&mut self, name: &str, clock: Watermark, side: Option<Side>) -> Timers<K> {
         let agenda = Rc::new(RefCell::new(TimeQueue::new()));
         self.followed.push(clock.clone());
         self.keep::<K, ()>("timers", name, agenda.clone(), TimeQueue::view(agenda.clone()));
         self.may_divide_last(Division::by_timed_key::<K>());
         self.watermark_host.get_or_insert(self.graph.borrow().stores.len() - 1);
         let signals = self.signals.clone();
-        let own = Timers { agenda: agenda.clone(), clock: clock.clone(), signals: signals.clone() };
+        let own =
+            Timers { agenda: agenda.clone(), clock: clock.clone(), side, signals: signals.clone() };
         self.timers.push(own);
-        Timers { agenda, clock, signals }
+        Timers { agenda, clock, side, signals }
     }
 
     /// The format that the cluster uses, which rises at `tagline upgrade finish`.
@@ -476,6 +519,9 @@ pub(super) struct Running<P: Process> {
     process: P,
     timers: Vec<Timers<P::Key>>,
     young_timers: Vec<Rc<RefCell<YoungTimers<P::Key>>>>,
+    arrivals: Vec<(Rc<RefCell<Arrivals>>, Counted)>,
+    side_of: Option<fn(&P::In) -> Side>,
+    horizon: Grace,
     chores: Vec<Chores<P::Key>>,
     arenas: Vec<Rc<RefCell<BlockStore>>>,
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
@@ -490,8 +536,8 @@ pub(super) struct Running<P: Process> {
     evictors: Vec<Evictor>,
     floors: Vec<Rc<RefCell<Floor>>>,
     moment: Rc<Cell<Moment>>,
-    /// The watermark and the age that the arenas were last given.
-    expired_to: Option<(Time, Time)>,
+    /// The watermark, the age and the least recent time that the arenas were last given.
+    expired_to: Option<(Time, Time, Time)>,
     upkeep: Upkeep,
     input: Watermark,
     output: Watermark,
@@ -507,8 +553,15 @@ impl<P: Process> Running<P> {
         let running = &mut *this.borrow_mut();
         running.show_stores(step);
         if running.is_ready_for(|it| it.prefetch(&key, &event)) && !step.is_deferring() {
-            let Self { process, outlet, input, .. } = running;
+            let Self { process, outlet, input, side_of, .. } = running;
+            let side = side_of.map_or(Counted::All, |side_of| Counted::Of(side_of(&event)));
             process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
+            let Moment { time, birth, .. } = running.moment.get();
+            for (arrivals, counted) in &running.arrivals {
+                if *counted == side || *counted == Counted::All {
+                    step.may_have_due |= arrivals.borrow_mut().note(birth, time);
+                }
+            }
             step.may_have_due |= running.signals.may_be_due.take();
             return;
         }
@@ -599,17 +652,30 @@ impl<P: Process> Operator for Running<P> {
         let due = Due::holding_back(next, &self.input, &self.output);
         // Expiry follows the output, so that a timer still finds whatever had not expired by its time.
         let (watermark, age) = (self.output.get(), step.age.settled);
-        let before = self.expired_to.replace((watermark, age));
+        let mut least_time = Time::MAX;
+        for (arrivals, _) in &self.arrivals {
+            let mut arrivals = arrivals.borrow_mut();
+            arrivals.advance(age);
+            least_time = least_time.min(arrivals.least_time());
+        }
+        let mut has_aged = false;
+        self.young_timers.iter().for_each(|young| has_aged |= young.borrow_mut().poll(age));
+        // So does an aged timer.
+        if has_aged || due.is_some_and(|it| it.is_overdue) && !self.young_timers.is_empty() {
+            return due.or(Some(Due { time: watermark, is_overdue: false }));
+        }
+        let before = self.expired_to.replace((watermark, age, least_time));
         if before != self.expired_to {
-            self.arenas.iter().for_each(|arena| arena.borrow_mut().expire(watermark, age));
+            let backlog = Backlog { least_time, horizon: self.horizon.get() };
+            self.arenas
+                .iter()
+                .for_each(|it| it.borrow_mut().expire_behind(watermark, age, backlog));
             self.floors.iter().for_each(|floor| floor.borrow_mut().advance());
             self.upkeep.is_due = self.upkeep.is_due
                 || before.is_none_or(|it| it.1 != age)
                 || self.arenas.iter().any(|arena| arena.borrow().may_have_expired_block());
         }
-        let mut has_aged = false;
-        self.young_timers.iter().for_each(|young| has_aged |= young.borrow_mut().poll(age));
-        due.or(has_aged.then_some(Due { time: watermark, is_overdue: false }))
+        due
     }
 
     fn fire(&mut self, step: &mut OperatorContext) {
@@ -643,7 +709,7 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn may_have_much_due(&self, _: &OperatorContext) -> bool {
-        if self.has_unfinished {
+        if self.has_unfinished || self.young_timers.iter().any(|it| it.borrow().may_free_much()) {
             return true;
         }
         self.timers.iter().any(|Timers { agenda, clock, .. }| {
@@ -740,6 +806,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let (graph, stage, input) = (stream.graph.clone(), stream.stage, stream.clock.clone());
         let (followed, signals, timers, chores, arenas, evictors) = Default::default();
         let clock = input.clone();
+        let (sides, side_of) = sides.map(|it| (it.clocks, it.side_of)).unzip();
         let mut state = State {
             graph,
             stage,
@@ -752,6 +819,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             arenas,
             evictors,
             young_timers: Vec::new(),
+            arrivals: Vec::new(),
             floors: Vec::new(),
             warmers: Vec::new(),
             moment: Rc::default(),
@@ -779,6 +847,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let next = Stream { clock: output.clone(), ..stream.sibling() };
         let outlet = next.outlet.clone();
         let save = |host: usize| SavedWatermark::new(&mut graph.borrow_mut().stores[host], &output);
+        let horizon = graph.borrow().horizon.clone();
         let running = Running {
             saved_output: state.watermark_host.map(save),
             process,
@@ -791,6 +860,9 @@ impl<K: Key, T: Data> Keyed<K, T> {
             has_unfinished: false,
             evictors,
             young_timers: state.young_timers,
+            arrivals: state.arrivals,
+            side_of,
+            horizon,
             floors: state.floors,
             warmers: state.warmers,
             moment: state.moment,

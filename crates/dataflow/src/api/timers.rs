@@ -20,6 +20,8 @@ pub enum Side {
 pub struct Timers<K> {
     pub(super) agenda: Rc<RefCell<TimeQueue<K, ()>>>,
     pub(super) clock: Watermark,
+    /// The side whose watermark that is, unless it is that of all the input.
+    pub(super) side: Option<Side>,
     pub(super) signals: Rc<TimerSignals>,
 }
 

@@ -17,6 +17,8 @@ pub(crate) enum AnnexKind {
     Keyed,
     /// The same with values of its host's type, which an upgrade of the job converts alike.
     LikeHost,
+    /// It is one for all keys. A new task of a rescale merges its parents' when it takes over.
+    Merged,
     /// It is empty whenever its lane is settled, and a task waits for that before it closes.
     Transient,
 }
@@ -48,7 +50,7 @@ impl NamedStore {
 
     /// The stores whose entries a rescale hands over.
     pub(crate) fn inherited_parts(&self) -> impl Iterator<Item = &SharedStore> {
-        self.parts_with(|kind| kind != AnnexKind::Transient)
+        self.parts_with(|kind| matches!(kind, AnnexKind::Keyed | AnnexKind::LikeHost))
     }
 
     /// The stores that have values of its type.

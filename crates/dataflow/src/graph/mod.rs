@@ -35,6 +35,7 @@ use tagline_state::schema::stored_type::StoredType;
 use tagline_state::schema::unreached_parts::Findings;
 use tagline_state::{Data, Grace, SharedStore, Time, View};
 
+use crate::api::arrivals::Arrivals;
 use crate::initial_values::InitialGaps;
 use crate::message::{Message, WatermarkCap};
 use crate::replay::InputSpan;
@@ -294,6 +295,8 @@ pub struct Graph {
     pub(crate) accepted_losses: Vec<(String, u32, u64)>,
     /// How old state must be, beyond its lifetime, before it is let go.
     pub grace: Grace,
+    /// The times of the events that have lately reached each process that waits for older ones, after its stage.
+    pub(crate) arrivals: Vec<(usize, Rc<RefCell<Arrivals>>)>,
     /// See [`Job::horizon`](crate::Job::horizon).
     pub horizon: Grace,
     /// Age is sent through shuffles as far as this stage.

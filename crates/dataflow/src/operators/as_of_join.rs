@@ -11,7 +11,7 @@ use tagline_state::{Data, Grace, Key, Time};
 
 use super::delay_line::DelayLine;
 use super::versions::{Version, Versions};
-use crate::api::{AgedTimers, Birth, Either, Keyed, Out, Process, Stream, VersionedTable};
+use crate::api::{AgedTimers, Birth, Counted, Either, Keyed, Out, Process, Stream, VersionedTable};
 use crate::graph::{Downstream, InputGroup};
 use crate::watermark::Watermark;
 
@@ -42,7 +42,8 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
     /// An event chooses among the versions that were logged before it, or within the table's
     /// [wait](crate::TableSource::wait_for_versions) after it, however far each stream has been read. A version
     /// is let go once the watermark is the job's [grace](crate::Job::grace) beyond the time of the next, and that
-    /// was logged longer ago than the grace. An event that comes later still may find no row.
+    /// was logged longer ago than the grace. For up to the job's [horizon](crate::Job::horizon), that grace starts again
+    /// at each event that is earlier than the next version. An event that comes later still may find no row.
     pub fn left_join_as_of<R: Data + Clone>(
         self,
         name: &str,
@@ -97,7 +98,11 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
             });
             let (entrance, timers) = (line.clone(), state.timers(&format!("{name} expiries")));
             events.outlet.attach_in_order(move |step, event| entrance.push(step, event));
-            let expiries = state.aged_timers(&format!("{name} young expiries"), timers);
+            let expiries = state.aged_timers_counting(
+                &format!("{name} young expiries"),
+                timers,
+                Counted::None,
+            );
             let (versions, graph) = (Versions::new(state, name), &mut *graph.borrow_mut());
             line.clone().add_to(graph, stage, place);
             AsOfJoin { versions, expiries, line, grace: graph.grace.clone(), has_untimed_deletions }
@@ -161,7 +166,9 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for AsOfJoin<K, L, R> {
     fn on_event(&mut self, key: &K, input: Self::In, out: &mut Out<'_, Self::Out>) {
         match input {
             Either::Left((event, horizon)) => {
-                out.emit((event, self.find(key, out.time(), horizon)))
+                out.emit((event, self.find(key, out.time(), horizon)));
+                // It starts the grace again of the versions that are later than itself.
+                self.expiries.note_arrival(out.time().saturating_add(self.grace.get()));
             }
             Either::Right((_, version)) => self.insert(key, version),
         }
@@ -177,7 +184,7 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for AsOfJoin<K, L, R> {
                 self.versions.read(key, decisive, |it| (it.time, it.birth, it.row.is_none()));
             if self.expiry(time) > self.expiries.watermark() {
                 return;
-            } else if birth >= old {
+            } else if self.expiries.grace_from(self.expiry(time), birth) >= old {
                 return self.expiries.set(key, self.expiry(time));
             }
             // A row outlasts a deletion that has spared it.

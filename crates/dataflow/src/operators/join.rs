@@ -31,7 +31,9 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
     ///
     /// A pair is missed only if the watermark had passed its second event for longer than the job's
     /// [grace](crate::api::Job::grace), and its first was logged longer ago than the grace and the interval
-    /// together. So no producer's clock or delay costs another its pairs.
+    /// together. So no producer's clock or delay costs another its pairs. For up to the job's
+    /// [horizon](crate::api::Job::horizon), an event is also kept until a whole grace has passed in which no event
+    /// arrived that is as early as its partners.
     pub fn interval_join<R: Data + Clone>(
         self,
         name: &str,
@@ -50,8 +52,8 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         }
         let (left, right) = (self.stamped(&clocks[0]), right.stamped(&clocks[1]));
         let grace = left.stream.graph.borrow().grace.clone();
-        left.connect(right).process_in_any_order(|state| IntervalJoin {
-            sides: Sides {
+        left.connect(right).process_in_any_order(|state| {
+            let sides = Sides {
                 lefts: Buckets::new(state, &format!("{name} left"), width, most, &grace),
                 rights: Buckets::new(
                     state,
@@ -61,10 +63,14 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
                     &grace,
                 ),
                 within,
-            },
-            _expiries: state.timers(&format!("{name} expiries")),
-            unfinished: state.unfinished(&format!("{name} expiries")),
-            moment: state.moment.clone(),
+            };
+            state.wait_for_older_events();
+            IntervalJoin {
+                sides,
+                _expiries: state.timers(&format!("{name} expiries")),
+                unfinished: state.unfinished(&format!("{name} expiries")),
+                moment: state.moment.clone(),
+            }
         })
     }
 }
@@ -76,14 +82,14 @@ type Stamped<T> = (T, Time);
 impl<K: Key, L: Data> Keyed<K, L> {
     fn stamped(self, clock: &Watermark) -> Keyed<K, Stamped<L>> {
         self.stream.graph.borrow_mut().read_stamps(clock);
-        let Self { stream, key_of, shuffle, sides } = self;
+        let Self { stream, key_of, shuffle, .. } = self;
         let next = stream.sibling();
         let (outlet, clock) = (next.outlet.clone(), clock.clone());
         stream
             .outlet
             .attach_in_order(move |step, event| outlet.push(step, (event, step.stamp(&clock))));
         let key_of = Rc::new(move |event: &Stamped<L>| key_of(&event.0));
-        Keyed { stream: next, key_of, shuffle, sides }
+        Keyed { stream: next, key_of, shuffle, sides: None }
     }
 
     /// Each event with the latest `row` of its key, if there has been one.

@@ -1,7 +1,8 @@
 //! Age under all the faults of a job, while partitions move and tickers freeze and are replaced.
 //!
 //! Each payment sets an aged timer in its own partition, and another after a shuffle. Whichever instance
-//! of a task fires one notes which payments it had seen, even if it never commits that.
+//! of a task fires one notes which payments it had seen, even if it never commits that. A timer is for a time well after
+//! its payment's, so its grace starts again at each of the payments until then.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -21,6 +22,8 @@ use crate::nemesis::Nemesis;
 use crate::{Breach, Promise, World, ms};
 
 const GRACE: Duration = Duration::from_secs(2);
+/// From a payment's time to its timer's.
+const LEAD_MS: Time = 3_000;
 /// The key of all payments after the shuffle. Before it, a payment's key is its partition.
 const ALL: u32 = u32::MAX;
 
@@ -60,7 +63,7 @@ impl Process for Deadlines {
 
     fn on_event(&mut self, key: &u32, payment: Payment, _: &mut Out<'_, ()>) {
         *self.seen.entry(&payment.partition) += 1;
-        self.timers.set(key, payment.time + 1);
+        self.timers.set(key, payment.time + LEAD_MS + 1);
     }
 
     fn on_timer(&mut self, &key: &u32, out: &mut Out<'_, ()>) {
@@ -68,7 +71,7 @@ impl Process for Deadlines {
         *number += 1;
         self.seen.for_each(|partition, &count| seen.extend([(partition, count)]));
         FIRINGS.with_borrow_mut(|all| {
-            all.push(Firing { key, number: *number, time: out.time(), seen })
+            all.push(Firing { key, number: *number, time: out.time() - LEAD_MS, seen })
         });
     }
 }
@@ -130,7 +133,7 @@ pub(crate) fn play(world: &mut World, is_rescaled: bool) -> Result<Vec<Breach>, 
     grower.finish(world, &mut deployment)?;
     world.client(ticker).catalog = deployment.catalog.clone();
 
-    let sent = &world.client(deployment.producer).sent;
+    let sent = world.client(deployment.producer).sent.clone();
     let lasts = sent.iter().filter_map(|partition| partition.last());
     let mut awaited =
         Vec::from_iter(lasts.flat_map(|it| [(it.partition, it.time), (ALL, it.time)]));
@@ -142,18 +145,23 @@ pub(crate) fn play(world: &mut World, is_rescaled: bool) -> Result<Vec<Breach>, 
         });
         awaited.is_empty()
     })?;
-    let story = judge(&FIRINGS.take(), &saved).err();
+    let story = judge(&FIRINGS.take(), &sent, &saved).err();
     breaches.extend(story.map(|story| Breach { promise: Promise::Age, story }));
     Ok(breaches)
 }
 
 /// `saved` has how many payments of each partition had been acknowledged at various times.
-fn judge(firings: &[Firing], saved: &[(Time, Vec<u64>)]) -> Verdict {
+fn judge(firings: &[Firing], sent: &[Vec<Payment>], saved: &[(Time, Vec<u64>)]) -> Verdict {
     let mut firsts = BTreeMap::new();
     for firing in firings {
         let first = *firsts.entry((firing.key, firing.number)).or_insert(firing);
         require!(firing.key == ALL || first == firing, "a replay of {first:?} gave {firing:?}");
-        let in_time = saved.partition_point(|&(at, _)| at <= firing.time + millis(GRACE));
+        let own = (0..).zip(sent).filter(|&(it, _)| [it, ALL].contains(&firing.key));
+        let older = own.filter_map(|(_, it)| {
+            it[..it.partition_point(|it| it.time <= firing.time + LEAD_MS)].last()
+        });
+        let grace_start = older.map(|it| it.time).max().unwrap_or(firing.time);
+        let in_time = saved.partition_point(|&(at, _)| at <= grace_start + millis(GRACE));
         let due = (0..).zip(&saved[in_time - 1].1);
         for (partition, &count) in due.filter(|&(it, _)| [it, ALL].contains(&firing.key)) {
             let seen = firing.seen.get(&partition).copied().unwrap_or(0);
@@ -192,7 +200,7 @@ mod tests {
         world.run_for(ms(5000));
         let firings = FIRINGS.take();
         assert!(firings.iter().any(|it| it.key == 0));
-        assert_eq!(judge(&firings, &[(0, vec![0])]), Ok(()));
+        assert_eq!(judge(&firings, &[], &[(0, vec![0])]), Ok(()));
         assert!(world.coverage().count("replaced by a later instance") > 0);
     }
 }

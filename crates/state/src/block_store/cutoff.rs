@@ -38,6 +38,20 @@ pub enum ExpireBy {
     Floor,
 }
 
+/// What the events that have lately arrived show of producers that are behind. Under [`ExpireBy::Watermark`], an entry
+/// is held for as long as those events are no later than its expiry.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    /// The least time of the events that were born within the grace.
+    pub least_time: Time,
+    /// That holds no entry more than this much longer.
+    pub horizon: Time,
+}
+
+impl Backlog {
+    pub(super) const NONE: Self = Self { least_time: Time::MAX, horizon: 0 };
+}
+
 /// An arena's cutoff, and the clocks that it follows.
 pub(super) struct Clocks {
     pub cutoff: Cutoff,
@@ -47,10 +61,12 @@ pub(super) struct Clocks {
     /// How much longer than the grace an entry is held after it was written.
     lifetime: Time,
     expire_by: ExpireBy,
-    /// Some ages within the last grace, each with the watermark then.
+    /// Some ages within the last grace, or before it during a backlog, each with the watermark then.
     samples: VecDeque<(Time, Time)>,
     /// Whether the next delta has the samples.
     pub logs_samples: bool,
+    /// Whether a backlog holds the birth of the cutoff back.
+    is_held: bool,
 }
 
 impl Clocks {
@@ -64,6 +80,7 @@ impl Clocks {
             expire_by,
             samples: VecDeque::new(),
             logs_samples: false,
+            is_held: false,
         }
     }
 
@@ -93,12 +110,19 @@ impl Clocks {
     }
 
     #[inline]
-    pub fn advance(&mut self, watermark: Time, age: Time) {
+    pub fn advance(&mut self, watermark: Time, age: Time, backlog: Backlog) {
+        let mut least_age = self.least_age();
         if self.expire_by == ExpireBy::Watermark {
-            self.follow(watermark, age);
+            self.follow(watermark, age, backlog);
+            // The entries that came after their expiries had been passed are held only by their births. A successor
+            // could not work out where those stopped, so that is logged.
+            let is_held = backlog.least_time < self.cutoff.expiry;
+            self.logs_samples |= is_held && !self.is_held;
+            self.is_held = is_held;
+            least_age = least_age.saturating_add(if is_held { backlog.horizon } else { 0 });
         }
         (self.watermark, self.age) = (self.watermark.max(watermark), age);
-        self.cutoff.born = self.cutoff.born.max(age.saturating_sub(self.least_age()));
+        self.cutoff.born = self.cutoff.born.max(age.saturating_sub(least_age));
     }
 
     /// Has all that was born before `birth` count as old enough.
@@ -109,7 +133,7 @@ impl Clocks {
         }
     }
 
-    fn follow(&mut self, watermark: Time, age: Time) {
+    fn follow(&mut self, watermark: Time, age: Time, backlog: Backlog) {
         let grace = self.grace.get();
         if grace == 0 {
             self.cutoff.expiry = self.cutoff.expiry.max(watermark);
@@ -125,8 +149,24 @@ impl Clocks {
         if self.samples.back().is_none_or(|&(last, _)| age - last >= period) {
             self.sample(age, watermark);
         }
-        while let Some((_, then)) = self.samples.pop_front_if(|(at, _)| age - *at > grace) {
+        let is_over = |&mut (at, then): &mut (Time, Time)| {
+            let extension = if then > backlog.least_time { backlog.horizon } else { 0 };
+            age - at > grace.saturating_add(extension)
+        };
+        while let Some((_, then)) = self.samples.pop_front_if(is_over) {
             (self.cutoff.expiry, self.logs_samples) = (self.cutoff.expiry.max(then), true);
+        }
+        let mut held = self.samples.partition_point(|&(at, _)| age - at > grace);
+        if held > 0 && self.cutoff.expiry < backlog.least_time {
+            (self.cutoff.expiry, self.logs_samples) = (backlog.least_time, true);
+        }
+        // Those that a backlog holds matter only at the horizon, and a few are enough for that.
+        while held >= 3
+            && self.samples[held - 1].0 - self.samples[held - 3].0
+                < backlog.horizon / SAMPLES_PER_GRACE
+        {
+            self.samples.remove(held - 2);
+            (held, self.logs_samples) = (held - 1, true);
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use super::BlockStore;
 use super::blocks::{Block, Blocks, Body, Summary};
-use super::cutoff::Cutoff;
+use super::cutoff::{Backlog, Cutoff};
 use super::entry::entries;
 use crate::age::Grace;
 use crate::encoding::Time;
@@ -118,7 +118,13 @@ impl BlockStore {
     /// Lets go of what this watermark and this age allow.
     #[inline]
     pub fn expire(&mut self, watermark: Time, age: Time) {
-        self.clocks.advance(watermark, age);
+        self.expire_behind(watermark, age, Backlog::NONE);
+    }
+
+    /// The same, except for what this backlog holds.
+    #[inline]
+    pub fn expire_behind(&mut self, watermark: Time, age: Time, backlog: Backlog) {
+        self.clocks.advance(watermark, age, backlog);
         self.unlogged.note_news(self.clocks.logs_samples && !self.is_empty());
         self.last_lookup.1 = None;
     }

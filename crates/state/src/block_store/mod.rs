@@ -47,7 +47,7 @@ use fetch::Fetches;
 use fingerprints::Fingerprints;
 use sealed_index::SealedIndexes;
 
-pub use cutoff::ExpireBy;
+pub use cutoff::{Backlog, ExpireBy};
 pub(crate) use entry::Entry;
 pub(crate) use fetch::Span;
 pub(crate) use handover::CopiedBlocks;

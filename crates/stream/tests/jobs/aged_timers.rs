@@ -76,9 +76,9 @@ fn a_backlog_gives_each_key_just_the_grace_that_it_had_in_the_log() {
     let mut job = rehearse(JOBS[0], 1, 1);
     [(1, 0), (2, 0), (9, 1_000)].iter().for_each(|event| job.send("in", "", event));
     job.pass_age(GRACE);
-    job.send("in", "", &(1, 0));
+    job.send("in", "", &(1, 1));
     job.pass_age(Duration::from_millis(1));
-    job.send("in", "", &(2, 0));
+    job.send("in", "", &(2, 1));
     assert_eq!(job.take::<u32>("out"), [2]);
 }
 

@@ -18,6 +18,7 @@ mod idleness;
 mod large_commits;
 mod lookups;
 mod moving_state;
+mod older_events;
 mod once;
 mod operators;
 mod order;

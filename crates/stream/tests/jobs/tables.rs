@@ -169,6 +169,9 @@ fn old_versions_and_deleted_rows_go_once_both_the_watermark_and_their_age_allow(
     job.send("events", "", &(7, 5, 1));
     assert_eq!(job.take::<Joined>("out"), [(0, Some(1_999)), (1, Some(5))]);
 
+    // That old event has started the grace again.
+    job.pass_age(Duration::from_hours(2));
+    job.run();
     job.send("events", "", &(7, 3_603_000, 2));
     job.run();
     job.send("events", "", &(7, 5, 3));

@@ -18,6 +18,7 @@ use crate::api::Placement;
 use crate::graph::division::Division;
 use crate::graph::forward::partitioner_of;
 use crate::graph::position_of;
+use crate::task::operator_chain::OperatorChain;
 use crate::task::{Task, TaskError};
 
 impl Task {
@@ -76,6 +77,9 @@ impl Task {
         saved.positions = self.inputs.inherited.clone();
         self.inherit_received_clocks(&tasks);
         self.inherit_age(&tasks);
+        for lane in tasks.iter().flat_map(|it| &it.lanes) {
+            self.heir_of(lane).inspect(|&heir| inherit_arrivals(&self.lanes[heir], lane));
+        }
         saved.is_repartitioned = self.places_keys_anew();
         self.inherit_forwarding(&tasks, saved.is_repartitioned);
         self.handover.store.table.insert(&(), saved);
@@ -182,6 +186,13 @@ impl Task {
                 self.received.insert(&number, least);
             }
         }
+    }
+}
+
+fn inherit_arrivals(heir: &OperatorChain, parent: &OperatorChain) {
+    let pairs = heir.graph.arrivals.iter().zip(&parent.graph.arrivals);
+    for ((_, ours), (_, theirs)) in pairs.filter(|((stage, _), _)| *stage == heir.stage) {
+        ours.borrow_mut().inherit(&theirs.borrow());
     }
 }
 
