@@ -17,3 +17,5 @@
 **Test.** `a_backlog_is_seen_in_one_partition_alone_and_from_an_earlier_connection` and `a_step_of_the_producers_clock_stops_age_only_under_slow_commits_and_only_for_a_while`.
 
 On 2027-01-09, `idempotent-impressions-wait-past-the-grace` left 52 of 500 clicks unbilled in CI, after it had held twice with this rule. That has [its own page](idempotent-impressions-wait-past-the-grace.md).
+
+**Later.** After 0.5.0 the guesses at a producer's backlog were deleted, with their tests. A job now [waits while older events arrive](../waiting-on-evidence.md), which also covers what they missed.

@@ -21,3 +21,5 @@ and `a_normal_stream_that_alone_is_too_much_gets_the_whole_log_and_delays_urgent
 So state grows at the rate of the input meanwhile.
 
 **Limit.** A node can only infer a backlog inside a producer, and [misses some](idempotent-impressions-wait-past-the-grace.md). `grace` must cover those.
+
+**Later.** After 0.5.0 the guesses at a producer's backlog were deleted, with their tests. A job now [waits while older events arrive](../waiting-on-evidence.md), which also covers what they missed.
