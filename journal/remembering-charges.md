@@ -63,5 +63,5 @@ A week in this store is therefore too dear. A model of immutable segments by eve
 
 ## How it is tested
 
-`crates/billing/tests/model/rounds.rs` sends stalled, resent and wrongly dated events with three partitioners. It crashes tasks after any marker, rescales and repartitions the job, and upgrades it from version 2.
+`crates/billing/tests/model/rounds.rs` sends stalled, resent and wrongly dated events with three partitioners. It crashes tasks after any marker, rescales and repartitions the job, upgrades it from version 2, and tells it that disks are short of room.
 It compares each round's rows with a model that knows only sets. `remembering.rs` has the exact limits, and the older model of the contract now demands that no impression is refused within the horizon.

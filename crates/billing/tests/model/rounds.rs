@@ -1,4 +1,4 @@
-//! Stalls, resends and wrong clocks, checked row for row against a model that knows only sets.
+//! Stalls, resends, wrong clocks and short room, checked row for row against a model that knows only sets.
 //!
 //! Traffic comes in rounds. A round is shorter than the grace, so all of its events meet, in whatever order and
 //! partitions they come. Between two rounds every hold ends. What is left is what the job remembers.
@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_billing::{BILLING, BILLING_2};
 use tagline_stream::{
-    Budget, JobSpec, Memory, Partitioner, Rehearsal, RescaleSpec, Scheduler, Sizes,
+    Budget, Fullness, JobSpec, Memory, Partitioner, Rehearsal, RescaleSpec, Scheduler, Sizes,
 };
 
 use super::{pick, play_side_by_side};
@@ -176,8 +176,14 @@ fn rescale(job: &mut Rehearsal, rng: &mut SmallRng) {
     job.rescale_with(&spec).unwrap();
 }
 
-/// Sends one round's events as producers with any partitioner would, while tasks crash and are rescaled.
-fn send_round(cluster: &mut Scheduler, rng: &mut SmallRng, events: &[(&str, Value)]) {
+/// Sends one round's events as producers with any partitioner would, while tasks crash and are rescaled. The job
+/// may hear meanwhile that disks are short of room.
+fn send_round(
+    cluster: &mut Scheduler,
+    rng: &mut SmallRng,
+    events: &[(&str, Value)],
+    shortage: Option<Fullness>,
+) {
     let rescale_at = rng.random_range(0..3 * events.len().max(1));
     for (at, (stream, event)) in events.iter().enumerate() {
         if at == rescale_at && !cluster.is_rolling_out() {
@@ -189,6 +195,9 @@ fn send_round(cluster: &mut Scheduler, rng: &mut SmallRng, events: &[(&str, Valu
         if at % (events.len() / 6 + 1) == 0 {
             job.pass_age(Duration::from_secs(1));
         }
+        if let Some(fullness) = shortage.filter(|_| rng.random_ratio(1, 20)) {
+            job.announce_shortage(fullness);
+        }
         cluster.run(rng.random_range(0..30));
     }
     while cluster.is_rolling_out() {
@@ -199,16 +208,55 @@ fn send_round(cluster: &mut Scheduler, rng: &mut SmallRng, events: &[(&str, Valu
     assert!(!job.is_rescaling());
 }
 
+/// Lets every hold end, and gives the rows of the round.
+fn pause(cluster: &mut Scheduler, logged: i64) -> Rows<String> {
+    let job = cluster.drained();
+    heartbeats(job, logged);
+    job.run();
+    job.pass_age(Duration::from_millis(PAUSE_MS as u64));
+    job.run();
+    take_rows(job)
+}
+
+/// Under `when-full=shorten`, full disks may cost any charge. Each click must still get one row, and no ad two charges.
+fn resend_all_to_full_disks(
+    cluster: &mut Scheduler,
+    rng: &mut SmallRng,
+    model: &mut Model,
+    mut logged: i64,
+) {
+    cluster.drained().upgrade_with(BILLING, &[("when-full", "shorten")]).unwrap();
+    let new = Ad { ts: logged, is_ahead: false, was_shown: false, is_charged: false };
+    model.ads.extend([new; 50]);
+    for _ in 0..2 {
+        let pairs = model.ads.iter().enumerate().flat_map(|(id, ad)| {
+            let event = json!({"impression_id": id, "click_id": "c", "advertiser": 1, "cpc": id, "ts": ad.ts});
+            [("impressions", event.clone()), ("clicks", event)]
+        });
+        let mut events = Vec::from_iter(pairs);
+        events.shuffle(rng);
+        send_round(cluster, rng, &events, Some(Fullness::Full));
+        logged += 15 * MINUTE_MS;
+        let rows = pause(cluster, logged);
+        for (id, ad) in model.ads.iter_mut().enumerate() {
+            let [row] = &rows[&id][..] else { panic!("ad {id} got {:?}", rows[&id]) };
+            let was_charged = row == "charged" && std::mem::replace(&mut ad.is_charged, true);
+            assert!(!was_charged, "ad {id} was charged twice");
+        }
+    }
+}
+
 fn play(seed: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let upgrade_round = pick(rng, &[None, None, Some(1), Some(4)]);
-    let has_short_horizon = rng.random_ratio(1, 3);
+    // A floor that wrong clocks have lifted refuses all that follows, so only a job that forgets nothing gets those.
+    let [has_short_horizon, lacks_room, has_clock_steps] = [0, 1, 2].map(|it| seed % 3 == it);
     let horizon = [("horizon", if has_short_horizon { SHORT_HORIZON.0 } else { "1day" })];
     let (mut cluster, mut model) = (start(rng, upgrade_round.is_some()), Model::default());
     let (mut log_times, mut logged, mut lead) = (Vec::new(), START, 0);
     for round in 0..ROUNDS {
         model.is_old_version = Some(round) <= upgrade_round;
-        if !model.is_old_version && !has_short_horizon && rng.random_ratio(1, 4) {
+        if !model.is_old_version && has_clock_steps && rng.random_ratio(1, 4) {
             lead = 25 * MINUTE_MS - lead;
         }
         // The log's time does not go back with the clocks.
@@ -219,6 +267,11 @@ fn play(seed: u64) {
         if let Some(forgotten) = round.checked_sub(SHORT_HORIZON.1).filter(|_| has_short_horizon) {
             model.floor = model.floor.max(log_times[forgotten]);
         }
+        let shortage = pick(rng, &[None, None, Some(Fullness::NearlyFull), Some(Fullness::Full)]);
+        let shortage = shortage.filter(|_| lacks_room && round > upgrade_round.unwrap_or(0));
+        if shortage.is_some() {
+            model.floor = model.floor.max(log_times[round - 1]);
+        }
         let (events, due) = plan_round(&mut model, rng, [now, logged]);
         let (first, rest) = events.split_at(events.len() / 2);
         if round == upgrade_round.unwrap_or(0) {
@@ -226,18 +279,13 @@ fn play(seed: u64) {
             cluster.run(rng.random_range(0..2_000));
             cluster.job().raise_format();
             cluster.roll_out(|job| job.upgrade_with(BILLING, &horizon)).unwrap();
-            send_round(&mut cluster, rng, rest);
+            send_round(&mut cluster, rng, rest, None);
         } else {
-            send_round(&mut cluster, rng, &events);
+            send_round(&mut cluster, rng, &events, shortage);
         }
 
         logged = logged.max(now + PAUSE_MS);
-        let job = cluster.drained();
-        heartbeats(job, logged);
-        job.run();
-        job.pass_age(Duration::from_millis(PAUSE_MS as u64));
-        job.run();
-        let mut rows = take_rows(job);
+        let mut rows = pause(&mut cluster, logged);
         for (id, due) in due {
             let rows = rows.remove(&id).unwrap_or_default();
             let is_right = rows.len() == due.len()
@@ -248,10 +296,13 @@ fn play(seed: u64) {
         model.end_round();
     }
     assert!(model.ads.iter().filter(|it| it.is_charged).count() > 100);
+    if lacks_room {
+        resend_all_to_full_disks(&mut cluster, rng, &mut model, logged);
+    }
 }
 
 #[test]
 fn stalled_and_resent_events_are_billed_as_the_model_says_through_crashes_rescales_and_the_upgrade()
 {
-    play_side_by_side(0..16, play);
+    play_side_by_side(0..18, play);
 }
