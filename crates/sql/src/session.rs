@@ -8,9 +8,12 @@ use tagline_stream::JobSpec;
 
 use crate::bind::{self, Relation, Tables};
 use crate::error::{Result, SqlError, refuse};
+use crate::expr::binding_as_format_21;
 use crate::local::Select;
 use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
-use crate::plan::{Node, Operator, Plan, SECOND_VERSION_FORMAT, StoredPlan, Table, Windows};
+use crate::plan::{
+    FormerPlans, Node, Operator, Plan, Table, Version, Windows, keeps_former_results,
+};
 use crate::run::{PLAN_PARAM, QUERY_PARAM};
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
@@ -48,40 +51,30 @@ pub struct Insert {
     pub warnings: Vec<String>,
     /// The streams in which every partition must get records, or else its windows never close.
     pub awaited_streams: BTreeSet<String>,
-    /// Its plan in the first version.
-    former_plan: String,
-    /// The plan that releases before format 21 made of the same query.
-    released_plan: String,
-    needs_second_version: bool,
+    /// There are none if earlier releases refused the query.
+    former_plans: Option<FormerPlans>,
+    /// The newest version that its session can make.
+    version: Version,
 }
 
 impl Insert {
     /// Whether a job with these parameters runs the same query.
     pub fn has_plan_of(&self, params: &tagline_stream::Params) -> bool {
         let is_same_text = params.get(QUERY_PARAM) == self.spec.params.get(QUERY_PARAM);
-        params.get(PLAN_PARAM).is_some_and(|it| {
-            [&self.spec.params[PLAN_PARAM], &self.former_plan, &self.released_plan].contains(&it)
-                || is_same_text && StoredPlan::are_alike_but_for_dates(it, &self.released_plan)
+        params.get(PLAN_PARAM).is_some_and(|plan| {
+            Version::of(plan) <= Some(self.version)
+                && (*plan == self.spec.params[PLAN_PARAM]
+                    || self.former_plans.as_ref().is_some_and(|it| it.include(plan, is_same_text)))
         })
-    }
-
-    /// The same, if that job has its plan from before format 21.
-    pub fn has_former_plan_of(&self, params: &tagline_stream::Params) -> bool {
-        self.has_plan_of(params) && params[PLAN_PARAM].starts_with("1.")
-    }
-
-    /// Whether a job with this plan gives the results that a new one would.
-    pub fn runs_like(&self, plan: &str) -> bool {
-        StoredPlan::are_alike(plan, &self.spec.params[PLAN_PARAM])
     }
 
     /// The plan for a new job in a cluster of this format, or else the format that it needs.
     pub fn plan_for(&self, format: u32) -> std::result::Result<&String, u32> {
-        match format {
-            SECOND_VERSION_FORMAT.. => Ok(&self.spec.params[PLAN_PARAM]),
-            _ if self.needs_second_version => Err(SECOND_VERSION_FORMAT),
-            _ => Ok(&self.former_plan),
+        if format >= Version::Third.format() {
+            return Ok(&self.spec.params[PLAN_PARAM]);
         }
+        let plan = self.former_plans.as_ref().map(|it| &it.second);
+        plan.filter(|it| !keeps_former_results(it)).ok_or(Version::Third.format())
     }
 }
 
@@ -89,17 +82,20 @@ impl Insert {
 #[derive(Clone, Default)]
 pub struct Session {
     tables: Tables,
+    /// The same as earlier releases bound them.
+    former_tables: Tables,
     spec: JobSpec,
     standbys: Option<u32>,
     taken_over: Vec<String>,
     is_batch: bool,
-    is_lenient: bool,
+    /// It accepts what the releases with this version of plans accepted.
+    version: Version,
 }
 
 impl Session {
-    /// A session that accepts the hints, options and queries that releases before format 21 did. It is only for resuming their jobs.
-    pub fn lenient() -> Self {
-        Self { is_lenient: true, ..Self::default() }
+    /// A session for each earlier version of plans, which accepts what is now refused. They are only for resuming jobs.
+    pub fn of_earlier_releases() -> [Self; 2] {
+        [Version::Second, Version::First].map(|version| Self { version, ..Self::default() })
     }
 
     /// Plans statements. If any is refused, the session stays as it was, and there is nothing to do.
@@ -115,7 +111,9 @@ impl Session {
                 }
                 action.transpose()
             };
-            parse(text, self.is_lenient)?.into_iter().filter_map(prepare).collect::<Result<_>>()
+            let statements = parse(text, self.version == Version::First)?;
+            let all = || statements.into_iter().filter_map(prepare).collect::<Result<_>>();
+            if self.version == Version::Third { all() } else { binding_as_format_21(all) }
         };
         let actions = std::thread::scope(|scope| {
             let thread =
@@ -128,16 +126,18 @@ impl Session {
     fn statement(&mut self, statement: Statement, span: Span) -> Result<Option<Action>> {
         match statement {
             Statement::CreateTable { name, if_not_exists, elements, mut options } => {
-                if self.is_lenient {
+                if self.version == Version::First {
                     options.retain(|it| !["connector", "key.format"].contains(&it.name.as_str()));
                 }
-                let (relation, table) = bind::table(&name, &elements, &options)?;
-                self.create(&name, if_not_exists, (relation, Some(table)))?;
+                self.create(&name, if_not_exists, |_| {
+                    bind::table(&name, &elements, &options).map(|(rows, table)| (rows, Some(table)))
+                })?;
             }
             Statement::CreateView { name, if_not_exists, query } => {
-                self.create(&name, if_not_exists, (self.tables.query(&query)?, None))?
+                self.create(&name, if_not_exists, |tables| Ok((tables.query(&query)?, None)))?
             }
             Statement::Drop { name, if_exists } => {
+                self.former_tables.0.remove(&name.value.to_lowercase());
                 if self.tables.0.remove(&name.value.to_lowercase()).is_none() && !if_exists {
                     return refuse(name.span, format!("there is no table or view {name}"));
                 }
@@ -169,15 +169,17 @@ impl Session {
         &mut self,
         name: &Ident,
         if_not_exists: bool,
-        entry: (Relation, Option<Table>),
+        bind: impl Fn(&Tables) -> Result<(Relation, Option<Table>)>,
     ) -> Result<()> {
-        if self.tables.get(name).is_ok() && !if_not_exists {
-            return refuse(
-                name.span,
-                format!("there is a table or view {name} already; DROP it first"),
-            );
+        let (key, entry) = (name.value.to_lowercase(), bind(&self.tables)?);
+        if self.tables.get(name).is_err() {
+            let former = binding_as_format_21(|| bind(&self.former_tables));
+            self.former_tables.0.extend(former.map(|it| (key.clone(), it)));
+            self.tables.0.insert(key, entry);
+        } else if !if_not_exists {
+            let reason = format!("there is a table or view {name} already; DROP it first");
+            return refuse(name.span, reason);
         }
-        self.tables.0.entry(name.value.to_lowercase()).or_insert(entry);
         Ok(())
     }
 
@@ -223,7 +225,7 @@ impl Session {
         let result = self.tables.query(&query)?;
         let plan = |root, sink, job: &str| {
             let plan = plan(root, sink, job, span)?;
-            match plan.root.guesses_first_rows() && !self.is_lenient {
+            match plan.root.guesses_first_rows() && self.version > Version::First {
                 true => refuse(span, UNKNOWN_FIRST_ROWS),
                 false => Ok(plan),
             }
@@ -252,7 +254,13 @@ impl Session {
         };
         let (root, sink) = bind::fit(result, table, &name, &columns)?;
         let job = self.spec.name.clone().unwrap_or_else(|| sink.stream.clone());
-        let plan = plan(root.clone(), sink, &job)?;
+        let former_plans = binding_as_format_21(|| {
+            let table = self.former_tables.get(&name).ok()?.1.clone()?;
+            let result = self.former_tables.query(&query).ok()?;
+            let (root, sink) = bind::fit(result, table, &name, &columns).ok()?;
+            Some(FormerPlans::new(plan(root.clone(), sink, &job).ok()?, root))
+        });
+        let plan = plan(root, sink, &job)?;
         if is_explained {
             return Ok(explained(&plan));
         } else if self.is_batch {
@@ -264,9 +272,6 @@ impl Session {
         let standbys = self.standbys;
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
-        let former_plan = plan.in_first_version();
-        let released_plan = Plan { root, ..plan.clone() }.into_released();
-        let needs_second_version = plan.needs_second_version();
         spec.params.insert(PLAN_PARAM.into(), plan.to_stored());
         Ok(Action::Insert(Box::new(Insert {
             spec,
@@ -277,9 +282,8 @@ impl Session {
             taken_over: self.taken_over.clone(),
             warnings,
             awaited_streams: plan.root.awaited_streams(),
-            former_plan,
-            released_plan,
-            needs_second_version,
+            former_plans,
+            version: self.version,
         })))
     }
 }

@@ -2,7 +2,10 @@
 
 use super::Typed;
 use super::operators::{Checked, arithmetic, case, compare, uniform, unify_choices};
-use crate::expr::{Arithmetic, Comparison, Expr, Function, Math, Pattern, Rounding, TextFunction};
+use crate::expr::{
+    Arithmetic, Comparison, Expr, Function, Math, Pattern, Regexp, RegexpFunction, Rounding,
+    TextFunction, binds_as_format_21,
+};
 use crate::value::decimal::MAX_PRECISION;
 use crate::value::time::{self, Unit};
 use crate::value::{Type, Value};
@@ -41,17 +44,10 @@ pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
             Ok(Typed::call(Function::ParseTime(()), [text.expr.clone()], Type::Timestamp))
         }
         ("TO_TIMESTAMP_LTZ", [count, precision]) if count.ty.is_number() => {
-            let unit_ms = match constant_integer(precision)? {
-                0 => 1000,
-                3 => 1,
-                _ => return Err("the precision is 0 for seconds, or 3 for milliseconds".into()),
-            };
-            let ms = arithmetic(
-                Arithmetic::Multiply,
-                count.clone(),
-                Typed::new(Expr::integer(unit_ms), INT),
-            )?;
-            Ok(Typed::new(ms.cast(Type::BIGINT).expr, Type::Timestamp))
+            match constant_integer(precision)? {
+                precision @ (0 | 3) => epoch_time(count.clone(), 3 - precision as u32),
+                _ => Err("the precision is 0 for seconds, or 3 for milliseconds".into()),
+            }
         }
         ("DATE_FORMAT", [time, pattern]) => {
             let pattern = time::strftime_pattern(&constant_text(pattern)?).map_err(|part| {
@@ -61,6 +57,41 @@ pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
         }
         (_, [time]) if Unit::named(name).is_some() => extract(name, time.clone()),
         _ => call_on_text(name, &args),
+    }
+}
+
+/// The time of a count whose unit is ten to the power of `places` milliseconds.
+fn epoch_time(count: Typed, places: u32) -> Checked {
+    if binds_as_format_21() {
+        let unit_ms = Typed::new(Expr::integer(10_i64.pow(places)), INT);
+        let ms = arithmetic(Arithmetic::Multiply, count, unit_ms)?;
+        return Ok(Typed::new(ms.cast(Type::BIGINT).expr, Type::Timestamp));
+    }
+    let function = Function::EpochTime(places as i32 - i32::from(count.ty.scale()));
+    Ok(Typed::call(function, [count.expr], Type::Timestamp))
+}
+
+/// The `texts` are the arguments that the function takes for each row.
+fn regexp(function: RegexpFunction, pattern: &Typed, texts: Vec<Typed>, ty: Type) -> Checked {
+    let text = constant_text(pattern)?;
+    let group = if let RegexpFunction::Extract(group) = function { group } else { 0 };
+    let (groups, function) = if binds_as_format_21() {
+        let pattern = Pattern::try_from(text)?;
+        (
+            pattern.groups(),
+            Function::Text(match function {
+                RegexpFunction::Matches => TextFunction::Matches(pattern),
+                RegexpFunction::Extract(_) => TextFunction::Extract(pattern, group),
+                RegexpFunction::Replace => TextFunction::ReplaceMatches(pattern),
+            }),
+        )
+    } else {
+        let regexp = Regexp::try_from(text)?;
+        (regexp.groups(), Function::Regexp((function, Box::new(regexp))))
+    };
+    match group < groups {
+        true => uniform(function, texts, Type::Text, ty),
+        false => Err(format!("the pattern has no group {group}")),
     }
 }
 
@@ -76,7 +107,6 @@ fn call_on_text(name: &str, args: &[Typed]) -> Checked {
             ty,
         ))
     };
-    let pattern = || Pattern::try_from(constant_text(&args[1])?);
     match (name, args.len()) {
         ("CONCAT", 1..) => call(TextFunction::Concat, args, args.len(), Type::Text),
         ("UPPER", 1) => call(TextFunction::Upper, args, 1, Type::Text),
@@ -95,19 +125,17 @@ fn call_on_text(name: &str, args: &[Typed]) -> Checked {
         ("LOCATE", 2) => call(TextFunction::Position, args, 2, INT),
         ("REPLACE", 3) => call(TextFunction::Replace, args, 3, Type::Text),
         ("SPLIT_INDEX", 3) => call(TextFunction::SplitIndex, args, 2, Type::Text),
-        ("REGEXP", 2) => call(TextFunction::Matches(pattern()?), &args[..1], 1, Type::Boolean),
+        ("REGEXP", 2) => regexp(RegexpFunction::Matches, &args[1], args[..1].into(), Type::Boolean),
         ("REGEXP_EXTRACT", 2 | 3) => {
-            let (pattern, group) = (pattern()?, args.get(2).map_or(Ok(0), constant_integer)?);
-            let found = usize::try_from(group).ok().filter(|&it| it < pattern.groups());
-            let group = found.ok_or_else(|| format!("the pattern has no group {group}"))?;
-            call(TextFunction::Extract(pattern, group), &args[..1], 1, Type::Text)
+            let group = args.get(2).map_or(Ok(0), constant_integer)?;
+            let group =
+                group.try_into().map_err(|_| format!("the pattern has no group {group}"))?;
+            regexp(RegexpFunction::Extract(group), &args[1], args[..1].into(), Type::Text)
         }
-        ("REGEXP_REPLACE", 3) => call(
-            TextFunction::ReplaceMatches(pattern()?),
-            &[args[0].clone(), args[2].clone()],
-            2,
-            Type::Text,
-        ),
+        ("REGEXP_REPLACE", 3) => {
+            let texts = vec![args[0].clone(), args[2].clone()];
+            regexp(RegexpFunction::Replace, &args[1], texts, Type::Text)
+        }
         ("JSON_VALUE", 2) => {
             let path = json_path(&constant_text(&args[1])?)
                 .ok_or("a path is written like '$.items[0].price'")?;
@@ -167,7 +195,12 @@ pub(super) fn round(rounding: Rounding, value: Typed, places: i64) -> Checked {
         Type::Double => call(Value::double(10_f64.powi(-places as i32))?, Type::Double),
         Type::Decimal(precision, scale) => {
             let kept = places.clamp(0, scale.into()) as u8;
-            let ty = Type::Decimal((precision - scale + kept + 1).min(MAX_PRECISION), kept);
+            let precision = match rounding {
+                Rounding::Down | Rounding::Up if !binds_as_format_21() => precision,
+                _ if places >= scale.into() && !binds_as_format_21() => precision,
+                _ => (precision - scale + kept + 1).min(MAX_PRECISION),
+            };
+            let ty = Type::Decimal(precision, kept);
             call(Value::Decimal(10_i128.pow(dropped)), Type::Decimal(MAX_PRECISION, scale)).cast(ty)
         }
         other => return Err(format!("a number is needed here, and not {other}")),
@@ -189,11 +222,9 @@ fn length_of(unit: &str) -> Checked<Expr> {
 }
 
 pub(super) fn round_time(rounding: Rounding, time: Typed, unit: &str) -> Checked {
-    Ok(Typed::call(
-        Function::Round(rounding),
-        [time.widen(Type::Timestamp)?, length_of(unit)?],
-        Type::Timestamp,
-    ))
+    let ty =
+        if time.ty == Type::Date && !binds_as_format_21() { Type::Date } else { Type::Timestamp };
+    Ok(Typed::call(Function::Round(rounding), [time.widen(Type::Timestamp)?, length_of(unit)?], ty))
 }
 
 pub(super) fn time_between(unit: &str, mut times: Vec<Typed>) -> Checked {

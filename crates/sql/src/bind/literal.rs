@@ -5,7 +5,7 @@ use sqlparser::tokenizer::Span;
 
 use super::Typed;
 use crate::error::{Result, SqlError, refuse};
-use crate::expr::Expr;
+use crate::expr::{Expr, binds_as_format_21};
 use crate::value::decimal::{self, MAX_PRECISION};
 use crate::value::time::Unit;
 use crate::value::{Type, Value, cast};
@@ -72,7 +72,10 @@ pub(super) fn value(literal: &ast::ValueWithSpan) -> Result<Typed> {
                 Ok(number) => Type::Integer(if i32::try_from(number).is_ok() { 32 } else { 64 }),
                 Err(_) if text.contains(['e', 'E']) => Type::Double,
                 Err(_) if digits <= MAX_PRECISION.into() => {
-                    Type::Decimal(digits.max(1) as u8, fraction.len() as u8)
+                    // As in Flink, there is room for a digit before the point.
+                    let least = if binds_as_format_21() { 1 } else { fraction.len() + 1 };
+                    let precision = (digits.max(least) as u8).min(MAX_PRECISION);
+                    Type::Decimal(precision, fraction.len() as u8)
                 }
                 Err(_) => {
                     return refuse(

@@ -22,7 +22,7 @@ pub(crate) use rank::check_limits;
 pub(crate) use table::{fit, table};
 
 use crate::error::{Result, refuse};
-use crate::expr::{Arithmetic, Expr, Function};
+use crate::expr::{Arithmetic, Expr, Function, binds_as_format_21};
 use crate::names::is_same_name;
 use crate::plan::{Node, Table};
 use crate::value::{Type, Value};
@@ -39,15 +39,23 @@ impl Typed {
         Self { expr, ty }
     }
 
-    /// A call, which is made now if its arguments are constants. One whose result has been corrected is left
-    /// to run, so that the plan of an old job can still be derived.
+    /// A call, which is made now if its arguments are constants.
     fn call(function: Function, args: impl Into<Vec<Expr>>, ty: Type) -> Self {
         let args = args.into();
         let is_constant = args.iter().all(|it| matches!(it, Expr::Literal(_)));
         let call = function.of(args);
-        let value = is_constant.then(|| call.eval(&[]).ok().map(|it| it.into_owned())).flatten();
-        let value = value.filter(|it| call.former_constant().as_ref() == Some(it));
+        let value = match is_constant {
+            true if binds_as_format_21() => call.constant_in_format_21(),
+            true => call.eval(&[]).ok().map(|it| it.into_owned()),
+            false => None,
+        };
         Self::new(value.map_or(call, Expr::Literal), ty)
+    }
+
+    /// An exact number as a decimal with its own digits.
+    fn into_decimal(self) -> Self {
+        let (whole, scale) = self.ty.digits().expect("it is exact");
+        self.cast(Type::decimal(whole, scale))
     }
 
     fn cast(self, to: Type) -> Self {

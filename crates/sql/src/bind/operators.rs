@@ -1,7 +1,8 @@
 //! The types of operators' results, and the conversions that their operands need. Decimals follow Flink's rules.
 
 use super::Typed;
-use crate::expr::{Arithmetic, Comparison, Expr, Function};
+use crate::expr::{Arithmetic, Comparison, DecimalSum, Expr, Function, binds_as_format_21};
+use crate::value::decimal::MAX_PRECISION;
 use crate::value::time::DAY_MS;
 use crate::value::{Type, Value, cast};
 
@@ -58,7 +59,25 @@ pub(super) fn unify_choices(mut all: Vec<Typed>) -> Checked<(Vec<Expr>, Type)> {
 
 /// A test of values of one type.
 pub(super) fn test(function: Function, args: Vec<Typed>) -> Checked {
-    Ok(Typed::call(function, unify(args)?.0, Type::Boolean))
+    let typed = args.iter().filter(|it| it.ty != Type::Null);
+    let digits = typed.map(|it| it.ty.digits()).try_fold((0, 0), |most, digits| {
+        digits.map(|(whole, scale)| (whole.max(most.0), scale.max(most.1)))
+    });
+    let Some((_, scale)) = digits.filter(|it| it.0 + it.1 > MAX_PRECISION && !binds_as_format_21())
+    else {
+        return Ok(Typed::call(function, unify(args)?.0, Type::Boolean));
+    };
+    // No type holds them all, so they are compared in pairs, of which one keeps its digits.
+    if function == Function::In {
+        let equal = |it: &Typed| compare(Comparison::Equal, args[0].clone(), it.clone());
+        let tests = args[1..].iter().map(equal).collect::<Checked<_>>()?;
+        return uniform(Function::Or, tests, Type::Boolean, Type::Boolean);
+    }
+    let align = |arg: Typed| match scale - arg.ty.scale() {
+        0 => arg.expr,
+        places => Typed::call(Function::Align(places), [arg.into_decimal().expr], Type::Null).expr,
+    };
+    Ok(Typed::call(function, Vec::from_iter(args.into_iter().map(align)), Type::Boolean))
 }
 
 pub(super) fn compare(comparison: Comparison, left: Typed, right: Typed) -> Checked {
@@ -125,16 +144,26 @@ pub(super) fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Che
                     )
                 }
             };
-            let (left, right) = (
-                left.cast(Type::decimal(whole, scale)),
-                right.cast(Type::decimal(its_whole, its_scale)),
-            );
-            call(left, right, i32::from(ty.scale()) - natural_scale, ty)
+            let places = i32::from(ty.scale()) - natural_scale;
+            call(left.into_decimal(), right.into_decimal(), places, ty)
         }
-        (.., Some(common)) => {
+        (.., Some(common)) if binds_as_format_21() => {
             let (whole, scale) = common.digits().expect("it is a decimal");
             let ty = Type::decimal(whole + 1, scale).common(common).expect("both are decimals");
             call(left.cast(common), right.cast(common), 0, ty)
+        }
+        (.., Some(_)) => {
+            let [(whole, scale), (its_whole, its_scale)] =
+                [left.ty, right.ty].map(|it| it.digits().expect("it is exact"));
+            let result_whole = match operator {
+                Add | Subtract => whole.max(its_whole) + 1,
+                _ => whole.min(its_whole),
+            };
+            let ty = Type::decimal(result_whole, scale.max(its_scale));
+            let sum =
+                DecimalSum { operator, operand_scales: [scale, its_scale], scale: ty.scale() };
+            let operands = [left, right].map(|it| it.into_decimal().expr);
+            Typed::call(Function::DecimalSum(sum), operands, ty)
         }
         (Subtract, Type::Timestamp, Type::Timestamp, _) => {
             return Err("use TIMESTAMPDIFF for the time between two timestamps".into());

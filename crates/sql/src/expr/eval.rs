@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::{Comparison, Expr, Function, numbers};
-use crate::value::{Fault, Value, cast, time};
+use crate::value::{Fault, Value, cast, decimal, time};
 
 impl Expr {
     #[inline]
@@ -108,12 +108,22 @@ impl Function {
             }
             (Self::Text(function), _) => function.apply(values)?,
             (Self::ParseTime(()), [Value::Text(text)]) => {
-                time::parse(text.trim_ascii()).map_or(Value::Null, Value::Integer)
+                time::parse_loosely(text.trim_ascii()).map_or(Value::Null, Value::Integer)
             }
             (Self::WholeAverage(()), [Value::Decimal(sum), Value::Integer(count)]) => {
                 Value::Integer((sum / i128::from(*count)) as i64)
             }
+            (Self::DecimalSum(sum), [Value::Decimal(left), Value::Decimal(right)]) => {
+                sum.apply([*left, *right])?
+            }
+            (&Self::Align(places), [Value::Decimal(digits)]) => {
+                let beyond = digits.signum() * i128::MAX;
+                Value::Decimal(decimal::shift(*digits, places.into()).unwrap_or(beyond))
+            }
+            (&Self::EpochTime(places), [count]) => numbers::epoch_time(count, places),
+            (Self::Regexp((function, regexp)), _) => regexp.apply(function, values)?,
             (Self::Former(function), _) => function.apply_as_formerly(values)?,
+            (Self::FormerIn21(function), _) => function.apply_as_in_format_21(values)?,
             _ => unreachable!("the planner has checked the arguments of {self:?}"),
         })
     }

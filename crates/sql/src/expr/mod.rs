@@ -5,12 +5,15 @@
 mod eval;
 mod former;
 mod numbers;
+mod regexp;
 mod text;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::format::VariantSince;
 
-pub(crate) use numbers::{Arithmetic, Math, Rounding};
+pub(crate) use former::{binding_as_format_21, binds_as_format_21};
+pub(crate) use numbers::{Arithmetic, DecimalSum, Math, Rounding};
+pub(crate) use regexp::{Regexp, RegexpFunction};
 pub(crate) use text::{Pattern, TextFunction};
 
 use crate::value::time::Unit;
@@ -60,6 +63,21 @@ pub(crate) enum Function {
     /// The average of integers, from their sum as a decimal and their count.
     #[serde(with = "VariantSince::<21>")]
     WholeAverage(()),
+    /// A function as the second version of plans computed it.
+    #[serde(with = "VariantSince::<22>")]
+    FormerIn21(Box<Function>),
+    #[serde(with = "VariantSince::<22>")]
+    DecimalSum(DecimalSum),
+    /// Gives a decimal so many more places, to be compared with one that has them. If it then has too many digits, it
+    /// is greater or less than any such decimal.
+    #[serde(with = "VariantSince::<22>")]
+    Align(u8),
+    /// The timestamp that is so long after 1970, or null if there is none. With the places by which the number's digits
+    /// are shifted to give milliseconds.
+    #[serde(with = "VariantSince::<22>")]
+    EpochTime(i32),
+    #[serde(with = "VariantSince::<22>")]
+    Regexp((RegexpFunction, Box<Regexp>)),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

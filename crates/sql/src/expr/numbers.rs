@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::value::decimal::{self, MAX_PRECISION};
-use crate::value::{Double, Fault, Value};
+use crate::value::{Double, Fault, Value, time};
+
+const BY_ZERO: &str = "division by zero";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Arithmetic {
@@ -19,7 +21,7 @@ impl Arithmetic {
         let is_by_zero =
             matches!(right, Value::Integer(0) | Value::Decimal(0) | Value::Double(Double(0.0)));
         if is_by_zero && matches!(self, Self::Divide | Self::Remainder) {
-            return Err("division by zero".into());
+            return Err(BY_ZERO.into());
         }
         match (left, right) {
             (&Value::Integer(left), &Value::Integer(right)) => integer(match self {
@@ -48,6 +50,49 @@ impl Arithmetic {
             _ => unreachable!("the planner has converted both to one kind of number"),
         }
     }
+}
+
+/// A sum, a difference or a remainder of decimals. It is exact until it is rounded to its own scale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DecimalSum {
+    pub operator: Arithmetic,
+    pub operand_scales: [u8; 2],
+    pub scale: u8,
+}
+
+impl DecimalSum {
+    pub(super) fn apply(self, operands: [i128; 2]) -> Result<Value, Fault> {
+        let Self { operator, operand_scales, scale } = self;
+        if operator == Arithmetic::Remainder && operands[1] == 0 {
+            return Err(BY_ZERO.into());
+        }
+        decimal(decimal::at_one_scale(
+            operands,
+            operand_scales,
+            scale,
+            |left, right| match operator {
+                Arithmetic::Add => left + right,
+                Arithmetic::Subtract => left - right,
+                _ => left % right,
+            },
+        ))
+    }
+}
+
+/// Parts of a millisecond are dropped.
+pub(super) fn epoch_time(count: &Value, places: i32) -> Value {
+    let exactly = |digits: i128| match places {
+        0.. => decimal::shift(digits, places),
+        _ => Some(digits / 10_i128.pow(places.unsigned_abs())),
+    };
+    let ms = match *count {
+        Value::Integer(count) => exactly(count.into()),
+        Value::Decimal(digits) => exactly(digits),
+        Value::Double(Double(count)) => Some((count * 10_f64.powi(places)) as i128),
+        _ => unreachable!("the planner has checked that it is a number"),
+    };
+    let ms = ms.and_then(|it| it.try_into().ok()).filter(|it| time::RANGE_MS.contains(it));
+    ms.map_or(Value::Null, Value::Integer)
 }
 
 fn integer(result: Option<i64>) -> Result<Value, Fault> {

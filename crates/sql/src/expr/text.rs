@@ -7,6 +7,7 @@ use crate::value::{Fault, Value, json};
 
 /// A function that would make longer text fails.
 const MAX_RESULT_BYTES: usize = 1 << 20;
+const LIKE_START: &str = "(?s)^";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum TextFunction {
@@ -24,6 +25,7 @@ pub(crate) enum TextFunction {
     Position,
     Replace,
     SplitIndex,
+    /// For `LIKE`. Otherwise it and the next two are only in plans from before format 22.
     Matches(Pattern),
     /// With the number of a group.
     Extract(Pattern, usize),
@@ -41,10 +43,6 @@ impl TextFunction {
         let number = |at: usize| match values.get(at) {
             Some(Value::Integer(number)) => *number,
             _ => i64::MAX,
-        };
-        let check_size = |bytes: usize| match bytes <= MAX_RESULT_BYTES {
-            true => Ok(()),
-            false => Err(Fault::from("the text would be over 1 MiB")),
         };
         let first = text(0);
         Ok(match self {
@@ -96,6 +94,10 @@ impl TextFunction {
     }
 }
 
+pub(super) fn check_size(bytes: usize) -> Result<(), Fault> {
+    if bytes <= MAX_RESULT_BYTES { Ok(()) } else { Err("the text would be over 1 MiB".into()) }
+}
+
 /// The part of `text` that follows so many separators.
 fn part<'a>(text: &'a str, separator: &str, index: usize) -> Option<&'a str> {
     // A search for text takes longer to set up than a short part takes to pass.
@@ -106,7 +108,7 @@ fn part<'a>(text: &'a str, separator: &str, index: usize) -> Option<&'a str> {
     Some(&text[start..end_of(start).unwrap_or(text.len())])
 }
 
-/// A regular expression, and the text that the query has for it. It is stored as that text.
+/// A regular expression in Rust's syntax, and its text, as which it is stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub(crate) struct Pattern(Regex, #[serde(skip)] String);
@@ -121,7 +123,7 @@ impl Pattern {
 
     /// The pattern of `LIKE`.
     pub fn like(like: &str, escape: Option<char>) -> Result<Self, String> {
-        let (mut regex, mut chars) = (String::from("(?s)^"), like.chars());
+        let (mut regex, mut chars) = (String::from(LIKE_START), like.chars());
         while let Some(next) = chars.next() {
             regex += &match next {
                 _ if Some(next) == escape => regex::escape(
@@ -133,6 +135,15 @@ impl Pattern {
             };
         }
         Self::try_from(regex + "$")
+    }
+
+    /// Whether it has the form that `LIKE` gives.
+    pub(super) fn is_like(&self) -> bool {
+        self.1.starts_with(LIKE_START) && self.1.ends_with('$')
+    }
+
+    pub(super) fn as_str(&self) -> &str {
+        &self.1
     }
 
     /// How many groups it has, with the whole match.

@@ -5,6 +5,7 @@
 
 mod explain;
 mod first_rows;
+mod former;
 mod partitions;
 mod prune;
 mod stored;
@@ -15,7 +16,8 @@ mod upsert;
 use serde::{Deserialize, Serialize};
 
 pub use partitions::most_written_partitions;
-pub(crate) use stored::{SECOND_VERSION_FORMAT, StoredPlan};
+pub use stored::keeps_former_results;
+pub(crate) use stored::{FormerPlans, StoredPlan, Version};
 pub(crate) use table::{Origin, Table};
 pub(crate) use upsert::UpsertKey;
 

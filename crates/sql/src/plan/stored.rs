@@ -1,6 +1,6 @@
 //! A plan as text. Its version says how it is laid out, and also how it runs.
 //!
-//! A job has the second version if its cluster had format 21 when it started, and otherwise the first.
+//! A job has the newest version that its cluster's format allowed when it started.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,12 +12,35 @@ use serde::{Deserialize, Serialize};
 use tagline_batch::KeyFormat;
 use tagline_log::format::in_format;
 
-use super::{Join, Lookup, Node, Operator, Origin, Plan};
+use super::{Node, Operator, Plan};
 use crate::expr::Expr;
-use crate::value::Type;
 
-/// From this format on, every worker can run plans of the second version.
-pub(crate) const SECOND_VERSION_FORMAT: u32 = 21;
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Version {
+    /// Up to format 20.
+    First = 1,
+    Second,
+    /// It is laid out like the second, and runs as it is written.
+    #[default]
+    Third,
+}
+
+impl Version {
+    pub fn of(text: &str) -> Option<Self> {
+        let (number, _) = text.split_once('.')?;
+        [Self::First, Self::Second, Self::Third]
+            .into_iter()
+            .find(|&it| (it as u8).to_string() == number)
+    }
+
+    /// The format from which on every worker can run it, and in which it is encoded.
+    pub fn format(self) -> u32 {
+        match self {
+            Self::First | Self::Second => 21,
+            Self::Third => 22,
+        }
+    }
+}
 
 /// A plan as a job's parameter. There is none while a worker merely lists its kinds of job.
 #[derive(Default)]
@@ -27,7 +50,7 @@ pub(crate) struct StoredPlan {
     text: String,
 }
 
-/// What follows the plan in the second version.
+/// What follows the plan from the second version on.
 #[derive(Serialize, Deserialize)]
 struct Additions {
     /// By the names of streams.
@@ -68,153 +91,62 @@ impl Additions {
 impl Plan {
     /// Its text in the newest version.
     pub fn to_stored(&self) -> String {
-        encode(2, &(self, Additions::of(self)))
-    }
-
-    /// What a release that had only the first version stored for the same query. It must not have been pruned.
-    pub fn into_released(mut self) -> String {
-        self.root.visit_mut(&mut |node| exprs_of(node).for_each(Expr::fold_as_formerly));
-        self.root.prune(true);
-        encode(1, &self)
-    }
-
-    /// Its text in the first version.
-    pub fn in_first_version(&self) -> String {
-        let mut former = self.clone();
-        former.root.visit_mut(&mut |node| exprs_of(node).for_each(Expr::use_former_functions));
-        encode(1, &former)
-    }
-
-    /// Whether the first version would ignore an option, or settle on wrong rows or amounts.
-    pub fn needs_second_version(&self) -> bool {
-        let mut root = self.root.clone();
-        root.visit_mut(&mut keep_former_rounding);
-        keep_former_keys(&mut root, self.sink.primary_key.clone());
-        root != self.root || self.rekeys_in_order || !Additions::of(self).key_formats.is_empty()
+        encode(Version::Third, &(self, Additions::of(self)))
     }
 }
 
-impl StoredPlan {
-    /// Whether two plans run alike, whatever their versions.
-    pub fn are_alike(one: &str, other: &str) -> bool {
-        decode(one) == decode(other)
+/// What earlier releases stored for one query.
+pub(crate) struct FormerPlans {
+    pub second: String,
+    /// That of release 0.5.0 in a cluster of format 20.
+    first: String,
+    /// That of release 0.4.0.
+    first_released: String,
+}
+
+impl FormerPlans {
+    /// Takes a plan that was [bound as in format 21](crate::expr::binding_as_format_21), and its root before pruning.
+    pub fn new(mut plan: Plan, mut root: Node) -> Self {
+        let second = encode(Version::Second, &(&plan, Additions::of(&plan)));
+        plan.root.visit_mut(&mut |node| node.exprs().for_each(Expr::use_former_functions));
+        let first = encode(Version::First, &plan);
+        root.visit_mut(&mut |node| node.exprs().for_each(Expr::fold_as_formerly));
+        root.prune(true);
+        Self { second, first, first_released: encode(Version::First, &Plan { root, ..plan }) }
     }
 
-    /// Whether two plans differ at most in whether some values are dates or timestamps.
-    pub fn are_alike_but_for_dates(one: &str, other: &str) -> bool {
-        let [one, other] = [one, other].map(|text| {
-            let mut plan = decode(text)?;
-            plan.root.visit_mut(&mut |node| {
-                exprs_of(node).for_each(Expr::treat_dates_as_timestamps);
-                match &mut node.operator {
-                    Operator::Project(exprs) => {
-                        *node = node.inputs.remove(0).project(exprs.clone())
-                    }
-                    Operator::Scan(table) | Operator::Versions(table) => {
-                        let computed = table.columns.iter_mut().filter(|it| it.1 != Origin::Field);
-                        computed.for_each(|(field, _)| field.ty = Type::Null);
-                    }
-                    _ => {}
-                }
-            });
+    /// If a job has the very same statement, its plan may also have timestamps where the query now has dates.
+    pub fn include(&self, plan: &str, is_same_text: bool) -> bool {
+        let without_dates = |text| {
+            let mut plan = decode(text).filter(|_| Version::of(text) == Some(Version::First))?;
+            plan.treat_dates_as_timestamps();
             Some(plan)
-        });
-        one == other
+        };
+        [&*self.second, &self.first, &self.first_released].contains(&plan)
+            || is_same_text && without_dates(plan) == without_dates(&self.first_released)
     }
 }
 
-fn encode(version: u8, parts: &impl Serialize) -> String {
-    let bytes = in_format(SECOND_VERSION_FORMAT, || postcard::to_stdvec(parts))
-        .expect("a plan can be encoded");
-    format!("{version}.{}", URL_SAFE_NO_PAD.encode(bytes))
+/// Whether a job with this plan still gives any result that has since been corrected, because its state depends on that.
+pub fn keeps_former_results(plan: &str) -> bool {
+    plan.parse::<StoredPlan>().is_ok_and(|it| it.plan.is_some_and(Plan::keeps_former_results))
 }
 
+fn encode(version: Version, parts: &impl Serialize) -> String {
+    let bytes =
+        in_format(version.format(), || postcard::to_stdvec(parts)).expect("a plan can be encoded");
+    format!("{}.{}", version as u8, URL_SAFE_NO_PAD.encode(bytes))
+}
+
+/// The plan as it is written.
 fn decode(text: &str) -> Option<Plan> {
-    let (version, text) = text.split_once('.')?;
-    let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+    let (version, bytes) = (Version::of(text)?, URL_SAFE_NO_PAD.decode(&text[2..]).ok()?);
     let (mut plan, rest) =
-        in_format(SECOND_VERSION_FORMAT, || postcard::take_from_bytes::<Plan>(&bytes)).ok()?;
-    let mut has_keys = !plan.sink.primary_key.is_empty();
-    plan.root.visit_mut(&mut |node| has_keys |= node.keys > 0 || node.is_updating());
-    match version {
-        "1" => plan.root.visit_mut(&mut |node| {
-            if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {
-                table.has_lost_key_format = table.primary_key.len() == 1;
-                table.ignores_schema = has_keys;
-            }
-            keep_former_rounding(node);
-            // These may make the keys of state and of records, so they stay even where nothing is retracted.
-            exprs_of(node).for_each(Expr::keep_former_texts);
-        }),
-        "2" => postcard::from_bytes::<Additions>(rest).ok()?.add_to(&mut plan),
-        _ => return None,
-    }
-    if version == "1" {
-        keep_former_keys(&mut plan.root, plan.sink.primary_key.clone());
+        in_format(version.format(), || postcard::take_from_bytes::<Plan>(&bytes)).ok()?;
+    if version > Version::First {
+        postcard::from_bytes::<Additions>(rest).ok()?.add_to(&mut plan);
     }
     Some(plan)
-}
-
-/// Rows that are never retracted are rounded correctly in any version, except [in keys](keep_former_keys).
-fn keep_former_rounding(node: &mut Node) {
-    // A scan retracts the values that it has stored.
-    if node.is_updating() && !node.inputs.is_empty() {
-        exprs_of(node).for_each(Expr::keep_former_rounding);
-    }
-}
-
-/// Doubles keep their former rounding wherever they make a key of state or of records. These `columns` of the node do.
-fn keep_former_keys(node: &mut Node, mut columns: Vec<usize>) {
-    let keep = |expr: &mut Expr| {
-        expr.keep_former_doubles();
-        expr.columns()
-    };
-    columns.sort_unstable();
-    columns.dedup();
-    let needs_all = match &mut node.operator {
-        Operator::Scan(table) | Operator::Versions(table) => {
-            for (at, (_, origin)) in table.columns.iter_mut().enumerate().rev() {
-                if let Origin::Computed(expr) = origin
-                    && columns.contains(&at)
-                {
-                    columns.extend(keep(expr));
-                }
-            }
-            return;
-        }
-        Operator::Project(exprs) => {
-            let columns = columns.iter().flat_map(|&at| keep(&mut exprs[at])).collect();
-            return keep_former_keys(&mut node.inputs[0], columns);
-        }
-        Operator::Filter(_) | Operator::Union => {
-            return node.inputs.iter_mut().for_each(|it| keep_former_keys(it, columns.clone()));
-        }
-        Operator::Aggregate(_) | Operator::WindowAggregate(..) => {
-            columns.last() >= Some(&node.keys)
-        }
-        _ => !columns.is_empty(),
-    };
-    for input in &mut node.inputs {
-        let first = if needs_all { 0 } else { input.width - node.keys };
-        keep_former_keys(input, (first..input.width).collect());
-    }
-}
-
-fn exprs_of(node: &mut Node) -> impl Iterator<Item = &mut Expr> {
-    let exprs = match &mut node.operator {
-        Operator::Filter(condition)
-        | Operator::Join(Join { condition, .. })
-        | Operator::Lookup(Lookup { condition, .. }) => vec![condition],
-        Operator::Project(exprs) => exprs.iter_mut().collect(),
-        Operator::Scan(table) | Operator::Versions(table) => {
-            Vec::from_iter(table.columns.iter_mut().filter_map(|(_, origin)| match origin {
-                Origin::Computed(expr) => Some(expr),
-                _ => None,
-            }))
-        }
-        _ => Vec::new(),
-    };
-    exprs.into_iter()
 }
 
 impl fmt::Display for StoredPlan {
@@ -227,7 +159,14 @@ impl FromStr for StoredPlan {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let plan = decode(text).ok_or("it is not a plan; start such a job with `tagline sql`")?;
+        let mut plan =
+            decode(text).ok_or("it is not a plan; start such a job with `tagline sql`")?;
+        if Version::of(text) == Some(Version::First) {
+            plan.keep_first_version();
+        }
+        if Version::of(text) < Some(Version::Third) {
+            plan.correct();
+        }
         Ok(Self { plan: Some(plan), text: text.into() })
     }
 }

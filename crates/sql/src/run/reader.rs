@@ -9,7 +9,7 @@ use tagline_stream::{FlatObject, JsonField, Message, Time};
 use crate::names::is_same_name;
 use crate::plan::{Origin, Table};
 use crate::value::json;
-use crate::value::{Fault, GroupKey, Row, Type, Value, cast};
+use crate::value::{Fault, GroupKey, Row, Type, Value, cast, time};
 
 /// Stands for a field that has a column's name in another case.
 const OTHER_CASE: usize = usize::MAX;
@@ -179,10 +179,11 @@ impl RowReader {
         }
         match watermark.map(|(at, _)| (&row[at], at)) {
             None => Ok((row, message.logged)),
-            Some((&Value::Integer(time), _)) => Ok((row, time)),
-            Some((_, at)) => {
-                Err(format!("{} is the row's time, and must not be null", columns[at].0.name))
-            }
+            Some((&Value::Integer(ms), _)) if time::RANGE_MS.contains(&ms) => Ok((row, ms)),
+            Some((_, at)) => Err(format!(
+                "{} is the row's time, and must not be null or out of range",
+                columns[at].0.name
+            )),
         }
     }
 

@@ -22,6 +22,12 @@ pub(crate) fn cast(value: &Value, from: Type, to: Type) -> Result<Value, Fault> 
             let has_fraction = whole.ends_with('.') && whole != text;
             parse(&format!("{whole}0"), to).ok().filter(|_| has_fraction).ok_or(fault)
         }),
+        (Value::Text(text), Type::Date | Type::Timestamp) => {
+            match time::parse_loosely(text.trim_ascii()) {
+                Some(ms) => convert(&Value::Integer(ms), Type::Timestamp, to),
+                None => parse(text, to),
+            }
+        }
         (&Value::Double(Double(value)), Type::Text)
             if value != 0.0 && !(1e-3..1e7).contains(&value.abs()) =>
         {

@@ -1,5 +1,7 @@
 //! Decimals of up to 38 digits, as integers whose scale is known from their type. Halves round away from zero.
 
+use ethnum::I256;
+
 pub(crate) const MAX_PRECISION: u8 = 38;
 static POWERS_OF_TEN: [i128; MAX_PRECISION as usize + 1] = {
     let (mut powers, mut at) = ([1; MAX_PRECISION as usize + 1], 1);
@@ -22,51 +24,39 @@ pub(crate) fn shift(digits: i128, places: i32) -> Option<i128> {
 
 /// The product without its last so many digits, unless that overflows.
 pub(crate) fn multiply(left: i128, right: i128, dropped: u32) -> Option<i128> {
-    if let Some(product) = left.checked_mul(right) {
-        return shift(product, -(dropped as i32));
-    }
-    // This is long multiplication, with the least significant 64 bits first.
-    let halves = |it: i128| [it.unsigned_abs() as u64, (it.unsigned_abs() >> 64) as u64];
-    let mut limbs = [0_u64; 4];
-    for (at, one) in halves(left).into_iter().enumerate() {
-        let mut carry = 0;
-        for (limb, other) in limbs[at..].iter_mut().zip(halves(right)) {
-            let sum = u128::from(one) * u128::from(other) + u128::from(*limb) + carry;
-            (*limb, carry) = (sum as u64, sum >> 64);
-        }
-        limbs[at + 2] = carry as u64;
-    }
-    let mut last_digit = 0;
-    for _ in 0..dropped {
-        last_digit = limbs.iter_mut().rev().fold(0, |rest, limb| {
-            let both = rest << 64 | u128::from(*limb);
-            *limb = (both / 10) as u64;
-            both % 10
-        });
-    }
-    let [low, high, 0, 0] = limbs else { return None };
-    let kept = i128::try_from(u128::from(high) << 64 | u128::from(low)).ok()?;
-    Some(kept.checked_add((last_digit >= 5).into())? * left.signum() * right.signum())
+    round_quotient(I256::new(left) * right, wide_power(dropped))
 }
 
 /// The quotient with so many further `places`, unless that overflows.
 pub(crate) fn divide(dividend: i128, divisor: i128, places: i32) -> Option<i128> {
-    let sign = dividend.signum() * divisor.signum();
-    let divisor = shift(divisor, (-places).max(0))?.unsigned_abs();
-    let (mut rest, mut quotient, mut places) =
-        (dividend.unsigned_abs(), 0_u128, places.max(0) as u32);
-    // This is long division, by as many digits at a time as fit.
-    loop {
-        let step = places.min((u128::MAX / rest.max(1)).ilog10().max(1));
-        rest = rest.checked_mul(10_u128.pow(step))?;
-        quotient =
-            quotient.checked_mul(10_u128.pow(step))?.checked_add(rest.checked_div(divisor)?)?;
-        (rest, places) = (rest % divisor, places - step);
-        if places == 0 {
-            let rounded = quotient.checked_add(u128::from(rest >= divisor - rest))?;
-            return Some(i128::try_from(rounded).ok()? * sign);
-        }
-    }
+    let shifted =
+        |digits, places: i32| wide_power(places.max(0) as u32).checked_mul(I256::new(digits));
+    round_quotient(shifted(dividend, places)?, shifted(divisor, -places)?)
+}
+
+/// What `operate` makes of two decimals at the greater of their `scales`, rounded to `scale`.
+pub(crate) fn at_one_scale(
+    operands: [i128; 2],
+    scales: [u8; 2],
+    scale: u8,
+    operate: impl FnOnce(I256, I256) -> I256,
+) -> Option<i128> {
+    let greater = scales[0].max(scales[1]);
+    let [left, right] = [0, 1].map(|at| wide_power((greater - scales[at]).into()) * operands[at]);
+    round_quotient(operate(left, right), wide_power((greater - scale).into()))
+}
+
+/// Ten to a power of up to 76.
+fn wide_power(exponent: u32) -> I256 {
+    let half = exponent as usize / 2;
+    I256::new(POWERS_OF_TEN[half]) * POWERS_OF_TEN[exponent as usize - half]
+}
+
+fn round_quotient(dividend: I256, divisor: I256) -> Option<i128> {
+    let (quotient, rest) = dividend.checked_div_rem(divisor)?;
+    let is_half_or_more = rest.abs() >= divisor.abs() - rest.abs();
+    let away = i128::from(is_half_or_more) * dividend.signum128() * divisor.signum128();
+    (quotient + away).try_into().ok()
 }
 
 pub(crate) fn fits(digits: i128, precision: u8) -> bool {
@@ -160,6 +150,7 @@ mod tests {
             divide(2 * 10_i128.pow(30), -3 * 10_i128.pow(28), 18),
             Some(-66_666_666_666_666_666_667)
         );
+        assert_eq!(divide(5 * 10_i128.pow(37), 7 * 10_i128.pow(37), 6), Some(714_286));
         assert_eq!(divide(1, 0, 2), None);
     }
 }

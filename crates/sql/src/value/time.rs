@@ -1,5 +1,7 @@
 //! Timestamps, which are milliseconds since 1970 in UTC.
 
+use std::ops::Range;
+
 use jiff::civil::{Date, DateTime};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
@@ -11,6 +13,8 @@ use smol_str::SmolStr;
 use super::Fault;
 
 pub(crate) const DAY_MS: i64 = 86_400_000;
+/// The times of the years 0 to 9999, which a `TIMESTAMP` can hold.
+pub(crate) const RANGE_MS: Range<i64> = -62_167_219_200_000..253_402_300_800_000;
 /// A `jiff::Timestamp` ends before 9999-12-31, which often stands for "never".
 const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
@@ -82,6 +86,18 @@ pub(crate) fn civil(time_ms: i64) -> Result<DateTime, Fault> {
 /// Reads SQL's form or ISO 8601. A time without an offset is in UTC, so it may not name a zone.
 pub(crate) fn parse(text: &str) -> Option<i64> {
     parse_usual(text.as_bytes()).or_else(|| parse_any(text))
+}
+
+/// The same, and also `2027-1-4 9:05:00`, which lacks leading zeros.
+pub(crate) fn parse_loosely(text: &str) -> Option<i64> {
+    parse(text).or_else(|| {
+        let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
+        let parts = whole.split_inclusive(['-', ' ', ':']).map(|part| {
+            let digits = part.bytes().take_while(u8::is_ascii_digit).count();
+            [if digits == 1 { "0" } else { "" }, part]
+        });
+        parse(&String::from_iter(parts.flatten().chain([fraction])))
+    })
 }
 
 /// Reads `2027-01-04 10:00:00.000`, also with a `T`, with a `Z` or without the fraction.

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::decimal::MAX_PRECISION;
+use crate::expr::binds_as_format_21;
 
 /// A decimal that has too many digits keeps at least so many after its point.
 const KEPT_SCALE: u8 = 6;
@@ -55,7 +56,7 @@ impl Type {
         matches!(self, Self::Date | Self::Timestamp)
     }
 
-    /// The type to which both are converted where they meet.
+    /// The type of a result that may be either. A wide decimal may lose places in it.
     pub fn common(self, other: Self) -> Option<Self> {
         Some(match (self, other) {
             _ if self == other => self,
@@ -66,7 +67,10 @@ impl Type {
             _ => {
                 let (one, other) = self.digits().zip(other.digits())?;
                 let (whole, scale) = (one.0.max(other.0), one.1.max(other.1));
-                Self::Decimal((whole + scale).min(MAX_PRECISION), scale)
+                match binds_as_format_21() {
+                    true => Self::Decimal((whole + scale).min(MAX_PRECISION), scale),
+                    false => Self::decimal(whole, scale),
+                }
             }
         })
     }

@@ -221,3 +221,56 @@ fn a_pattern_for_times_has_quotes_and_brackets_as_in_java() {
         "22 o'clock|22:59:58",
     )]);
 }
+
+#[test]
+fn decimals_whose_digits_are_more_than_38_in_all_lose_places_and_no_row() {
+    let (total, share) =
+        ("CAST(-d * 100 AS DECIMAL(38, 2))", "0.30 / CAST(i - 4 AS DECIMAL(38, 2))");
+    let wide = |first| format!("CAST('{first}e37' AS DECIMAL(38, 0))");
+    assert_values(&[
+        (
+            &format!("{total} + {share}, {total} % ({share}), GREATEST({total}, {share})"),
+            "1235.100000|0.00000000000000000000000000000000000|1235.000000",
+        ),
+        (
+            &format!("{share} < 10000, {total} IN ({share}, 1235), {share} > -{}", wide(9)),
+            "TRUE|TRUE|TRUE",
+        ),
+        (&format!("{} / {}", wide(5), wide(7)), "0.714286"),
+    ]);
+}
+
+#[test]
+fn a_time_that_no_timestamp_holds_is_null_and_moves_no_watermark() {
+    assert_values(&[("TO_TIMESTAMP_LTZ(big, 0), TO_TIMESTAMP_LTZ(big / 1000, 3)", "NULL|NULL")]);
+    for time in ["TO_TIMESTAMP_LTZ(ms, 3)", "TIMESTAMP '1970-01-01' + ms * INTERVAL '0.001' SECOND"]
+    {
+        let sql = format!(
+            "CREATE TABLE t (ms BIGINT, ts AS {time}, WATERMARK FOR ts AS ts);
+             SELECT COUNT(*) FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY) GROUP BY window_start, window_end"
+        );
+        let records =
+            [1, 1000, 1].map(|it| ("t", 0, format!(r#"{{"ms":{}}}"#, it * 1_700_000_000_000_i64)));
+        let (rows, rejects) = select_with_rejects(&sql, &records);
+        assert_eq!(rows, ["2"]);
+        assert!(matches!(&rejects[..], [it] if it.contains("out of range")), "{rejects:?}");
+    }
+}
+
+#[test]
+fn patterns_and_times_are_read_as_java_reads_them() {
+    assert_values(&[
+        (
+            "REGEXP_EXTRACT(s || '\r\n', '(.)$'), REGEXP('Ä', '(?i)ä'), REGEXP('Ä', '(?iu)ä')",
+            "%|FALSE|TRUE",
+        ),
+        (
+            r"REGEXP_REPLACE(s, '\p{Punct}|\P{Alpha}', ''), REGEXP_REPLACE(s, '.*', 'X'), REGEXP(s, 'A.*+%')",
+            "Abc|XX|FALSE",
+        ),
+        (
+            "TO_TIMESTAMP('2027-1-3 9:05:07.5'), FLOOR(CAST(ts AS DATE) TO DAY)",
+            "2027-01-03 09:05:07.500|2024-02-29",
+        ),
+    ]);
+}

@@ -164,7 +164,10 @@ fn no_part_of_a_constant_is_taken_for_a_name() {
         ["v * 1_000", "1.5_0", "1e3_0", "0b101", "0o17", "0X1F", "1e", "10k", "'a'\n'b'", "k 'a'"];
     assert_eq!(Vec::from_iter(misread.into_iter().filter(|&it| is_taken(it))), [""; 0]);
     for item in misread {
-        assert!(Session::lenient().prepare(&sql(item)).is_ok(), "an old job has {item}");
+        assert!(
+            Session::of_earlier_releases()[1].prepare(&sql(item)).is_ok(),
+            "an old job has {item}"
+        );
     }
     for item in ["1 _000", "1e3", "1.5E-3 x", "1`x`", "1/**/x", "'a''b'", "'a' b", "k AS 'a'"] {
         assert!(is_taken(item), "{item}");
@@ -176,7 +179,7 @@ fn no_part_of_a_typed_decimal_or_of_a_test_for_null_is_dropped() {
     let sql = ["DECIMAL '0.25'", "NUMERIC '0.25'", "k ISNULL", "k notnull"]
         .map(|item| format!("{TABLES} SELECT {item} FROM t"));
     assert_eq!(sql.each_ref().map(|it| Session::default().prepare(it).is_ok()), [false; 4]);
-    assert!(sql.iter().all(|it| Session::lenient().prepare(it).is_ok()));
+    assert!(sql.iter().all(|it| Session::of_earlier_releases()[1].prepare(it).is_ok()));
     let sound = format!("{TABLES} SELECT DECIMAL(3, 2) '0.25', DECIMAL '7', k AS isnull FROM t");
     assert!(Session::default().prepare(&sound).is_ok());
 }

@@ -1,10 +1,62 @@
-//! Jobs whose plans are of the first version.
+//! Jobs whose plans are of earlier versions.
 
 use serde_json::json;
-use tagline_sql::{Action, PLAN_PARAM, SQL, Session};
-use tagline_stream::Rehearsal;
+use tagline_sql::{Action, PLAN_PARAM, SQL, Session, keeps_former_results};
+use tagline_stream::{JobSpec, Rehearsal};
 
 use crate::harness::{contents, spec};
+
+/// The job of release 0.5.0 for a query, with its plan marked as one of this version.
+fn old_spec(sql: &str, version: &str) -> JobSpec {
+    let actions = Session::of_earlier_releases()[0].prepare(sql).unwrap();
+    let [Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
+    let mut spec = JobSpec { partitions: Some(1), ..insert.spec.clone() };
+    spec.params.get_mut(PLAN_PARAM).unwrap().replace_range(..2, version);
+    spec
+}
+
+fn resumes(mut session: Session, sql: &str, job: &JobSpec) -> bool {
+    session
+        .prepare(sql)
+        .is_ok_and(|it| matches!(&it[..], [Action::Insert(it)] if it.has_plan_of(&job.params)))
+}
+
+/// Each line of the file has a query, the plan that release 0.5.0 stored for it, what becomes of that, and its value now.
+#[test]
+fn a_job_of_format_21_is_resumed_and_corrected_unless_its_state_depends_on_a_fault() {
+    for line in include_str!("second-version-plans.txt").lines() {
+        let [sql, plan, fate, value] = Vec::from_iter(line.split('\t'))[..] else {
+            panic!("{line}")
+        };
+        let mut old = old_spec(sql, "2.");
+        old.params.insert(PLAN_PARAM.into(), plan.into());
+        let [earlier, _] = Session::of_earlier_releases();
+        assert!(resumes(earlier, sql, &old), "{sql}");
+        assert_eq!(resumes(Session::default(), sql, &old), fate != "refused", "{sql}");
+        assert!(!resumes(Session::default(), &sql.replace("a DECIMAL(12", "a DECIMAL(13"), &old));
+        assert_eq!(keeps_former_results(plan), fate == "kept", "{sql}");
+        if let Ok([Action::Insert(new)]) = Session::default().prepare(sql).as_deref() {
+            let expected = if fate == "kept" { Err(22) } else { Ok(plan) };
+            assert_eq!(new.plan_for(21).map(String::as_str), expected, "{sql}");
+        }
+
+        let mut job = Rehearsal::with(SQL, &old).unwrap();
+        let w = format!("5{:037}", 0);
+        let row = json!({"k": 1, "s": "2027-1-3\n", "a": 250, "w": w, "d": "2027-01-03", "ms": 1_798_761_600});
+        job.send("t", "", &row);
+        let values = job.take::<serde_json::Value>("r");
+        assert_eq!(values.last().map_or("", |it| it["v"].as_str().unwrap()), value, "{sql}");
+    }
+}
+
+#[test]
+fn an_old_jobs_upserts_are_corrected_whatever_they_replace() {
+    let sql = "CREATE TABLE t (f DOUBLE); CREATE TABLE r (k INT PRIMARY KEY, v DOUBLE);
+               INSERT INTO r SELECT k, ROUND(SUM(f), 2) FROM (SELECT f, CAST(f AS INT) k FROM t) GROUP BY k";
+    let mut job = Rehearsal::with(SQL, &old_spec(sql, "1.")).unwrap();
+    job.send("t", "", &json!({"f": 0.285}));
+    assert_eq!(contents(job.take_records("r")), [r#"{"k":0,"v":0.29}"#]);
+}
 
 #[test]
 fn an_old_job_computes_what_it_may_retract_as_it_always_has() {
@@ -15,23 +67,17 @@ fn an_old_job_computes_what_it_may_retract_as_it_always_has() {
         )
     };
     for (version, sum) in [("2.", "404.00"), ("1.", "4.00")] {
-        let mut spec = spec(&sql("PRIMARY KEY"));
-        spec.params.get_mut(PLAN_PARAM).unwrap().replace_range(..2, version);
-        let mut job = Rehearsal::with(SQL, &spec).unwrap();
+        let mut job = Rehearsal::with(SQL, &old_spec(&sql("PRIMARY KEY"), version)).unwrap();
         for p in [2, 20] {
             job.send("t", "", &json!({"k": p, "p": p}));
         }
         assert_eq!(contents(job.take_records("r")), [format!(r#"{{"k":1,"n":{sum}}}"#)]);
     }
-    for (key, format) in [("", None), ("PRIMARY KEY", Some(21))] {
-        let actions = Session::default().prepare(&sql(key)).unwrap();
-        assert!(matches!(&actions[..], [Action::Insert(it)] if it.plan_for(20).err() == format));
-    }
 }
 
 /// The plans in the file are those that the last release of format 20 stored for these queries.
 #[test]
-fn an_old_job_is_resumed_by_its_statement_and_writes_what_it_did() {
+fn an_old_job_is_resumed_by_its_statement_and_writes_corrected_texts() {
     for line in include_str!("first-version-plans.txt").lines() {
         let [sql, plan, row] = Vec::from_iter(line.split('\t'))[..] else { panic!("{line}") };
         let mut old = spec(sql);

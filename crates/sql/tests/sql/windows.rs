@@ -220,7 +220,7 @@ fn first_rows_by_proctime_that_cannot_wait_for_the_log_are_refused_but_for_old_j
             let error = Session::default().prepare(&sql("arrival")).err().expect("it is refused");
             assert!(error.to_string().contains("a second column"), "{error}");
             assert!(Session::default().prepare(&sql("arrival, v")).is_ok());
-            assert!(Session::lenient().prepare(&sql("arrival")).is_ok());
+            assert!(Session::of_earlier_releases()[1].prepare(&sql("arrival")).is_ok());
         }
     }
 }

@@ -122,8 +122,12 @@ fn a_script_with_a_hint_still_resumes_the_job_that_an_earlier_release_made_of_it
     assert!(run(&hinted).is_err());
     let actions = tagline_sql::Session::default().prepare(plain).unwrap();
     let [tagline_sql::Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
-    let plan = format!("plan={}", insert.plan_for(20).unwrap());
-    cluster.cli().run(&["job", "start", "sql", "--name", "kept", "--param", &plan]).unwrap();
+    let plan = format!("plan={}", insert.plan_for(21).unwrap().replacen("2.", "1.", 1));
+    let text = format!("sql={}", insert.spec.params[tagline_sql::QUERY_PARAM]);
+    cluster
+        .cli()
+        .run(&["job", "start", "sql", "--name", "kept", "--param", &plan, "--param", &text])
+        .unwrap();
     run(&hinted).unwrap();
     run(&plain.replace("kept", "fresh")).unwrap();
     assert!(run(&hinted.replace("kept", "fresh")).is_err());

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Rejection};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
-use tagline_sql::{Action, Insert, PLAN_PARAM, QUERY_PARAM, SQL, Session};
+use tagline_sql::{Action, Insert, PLAN_PARAM, QUERY_PARAM, SQL, Session, keeps_former_results};
 use tagline_stream::cli::StartArgs;
 use tokio::sync::OnceCell;
 
@@ -83,13 +83,26 @@ fn prepare(session: &mut Session, scripts: &[Script<'_>]) -> anyhow::Result<Vec<
 impl Executor {
     /// The actions of scripts that would now be refused, if they only resume jobs that an earlier release made of them.
     async fn resumptions(&self, scripts: &[Script<'_>]) -> Option<Vec<Action>> {
-        let actions = prepare(&mut Session::lenient(), scripts).ok().filter(|it| !it.is_empty())?;
+        for session in Session::of_earlier_releases() {
+            if let Some(actions) = self.resumptions_in(session, scripts).await {
+                return Some(actions);
+            }
+        }
+        None
+    }
+
+    async fn resumptions_in(
+        &self,
+        mut session: Session,
+        scripts: &[Script<'_>],
+    ) -> Option<Vec<Action>> {
+        let actions = prepare(&mut session, scripts).ok().filter(|it| !it.is_empty())?;
         for action in &actions {
             let Action::Insert(insert) = action else { return None };
             let admin = self.admin.get_or_try_init(|| self.cluster.connect()).await.ok()?;
             let catalog = admin.catalog().await.ok()?;
             let job = catalog.job(insert.spec.name.as_deref()?)?;
-            insert.has_former_plan_of(&job.plan.release.params).then_some(())?;
+            insert.has_plan_of(&job.plan.release.params).then_some(())?;
         }
         Some(actions)
     }
@@ -180,9 +193,9 @@ async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
     let catalog = admin.catalog().await?;
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
     let args = start_args(&insert, &catalog)?;
-    if !insert.runs_like(plan_to_run(&insert, &catalog)?) {
+    if keeps_former_results(plan_to_run(&insert, &catalog)?) {
         print_to_stderr(format_args!(
-            "warning: this job runs its query as releases before format 21 did; docs/sql.md lists the differences"
+            "warning: this job keeps some results of the release that started it; docs/sql.md lists them"
         ));
     }
     if let Some(edit) = compaction::edit_for(&insert, &args, admin, &catalog).await?

@@ -1,9 +1,6 @@
-//! Functions as plans of the first version computed them.
-//!
-//! A retraction must give what its row gave, even if an earlier release computed that row. So a function whose results
-//! are corrected stays here as it was, for the [plans that need it](crate::plan::StoredPlan).
+//! Functions as release 0.4.0 computed them, whose plans are of the first version.
 
-use super::{Arithmetic, Expr, Function, Rounding, TextFunction};
+use crate::expr::{Arithmetic, Expr, Function, Rounding, TextFunction};
 use crate::value::{Double, Fault, Type, Value, cast};
 
 impl Expr {
@@ -69,6 +66,7 @@ impl Expr {
         former.use_former_functions();
         former.keep_former_rounding();
         former.keep_former_texts();
+        former.keep_format_21();
         former.eval(&[]).ok().map(|it| it.into_owned())
     }
 
@@ -98,17 +96,10 @@ impl Expr {
             _ => {}
         });
     }
-
-    fn visit_mut(&mut self, visit: &mut impl FnMut(&mut Self)) {
-        if let Self::Call(_, args) = self {
-            args.iter_mut().for_each(|it| it.visit_mut(visit));
-        }
-        visit(self);
-    }
 }
 
 impl Function {
-    pub(super) fn apply_as_formerly(&self, values: &[&Value]) -> Result<Value, Fault> {
+    pub(in crate::expr) fn apply_as_formerly(&self, values: &[&Value]) -> Result<Value, Fault> {
         match (self, values) {
             (Self::Arithmetic(..), [Value::Decimal(left), Value::Decimal(right)])
                 if left.checked_mul(*right).is_none() =>
