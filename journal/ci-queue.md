@@ -33,7 +33,8 @@ One case of `cases` failed, for want of such a release. CPU leaves out processes
 The first part used 88% of the machine, so only less work makes it shorter. The second used a third, which is the slack that tests with deadlines need.
 
 Three changes followed from that run. Postgres's modules now run three at a time. mypy keeps a cache between files, which took it from 518 s of CPU to 85.
-And the table has the measured times, by which the second part takes about 390 s instead of 463.
+And the table has the measured times, by which we expected the second part to take 390 s instead of 463.
+It took 489 s in the next run, of 1,053 s in all. That run had more tests, and the audit took 278 s instead of 133, for a reason that was not traced.
 
 ## Options
 
@@ -41,7 +42,7 @@ And the table has the measured times, by which the second part takes about 390 s
 | --- | --- |
 | Pin each suite to cores of its own | This was the plan, and it would have weakened the tests in silence. Tagline sizes itself by the cores that it sees. On four, `up` makes 2 shards instead of 8, a node has 1 thread for Kafka instead of 4, and chaos sends 10,000 events a second instead of 20,000. So the queue counts cores, and pins nothing. |
 | Start a suite as soon as its own build is done | Without pinning it would share cores with the other builds, and its fsyncs would wait for their writes. The simulator fills the builds' idle cores instead, and the queue calls `sync` before the first test with a deadline. |
-| `cargo-nextest` | Not tried. It would have to be installed on each new machine, and the suites would still need a queue. One step for each test program does as well, since the longest takes 112 s. |
+| `cargo-nextest` | Not tried. It would have to be installed on each new machine, and the suites would still need a queue. One step for each test program does as well, since the longest takes two or three minutes. |
 | Keep the tests' folders in memory | Not tried. Without the time that an fsync takes, races would have other windows. |
 | Compile the `jobs` tests without optimization | They compile for over 1,000 s of CPU, but run for 593 s even when optimized. |
 | No debug information in CI's builds | Taken. A panic names its file and line without it. Its gain was not measured by itself. |
@@ -56,7 +57,12 @@ That is exact for the simulator and the property tests. On real processes a seed
 
 `PROPTEST_RNG_SEED` overrides even a seed that a test sets itself. The tests in `crates/batch/tests` have such a seed, so their step leaves the variable out.
 
+## A quick check for two cores
+
+`cargo quick` builds without optimization, which takes about 600 s of CPU where the tests' usual build takes 4,800. Its tests take about 360 s more.
+These were counted in parts on a busy machine, and not timed on two cores. Unoptimized, the whole of `simulator`, `sql`, `controller` and billing's rehearsals would not fit, so it takes a few of the simulator's modules and billing's contract.
+
 ## Debug information
 
-Line tables made the release program 424 MB. A release build now has none, and keeps its symbols. The profile `profiling` has them, and the `Dockerfile` builds that one and moves them to a file of their own.
+Line tables made the release program 424 MB. A release build now has none, keeps its symbols, and is 95 MB. The profile `profiling` has them, and the `Dockerfile` builds that one and moves them to a file of their own.
 Cargo's `split-debuginfo` was not taken, because split DWARF leaves the line tables themselves in the program.
