@@ -249,10 +249,14 @@ impl<V: Version> Join<V> {
                     || self.deadlines.has_waited(click.deadline(self.skew), click.birth)
             };
             let Some(click) = self.waiting.pop_if(id, is_due) else { return };
-            if let Waiting { click_id, ts, reason: Some(reason), is_late, cause, .. } = click {
+            if let Waiting { click_id, ts, reason: Some(reason), is_late, cause, birth } = click {
                 let is_unmatched = reason == Reason::NoImpression;
                 // Version 2 noted no cause. Only a late click can have come after its impression was dropped.
                 let cause = cause.unwrap_or(if is_late { Cause::Expired } else { Cause::NotSeen });
+                // Its impression may be among those that full disks are refusing.
+                let is_cut_short =
+                    matches!(cause, Cause::NotSeen) && self.deadlines.is_given_up(birth);
+                let cause = if is_cut_short { Cause::Expired } else { cause };
                 let cause = (V::REMEMBERS && is_unmatched).then_some(cause);
                 let (impression_id, late) = (id.clone(), is_late && is_unmatched);
                 let row = Unbilled { click_id, impression_id, reason, ts, late, cause };
@@ -319,7 +323,7 @@ impl<V: Version> Process for Join<V> {
     fn on_shortage(&mut self, shortage: &mut Shortage) {
         self.inherit_floor();
         if let Some(room) = &self.room {
-            room.give_up(shortage, &mut self.charges, [&mut self.held]);
+            room.give_up(shortage, &mut self.charges, [&mut self.held, &mut self.deadlines]);
         }
     }
 

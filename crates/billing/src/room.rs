@@ -24,11 +24,11 @@ impl RoomPolicy {
         &self,
         shortage: &mut Shortage,
         charges: &mut dyn Shed,
-        [impressions]: [&mut dyn Shed; 1],
+        [impressions, clicks]: [&mut dyn Shed; 2],
     ) {
         let has_forgotten = shortage.shed_beyond(self.promised, charges);
         if !has_forgotten && shortage.is_full() && self.when_full == WhenFull::Shorten {
-            shortage.shed_oldest(&mut [charges, impressions]);
+            shortage.shed_oldest(&mut [charges, impressions, clicks]);
         }
     }
 }

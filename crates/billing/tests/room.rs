@@ -103,3 +103,24 @@ fn under_shorten_a_pair_that_is_dropped_while_young_is_not_charged_again() {
         assert_eq!(charges, 4, "after {notices} notices");
     }
 }
+
+#[test]
+fn under_shorten_the_oldest_waiting_clicks_are_settled_although_no_watermark_has_passed_them() {
+    let mut exchange = exchange("shorten");
+    let ts = START + 60 * SECOND;
+    (0..1000).for_each(|_| exchange.click("bot", ts));
+    exchange.pass(3 * SECOND);
+    exchange.click("young", ts);
+    exchange.job.run();
+    exchange.job.announce_shortage(Full);
+    for _ in 0..3 {
+        exchange.job.step();
+        exchange.job.crash();
+    }
+    exchange.job.run();
+    let rows = exchange.job.take::<serde_json::Value>("unbilled");
+    assert_eq!(rows.len(), 1000);
+    assert!(rows.iter().all(|it| it["impression_id"] == "bot" && it["cause"] == "expired"));
+    exchange.show("young", ts);
+    assert_eq!(exchange.settle(), ["charged"]);
+}

@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tagline_state::encoding::{partition_hash, spell};
-use tagline_state::{Grace, Key, Moment, Queues, Time, TimeQueue};
+use tagline_state::{Grace, Key, Moment, Queues, Shed, ShedScope, Table, Time, TimeQueue};
 
 use super::arrivals::Arrivals;
 use super::dated_timers::{DatedTimers, Timer};
@@ -83,6 +83,12 @@ impl<K: Key> AgedTimers<K> {
     /// handled does not count yet.
     pub fn has_waited(&self, time: Time, birth: Birth) -> bool {
         time <= self.watermark() && self.grace_from(time, birth) < self.grace_start()
+            || self.is_given_up(birth)
+    }
+
+    /// Whether the timers that were set at `birth` have been [shed](super::Shortage::shed_oldest) for lack of room.
+    pub fn is_given_up(&self, birth: Birth) -> bool {
+        birth < self.0.borrow().given_up_before.unwrap_or(Birth(Time::MIN))
     }
 
     /// The birth from which the grace of such a timer now counts.
@@ -103,6 +109,23 @@ impl<K: Key> AgedTimers<K> {
     }
 }
 
+/// The timers that are shed fire at once. None is shed as merely old, since that would have fired by itself.
+impl<K: Key> Shed for AgedTimers<K> {
+    fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
+        let young = &mut *self.0.borrow_mut();
+        let births = [young.first_birth(), young.dated.borrow().first_birth()];
+        births.into_iter().flatten().min().filter(|_| scope == ShedScope::All).map(|it| it.0)
+    }
+
+    fn shed_before(&mut self, birth: Time, scope: ShedScope) {
+        let young = &mut *self.0.borrow_mut();
+        if scope == ShedScope::All && Birth(birth) > young.given_up_before() {
+            young.given_up_before = Some(Birth(birth));
+            young.given_up.insert(&(), Birth(birth));
+        }
+    }
+}
+
 /// The aged timers that are not plain ones yet.
 pub(super) struct YoungTimers<K> {
     queues: Queues<Time, Timer<K>>,
@@ -116,6 +139,10 @@ pub(super) struct YoungTimers<K> {
     horizon: Grace,
     moment: Rc<Cell<Moment>>,
     grace_start: Birth,
+    /// Timers that were born before this wait for nothing.
+    pub given_up: Table<(), Birth>,
+    /// What that table has, once it has been looked up.
+    given_up_before: Option<Birth>,
     /// None in the queue was born before this.
     next_birth: Birth,
     /// In a parent that has closed: the period and the number of each timer that its child has yet to look at.
@@ -141,6 +168,8 @@ impl<K: Key> YoungTimers<K> {
             horizon,
             moment,
             grace_start,
+            given_up: Table::of_own_types(),
+            given_up_before: None,
             next_birth,
             uninherited: None,
         }
@@ -193,13 +222,27 @@ impl<K: Key> YoungTimers<K> {
     #[inline]
     pub fn poll(&mut self, age: Time) -> bool {
         self.grace_start = Birth(age.saturating_sub(self.grace.get()));
-        if self.next_birth < self.grace_start {
+        let (old_before, free_before) = self.limits();
+        if self.next_birth < old_before {
             self.next_birth = self.first_birth().unwrap_or(Birth(Time::MAX));
         }
         let mut dated = self.dated.borrow_mut();
         dated.load();
-        dated.hold_born_before(self.grace_start);
-        self.next_birth < self.grace_start || dated.has_free(self.reached(), self.horizon_start())
+        dated.hold_born_before(old_before);
+        self.next_birth < old_before || dated.has_free(self.reached(), free_before)
+    }
+
+    #[inline]
+    fn given_up_before(&mut self) -> Birth {
+        let Self { given_up, given_up_before, .. } = self;
+        *given_up_before.get_or_insert_with(|| given_up.get(&()).map_or(Birth(Time::MIN), |it| *it))
+    }
+
+    /// The births before which timers need no more age, and before which they do not wait for older events.
+    #[inline]
+    fn limits(&mut self) -> (Birth, Birth) {
+        let given_up = self.given_up_before();
+        (self.grace_start.max(given_up), self.horizon_start().max(given_up))
     }
 
     /// No timer for a time up to this waits for the watermark, or for older events. Without a grace, none is held.
@@ -229,7 +272,7 @@ impl<K: Key> YoungTimers<K> {
     }
 
     fn note_birth(&self, birth: Birth) {
-        if birth <= self.grace_start {
+        if birth <= self.grace_start || Some(birth) < self.given_up_before {
             self.timers.signals.may_be_due.set(true);
         }
     }
@@ -242,7 +285,8 @@ impl<K: Key> YoungTimers<K> {
 
     fn pop_old(&mut self) -> Option<Timer<K>> {
         let period = self.periods.borrow().due_by(Time::MAX)?;
-        let timer = self.queues.pop_if(&period, |(birth, ..)| *birth < self.grace_start)?;
+        let (old_before, _) = self.limits();
+        let timer = self.queues.pop_if(&period, |(birth, ..)| *birth < old_before)?;
         if self.queues.numbers(&period).is_empty() {
             self.periods.borrow_mut().pop();
         }
@@ -251,11 +295,14 @@ impl<K: Key> YoungTimers<K> {
 
     /// Takes one timer a step further, if any is ready for that. Says whether one was.
     pub fn promote(&mut self) -> bool {
-        let reached = self.reached();
-        let free = self.dated.borrow_mut().pop_free(reached, self.horizon_start());
+        let (reached, (_, free_before)) = (self.reached(), self.limits());
+        let free = self.dated.borrow_mut().pop_free(reached, free_before);
         let is_free = free.is_some();
         let Some((birth, key, time)) = free.or_else(|| self.pop_old()) else { return false };
         match is_free || time <= reached {
+            _ if birth < self.given_up_before() => {
+                self.timers.set(&key, time.min(self.timers.clock.get()))
+            }
             true => self.timers.set(&key, time),
             false => self.dated.borrow_mut().add((birth, key, time)),
         }

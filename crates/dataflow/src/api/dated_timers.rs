@@ -66,6 +66,11 @@ impl<K: Key> DatedTimers<K> {
         }
     }
 
+    /// When the oldest was born.
+    pub fn first_birth(&self) -> Option<Birth> {
+        self.held.first().into_iter().chain(self.young.first()).map(|it| it.0).min()
+    }
+
     /// Counts those that were born before this as held. That changes nothing that is stored.
     #[inline]
     pub fn hold_born_before(&mut self, end: Birth) {

@@ -369,6 +369,8 @@ impl<K: Key> State<K> {
         let (periods, view) = (young.periods.clone(), TimeQueue::view(young.periods.clone()));
         self.keep::<(), ()>("timers", &format!("{name} periods"), periods, view);
         self.keep_arrivals(young.arrivals.clone(), counted);
+        let (host, given_up) = (format!("{name} periods"), young.given_up.store());
+        self.graph.borrow_mut().host(&host).add_annex(AnnexKind::Own, given_up);
         let (store, view) = (young.dated.borrow().store(), DatedTimers::view(young.dated.clone()));
         self.keep::<(K, Time), ()>("timers", &format!("{name} backdated"), store, view);
         let young = Rc::new(RefCell::new(young));

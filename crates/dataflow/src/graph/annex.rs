@@ -19,6 +19,8 @@ pub(crate) enum AnnexKind {
     LikeHost,
     /// It is one for all keys. A new task of a rescale merges its parents' when it takes over.
     Merged,
+    /// A new task of a rescale starts without it.
+    Own,
     /// It is empty whenever its lane is settled, and a task waits for that before it closes.
     Transient,
 }
