@@ -25,7 +25,8 @@ So a notice follows only when some task has committed behind the last, which its
 ## What was not obvious
 
 - **Age stands still on a full disk, so new entries would be as old as those just dropped.** Each notice therefore adds a millisecond to the births that follow.
-- **Dropping state frees nothing by itself.** The oldest entry of any store keeps the changelog, which may be four times the state. A notice also has each task write up to 256 blocks of its oldest entries again.
+- **Dropping state frees nothing by itself.** The oldest entry of any store keeps the changelog, which may be four times the state. A notice also has each task write a 32nd of its state again, oldest first, and at most 1 MiB.
+  At first it always wrote up to 1 MiB, and left the usual 1 MiB of slack. On simulated disks of that size, about one seed in 70 then failed: by filling the last room, or by freeing none.
 - **A sixteenth of the unpromised part never ends.** From a week down to a second it takes 200 steps. A step is a sixteenth of all the time that is held, and half of it while producers are refused.
 - **A forecast from the first seconds is nonsense.** It is made only once the job's state takes an eighth of a disk.
 

@@ -44,8 +44,10 @@ const SMALL_STORE_SHARE: u64 = 8;
 /// Beside a large store that is fetched on demand, the others decide how much a takeover replays. Each
 /// is then renewed after this many times its size.
 const RECENT_MULTIPLE: u64 = 12;
-/// How many blocks' worth one [compaction](Changelog::compact) may write. Only the next trim frees room for that.
-const COMPACTION_BLOCKS: usize = 256;
+/// One [compaction](Changelog::compact) writes this part of the state, since only the next trim frees room for that.
+const COMPACTION_SHARE: u64 = 32;
+/// The least and the most that it may write. No changelog is compacted to gain less than the least.
+const COMPACTION_BLOCKS: (usize, usize) = (2, 256);
 
 /// A part of the changelog that one of the task's stores waits for.
 #[derive(Clone, Copy, Debug)]
@@ -331,7 +333,7 @@ impl Changelog {
     /// Has the next commit write some of the oldest entries again, so that more of the changelog can be trimmed.
     /// Says whether that would free anything, given that the changelog ends at `place`.
     pub fn compact(&mut self, place: u64) -> bool {
-        let start = self.compact_start(place).saturating_sub(self.sizes.slack_bytes());
+        let start = self.compact_start(place).saturating_sub(self.least_compaction_bytes());
         self.is_compaction_due = true;
         self.needed_from < start
     }
@@ -341,12 +343,17 @@ impl Changelog {
     fn compact_start(&self, place: u64) -> u64 {
         let largest = self.stores.iter().max_by_key(|store| store.borrow().live_bytes());
         let needed = largest.and_then(|store| store.borrow_mut().oldest()).unwrap_or(place);
-        needed.max(place.saturating_sub(self.live_bytes() / 2 * 3 + self.sizes.slack_bytes()))
+        needed.max(place.saturating_sub(self.live_bytes() / 2 * 3 + self.least_compaction_bytes()))
+    }
+
+    fn least_compaction_bytes(&self) -> u64 {
+        (COMPACTION_BLOCKS.0 * self.sizes.block_bytes) as u64
     }
 
     /// Renews what is before `start`, oldest first.
     fn renew_before(&mut self, start: u64) {
-        let mut budget = COMPACTION_BLOCKS * self.sizes.block_bytes;
+        let share = (self.live_bytes() / COMPACTION_SHARE).max(self.least_compaction_bytes());
+        let mut budget = (share as usize).min(COMPACTION_BLOCKS.1 * self.sizes.block_bytes);
         let oldest = |store: &SharedStore| store.borrow_mut().oldest().filter(|&it| it < start);
         while budget > 0
             && let Some((_, store)) =
