@@ -9,7 +9,7 @@ use tagline_metadata::{Catalog, Job, Stream};
 
 use super::{InspectError, as_text, replay};
 use crate::plan::PlannedJob;
-use crate::replay::FROM;
+use crate::replay::{FROM, UNTIL};
 use crate::task::{OffsetReader, TaskError};
 
 /// The marker that committed an output.
@@ -89,6 +89,7 @@ pub async fn explain(
             let mut explanation =
                 explanation.ok_or(InspectError::NotRetained { position, task: name(index) })?;
             doubt_beginnings(client, job, &mut explanation.inputs).await?;
+            cut_ends(client, job, &mut explanation.inputs).await?;
             return Ok(explanation);
         }
     }
@@ -109,7 +110,7 @@ async fn doubt_beginnings(
         let first = client.seek(tag.anchor(), tag, Seek::Offset(0)).await?;
         input.from = first.filter(|mark| mark.bytes_before == 0).map(|mark| mark.offset);
     }
-    let Some(start_ms) = replay_start_ms(job) else { return Ok(()) };
+    let Some(start_ms) = replay_time_ms(job, FROM) else { return Ok(()) };
     for input in inputs {
         let tag = input.partition.and_then(|it| job.tag(&input.input, it));
         let Some((tag, from)) = tag.zip(input.from) else { continue };
@@ -121,9 +122,32 @@ async fn doubt_beginnings(
     Ok(())
 }
 
-fn replay_start_ms(job: &Job) -> Option<u64> {
-    let start = humantime::parse_rfc3339_weak(job.plan.release.fixed.get(FROM)?).ok()?;
-    Some(start.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+/// A marker counts the records that a replay passed over after its period as read. This leaves them out.
+async fn cut_ends(client: &Client, job: &Job, inputs: &mut Vec<InputRange>) -> Result<(), Failure> {
+    let Some(end_ms) = replay_time_ms(job, UNTIL) else { return Ok(()) };
+    for input in inputs.iter_mut() {
+        let Some(tag) = input.partition.and_then(|it| job.tag(&input.input, it)) else { continue };
+        // The log has no index of the times at which it logged records, so this is a binary search.
+        let mut unknown = input.from.unwrap_or(0)..input.to;
+        while !unknown.is_empty() {
+            let middle = unknown.start.midpoint(unknown.end);
+            match client.seek(tag.anchor(), tag, Seek::Offset(middle)).await? {
+                Some(mark) if mark.logged_ms >= end_ms => {
+                    // If the record is gone, this is a later one.
+                    (input.to, unknown.end) = (input.to.min(mark.offset), middle.min(mark.offset));
+                }
+                _ => unknown.start = middle + 1,
+            }
+        }
+    }
+    inputs.retain(|it| it.partition.is_none() || it.to > it.from.unwrap_or(0));
+    Ok(())
+}
+
+/// One end of a replay's period, by the name of its parameter.
+fn replay_time_ms(job: &Job, name: &str) -> Option<u64> {
+    let time = humantime::parse_rfc3339_weak(job.plan.release.fixed.get(name)?).ok()?;
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 /// The tasks that may write a partition. If an input is wider than the stream, several may.

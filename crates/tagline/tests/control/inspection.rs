@@ -248,3 +248,22 @@ async fn an_explanation_names_no_record_from_before_a_replays_period() {
     let input = &marker["inputs"][0];
     assert!(input["to"] == 3 && (input["from"].is_null() || input["from"] == 2), "{marker}");
 }
+
+#[tokio::test]
+async fn an_explanation_names_no_record_from_after_a_replays_period() {
+    let job = Job(LocalCluster::start(TAGLINE, &Layout::default()).unwrap());
+    job.run("stream create touches --partitions 1").unwrap();
+    job.run("stream write touches -K : a: b:").unwrap();
+    let until = Some(SystemTime::now() + Duration::from_secs(1));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    ["c:", "d:"]
+        .iter()
+        .for_each(|it| _ = job.run(&format!("stream write touches -K : {it}")).unwrap());
+    let params = tagline_stream::Replay { until, ..Default::default() }.params();
+    let until = params.values().next().unwrap();
+    // The interval puts the whole input into one commit.
+    let options = "--param history=1h --param marker-interval=2s";
+    job.run(&format!("job start tally --partitions 1 {options} --until {until}")).unwrap();
+    let marker = job.json(&format!("log explain {}", job.await_output("tallies", 2).await));
+    assert_eq!(marker["inputs"][0]["to"], 2, "{marker}");
+}
