@@ -4,11 +4,11 @@
 //! own, which takes the name. The old generation stays listed beside it until it has handed everything over,
 //! and is then deleted like any job, but for the spaces that its successor still needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{FieldSince, Tag};
+use tagline_log::{FieldSince, ShardId, Tag};
 
 use crate::{Catalog, Job, JobId, Plan};
 
@@ -19,6 +19,9 @@ pub struct Lineage {
     pub clock_space: Option<u32>,
     /// The changelogs of deleted generations that still have some of its state.
     pub changelogs: BTreeSet<Tag>,
+    /// For each of those that was ever moved, all the shards that it has been on.
+    #[serde(with = "FieldSince::<22>")]
+    pub homes: BTreeMap<Tag, Vec<ShardId>>,
     /// While one is under way, both generations have the same.
     pub rescale: Option<Rescale>,
 }

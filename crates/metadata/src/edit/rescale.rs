@@ -193,7 +193,7 @@ impl Catalog {
             && steps.iter().all(|&step| step == Some(HandoverStep::Settled))
         {
             let needed = reports.into_iter().flatten().flat_map(|it| &it.changelogs).copied();
-            return settle(job, needed.collect());
+            return settle(self, job, needed.collect());
         }
         let Some((rescale, mut old)) = rescale.as_ref().zip(self.outgoing(job)) else {
             return Vec::new();
@@ -215,14 +215,16 @@ impl Catalog {
 
 /// Deletes the old generation, if there is one, and keeps only the changelogs that are `needed`. Every
 /// worker is sent a job that changes, so later on that waits until it frees a whole space.
-fn settle(job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
-    let Lineage { clock_space, changelogs, rescale } = job.lineage.clone();
+fn settle(catalog: &Catalog, job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
+    let Lineage { clock_space, changelogs, rescale, .. } = job.lineage.clone();
     let spaces = |tags: &BTreeSet<Tag>| BTreeSet::from_iter(tags.iter().map(|it| it.space())).len();
     let frees_space = needed.is_subset(&changelogs) && spaces(&needed) < spaces(&changelogs);
     if rescale.is_none() && !frees_space {
         return Vec::new();
     }
-    let lineage = Lineage { clock_space, changelogs: needed, rescale: None };
+    let moved = needed.iter().filter(|&&it| catalog.format() >= 22 && catalog.times_moved(it) > 0);
+    let homes = moved.map(|&it| (it, catalog.shards_of([it].into_iter()).collect())).collect();
+    let lineage = Lineage { clock_space, changelogs: needed, homes, rescale: None };
     let gone = rescale.map(|rescale| Change::JobGone(rescale.from.id));
     [Job { lineage, ..job.clone() }.into()].into_iter().chain(gone).collect()
 }

@@ -400,6 +400,44 @@ fn a_rescale_ends_only_when_the_new_tasks_hold_every_input_that_the_old_ones_hel
 }
 
 #[test]
+fn a_changelog_that_was_moved_before_a_rescale_is_trimmed_on_its_earlier_home() {
+    let mut scene = Scene::new(SETUP);
+    let changelog = scene.job.changelog(scene.job.tasks()[0]);
+    let shard = scene.job.add_shard(&mut scene.world, (1..=3).map(NodeId).collect());
+    (1..=3).for_each(|node| scene.world.offer_topology(NodeId(node)));
+    let number = scene.job.decide_move(scene.job.movables().remove(0), shard).unwrap();
+    let mover = scene.job.dispatch(&mut scene.world, number);
+    scene.wait_until(|it| it.world.client(mover).outcome.is_some());
+    scene.job.end_move(number);
+    assert!(scene.job.rescale(&mut scene.world, 6));
+    scene.wait_until(|it| {
+        it.job.advance_rescale(&mut it.world);
+        it.job.brief(&mut it.world, it.first);
+        !it.job.is_rescaling()
+    });
+
+    let history = SharedHistory::default();
+    let user = scene.world.launch(|it, seed| RecordingClient::new(&history, it, seed));
+    let is_trimmed = |scene: &mut Scene| {
+        let query = Query::Describe(vec![changelog]);
+        let call = scene.world.client(user).call(changelog.anchor(), query);
+        scene.wait_until(|it| it.world.client(user).is_settled());
+        match &history.borrow()[call].answer {
+            Some((_, Ok(Answer::Tags(tags)))) => tags[0].trimmed >= tags[0].last.unwrap().stamp,
+            other => panic!("{other:?}"),
+        }
+    };
+    scene.world.run_for(ms(3000));
+    assert!(!is_trimmed(&mut scene), "the new tasks still need its blocks");
+    for _ in 0..10 {
+        scene.pay_and_wait(4);
+        scene.world.run_for(ms(1000));
+    }
+    assert!(is_trimmed(&mut scene));
+    scene.finish();
+}
+
+#[test]
 fn no_trim_overtakes_a_new_task_that_is_slow_to_copy_its_parents_state() {
     let mut scene = Scene::new(Setup { partitions: 4, ballast_bytes: 4000, ..SETUP });
     assert!(scene.job.rescale(&mut scene.world, 8));

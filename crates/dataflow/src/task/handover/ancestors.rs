@@ -2,7 +2,8 @@
 //!
 //! A task fetches those blocks as it does its own, from the changelog that has them. Several tasks may depend
 //! on one old changelog. So each of its arenas has a hold there, which rises as that arena's blocks expire, and
-//! the task that has the first of them trims.
+//! the task that has the first of them trims. A changelog that was moved is held and trimmed on each of its homes, since
+//! a shard trims only what was logged on it.
 
 use std::collections::BTreeSet;
 
@@ -103,13 +104,16 @@ impl Task {
             return;
         };
         let ancestors = self.handover.store.read(|saved| saved.ancestors.clone());
-        for ancestor in ancestors.iter().filter(|it| kept.contains(&it.changelog)) {
+        for ancestor in &ancestors {
             let &Ancestor { changelog, logged_as, last, ref holders, .. } = ancestor;
-            let hold = |arena: usize, stamp| (last.shard, HolderId(arena as u64), changelog, stamp);
+            let Some(homes) = kept.get(&changelog) else { continue };
             let needless_through = self.first_needed(ancestor).map_or(last.stamp, Stamp::previous);
-            pins.holds.push(hold(logged_as, needless_through));
-            pins.holds.extend(holders.iter().map(|&arena| hold(arena, Stamp::ZERO)));
-            pins.trims.extend(holders.first().map(|_| (last.shard, changelog, last.stamp)));
+            for &shard in BTreeSet::from_iter(homes.iter().chain([&last.shard])) {
+                let hold = |arena: usize, stamp| (shard, HolderId(arena as u64), changelog, stamp);
+                pins.holds.push(hold(logged_as, needless_through));
+                pins.holds.extend(holders.iter().map(|&arena| hold(arena, Stamp::ZERO)));
+                pins.trims.extend(holders.first().map(|_| (shard, changelog, last.stamp)));
+            }
         }
     }
 

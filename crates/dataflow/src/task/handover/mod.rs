@@ -24,7 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Stamp, Tag};
-use tagline_metadata::{HandoverReport, HandoverStep, Job};
+use tagline_metadata::{HandoverReport, HandoverStep, Job, Lineage};
 use tagline_state::{Memory, SharedStore, Store, Table};
 
 use super::{Part, Task, TaskError};
@@ -110,8 +110,8 @@ pub(super) struct Handover {
     pub is_outgoing: bool,
     /// Set once it has been told to close, to whether it first takes all that its senders have sent.
     closes: Option<bool>,
-    /// The old changelogs that the catalog keeps, unless a rescale is under way.
-    kept_changelogs: Option<BTreeSet<Tag>>,
+    /// The old changelogs that the catalog keeps, unless a rescale is under way. Each has its homes, if it was moved.
+    kept_changelogs: Option<BTreeMap<Tag, Vec<ShardId>>>,
     /// Its [donors](Task::watermark_donors) come last.
     parents: Vec<Parent>,
     /// Whether it follows those from their oldest markers, even where it could leave some blocks behind.
@@ -192,8 +192,9 @@ impl Task {
         self.handover.hands_over_time = job.lineage.rescale.iter().any(|it| it.hands_over_time);
         self.handover.is_outgoing = job.is_outgoing();
         self.handover.closes = group.filter(|_| job.is_outgoing()).map(|group| group.drains);
-        self.handover.kept_changelogs =
-            job.lineage.rescale.is_none().then(|| job.lineage.changelogs.clone());
+        let Lineage { changelogs, homes, rescale, .. } = &job.lineage;
+        let kept = changelogs.iter().map(|&it| (it, homes.get(&it).cloned().unwrap_or_default()));
+        self.handover.kept_changelogs = rescale.is_none().then(|| kept.collect());
         group.is_some()
     }
 
