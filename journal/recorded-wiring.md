@@ -12,5 +12,7 @@ Each task derived its routing from the job's code, and an upgrade compared only 
 Jobs from before format 21 have no record. At first their old wiring was guessed from the new code, and a test soon found [two](bugs/sink-moved-aside-resets-totals-of-an-old-job.md)
 [ways](bugs/join-from-the-last-release-swaps-its-sides.md) in which the guess was wrong. It now comes from the running version's code if the program lists that. Demanding that code for every such upgrade
 would have been safest, but would have refused programs that follow the released documents, so it is demanded only where the shape is known to be ambiguous.
+That still let two changes through: a window that gained or lost an existing input, and a `connect` that swapped two streams of one type. So after 0.5.0 the code is always demanded, and both guesses are deleted.
+Billing's first version, whose code is gone, is the one exception: its successors state that they are wired like it.
 
 `each_upgrade_and_rollback_is_refused_or_changes_no_earlier_output` mutates generated jobs with and without a record, while their tasks are replaced one at a time.

@@ -35,11 +35,13 @@ use version::{Version, Version2, Version3};
 pub use outcomes::Billable;
 
 /// The job, for a worker to run.
-pub const BILLING: Definition =
-    Definition::new("billing", |job| _ = billing_3_with(job, |_| ())).version(3).from_format(22);
+pub const BILLING: Definition = Definition::new("billing", |job| _ = billing_3_with(job, |_| ()))
+    .version(3)
+    .from_format(22)
+    .wired_like(1);
 /// The version of release 0.5.0, which a job runs until `tagline job upgrade`.
 pub const BILLING_2: Definition =
-    Definition::new("billing", |job| _ = billing_with(job, |_| ())).version(2);
+    Definition::new("billing", |job| _ = billing_with(job, |_| ())).version(2).wired_like(1);
 
 const MINUTE: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(24 * 3600);

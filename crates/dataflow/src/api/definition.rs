@@ -23,6 +23,7 @@ pub struct Definition {
     kind: &'static str,
     version: u32,
     least_format: u32,
+    pub(crate) wired_like: Option<u32>,
     define: Define,
 }
 
@@ -41,7 +42,13 @@ impl fmt::Debug for Define {
 impl Definition {
     /// Version 1 of the kind of job that is started by this name.
     pub const fn new(kind: &'static str, define: fn(&mut Job)) -> Self {
-        Self { kind, version: 1, least_format: 0, define: Define::Function(define) }
+        Self {
+            kind,
+            version: 1,
+            least_format: 0,
+            wired_like: None,
+            define: Define::Function(define),
+        }
     }
 
     /// The same for a kind of job that is put together at run time, as from a file of rules.
@@ -53,7 +60,7 @@ impl Definition {
         define: impl Fn(&mut Job) + Sync + RefUnwindSafe + 'static,
     ) -> Self {
         let define = Define::Closure(Box::leak(Box::new(define)));
-        Self { kind: kind.into().leak(), version: 1, least_format: 0, define }
+        Self { kind: kind.into().leak(), version: 1, least_format: 0, wired_like: None, define }
     }
 
     /// The same with another number. Raise it whenever the job's behaviour changes, so that the
@@ -67,6 +74,13 @@ impl Definition {
     #[doc(hidden)]
     pub const fn from_format(self, least_format: u32) -> Self {
         Self { least_format, ..self }
+    }
+
+    /// The same, with its author's word that events go where they went in this earlier version. A job of that version
+    /// which has no recorded wiring can then be upgraded without its code.
+    #[doc(hidden)]
+    pub const fn wired_like(self, version: u32) -> Self {
+        Self { wired_like: Some(version), ..self }
     }
 
     /// Those of `definitions` that a job can be given in a cluster of this format.

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use tagline_metadata::Release;
-use tagline_state::schema::facts::{escaped, states, values_of};
-use tagline_state::schema::shape::Shape;
+use tagline_state::schema::facts::{escaped, states};
 
 use super::topology::{inputs, outputs, shuffles};
 use super::wording::{given_names, target};
@@ -12,7 +11,6 @@ use crate::api::Definition;
 use crate::graph::Graph;
 use crate::plan::PlannedJob;
 use crate::plan::wiring::{Node, Wiring};
-use crate::watermark::Watermark;
 
 const KEEP_THE_ORDER: &str =
     "keep the job's keyed operators, its sinks and the sides of its joins in their order";
@@ -21,7 +19,7 @@ const KEEP_THE_ORDER: &str =
 pub(super) struct Rewiring<'a> {
     planned: &'a PlannedJob,
     graph: &'a Graph,
-    /// None if the job's release is from before format 21, and the program lacks its code.
+    /// None if the job's release has no record, and the program lacks its code.
     old: Option<Wiring>,
     new: Wiring,
 }
@@ -48,14 +46,18 @@ impl<'a> Rewiring<'a> {
     }
 
     /// All the reasons against the upgrade. `is_recorded` says whether its release keeps the wiring.
-    pub fn refusals(&self, is_recorded: bool) -> Vec<String> {
+    pub fn refusals(&self, to: &Definition, is_recorded: bool) -> Vec<String> {
         let width = |stream: &str| {
             inputs(self.release()).contains(stream).then(|| self.planned.partitions_of(stream))
         };
-        let rerouted = self.rerouted_groups().into_iter();
+        let (rerouted, version) = (self.rerouted_groups().into_iter(), self.release().code.version);
         let sources = match &self.old {
             Some(old) => old.sources.keys().find_map(|node| self.refuse_sources(old, node)),
-            None => self.refuse_order_of_states().or_else(|| self.refuse_guesses()),
+            None if to.wired_like == Some(version) => None,
+            None => Some(format!(
+                "the job was started before release 0.5.0, so only its present code can show where its events \
+                 go; list version {version} in this program too"
+            )),
         };
         (sources.into_iter().chain(self.graph.check_alignment(width).err()))
             .chain(rerouted.filter_map(|group| self.refuse_routing(group, is_recorded)))
@@ -104,8 +106,8 @@ impl<'a> Rewiring<'a> {
         }
         (!is_recorded).then(|| {
             format!(
-                "a new output would send the keys of {} to other tasks than have their state; first run \
-                 `tagline upgrade finish`",
+                "a new output would send the keys of {} to other tasks than have their state; raise the job's \
+                 version",
                 target(graph, group)
             )
         })
@@ -152,76 +154,6 @@ impl<'a> Rewiring<'a> {
             }),
             Node::Input(_) | Node::Output(_) => false,
         }
-    }
-
-    /// Without a record, the order in which the job declared its states is all that shows the order of its shuffles.
-    fn refuse_order_of_states(&self) -> Option<String> {
-        let Self { graph, new, .. } = self;
-        let (old_states, mut earlier) = (states(&self.release().shape), Vec::new());
-        for store in &graph.stores {
-            let place = old_states.iter().position(|it| it.name == escaped(&store.name));
-            let nearest =
-                new.sources.get(&Node::State(store.name.clone(), 0)).and_then(|sources| {
-                    sources.iter().find(|it| match it {
-                        Node::Shuffle(number) => graph.shuffles[*number].to == store.stage,
-                        it => store.stage == 0 && matches!(it, Node::Forward(_)),
-                    })
-                });
-            let Some((place, nearest)) = place.zip(nearest) else { continue };
-            if earlier.iter().any(|&(_, other, _)| other == place) {
-                continue;
-            } else if earlier
-                .iter()
-                .any(|&(stage, other, it)| stage == store.stage && other > place && it != nearest)
-            {
-                return Some(format!(
-                    "state {:?} would change places with another; {KEEP_THE_ORDER}",
-                    store.name
-                ));
-            }
-            earlier.push((store.stage, place, nearest));
-        }
-        None
-    }
-
-    /// Nor does a shape show which side of a join is which if both have one type, or behind which shuffle an output
-    /// was, which decides where keys go in a stage with more tasks than partitions.
-    fn refuse_guesses(&self) -> Option<String> {
-        let (Self { graph, planned, .. }, Release { shape, code, .. }) = (self, self.release());
-        let is_symmetric = |name: &&str| {
-            let side = |side| Shape::of_subject(shape, &values_of(&format!("{name} {side}")));
-            side("left") == side("right")
-        };
-        let old_states = states(shape);
-        let joins = old_states.iter().filter_map(|it| it.name.strip_suffix(" left"));
-        let sides = joins
-            .filter(is_symmetric)
-            .map(|it| format!("the sides of \"{it}\" have changed places"));
-        let routes_by_outputs = |&stage: &usize| {
-            let mut groups = graph.shuffles.iter().filter(|it| it.to == stage).map(|it| it.group);
-            planned.layout.stages[stage].tasks > planned.layout.stages[stage].partitions()
-                && groups.any(|it| graph.is_partly_keyed(it))
-        };
-        let outputs =
-            outputs(self.release()).into_iter().filter(|it| it.1.iter().any(routes_by_outputs));
-        let routes =
-            outputs.map(|it| format!("the keys before output {} stay with their state", it.0));
-        let event_of = |stage: usize, side: &Watermark| {
-            let mut kept = graph.shuffles.iter().take(shuffles(self.release()));
-            let number = kept.position(|it| it.to == stage && side.follows(&it.received))?;
-            Some(Shape::of_subject(shape, &format!("shuffle {number} event")))
-        };
-        let connected = graph.stores.iter().filter_map(|store| {
-            let [left, right] = &store.inputs[..] else { return None };
-            (event_of(store.stage, left)? == event_of(store.stage, right)?)
-                .then(|| format!("the inputs of {:?} have changed places", store.name))
-        });
-        let doubt = sides.chain(connected).chain(routes).next()?;
-        Some(format!(
-            "the job is from before format 21, so only its present code can show whether {doubt}; list \
-             version {} in this program too",
-            code.version
-        ))
     }
 
     fn describe(&self, node: &Node) -> String {

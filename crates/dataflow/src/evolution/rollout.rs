@@ -50,7 +50,7 @@ impl Rollout {
         if release != *now && job.previous.as_ref() != Some(&release) {
             release = rewiring.wiring().record(&graph, release);
         }
-        let refusals = rewiring.refusals(!release.wiring.is_empty());
+        let refusals = rewiring.refusals(definition, !release.wiring.is_empty());
         check_late_events(now, &release).map_err(misfit)?;
         let rollout = Self::reshape(&planned, release, &graph)?;
         if refusals.is_empty() { Ok(rollout) } else { Err(summarize(refusals)) }

@@ -27,7 +27,7 @@ impl Rehearsal {
         let (job, before) = (self.wiring.job.clone(), self.definition);
         let changes = params.iter().map(|&(name, value)| (name.into(), value.into())).collect();
         let params = definition.inherit(&job.plan.release.params, changes);
-        let rollout = Rollout::upgrade(&job, &definition, &params, &[definition])?;
+        let rollout = Rollout::upgrade(&job, &definition, &params, &[definition, before])?;
         self.roll_out(&rollout.edit, definition)?;
         if self.wiring.job.revision != job.revision {
             self.previous = Some(before);

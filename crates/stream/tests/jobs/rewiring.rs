@@ -271,7 +271,7 @@ fn refusals_without_a_record(first: Define, second: Define) -> [String; 2] {
 }
 
 #[test]
-fn a_job_without_a_record_is_judged_by_its_present_code_where_its_shape_leaves_doubt() {
+fn a_job_without_a_record_is_upgraded_only_beside_its_present_code() {
     fn join(job: &mut Job, streams: [&str; 2]) {
         let [left, right] = streams.map(|it| keyed(job, it));
         left.interval_join("pairs", right, -5..=5).write(Sink::json("pairs"));
@@ -280,7 +280,16 @@ fn a_job_without_a_record_is_judged_by_its_present_code_where_its_shape_leaves_d
         let (events, others) = read(job, "a").branch(Clone::clone);
         events.key_by(|it| it.0).deduplicate("seen").merge(others)
     }
-    let changes: [(Define, Define, &str); 2] = [
+    fn apart(job: &mut Job) {
+        count(keyed(job, "a"));
+        _ = read(job, "b");
+    }
+    let changes: [(Define, Define, &str); 3] = [
+        (
+            |job| count(read(job, "a").merge(read(job, "b")).key_by(|it| it.0)),
+            apart,
+            "no longer wait for input b",
+        ),
         (|job| join(job, ["a", "b"]), |job| join(job, ["b", "a"]), "instead of input a"),
         (
             |job| mixed(job).write(Sink::json("out")),
