@@ -148,3 +148,18 @@ A second window in the sessions' place had the same fault.
 Sorting the panes, or adding the table of stamps, would have changed the shape of jobs that run today, and refusing them would have stopped them. A row that already waits at an upgrade has no stamp, and is taken as before.
 
 **Tests.** The last three in `outages/partly_sorted.rs`.
+
+## The three generated jobs that depended on timing
+
+A review once found three of 3,901 generated jobs whose rows depended on timing, and kept neither them nor its generator. `generated_jobs_in_any_layout_and_with_any_timing` now draws jobs as it did:
+six layouts, late events, and four timings, half of them with state that is fetched on demand. It prints the seed and the program of each mismatch, and goes on.
+
+HUNT
+
+**The job.** Seed 3064 shrank to a join, without a grace, of a window's rows with a merge of two processes. One process had both inputs, and the other only one. A backlog gave 7,603 pairs, and a live run 7,518. With punctual events the two were equal.
+
+**Cause.** In such a job each event [waits only for its own stream](rows-depend-on-the-number-of-tasks.md), so the other stream's watermark may rise meanwhile. But the event's stamp was the lesser of its sender's two watermarks, which that rise could pass.
+The join then judged the event by its own clock, which also follows the window, and so depends on how far the window's panes have been read.
+
+**Fix.** A stamp counts only the watermarks that its event holds back (`dataflow/src/task/operator_chain.rs`). An event that is behind its own partition's watermark is therefore late there, even if the other stream is further behind.
+The test is `late_events_that_wait_only_for_their_own_stream_meet_the_same_rows_of_a_window`. The share is about that of the review, but nothing can show that its three jobs had this cause.

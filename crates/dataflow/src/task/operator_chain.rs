@@ -13,6 +13,7 @@ use tagline_state::{Age, ProgressCounter, Time, Unavailable};
 
 use super::lookahead::Lookahead;
 use super::sorter::Sorter;
+use super::sweep::Sweep;
 use super::watermarks::WatermarkMerger;
 use super::{Origin, Task, TaskError};
 use crate::api::Definition;
@@ -70,8 +71,12 @@ impl OperatorChain {
             let is_timed = needs_order || is_alone;
             let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
             let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
+            // A stamp counts only the watermarks that the event holds back while it waits to be sorted.
+            let sweep = Sweep::of(&graph, &members).filter(|_| is_sorted);
+            let strand = |it| Some(sweep.as_ref()?.strands[members.binary_search(&it).ok()?]);
             let stamped = clocks.clone().filter(|it| {
                 graph.shares_stamps(&shuffle.received, &graph.shuffles[it.0].received)
+                    && strand(at) == strand(it.0)
                     && (graph.bypasses_sorter(at) || !graph.bypasses_sorter(it.0))
             });
             shuffle.link.get_or_init(|| ShuffleMode {

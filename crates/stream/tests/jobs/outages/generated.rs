@@ -182,3 +182,12 @@ fn generated_jobs_in_any_layout_and_with_any_timing() {
     };
     assert_eq!(Vec::from_iter((env("FIRST_SEED", 0)..env("END_SEED", 4)).filter(differs)), [0; 0]);
 }
+
+#[test]
+fn late_events_that_wait_only_for_their_own_stream_meet_the_same_rows_of_a_window() {
+    let read = |side| Box::new(Tree::Read(side));
+    let merged = Tree::Merge(Tree::Connect(read(0), read(1)).into(), Tree::Timers(read(0)).into());
+    let tree = Tree::Join(Tree::Windows(read(1)).into(), merged.into());
+    let [live, backlog] = [Timing::Live, Timing::Backlog].map(|it| rows(&tree, (3, 9), 150, it));
+    assert!(live.is_some() && live == backlog, "the rows are not those of a live run");
+}
