@@ -350,5 +350,5 @@ fn announcements_expire_with_their_streams_records() {
     let (mut tags, catalog) = orders(Retention::DEFAULT);
     let tag = catalog.stream("orders").unwrap().announcements();
     tags.push(TagInfo { tag, ..tags[0].clone() });
-    assert!(rounds(&tags, 1, |_| Some(Stamp::MAX))[0].contains(&(tag, Stamp(50), 50)));
+    assert!(rounds(&tags, 1, |_| Some(Stamp::MAX))[0].contains(&(tag, Stamp(50), 0)));
 }
