@@ -154,7 +154,7 @@ Sorting the panes, or adding the table of stamps, would have changed the shape o
 A review once found three of 3,901 generated jobs whose rows depended on timing, and kept neither them nor its generator. `generated_jobs_in_any_layout_and_with_any_timing` now draws jobs as it did:
 six layouts, late events, and four timings, half of them with state that is fetched on demand. It prints the seed and the program of each mismatch, and goes on.
 
-HUNT
+Of 3,600 seeds, one differed. None did of 300 in the older test, which also rescales its jobs. Jobs that the planner refuses count among those.
 
 **The job.** Seed 3064 shrank to a join, without a grace, of a window's rows with a merge of two processes. One process had both inputs, and the other only one. A backlog gave 7,603 pairs, and a live run 7,518. With punctual events the two were equal.
 
@@ -162,4 +162,4 @@ HUNT
 The join then judged the event by its own clock, which also follows the window, and so depends on how far the window's panes have been read.
 
 **Fix.** A stamp counts only the watermarks that its event holds back (`dataflow/src/task/operator_chain.rs`). An event that is behind its own partition's watermark is therefore late there, even if the other stream is further behind.
-The test is `late_events_that_wait_only_for_their_own_stream_meet_the_same_rows_of_a_window`. The share is about that of the review, but nothing can show that its three jobs had this cause.
+The test is `late_events_that_wait_only_for_their_own_stream_meet_the_same_rows_of_a_window`. The review had three such jobs in about as many, and nothing can show that they had this cause.
