@@ -53,6 +53,8 @@ A prototype inside billing, of 77 lines with the memory of charges, first showed
 
 ## What it costs, and what remains
 
-- A producer whose clock is stuck delays rows, and keeps an interval join's state, for up to the horizon. Held timers are in memory, as those behind a silent partition always were.
+- A producer whose clock is stuck delays rows, and keeps an interval join's state, for up to the horizon. At first all held timers were in memory, at 280 bytes each: with one stale impression in each grace, two million unmatched clicks
+  took a worker from 122 to 624 MiB. Now a partition holds 4,096 there, and the rest stay in their queues. A timer that is free can then wait behind one that is not. Timers that wait for a silent partition are still in memory.
+- Saved steps outlived an upgrade that shortened the grace. Births that a day's grace had rounded up delayed rows by 84 s, and with a grace of zero billing set a timer again for ever. A new instance now fits the steps to its grace.
 - A backlog of *clicks* beyond `attribution + grace` is no longer covered unless a node holds its requests. The same goes for an `Expiring` map in a process without aged timers. Such clicks' rows have the cause `expired`.
 - A click whose row waits behind another's can be held again by an older impression. If over 256 rows of one id are being written at that moment, it depends on timing which of them are. Each click still has one outcome.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tagline_stream::{Partitioner, Rehearsal, RescaleSpec};
+use tagline_billing::BILLING;
+use tagline_stream::{JobSpec, Partitioner, Rehearsal, RescaleSpec};
 
 use crate::placement::{PARTITIONS, START, heartbeats, partitioned_by, send, start};
 
@@ -69,4 +70,56 @@ fn impressions_that_are_too_new_to_match_a_click_do_not_delay_its_row() {
         pass_seconds(&mut job, 5);
     }
     assert_eq!(outcomes(&mut job), [0, CLICKS as usize]);
+}
+
+fn one_partition(grace: &str) -> Rehearsal {
+    let params = [("grace".into(), grace.into())].into();
+    let spec = JobSpec { partitions: Some(1), params, ..JobSpec::default() };
+    let mut job = Rehearsal::with(BILLING, &spec).unwrap();
+    job.set_log_time(START + 60_000);
+    job.send("impressions", "", &json!({"heartbeat": true, "ts": START + 60_000}));
+    job
+}
+
+fn show_one(job: &mut Rehearsal) {
+    let shown = json!({"impression_id": "stale", "advertiser": 1, "cpc": 1, "ts": START});
+    job.send("impressions", "", &shown);
+}
+
+#[test]
+fn a_shortened_grace_applies_at_once_to_what_older_impressions_have_extended() {
+    for grace in ["0s", "1s"] {
+        let mut job = one_partition("1d");
+        job.send("clicks", "", &json!({"impression_id": 1, "click_id": 1, "ts": START}));
+        pass_seconds(&mut job, 1);
+        show_one(&mut job);
+        job.run();
+        job.upgrade_with(BILLING, &[("grace", grace)]).unwrap();
+        job.run();
+        pass_seconds(&mut job, 2);
+        assert_eq!(outcomes(&mut job), [0, 1], "with a grace of {grace}");
+    }
+}
+
+#[test]
+fn most_clicks_that_one_stale_impression_holds_stay_in_queues_which_can_leave_memory() {
+    const COUNT: usize = 20_000;
+    let held = || {
+        let mut job = one_partition("10s");
+        for id in 0..COUNT {
+            job.send("clicks", "", &json!({"impression_id": id, "click_id": 1, "ts": START}));
+        }
+        pass_seconds(&mut job, 8);
+        show_one(&mut job);
+        pass_seconds(&mut job, 8);
+        job.crash();
+        assert_eq!(outcomes(&mut job), [0, 0]);
+        job
+    };
+    let entries = held().into_tasks().1.into_iter().flat_map(|task| task.view(0, None));
+    let in_memory = entries.filter(|(store, _)| store == "young clicks backdated").count();
+    assert!((1..COUNT / 4).contains(&in_memory), "{in_memory}");
+    let mut job = held();
+    pass_seconds(&mut job, 3);
+    assert_eq!(outcomes(&mut job), [0, COUNT]);
 }

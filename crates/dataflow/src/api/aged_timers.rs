@@ -21,6 +21,8 @@ use crate::graph::blocked_events::MAX_DEFERRED_DUE;
 
 /// The length of a period. A timer may wait up to this long behind one that was born after it.
 const PERIOD_MS: Time = 4_000;
+/// With so many held in memory, a timer that waits only for older events stays in its queue, as do all behind it.
+const MAX_HELD: usize = 4096;
 /// How many of a parent's timers a rescale's new task looks at in one turn.
 const INHERITED_AT_ONCE: usize = 2048;
 
@@ -113,7 +115,7 @@ impl<K: Key> AgedTimers<K> {
 impl<K: Key> Shed for AgedTimers<K> {
     fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
         let young = &mut *self.0.borrow_mut();
-        let births = [young.first_birth(), young.dated.borrow().first_birth()];
+        let births = [young.first().map(|it| it.0), young.dated.borrow().first_birth()];
         births.into_iter().flatten().min().filter(|_| scope == ShedScope::All).map(|it| it.0)
     }
 
@@ -224,12 +226,22 @@ impl<K: Key> YoungTimers<K> {
         self.grace_start = Birth(age.saturating_sub(self.grace.get()));
         let (old_before, free_before) = self.limits();
         if self.next_birth < old_before {
-            self.next_birth = self.first_birth().unwrap_or(Birth(Time::MAX));
+            self.next_birth = self.first().map_or(Birth(Time::MAX), |it| it.0);
         }
         let mut dated = self.dated.borrow_mut();
         dated.load();
         dated.hold_born_before(old_before);
-        self.next_birth < old_before || dated.has_free(self.reached(), free_before)
+        let has_free = dated.has_free(self.reached(), free_before);
+        drop(dated);
+        has_free || self.next_birth < old_before && !self.is_queue_blocked()
+    }
+
+    /// Whether the first timer in the queues must stay there, so that a producer that is always late costs no memory.
+    fn is_queue_blocked(&mut self) -> bool {
+        self.dated.borrow().held_count() >= MAX_HELD
+            && self.first().is_some_and(|(birth, time)| {
+                birth >= self.limits().1 && time > self.reached() && time <= self.timers.clock.get()
+            })
     }
 
     #[inline]
@@ -277,13 +289,17 @@ impl<K: Key> YoungTimers<K> {
         }
     }
 
-    fn first_birth(&mut self) -> Option<Birth> {
+    /// The birth and the time of the first timer in the queues.
+    fn first(&mut self) -> Option<(Birth, Time)> {
         let period = self.periods.borrow().due_by(Time::MAX)?;
         let front = self.queues.numbers(&period).start;
-        self.queues.get(&period, front).map(|it| it.0)
+        self.queues.get(&period, front).map(|it| (it.0, it.2))
     }
 
     fn pop_old(&mut self) -> Option<Timer<K>> {
+        if self.is_queue_blocked() {
+            return None;
+        }
         let period = self.periods.borrow().due_by(Time::MAX)?;
         let (old_before, _) = self.limits();
         let timer = self.queues.pop_if(&period, |(birth, ..)| *birth < old_before)?;

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tagline_state::{Grace, SharedStore, Table, Time};
+use tagline_state::{Age, Grace, SharedStore, Table, Time};
 
 /// Births are rounded up to whole seconds of about one such part of the grace, which limits the steps to twice as many.
 const STEPS_PER_GRACE: Time = 1024;
@@ -24,6 +24,7 @@ pub(crate) struct Arrivals {
     /// The same in order, once they have been loaded. Both births and times rise.
     steps: VecDeque<Step>,
     is_loaded: bool,
+    is_fitted: bool,
     /// Events that were born before this no longer count.
     grace_start: Time,
     grace: Grace,
@@ -32,7 +33,7 @@ pub(crate) struct Arrivals {
 impl Arrivals {
     pub fn new(grace: Grace) -> Self {
         let (saved, steps) = (Table::of_own_types(), VecDeque::new());
-        Self { saved, steps, is_loaded: false, grace_start: Time::MIN, grace }
+        Self { saved, steps, is_loaded: false, is_fitted: false, grace_start: Time::MIN, grace }
     }
 
     pub fn store(&self) -> SharedStore {
@@ -48,8 +49,7 @@ impl Arrivals {
 
     fn add(&mut self, birth: Time, time: Time) -> bool {
         self.load();
-        let period = (self.grace.get() / STEPS_PER_GRACE / 1_000 * 1_000).max(1);
-        let birth = birth.saturating_add(birth.wrapping_neg().rem_euclid(period));
+        let birth = self.round_up(birth);
         let (least, next) = (self.least_time(), self.steps.partition_point(|it| it.birth < birth));
         if birth < self.grace_start || self.steps.get(next).is_some_and(|it| it.time <= time) {
             return false;
@@ -64,19 +64,37 @@ impl Arrivals {
         time < least
     }
 
+    fn round_up(&self, birth: Time) -> Time {
+        let period = (self.grace.get() / STEPS_PER_GRACE / 1_000 * 1_000).max(1);
+        birth.saturating_add(birth.wrapping_neg().rem_euclid(period))
+    }
+
     /// Adds the events that a parent in a rescale had noted.
     pub fn inherit(&mut self, parent: &Self) {
         parent.saved.for_each(|birth, &time| _ = self.add(birth, time));
     }
 
-    /// Takes the lane's settled age, and forgets the events that are older than the grace by then.
+    /// Takes the lane's age, and forgets the events that are older than the grace by then.
     #[inline]
-    pub fn advance(&mut self, age: Time) {
+    pub fn advance(&mut self, age: Age) {
         self.load();
-        self.grace_start = age.saturating_sub(self.grace.get());
+        if !std::mem::replace(&mut self.is_fitted, true) {
+            self.fit_to_grace(age.logged);
+        }
+        self.grace_start = age.settled.saturating_sub(self.grace.get());
         while let Some(old) = self.steps.pop_front_if(|it| it.birth < self.grace_start) {
             self.saved.remove(&old.birth);
         }
+    }
+
+    /// An upgrade may have shortened the grace, by which births were rounded up, or have left none.
+    #[cold]
+    fn fit_to_grace(&mut self, logged: Time) {
+        let last = if self.grace.get() > 0 { self.round_up(logged) } else { Time::MIN };
+        let start = self.steps.partition_point(|it| it.birth <= last);
+        let ahead = self.steps.split_off(start);
+        ahead.iter().for_each(|it| _ = self.saved.remove(&it.birth));
+        ahead.front().inspect(|it| _ = self.note(logged, it.time));
     }
 
     /// The least time of the events that were born within the grace, or `Time::MAX` if none was.
@@ -122,7 +140,7 @@ mod tests {
         let (mut rng, grace) = (SmallRng::seed_from_u64(1), 50);
         let (mut arrivals, mut events) = (Arrivals::new(Grace::of(grace)), Vec::new());
         for age in 0..3_000 {
-            arrivals.advance(age);
+            arrivals.advance(Age { logged: age + 10, settled: age });
             for _ in 0..rng.random_range(0..3) {
                 let event = (age + rng.random_range(-60..10), age - rng.random_range(0..100));
                 arrivals.note(event.0, event.1);

@@ -83,6 +83,10 @@ impl<K: Key> DatedTimers<K> {
         }
     }
 
+    pub fn held_count(&self) -> usize {
+        self.held.len()
+    }
+
     /// Whether a held one is for a time up to `reached`, or was born before `start`.
     #[inline]
     pub fn has_free(&self, reached: Time, start: Birth) -> bool {

@@ -657,7 +657,7 @@ impl<P: Process> Operator for Running<P> {
         let mut least_time = Time::MAX;
         for (arrivals, _) in &self.arrivals {
             let mut arrivals = arrivals.borrow_mut();
-            arrivals.advance(age);
+            arrivals.advance(step.age);
             least_time = least_time.min(arrivals.least_time());
         }
         let mut has_aged = false;
