@@ -34,7 +34,12 @@ class FaultTest(unittest.TestCase):
 
     def replace_worker(self, how: signal.Signals) -> None:
         """Signals the worker of the sink's first task, and waits until a successor has fenced it in Postgres."""
-        pid, claim = wait_for("a worker", lambda: self.cluster.worker_pid("copy")), self.claim()
+        def holder() -> tuple[int, int] | None:
+            # The controller may move the task back to a worker that has returned, even while `status` runs.
+            claim, pid = self.claim(), self.cluster.worker_pid("copy")
+            return (pid, claim) if pid and self.claim() == claim else None
+
+        pid, claim = wait_for("a worker", holder)
         os.kill(pid, how)
         try:
             wait_for("a successor", lambda: self.claim() > claim)
