@@ -9,6 +9,7 @@ use serde::Serialize;
 use tagline_log::{Query, ShardId};
 use tagline_metadata::status::{Role, Status};
 use tagline_metadata::{Admin, Edit};
+use tagline_sql::{PLAN_PARAM, SQL, keeps_former_results};
 use tagline_stream::Definition;
 
 use super::worker::JOBS;
@@ -37,6 +38,8 @@ struct Progress {
     shards_behind: Vec<ShardId>,
     /// The jobs that run a built-in version although the cluster's format allows a newer one.
     jobs_behind: Vec<String>,
+    /// The SQL jobs whose state depends on results that have since been corrected.
+    jobs_with_former_results: Vec<String>,
 }
 
 pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
@@ -93,11 +96,16 @@ impl Progress {
             version(&job.kind, Some(job.version))
                 .is_some_and(|it| Some(it) < version(&job.kind, None))
         });
+        let former = status.jobs.iter().filter(|job| {
+            job.kind == SQL.kind()
+                && job.params.get(PLAN_PARAM).is_some_and(|it| keeps_former_results(it))
+        });
         Self {
             format,
             processes,
             shards_behind: behind.map(|shard| shard.id).collect(),
             jobs_behind: jobs_behind.map(|job| job.name.clone()).collect(),
+            jobs_with_former_results: former.map(|job| job.name.clone()).collect(),
         }
     }
 
@@ -137,6 +145,12 @@ impl Progress {
         table(["KNOWS UP TO", "NODES AND WORKERS"], rows)?;
         if !self.shards_behind.is_empty() {
             line(format_args!("\nshards {} have yet to switch", list(&self.shards_behind)))?;
+        }
+        for name in &self.jobs_with_former_results {
+            line(format_args!(
+                "\njob {name} keeps some results of the release that started it, which docs/sql.md \
+                 lists. For the corrected ones, start its query as a new job once the upgrade is finished"
+            ))?;
         }
         self.next_steps().iter().try_for_each(|step| line(format_args!("\n{step}")))
     }

@@ -212,3 +212,20 @@ fn a_job_takes_a_stream_from_its_producers_only_if_it_is_told_to() {
     assert!(said.contains("--take-over charges"), "{said}");
     run("job start billing --take-over charges").unwrap();
 }
+
+#[test]
+fn finishing_an_upgrade_names_the_jobs_that_keep_former_results() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    for (name, select) in [("kept", "SELECT DISTINCT"), ("corrected", "SELECT")] {
+        let sql = format!(
+            "CREATE TABLE a (s STRING); CREATE TABLE {name} (s STRING); INSERT INTO {name} {select} REGEXP_EXTRACT(s, '.$') FROM a"
+        );
+        let actions = tagline_sql::Session::of_earlier_releases()[0].prepare(&sql).unwrap();
+        let [tagline_sql::Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
+        let plan = format!("plan=2{}", &insert.spec.params[tagline_sql::PLAN_PARAM][1..]);
+        cluster.cli().run(&["job", "start", "sql", "--name", name, "--param", &plan]).unwrap();
+        cluster.cli().run(&["sql", "-e", &sql]).unwrap();
+    }
+    let said = cluster.cli().run(&["upgrade", "finish"]).unwrap();
+    assert!(said.contains("job kept keeps") && !said.contains("job corrected"), "{said}");
+}
