@@ -188,8 +188,9 @@ pub(super) fn round(rounding: Rounding, value: Typed, places: i64) -> Checked {
         return Err(format!("a number is rounded to between -18 and {MAX_PRECISION} places"));
     }
     let dropped = (i64::from(value.ty.scale()) - places).clamp(0, MAX_PRECISION.into()) as u32;
-    let call =
-        |unit, ty| Typed::call(Function::Round(rounding), [value.expr, Expr::Literal(unit)], ty);
+    let call = |unit, ty| {
+        Typed::call(Function::Round(rounding), [value.expr.clone(), Expr::Literal(unit)], ty)
+    };
     Ok(match value.ty {
         Type::Integer(_) | Type::Null => call(Value::Integer(10_i64.pow(dropped)), Type::BIGINT),
         Type::Double => call(Value::double(10_f64.powi(-places as i32))?, Type::Double),
@@ -201,6 +202,13 @@ pub(super) fn round(rounding: Rounding, value: Typed, places: i64) -> Checked {
                 _ => (precision - scale + kept + 1).min(MAX_PRECISION),
             };
             let ty = Type::Decimal(precision, kept);
+            if rounding == Rounding::Nearest && !binds_as_format_21() {
+                // The places go at once, since at its own scale a number that is rounded up may not fit.
+                let mut digits = value.expr;
+                digits.shift((places as i32 - i32::from(scale)).min(0));
+                digits.shift((-places as i32).max(0));
+                return Ok(Typed::new(digits, ty));
+            }
             call(Value::Decimal(10_i128.pow(dropped)), Type::Decimal(MAX_PRECISION, scale)).cast(ty)
         }
         other => return Err(format!("a number is needed here, and not {other}")),

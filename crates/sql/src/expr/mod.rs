@@ -102,6 +102,15 @@ impl Expr {
         Self::Literal(Value::Integer(value))
     }
 
+    /// Adds so many places to a decimal, or rounds them off.
+    pub fn shift(&mut self, places: i32) {
+        if places != 0 {
+            let factor = Self::Literal(Value::Decimal(10_i128.pow(places.max(0) as u32)));
+            let multiply = Function::Arithmetic(Arithmetic::Multiply, places.min(0));
+            *self = multiply.of([self.clone(), factor]);
+        }
+    }
+
     /// The columns that it reads.
     pub fn columns(&self) -> Vec<usize> {
         match self {

@@ -236,6 +236,10 @@ fn decimals_whose_digits_are_more_than_38_in_all_lose_places_and_no_row() {
             &format!("{share} < 10000, {total} IN ({share}, 1235), {share} > -{}", wide(9)),
             "TRUE|TRUE|TRUE",
         ),
+        (
+            "ROUND(CAST(99.96 AS DECIMAL(38, 36)), 1), ROUND(CAST(i * 10 AS DECIMAL(38, 36)), -2)",
+            "100.0|100",
+        ),
         (&format!("{} / {}", wide(5), wide(7)), "0.714286"),
     ]);
 }

@@ -3,6 +3,7 @@
 mod chains;
 mod changes;
 mod expressions;
+mod flink;
 mod generated;
 mod harness;
 mod hot_keys;
