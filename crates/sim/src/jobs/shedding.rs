@@ -13,9 +13,9 @@ use tagline_stream::{
     Expiring, Job, Novelty, Once, Out, Process, Shortage, State, Stream, Table, Time,
 };
 
-use super::Deployment;
 use super::job::Payment;
-use super::trial::{Manager, draw_setup};
+use super::trial::draw_setup;
+use super::{Deployment, WorkerId};
 use crate::check::{Verdict, require};
 use crate::final_check::expect;
 use crate::{Breach, Promise, Setup, Stop, World, ms};
@@ -111,14 +111,26 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     SHEDDINGS.take();
     world.nodes().for_each(|node| world.disk(node).set_capacity(DISK_BYTES));
     let setup = Setup { ballast_bytes: 0, ..draw_setup(world) };
-    let deployment = Deployment::planned(world, setup, Some("hoarding"), |_| {});
+    let mut deployment = Deployment::planned(world, setup, Some("hoarding"), |_| {});
     deployment.start_ticker(world);
-    let (producer, mut manager) = (deployment.producer, Manager::new(world, deployment));
+    let (producer, mut worker) = (deployment.producer, take_over(world, &mut deployment));
 
     let (end, mut paid) = (ms(world.rng.random_range(20_000..40_000)), 0);
     while world.now() < end {
         world.run_for(ms(10));
-        manager.meddle(world);
+        // A zombie that woke to a backlog would send more at once than these disks keep in reserve.
+        if world.rng.random_ratio(1, 150) {
+            let zombie = worker;
+            world.pause(zombie);
+            worker = take_over(world, &mut deployment);
+            if world.rng.random() {
+                let time = world.up_to(ms(1500));
+                world.run_for(time);
+                world.resume(zombie);
+                world.run_for(ms(100));
+            }
+            deployment.kill(world, zombie);
+        }
         // No disk is lost, since a new replica would find no room.
         if world.rng.random_ratio(1, 1000) {
             let node = world.nodes().choose(&mut world.rng).expect("there are nodes");
@@ -126,14 +138,12 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
             world.stop(node, Stop::PowerCut);
             world.start(node).expect("it has room to start");
         }
-        if paid < manager.deployment.progress(world).0 + MAX_BACKLOG {
+        if paid < deployment.progress(world).0 + MAX_BACKLOG {
             let partition = world.rng.random_range(0..setup.partitions);
-            manager.deployment.pay(world, partition, 0);
+            deployment.pay(world, partition, 0);
             paid += 1;
         }
     }
-    let deployment = manager.finish(world);
-    deployment.duties.keys().for_each(|&worker| deployment.brief(world, worker));
     expect(world, "the job to make room for its producer", |world| {
         world.client(producer).oldest_unsaved().is_none()
     })?;
@@ -144,6 +154,14 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     world.trace.coverage.add("job: state shed for room", sheddings.len() as u64);
     breaches.extend(judge(&sheddings).err().map(|story| Breach { promise: Promise::Age, story }));
     Ok(breaches)
+}
+
+/// Gives all tasks to a new worker.
+fn take_over(world: &mut World, deployment: &mut Deployment) -> WorkerId {
+    let worker = deployment.hire(world);
+    deployment.tasks().into_iter().for_each(|task| deployment.assign(task, worker));
+    deployment.brief(world, worker);
+    worker
 }
 
 fn judge(sheddings: &[Shedding]) -> Verdict {
