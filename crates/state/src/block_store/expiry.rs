@@ -194,11 +194,8 @@ impl BlockStore {
                 return false;
             }
             let block = self.ring.read(number).to_vec();
-            for entry in self.held_in(number, &block) {
-                // It may have gone already, beside a key that it collides with.
-                if self.leads_to(entry.key, number) {
-                    self.write(entry);
-                }
+            for stored in self.current(&block, |_| true) {
+                self.write_again(number, stored);
             }
         }
         self.drop_body(number);

@@ -29,8 +29,9 @@ mod sealed_index;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 
+use foldhash::fast::FixedState;
 use siphasher::sip::SipHasher13;
 
 use super::{Grace, Memory, Sizes};
@@ -232,6 +233,21 @@ impl BlockStore {
         }
     }
 
+    /// Takes a key's last entry in block `number`, and writes it again unless a later block has the key. Long-lived
+    /// entries come here several times, so it looks the key up only once, and does not search the block.
+    fn write_again(&mut self, number: u64, Stored { entry, collides, bytes }: Stored<'_>) {
+        let fingerprint = self.fingerprint(entry.key);
+        if self.block_of(fingerprint) != Some(number) {
+            return;
+        } else if collides || entry.born < self.clocks.revived_before() {
+            return self.write(entry);
+        }
+        self.last_lookup.1 = None;
+        self.make_room(entry.max_bytes(), entry);
+        self.discount(number, bytes);
+        self.append(entry, fingerprint, false);
+    }
+
     /// Writes an entry, and beside it the other live keys of block `number` with its fingerprint.
     #[cold]
     fn write_colliding(&mut self, entry: Entry<'_>, fingerprint: u32, number: u64) {
@@ -248,7 +264,7 @@ impl BlockStore {
     /// The last entry in a block of each key that is wanted, unless that has expired.
     fn current<'a>(&self, block: &'a [u8], is_wanted: impl Fn(&[u8]) -> bool) -> Vec<Stored<'a>> {
         let mut all = Vec::from_iter(entries(block).filter(|it| is_wanted(it.entry.key)));
-        let mut keys = BTreeSet::new();
+        let mut keys = HashSet::with_capacity_and_hasher(all.len(), FixedState::default());
         all.reverse();
         let cutoff = self.clocks.cutoff;
         all.retain(|it| keys.insert(it.entry.key) && cutoff.holds(it.entry.expiry, it.entry.born));
