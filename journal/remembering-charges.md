@@ -40,6 +40,7 @@ Photon retries unjoined clicks, and guards its output with a registry of ids. Ub
 - **Two floors must agree to refuse.** An impression is refused only if it is at or below both the latest dropped impression and the latest forgotten charge. So version 3 never refuses what version 2 would hold,
   and `horizon` may be shorter than `attribution + grace`.
 - **The upgrade is one floor.** Version 2 remembered no charges, so version 3 starts its floor of charges at the latest `ts` that a partition holds or has dropped. That reads no entry.
+  At first one impression that was dated 50 minutes ahead lifted this floor as far, and later stalls went unbilled. Now the blocks that have such entries are read once, and their charges are remembered.
   Walking the state to find its charged impressions would have been exact, but reads 2.4 billion entries.
 - **A resend restarts the hold.** Otherwise a pair that is sent again could arrive just around the end of its first copy's hold, and be missed a second time.
 - **Impressions of one id now come in any order of time.** The queue of waiting clicks had assumed that they only rise. A node of its search tree now keeps the whole gap in which none of its clicks can match, and not only that gap's end.

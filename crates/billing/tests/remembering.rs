@@ -198,6 +198,19 @@ fn what_version_2_charged_is_not_charged_again_and_later_stalls_are_billed() {
 }
 
 #[test]
+fn a_charge_that_version_2_holds_with_a_time_ahead_refuses_nothing_after_the_upgrade() {
+    let mut it = Exchange::new(BILLING_2, 1);
+    assert_eq!(it.pair("ahead", START + 50 * MINUTE), "charged");
+    it.job.upgrade(BILLING).unwrap();
+    it.show("first", it.now);
+    it.pass(60 * MINUTE);
+    it.show("lifts the floor of impressions", it.now);
+    it.pass(MINUTE);
+    assert_eq!(it.pair("stalled", START + 2 * MINUTE), "charged");
+    assert_eq!(it.pair("ahead", START + 50 * MINUTE), "duplicate");
+}
+
+#[test]
 fn a_forgotten_charge_is_refused_in_its_new_partition() {
     let mut it = Exchange::with_horizon("2m", 5);
     assert_eq!(it.pair("i", START), "charged");

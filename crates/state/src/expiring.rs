@@ -147,9 +147,20 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow_mut().raise_floor(floor);
     }
 
-    /// No entry that is held, or has been let go, has an expiry above this. It reads no entry.
-    pub fn greatest_expiry(&self) -> Time {
-        self.arena.borrow().greatest_expiry().max(self.floor())
+    /// Visits every entry that expires after `time`, and some others. No entry that it does not visit, or that has been
+    /// let go, has an expiry above the result.
+    ///
+    /// It reads no block whose entries all expire by then. [Announce it](Expiring::prefetch_after) if the map is on demand.
+    pub fn visit_after(&mut self, time: Time, mut visit: impl FnMut(K, V, Time)) -> Time {
+        let others = self.arena.borrow_mut().visit_blocks_after(time, |entry| {
+            visit(recall(entry.key), self.codec.recall(entry.form, entry.value), entry.expiry);
+        });
+        others.max(self.floor())
+    }
+
+    /// As [`Expiring::prefetch`], for a call of [`Expiring::visit_after`].
+    pub fn prefetch_after(&mut self, time: Time) {
+        self.arena.borrow_mut().prefetch_after(time);
     }
 
     /// The time of what is being handled, if some entries are still only in the log.

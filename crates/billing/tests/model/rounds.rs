@@ -91,11 +91,11 @@ impl Model {
         rows
     }
 
-    fn end_round(&mut self) {
+    fn end_round(&mut self, logged: i64) {
         let shown = self.ads.iter().filter(|it| it.was_shown);
         self.latest_shown = shown.map(|it| it.ts).max().unwrap_or(0);
         if self.is_old_version {
-            self.floor = self.latest_shown;
+            self.floor = self.latest_shown.min(logged);
         }
     }
 }
@@ -111,7 +111,7 @@ fn plan_round(
 ) -> (Vec<(&'static str, Value)>, Rows<&'static str>) {
     let (old_ads, mut events, mut due) = (model.ads.len(), Vec::new(), Rows::new());
     for _ in 0..rng.random_range(10..60) {
-        let is_ahead = !model.is_old_version && rng.random_ratio(1, 20);
+        let is_ahead = rng.random_ratio(1, 20);
         let stall = pick(rng, &[1_000, 1_000, 3 * MINUTE_MS, 40 * MINUTE_MS]);
         let ts = if is_ahead { logged + 10 * MINUTE_MS } else { now - rng.random_range(0..stall) };
         model.ads.push(Ad { ts, is_ahead, was_shown: false, is_charged: false });
@@ -293,7 +293,7 @@ fn play(seed: u64) {
             assert!(is_right, "in round {round}, ad {id} got {rows:?} and not {due:?}");
         }
         assert!(rows.is_empty(), "in round {round}, these rows have no clicks: {rows:?}");
-        model.end_round();
+        model.end_round(log_times[round]);
     }
     assert!(model.ads.iter().filter(|it| it.is_charged).count() > 100);
     if lacks_room {

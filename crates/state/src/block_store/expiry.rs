@@ -7,7 +7,8 @@ use std::ops::Range;
 use super::BlockStore;
 use super::blocks::{Block, Blocks, Body, Summary};
 use super::cutoff::{Backlog, Cutoff};
-use super::entry::entries;
+use super::entry::{Entry, entries};
+use crate::ProgressCounter;
 use crate::age::Grace;
 use crate::encoding::Time;
 
@@ -59,9 +60,22 @@ impl BlockStore {
         self.clocks.cutoff
     }
 
-    /// No entry in its blocks expires later than this.
-    pub fn greatest_expiry(&self) -> Time {
-        self.ring.iter().map(|(_, block)| block.summary.last_expiry).max().unwrap_or(Time::MIN)
+    /// Visits the entries of each block that has one which expires after `time`. Gives the greatest expiry in the others.
+    pub fn visit_blocks_after(&mut self, time: Time, mut visit: impl FnMut(Entry<'_>)) -> Time {
+        let mut greatest = Time::MIN;
+        for number in self.ring.live() {
+            match self.ring.get(number).expect("it is live") {
+                Block { body: Body::Dropped, .. } => {}
+                Block { summary, .. } if summary.last_expiry <= time => {
+                    greatest = greatest.max(summary.last_expiry);
+                }
+                _ => {
+                    ProgressCounter::beat();
+                    self.visit_block_from(number, &mut visit);
+                }
+            }
+        }
+        greatest
     }
 
     /// The watermark that it was last given.

@@ -10,7 +10,7 @@ use tagline_log::Stamp;
 use super::BlockStore;
 use super::blocks::{Body, checksum};
 use super::delta::Delta;
-use crate::encoding::DecodeError;
+use crate::encoding::{DecodeError, Time};
 
 /// Consecutive markers of a changelog, by the stamps of the first and the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +56,15 @@ impl BlockStore {
         let is_missed = block.is_some_and(|number| self.fetch_if_absent(number));
         self.fetches.has_missed |= is_missed;
         !is_missed
+    }
+
+    /// Asks for each block that is only in the log, and has an entry which expires after `time`.
+    pub fn prefetch_after(&mut self, time: Time) {
+        for number in if self.is_all_here() { 0..0 } else { self.ring.live() } {
+            if self.ring.get(number).is_some_and(|block| block.summary.last_expiry > time) {
+                self.fetches.has_missed |= self.fetch_if_absent(number);
+            }
+        }
     }
 
     /// Whether any key that was [announced](BlockStore::prefetch) since the last call must be waited for.
