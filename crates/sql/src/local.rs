@@ -27,7 +27,8 @@ pub struct Select {
     plan: Plan,
     fields: Vec<Field>,
     limit: Option<usize>,
-    grace: Option<String>,
+    /// The parameters that say how long state is held.
+    holds: Params,
     /// Whether it reads only what its streams have now, and gives only its final rows.
     pub is_batch: bool,
 }
@@ -37,7 +38,7 @@ impl Select {
         plan: Plan,
         columns: &[Column],
         limit: Option<usize>,
-        grace: Option<String>,
+        settings: &Params,
         is_batch: bool,
     ) -> Self {
         let mut fields = Vec::<Field>::new();
@@ -51,8 +52,11 @@ impl Select {
                 is_required: false,
             });
         }
-        let grace = if is_batch { Some(ENDLESS_GRACE.into()) } else { grace };
-        Self { plan, fields, limit, grace, is_batch }
+        let holds = ["grace", "horizon"].into_iter().filter_map(|name| {
+            let value = if is_batch { ENDLESS_GRACE } else { settings.get(name)? };
+            Some((name.into(), value.into()))
+        });
+        Self { plan, fields, limit, holds: holds.collect(), is_batch }
     }
 
     /// The streams that it reads.
@@ -85,7 +89,7 @@ impl Select {
         let mut plan = self.plan.clone();
         let has_totals = self.is_batch && start_totals(&mut plan.root);
         let mut params = Params::from([(PLAN_PARAM.into(), plan.to_stored())]);
-        params.extend(self.grace.clone().map(|it| ("grace".into(), it)));
+        params.extend(self.holds.clone());
         params.insert(BATCH_PARAM.into(), self.is_batch.to_string());
         let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };
         let streams = partitions.iter().copied().chain(has_totals.then_some((EMPTY_ROW, 1)));

@@ -196,7 +196,7 @@ impl Session {
             "partitions" => self.spec.partitions = Some(count()?),
             "standbys" => self.standbys = Some(count()?),
             "take-over" => self.taken_over = value.split(',').map(|it| it.trim().into()).collect(),
-            "grace" | "marker-interval" => match humantime::parse_duration(&value) {
+            "grace" | "horizon" | "marker-interval" => match humantime::parse_duration(&value) {
                 Ok(_) => _ = self.spec.params.insert(name, value),
                 Err(_) => return refuse(span, format!("'{name}' takes a time such as '10m'")),
             },
@@ -207,7 +207,7 @@ impl Session {
             _ => {
                 return refuse(
                     span,
-                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'take-over', 'grace', 'marker-interval' and 'execution.runtime-mode'",
+                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'take-over', 'grace', 'horizon', 'marker-interval' and 'execution.runtime-mode'",
                 );
             }
         }
@@ -244,8 +244,8 @@ impl Session {
             return Ok(if is_explained {
                 explained(&plan)
             } else {
-                let grace = self.spec.params.get("grace").cloned();
-                let select = Select::new(plan, &result.columns, limit, grace, self.is_batch);
+                let select =
+                    Select::new(plan, &result.columns, limit, &self.spec.params, self.is_batch);
                 Action::Select(Box::new(select))
             });
         };

@@ -5,7 +5,7 @@ use sqlparser::ast::{self, OrderBySort, Spanned, WindowSpec, WindowType};
 use super::expr::{Binder, Call};
 use super::{Column, time_of};
 use crate::error::{Result, refuse};
-use crate::expr::{Comparison, Expr, Function};
+use crate::expr::{Comparison, Expr, Function, binds_as_format_21};
 use crate::plan::{Node, Operator, SortKey, TopN};
 use crate::value::Value;
 
@@ -78,6 +78,9 @@ impl<'a> RowNumber<'a> {
             .iter()
             .enumerate()
             .find_map(|(key, expr)| Some((key, time_of(expr, columns).filter(|_| can_close)?)));
+        let time_key = keys.iter().position(|expr| time_of(expr, columns).is_some());
+        let time_key =
+            time_key.filter(|_| is_first_to_arrive && !can_close && !binds_as_format_21());
         // A window's rows come out at its last millisecond.
         if window.is_none_or(|(_, (_, least, most))| least < most) {
             for (at, column) in columns.iter_mut().enumerate() {
@@ -99,6 +102,7 @@ impl<'a> RowNumber<'a> {
             has_numbers: true,
             closes,
             waits_for_log: false,
+            time_key,
         };
         let (key_count, width) = (keys.len(), input.width + sorted_by.len() + 1);
         Ok(input.append([sorted_by, keys].concat()).then(Operator::TopN(top), key_count, width))

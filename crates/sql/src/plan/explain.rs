@@ -36,6 +36,7 @@ impl Plan {
             Operator::Join(_) => Some(
                 "a join keeps every row of both sides, unless it is an inner join that bounds their times",
             ),
+            Operator::TopN(top) if top.deduplicated_time().is_some() => None,
             Operator::TopN(top) if top.closes.is_none() && node.keys > 0 => {
                 Some("ROW_NUMBER without a window keeps rows for every key")
             }
@@ -96,6 +97,9 @@ impl Node {
             Operator::Join(_) => (true, format!("join {both}")),
             Operator::TopN(top) if top.closes.is_some() => {
                 (true, format!("take the first {} of each key when its window closes", top.limit))
+            }
+            Operator::TopN(top) if top.deduplicated_time().is_some() => {
+                (true, "take the first of each key, and remember the key for the horizon".into())
             }
             Operator::TopN(top) => (true, format!("keep the first {} of each key", top.limit)),
         };

@@ -14,6 +14,7 @@ mod ties;
 mod upsert;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::format::FieldSince;
 
 pub use partitions::most_written_partitions;
 pub use stored::keeps_former_results;
@@ -128,6 +129,16 @@ pub(crate) struct TopN {
     /// Only the second version of plans does.
     #[serde(skip)]
     pub waits_for_log: bool,
+    /// The part of the key that is its rows' event time, if it gives the first rows by `PROCTIME()`.
+    #[serde(with = "FieldSince::<22>")]
+    pub time_key: Option<usize>,
+}
+
+impl TopN {
+    /// If it only deduplicates by a key that has a time, that part of the key. It then forgets keys after the horizon.
+    pub fn deduplicated_time(&self) -> Option<usize> {
+        self.time_key.filter(|_| self.limit == 1 && self.waits_for_log)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -149,6 +149,12 @@ fn decode(text: &str) -> Option<Plan> {
     Some(plan)
 }
 
+impl StoredPlan {
+    pub fn version(&self) -> Option<Version> {
+        Version::of(&self.text)
+    }
+}
+
 impl fmt::Display for StoredPlan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.text)

@@ -7,6 +7,7 @@ mod accumulator;
 mod aggregate;
 mod arrival;
 mod calculation;
+mod deduplication;
 mod first_logged;
 mod flow;
 mod hidden_rows;
@@ -37,7 +38,7 @@ use self::flow::{ChangeMode, Flow};
 use self::input::{Input, KeySplitter};
 use self::rejects::Rejects;
 use self::scan::Scans;
-use crate::plan::{Node, Operator, Plan, StoredPlan, UpsertKey};
+use crate::plan::{Node, Operator, Plan, StoredPlan, UpsertKey, Version};
 
 /// The parameter that has a job's plan.
 pub const PLAN_PARAM: &str = "plan";
@@ -46,6 +47,7 @@ pub const QUERY_PARAM: &str = "sql";
 /// The output of a query that runs in the client.
 pub(crate) const LOCAL_OUTPUT: &str = "select.rows";
 const DEFAULT_GRACE: Duration = Duration::from_secs(3600);
+const DEFAULT_HORIZON: Duration = Duration::from_secs(24 * 3600);
 
 /// The kind of job that `INSERT INTO` starts.
 pub const SQL: Definition = Definition::new("sql", |job| {
@@ -67,7 +69,8 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
 });
 
 fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
-    let mut plan = job.param(PLAN_PARAM, StoredPlan::default()).plan?;
+    let stored = job.param(PLAN_PARAM, StoredPlan::default());
+    let (version, mut plan) = (stored.version(), stored.plan?);
     if plan.upserts_records() || plan.rekeys_in_order {
         plan.root.append_arrival(&mut 0);
     }
@@ -77,6 +80,12 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     let grace = job.duration("grace", DEFAULT_GRACE);
     job.grace(grace);
     job.adjustable("grace");
+    // The workers that may run an earlier plan do not know this parameter.
+    if version >= Some(Version::Third) {
+        let horizon = job.duration("horizon", DEFAULT_HORIZON.max(grace));
+        job.horizon(horizon);
+        job.adjustable("horizon");
+    }
     job.param(QUERY_PARAM, String::new());
     job.adjustable(QUERY_PARAM);
     let rejects = Rejects(plan.rejects.clone());
@@ -164,6 +173,11 @@ impl Builder {
                     (widths, retracts),
                     &self.scans.next_name(),
                 ))
+            }
+            Operator::TopN(top) if let Some(time_key) = top.deduplicated_time() => {
+                let (rows, name) = (input(0).keyed_rows(keys), self.scans.next_name());
+                let judged = deduplication::run(rows, time_key, width, &name);
+                return Flow::Rows(self.rejects.divert(judged));
             }
             Operator::TopN(top) if top.waits_for_log => {
                 return first_logged::run(

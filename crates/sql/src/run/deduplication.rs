@@ -1,0 +1,83 @@
+//! The first row in the log of each key that includes an event time. Keys are remembered only for the job's horizon.
+//!
+//! A row's own time is when it was logged, and it waits until the watermark has passed that.
+
+use tagline_stream::{Either, Novelty, Once, Out, Process, Stream, Table, Time, Timers};
+
+use super::input::KeyedRows;
+use super::rejects::Rejected;
+use crate::value::{GroupKey, PackedRow, Row, Value};
+
+const TOO_OLD: &str = "the row may be a duplicate, since its time is older than the job's horizon";
+
+type Judged = Either<Row, Rejected>;
+
+/// Its own rows have `width` columns, of which the last is their number.
+pub(super) fn run(rows: KeyedRows, time_key: usize, width: usize, name: &str) -> Stream<Judged> {
+    let judged = rows.ahead().process(|state| {
+        state.divide_by_key();
+        Deduplication {
+            time_key,
+            width,
+            seen: state.once(name).on_demand(),
+            waiting: state.table(&format!("{name} waiting")),
+            timers: state.timers(&format!("{name} waits")),
+        }
+    });
+    judged.unordered()
+}
+
+struct Deduplication {
+    time_key: usize,
+    width: usize,
+    seen: Once<GroupKey>,
+    /// The earliest row of each key that has not given one yet.
+    waiting: Table<GroupKey, (Time, PackedRow)>,
+    timers: Timers<GroupKey>,
+}
+
+impl Deduplication {
+    fn wait(&mut self, key: &GroupKey, row: PackedRow, logged: Time) {
+        self.waiting.insert(key, (logged, row));
+        self.timers.set(key, logged + 1);
+    }
+}
+
+impl Process for Deduplication {
+    type Key = GroupKey;
+    type In = (GroupKey, PackedRow);
+    type Out = Judged;
+
+    fn prefetch(&mut self, key: &GroupKey, _: &Self::In) {
+        self.seen.prefetch(key);
+    }
+
+    fn on_event(&mut self, key: &GroupKey, (_, row): Self::In, out: &mut Out<'_, Judged>) {
+        let (logged, Value::Integer(time)) = (out.time(), key.0.get(self.time_key)) else {
+            unreachable!("a row's time is never null")
+        };
+        if let Some(first) = self.waiting.get(key).map(|it| it.0) {
+            if logged < first {
+                self.wait(key, row, logged);
+            }
+            return;
+        }
+        match self.seen.check(key, time) {
+            Novelty::New => {
+                self.seen.insert(key, time, logged);
+                self.wait(key, row, logged);
+            }
+            Novelty::Seen => {}
+            Novelty::TooOld => {
+                out.emit(Either::Right(Rejected::new(TOO_OLD.into(), &row.unpack(self.width))));
+            }
+        }
+    }
+
+    fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Judged>) {
+        let Some(mut row) = self.waiting.get(key).map(|it| it.1.unpack(self.width)) else { return };
+        self.waiting.remove(key);
+        row.push(Value::Integer(1));
+        out.emit(Either::Left(row));
+    }
+}
