@@ -49,14 +49,22 @@ Photon retries unjoined clicks, and guards its output with a registry of ids. Ub
 - **The cap on a charge is the time of the charge,** and not the time at which its impression was logged. Keeping that would add a byte to every impression. It matters only to an impression that is later than the horizon.
 - **A second store on demand slowed takeovers.** Charges grow slowly, so their index was sealed only every 2 MiB of changelog, and a successor replayed that much.
   The audit's test moved 5.1 MB for 9.2 MB of state, against 2.1 MB before. Such a store now seals as often as the largest, and a duplicate click fetches no charge. Eight runs then moved 2.3 to 3.2 MB.
+- **SQL uses the same store** to deduplicate by a key and its time. After a shuffle a rescale must merge floors, so a new task takes its parents' greatest, and all their offers.
+  Only the first row by `PROCTIME()` does so. `ORDER BY ts` is a result that changes, and its table keeps every key anyway.
 
 ## What it costs
 
-Instructions were counted with callgrind on `event_cost billing 100 2 SECONDS`, which has 60 s of attribution and 10 s of grace. The digest of the output did not change.
+Instructions were counted with valgrind on `event_cost billing 100`, which has 60 s of attribution and 10 s of grace. Version 2 takes 3,800 for an event. The digest of the output did not change.
+The aim was a rise of at most 5%. **Short runs meet it, and long ones do not.**
 
-| Seconds | Instructions for an event, before and after | Bytes of markers for an event |
+| Seconds | Further instructions for an event | Bytes of markers for an event, before and after |
 | --- | --- | --- |
-| 60 | 3,792 and 3,873 (+2.1%) | 20.0 and 20.7 |
+| 60 | 81 (2.1%) | 20.6 and 21.2 |
+| 600, at first | about 340 (9%) | 22.2 and 23.7 |
+| 600, with one lookup for each entry that is written again | about 210 (5.5%) | the same |
+
+The growth comes from writing old charges again, as the next paragraph explains. At first that looked each key up three times and searched its block.
+By calculation, a day at the default parameters rewrites each charge about six times, and each rewrite also reads a page of the cold index from the cache. That was not measured.
 
 The figures for a day at 2,000,000 events/s are calculated. There are 3.5 billion charges, which take 10 GB of memory and 55 GB as live state, beside 49 GB of impressions.
 They share the impressions' changelog, which is trimmed only from its start. So old charges are written again whenever it has grown to four times the live state, and it takes up to 420 GB on each replica where it took 120 GB.
@@ -66,3 +74,4 @@ A week in this store is therefore too dear. A model of immutable segments by eve
 
 `crates/billing/tests/model/rounds.rs` sends stalled, resent and wrongly dated events with three partitioners. It crashes tasks after any marker, rescales and repartitions the job, upgrades it from version 2, and tells it that disks are short of room.
 It compares each round's rows with a model that knows only sets. `remembering.rs` has the exact limits, and the older model of the contract now demands that no impression is refused within the horizon.
+Eight faults were planted one by one, such as a floor or a charge that a move leaves behind, and a test caught each. A ninth, in the search of waiting clicks, was missed and got a test of its own.
