@@ -7,7 +7,7 @@ Up to 0.5.0, each node guessed from a producer's requests whether it had such a 
 with a grace of 5 s and slow syncs, 249 of 500 clicks were charged. The guesses could also stop age for a producer that kept up.
 
 **The decision.** A backlog shows in the log itself, as events with old times. So an aged timer's grace starts again at each event whose time is before the timer's, for up to the job's `horizon`.
-The guesses are deleted. Age still stops for what a node knows of itself: a refusal, a request that is unanswered for a second, or one that it leaves unread.
+The guesses were then deleted, and [had to be put back](#why-the-guesses-stay).
 
 ## How it works
 
@@ -22,7 +22,6 @@ The guesses are deleted. Age still stops for what a node knows of itself: a refu
 ## The rolling upgrade
 
 The steps are in an annex, and 0.5.0 passes over an annex that it does not know. Held timers are in the store of backdated ones, which 0.5.0 reads and fires by its own rule. So nothing waits for format 22.
-Workers have the new rule and nodes had the old guesses. If workers are restarted first, one of the two always applies. In the other order, age runs on between the two restarts, which matters only if that takes about a grace.
 
 ## Options that lost
 
@@ -38,7 +37,7 @@ Workers have the new rule and nodes had the old guesses. If workers are restarte
 
 ## Results
 
-One run each, on a busy machine, with a grace of 5 s and syncs that were 300 ms slower.
+One run each, with the guesses deleted, on a busy machine, with a grace of 5 s and syncs that were 300 ms slower.
 
 | Case | Longest wait of an impression | Charged | Times that a node stopped age |
 | --- | --- | --- | --- |
@@ -51,10 +50,23 @@ One run each, on a busy machine, with a grace of 5 s and syncs that were 300 ms 
 
 A prototype inside billing, of 77 lines with the memory of charges, first showed that the guesses could go. With it, a row took 39 s instead of 16 while impressions kept coming 20 s late.
 
+## Why the guesses stay
+
+Without them, age stopped only for a refusal, a request that was unanswered for a second, or one that was left unread. Every case above held, but all have an attribution of 60 s, which hid two losses.
+A test with an attribution of 2 s, a grace of 5 s and a producer that fell 34 s behind showed them. Release 0.5.0 charged all 700 clicks in both.
+
+| Backlog | Charged | Cause |
+| --- | --- | --- |
+| Impressions, in billing's version 2 | 94 of 700 | The clicks waited. But age ran on, punctual impressions were dropped, and the floor came to refuse the backlog. |
+| Clicks, in version 3 | 138 of 700 | Their impressions were dropped. |
+
+Holding the floor behind the least recent time of both streams should cure both, and was not built. Stale clicks are routine, and a steady trickle of them would keep every impression for the horizon, which is twenty times the state at the defaults.
+The guesses can go once version 2 is gone and an archive holds impressions for a day.
+
 ## What it costs, and what remains
 
 - A producer whose clock is stuck delays rows, and keeps an interval join's state, for up to the horizon. At first all held timers were in memory, at 280 bytes each: with one stale impression in each grace, two million unmatched clicks
   took a worker from 122 to 624 MiB. Now a partition holds 4,096 there, and the rest stay in their queues. A timer that is free can then wait behind one that is not. Timers that wait for a silent partition are still in memory.
 - Saved steps outlived an upgrade that shortened the grace. Births that a day's grace had rounded up delayed rows by 84 s, and with a grace of zero billing set a timer again for ever. A new instance now fits the steps to its grace.
-- A backlog of *clicks* beyond `attribution + grace` is no longer covered unless a node holds its requests. The same goes for an `Expiring` map in a process without aged timers. Such clicks' rows have the cause `expired`.
+- A backlog of *clicks* beyond `attribution + grace` is covered only if a node sees it. So is one of impressions that is as long, in version 2. The same goes for an `Expiring` map in a process without aged timers. Such clicks' rows have the cause `expired`.
 - A click whose row waits behind another's can be held again by an older impression. If over 256 rows of one id are being written at that moment, it depends on timing which of them are. Each click still has one outcome.

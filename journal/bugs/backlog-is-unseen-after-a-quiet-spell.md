@@ -18,4 +18,4 @@
 
 On 2027-01-09, `idempotent-impressions-wait-past-the-grace` left 52 of 500 clicks unbilled in CI, after it had held twice with this rule. That has [its own page](idempotent-impressions-wait-past-the-grace.md).
 
-**Later.** After 0.5.0 the guesses at a producer's backlog were deleted, with their tests. A job now [waits while older events arrive](../waiting-on-evidence.md), which also covers what they missed.
+**Later.** Since 0.5.0 a click also [waits while older impressions arrive](../waiting-on-evidence.md), which covers the backlogs of impressions that this rule misses.

@@ -27,4 +27,4 @@ and `a_backlog_that_is_steady_or_grows_slowly_is_not_forgiven_while_batches_are_
 - Timestamps never move, and the producer's rate on this connection has not fallen since answers were quick.
 - A backlog is steady or grows by less than 3 s a minute, and its batches have single records or uneven sizes.
 
-**Later.** After 0.5.0 the guesses at a producer's backlog were deleted, with their tests. A job now [waits while older events arrive](../waiting-on-evidence.md), which also covers what they missed.
+**Later.** Since 0.5.0 a click also [waits while older impressions arrive](../waiting-on-evidence.md), which covers the backlogs of impressions that this rule misses.

@@ -22,4 +22,4 @@ So state grows at the rate of the input meanwhile.
 
 **Limit.** A node can only infer a backlog inside a producer, and [misses some](idempotent-impressions-wait-past-the-grace.md). `grace` must cover those.
 
-**Later.** After 0.5.0 the guesses at a producer's backlog were deleted, with their tests. A job now [waits while older events arrive](../waiting-on-evidence.md), which also covers what they missed.
+**Later.** Since 0.5.0 a click also [waits while older impressions arrive](../waiting-on-evidence.md), which covers the backlogs of impressions that this rule misses.

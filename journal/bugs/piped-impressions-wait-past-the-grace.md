@@ -17,4 +17,4 @@ Whoever may write a job's input can stop its age.
 **What remains.** A read of under 32 KiB counts as having emptied the input. So a backlog behind a pipe that is smaller than Linux's usual 64 KiB can be missed, unless commits take over a second.
 That is `known_issue_a_small_pipe_that_stays_full_is_a_backlog`.
 
-**Later.** After 0.5.0 the guesses at a producer's backlog were deleted, with their tests. A job now [waits while older events arrive](../waiting-on-evidence.md), which also covers what they missed.
+**Later.** Since 0.5.0 a click also [waits while older impressions arrive](../waiting-on-evidence.md), which covers the backlogs of impressions that this rule misses.

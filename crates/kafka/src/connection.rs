@@ -109,18 +109,18 @@ async fn take_turn(
 }
 
 /// Stops the age of the jobs whose input the connection keeps waiting. Gives the time to look again.
-fn note_held(
+fn note_backlog(
     caller: &ClientContext<'_>,
     broker: &Broker,
     open: usize,
     is_unread: bool,
 ) -> Option<Instant> {
-    let mut held = caller.held.lock();
-    let waiting = held.update(Instant::now(), open, is_unread);
+    let mut backlog = caller.backlog.lock();
+    let waiting = backlog.update(Instant::now(), open, is_unread);
     if !waiting.is_empty() {
         broker.pause_age(&waiting);
     }
-    held.due()
+    backlog.due()
 }
 
 pub async fn serve(
@@ -138,7 +138,7 @@ pub async fn serve(
     let mut held_bytes = 0;
     let mut idle_check = interval_at(Instant::now() + IDLE, IDLE);
     let (mut was_active, mut pace, mut next_answer) = (false, Pace::default(), None);
-    let mut held_check = std::pin::pin!(sleep_until(Instant::now()));
+    let mut backlog_check = std::pin::pin!(sleep_until(Instant::now()));
     loop {
         // A request that could not start is not read on, so it never waits with a reservation.
         let is_backed_up = loop {
@@ -170,9 +170,9 @@ pub async fn serve(
             was_active = true;
         };
         let open = if only_produces { in_flight.len() } else { 0 };
-        let due = note_held(caller, broker, open, is_backed_up && only_produces);
-        if let Some(due) = due.filter(|&due| due != held_check.deadline()) {
-            held_check.as_mut().reset(due);
+        let due = note_backlog(caller, broker, open, is_backed_up && only_produces);
+        if let Some(due) = due.filter(|&due| due != backlog_check.deadline()) {
+            backlog_check.as_mut().reset(due);
         }
         tokio::select! {
             biased;
@@ -193,7 +193,7 @@ pub async fn serve(
                 }
                 if only_produces {
                     share.set_producing(in_flight.len(), bytes_in_flight);
-                    note_held(caller, broker, in_flight.len(), is_backed_up);
+                    note_backlog(caller, broker, in_flight.len(), is_backed_up);
                 } else {
                     held_bytes = caller.session_bytes();
                 }
@@ -212,7 +212,7 @@ pub async fn serve(
             is_open = inbox.fill(&mut stream), if !is_backed_up => if !is_open? {
                 return Err(CloseReason::Closed);
             },
-            () = &mut held_check, if due.is_some() => {}
+            () = &mut backlog_check, if due.is_some() => {}
             _ = idle_check.tick() => if !std::mem::take(&mut was_active) && in_flight.is_empty() {
                 return Err(CloseReason::Idle);
             },

@@ -42,8 +42,10 @@ pub enum Request {
     /// Comes just before this call. If that succeeds, its answer may wait for the connection's next
     /// response, or for the next tick.
     DeferAnswer(RequestId),
-    /// Says that the node's broker holds producers' requests back. For a few seconds, the node answers the
-    /// [ticks](crate::Tick) of these spaces as if it refused them. From a user who has logged in, it does nothing.
+    /// Says that producers are kept waiting in front of the log. For a few seconds, the node answers the
+    /// [ticks](crate::Tick) of these spaces as if it refused them. The node's own process does not encode it,
+    /// and so can send it in any format. From a user who has logged in, only the last space counts. It must be
+    /// a stream's, and the node finds that stream's jobs.
     #[serde(with = "VariantSince::<21>")]
     PauseAge(Vec<u32>),
 }

@@ -59,8 +59,7 @@ impl Authorizer {
             Request::Inquire(id, NodeQuery::Owner(question)) => {
                 return self.question(*id, question);
             }
-            // Only the node's own broker can say that. It gets no answer.
-            Request::PauseAge(_) => return Authorization::Passed(Request::PauseAge(Vec::new())),
+            Request::PauseAge(spaces) => return Authorization::Passed(self.pause_age(spaces)),
             Request::Nudge(id, stamp) => {
                 return Authorization::Passed(Request::Nudge(*id, self.horizon().min(*stamp)));
             }
@@ -76,6 +75,16 @@ impl Authorizer {
             || Authorization::Passed(with_true_times(request)),
             Authorization::Answered,
         )
+    }
+
+    /// A user can stop the age only of the jobs that wait for a stream which the user may write.
+    fn pause_age(&self, spaces: &[u32]) -> Request {
+        let catalog = self.catalog.borrow();
+        // Only the last is looked up, since this runs on the log's thread.
+        let stream = spaces.last().and_then(|&it| catalog.stream_in(it));
+        let own =
+            stream.filter(|it| it.owner.is_none() && self.account.may(Right::Write, &it.name));
+        Request::PauseAge(own.map(|it| catalog.clocks_awaiting(&[it.space])).unwrap_or_default())
     }
 
     /// Whether it may be about a stream that was created a moment ago, and so should be retried.

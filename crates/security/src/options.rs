@@ -56,6 +56,11 @@ impl ClusterArg {
         Ok(Contact::new(&self.cluster, self.credentials()?).expecting(self.cluster_id))
     }
 
+    /// Whether it logs in as a user.
+    pub fn has_user(&self) -> bool {
+        self.user.is_some()
+    }
+
     /// Whether it speaks TLS.
     pub fn is_secured(&self) -> bool {
         self.tls.is_some()

@@ -63,7 +63,7 @@ use tokio::sync::{Notify, OnceCell, oneshot};
 use crate::Broker;
 use crate::compat::Library;
 use crate::error::CloseReason;
-use crate::held_requests::HeldRequests;
+use crate::producer_backlog::ProducerBacklog;
 use crate::rope::Rope;
 
 pub use self::leader_hints::watch_leads;
@@ -99,7 +99,7 @@ pub struct ClientContext<'a> {
     most_urgent: AtomicU8,
     /// Whether it has produced to a job's input.
     feeds_job: AtomicBool,
-    pub(crate) held: Mutex<HeldRequests>,
+    pub(crate) backlog: Mutex<ProducerBacklog>,
     /// The last codec that it has used on each stream, by the stream's space.
     codecs: Mutex<FxHashMap<u32, tagline_batch::Compression>>,
     /// Each of its produce requests holds a clone until it is answered.
@@ -152,7 +152,11 @@ impl<'a> ClientContext<'a> {
             moves_records,
             most_urgent: u8::MAX.into(),
             feeds_job,
-            held: HeldRequests::new(tokio::time::Instant::now()).into(),
+            backlog: ProducerBacklog::new(
+                tokio::time::Instant::now(),
+                std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64),
+            )
+            .into(),
             codecs: Mutex::default(),
             producing,
             misrouted,

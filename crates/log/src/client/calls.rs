@@ -108,6 +108,15 @@ impl Session {
         call
     }
 
+    /// Sends a [`Request::PauseAge`] to every node, since leaders change and partitions move.
+    pub fn pause_age(&mut self, spaces: &[u32]) {
+        for node in Vec::from_iter(self.topology().nodes.keys().copied()) {
+            if self.router.is_usable(node) {
+                self.router.send(node, Request::PauseAge(spaces.to_vec()));
+            }
+        }
+    }
+
     /// Stops retrying a call. It may still take effect.
     pub fn cancel(&mut self, call: CallId) {
         self.calls.remove(&call);

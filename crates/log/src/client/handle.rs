@@ -122,6 +122,11 @@ impl Client {
         }
     }
 
+    /// See [`Session::pause_age`].
+    pub fn pause_age(&self, spaces: Vec<u32>) {
+        self.run(move |task| task.session.pause_age(&spaces));
+    }
+
     /// The state of `tags` on `shard`, in order.
     pub async fn describe(&self, shard: ShardId, tags: Vec<Tag>) -> Result<Vec<TagInfo>, Failure> {
         self.tags(shard, Query::Describe(tags)).await

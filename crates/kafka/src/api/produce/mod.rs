@@ -142,7 +142,8 @@ async fn submit(
         }
         let now = Instant::now();
         for batch in batches.iter().filter(|it| it.is_input) {
-            caller.held.lock().note_input(batch.tag.space());
+            let timestamp_ms = batch.plausible_ms.unwrap_or(batch.max_timestamp_ms);
+            caller.backlog.lock().note_batch(now, batch.tag, timestamp_ms, batch.count);
         }
         let is_mixed = caller.most_urgent.load(Relaxed) < priority as u8;
         let submission = Submission {
@@ -168,7 +169,7 @@ fn report(caller: &ClientContext<'_>, answers: &mut Answers, places: Places, fat
             Err(Failure::Refused(Refusal::Forbidden)) if answer.error_code != 0 => {}
             Err(failure) => {
                 if matches!(failure, Failure::Unknown | Failure::Refused(Refusal::Busy)) {
-                    caller.held.lock().note_refusal();
+                    caller.backlog.lock().note_refusal();
                 }
                 let ApiError(error, message) = errors::explain(failure);
                 answer.fail(error, message);

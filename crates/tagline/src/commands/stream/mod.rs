@@ -1,5 +1,6 @@
 //! `tagline stream`: streams for people with no Kafka tool at hand.
 
+mod backlog;
 pub(super) mod read;
 mod write;
 
@@ -126,7 +127,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Delete { name } => edit(&admin, Edit::DeleteStream(name)).await,
         Action::Write(it) => {
             let stream = known(&catalog, &it.name)?;
-            write::run(client, stream, catalog.is_input(stream), it).await
+            let (backlog, is_user) = (Default::default(), args.cluster.has_user());
+            let write = write::run(client, stream, catalog.is_input(stream), &backlog, it);
+            let report = backlog::report(&admin, &catalog, stream.space, is_user, &backlog);
+            tokio::select! { outcome = write => outcome, never = report => match never {} }
         }
         Action::Read(it) => output::until_closed(read::run(&admin, &catalog, it, args.json).await),
     }

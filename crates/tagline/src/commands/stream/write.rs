@@ -1,7 +1,8 @@
 //! `tagline stream write`: an idempotent producer, in a page.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
@@ -12,6 +13,8 @@ use tagline_log::{
 };
 use tagline_metadata::Stream;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, Stdin};
+
+use super::backlog::Backlog;
 
 /// How much is gathered before it is sent, unless the input pauses first.
 const ROUND_BYTES: usize = 256 << 10;
@@ -41,6 +44,7 @@ pub async fn run(
     client: &Client,
     stream: &Stream,
     is_input: bool,
+    backlog: &Cell<Backlog>,
     args: Args,
 ) -> anyhow::Result<()> {
     ensure!(
@@ -60,7 +64,7 @@ pub async fn run(
     if args.records.is_empty() {
         let mut input = BufReader::with_capacity(ROUND_BYTES, tokio::io::stdin());
         let mut line = Vec::new();
-        while read_line(&mut input, &mut line).await? {
+        while read_line(&mut input, &mut line, backlog).await? {
             // Files that were joined have a mark at the start of each.
             let text = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line);
             let record = text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text);
@@ -71,6 +75,7 @@ pub async fn run(
             }
         }
     }
+    backlog.update(|it| it.after_read(Instant::now(), Duration::ZERO, 0));
     for record in &args.records {
         producer.gather(client, stream, &args, record.as_bytes()).await?;
     }
@@ -78,9 +83,26 @@ pub async fn run(
 }
 
 /// Reads a line, or enough of it to show that it is too long. False at the end of the input.
-async fn read_line(input: &mut BufReader<Stdin>, line: &mut Vec<u8>) -> std::io::Result<bool> {
+async fn read_line(
+    input: &mut BufReader<Stdin>,
+    line: &mut Vec<u8>,
+    backlog: &Cell<Backlog>,
+) -> std::io::Result<bool> {
     let limit = BYTE_ORDER_MARK.len() + MAX_LINE_BYTES + b"\r\n".len();
-    Ok(input.take(limit as u64).read_until(b'\n', line).await? > 0)
+    while line.len() < limit && !line.ends_with(b"\n") {
+        if input.buffer().is_empty() {
+            let start = Instant::now();
+            backlog.update(|it| it.after_save(start));
+            let bytes = input.fill_buf().await?.len();
+            backlog.update(|it| it.after_read(Instant::now(), start.elapsed(), bytes));
+            if bytes == 0 {
+                break;
+            }
+        }
+        let buffered = input.buffer().len().min(limit - line.len());
+        input.take(buffered as u64).read_until(b'\n', line).await?;
+    }
+    Ok(!line.is_empty())
 }
 
 struct Producer {
