@@ -7,9 +7,21 @@ To understand the design from its root, start with [ordering.md](ordering.md).
 [bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has independent reviews of fixes and redesigns, all made by models.
 A review names tests as they were then. Some have since been renamed or replaced, and the bug's page has the present names.
 
-## Decisions since the last release
+## Decisions since release 0.5.0
 
-The last release is `be6f487`.
+| Page | Decision | What settled it |
+| --- | --- | --- |
+| [remembering-charges](remembering-charges.md) | Billing remembers each charge for a horizon, and refuses only what is older than a forgotten one. | A stalled producer has 100 of 100 clicks charged, where it had none. |
+| [waiting-on-evidence](waiting-on-evidence.md) | A click waits while older impressions still arrive. The nodes' signs of a backlog stay. | A shipper that was 23 s behind had 500 of 500 clicks charged instead of 249. Without the signs, a backlog of clicks had 138 of 700. |
+| [room-for-state](room-for-state.md) | A job that is short of room gives up only what it never promised, unless its user says otherwise. | Dropping promised state by default gave wrong bills. |
+| [chained-jobs](chained-jobs.md) | A job's markers carry its watermark to the jobs that read it. | After an outage, a chained job counted 485 of 1,000 rows. |
+| [converting-sinks-tables](converting-sinks-tables.md) | An old sink's keys are converted once, by reading its stream again. | Old tables kept getting shifted times. |
+| [sql-plans-of-earlier-releases](sql-plans-of-earlier-releases.md) | Old SQL plans get the corrected functions wherever no state depends on the former ones. | Converting their stored rows was not built. |
+| [sql-against-flink](sql-against-flink.md) | Generated expressions are compared with Flink's recorded answers. | Fixing differences one report at a time had left eleven more. |
+| [two-running-formats](two-running-formats.md) | A build opens every release's data, and runs beside only the one before it. | 29 branches kept the faults of format 20 alive. |
+| [ci-queue](ci-queue.md) | CI is one queue, and its seeds follow from the code. | It took 36 minutes, and one change of timing in seven failed it by chance. |
+
+## Decisions from 0.3.0 to 0.5.0
 
 ### Billing and the engine
 

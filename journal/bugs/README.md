@@ -33,11 +33,6 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The audit demanded records of a shard whose disks it kept full](audit-demands-records-of-full-disks.md)
 - [A backlog took events for punctual that idleness had made late](backlog-hides-late-events-after-idleness.md)
 - [The first rule for a backlog inside a producer was wrong in five ways](backlog-is-unseen-after-a-quiet-spell.md)
-- [The first drain of a lost rack never ended](first-drain-of-a-lost-rack-never-ends.md)
-- [After a restore, the first offset is below what `DeleteRecords` confirmed (open)](first-offset-goes-back-after-a-deletion-in-a-gap.md)
-- [A shard that cannot commit delays a fetch's other partitions (open)](hung-shard-delays-every-fetch.md)
-- [One odd half second made a node forget a producer's backlog](idempotent-impressions-wait-past-the-grace.md)
-- [Clicks aged while their impressions waited in front of `tagline stream write`](piped-impressions-wait-past-the-grace.md)
 - [A backlog never fitted a statement timeout](backlog-never-fits-a-statement-timeout.md)
 - [The backlogs of several shards, arriving together, filled a follower's disk, and trims could not commit](backlogs-of-many-shards-fill-a-follower.md)
 - [A backup gave an administrator password hashes](backup-gives-an-administrator-secrets.md)
@@ -61,6 +56,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [After a full restart, one shard without a leader put consumers out of their groups](checked-commits-hold-up-heartbeats.md)
 - [The simulator's checker of time did not allow for a jump of the monotonic clock just before an acceptance](checker-misses-a-jump-before-an-acceptance.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
+- [A click was once stored twice after a restore (not repeated)](click-stored-twice-after-a-restore.md)
 - [`clock accept` went by old readings](clock-accept-goes-by-old-readings.md)
 - [`clock accept` took a time that the operator had not been shown](clock-accept-takes-an-unseen-time.md)
 - [A clock step at an election lost charges](clock-step-at-an-election-loses-charges.md)
@@ -87,6 +83,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [What was left after data directories are copied back](copied-back-disks.md)
 - [A slice that changed while it was copied went unnoticed (partly fixed)](copied-slice-changes-unnoticed.md)
 - [What went wrong](copy-of-billing-holds-impressions-past-the-grace.md)
+- [A follower that caught up could take the room that it needed to free itself](copy-takes-a-followers-last-room.md)
 - [A replica never caught up if its shard's state took a while to cross the link](copy-waits-behind-its-own-snapshots.md)
 - [What went wrong](crash-while-state-moves-drops-charges-from-spend.md)
 - [A leader kept the lead although the only majority that it reached had a hung disk](cut-off-leader-beside-a-hung-disk.md)
@@ -121,6 +118,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A controller went on confirming edits behind a record that nobody could decode](edits-after-an-undecodable-record.md)
 - [An empty node was refused after a restore of five replicas](empty-node-is-refused-after-a-restore-of-five-replicas.md)
 - [An empty stream counted as written after a restore](empty-stream-counts-as-written-after-a-restore.md)
+- [A message outlived a simulated restore (a fault of the simulator)](envelope-outlives-a-simulated-restore.md)
 - [A producer whose batches are all equal is refused from its next epoch on](equal-batches-are-refused-after-a-new-epoch.md)
 - [Events that followed a watermark of `Time::MAX` were taken in an order that depended on timing](events-after-the-end-of-time.md)
 - [A consumer at an expired offset got no error while records that were given up followed the trim](expired-offset-before-a-loss-gives-no-error.md)
@@ -135,6 +133,8 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A field in another case beat the column's own](field-in-another-case-beats-the-columns-own.md)
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
 - [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
+- [The first drain of a lost rack never ended](first-drain-of-a-lost-rack-never-ends.md)
+- [After a restore, the first offset is below what `DeleteRecords` confirmed (open)](first-offset-goes-back-after-a-deletion-in-a-gap.md)
 - [The first row by PROCTIME() was a later one](first-row-by-proctime-is-a-later-one.md)
 - [A follower took entries whatever its room, far beyond its quota](follower-ignores-its-quota.md)
 - [`--force-join` outlasts the loss that it was given for](force-join-outlasts-its-loss.md)
@@ -173,7 +173,9 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [With an attribution of hundreds of millions of years, billing charged clicks that came before their impression](huge-attribution-charges-early-clicks.md)
 - [A leader whose disk hung kept its lead if another node was sick](hung-leader-beside-an-unvisited-node.md)
 - [A leader whose syncs hung led on beside a slow disk](hung-leader-stays-beside-a-slow-disk.md)
+- [A shard that cannot commit delays a fetch's other partitions (open)](hung-shard-delays-every-fetch.md)
 - [Fetches from a shard that hung held up the consumers of sound shards](hung-shard-holds-up-other-fetches.md)
+- [One odd half second made a node forget a producer's backlog](idempotent-impressions-wait-past-the-grace.md)
 - [Beside an idle timeout, a lookup read another table](idle-timeout-makes-lookups-read-another-table.md)
 - [An input that was added beside an ended partition held no window open](input-added-beside-an-ended-partition-holds-nothing-open.md)
 - [`log explain` and `job state --at` could call a retained position gone](inspection-overtaken-by-a-trim.md)
@@ -185,6 +187,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
 - [A job stopped again at losses that had been accepted](job-stops-again-after-accepted-losses.md)
 - [A new job stops for good at survivors that were given up](job-stops-for-good-at-given-up-survivors.md)
+- [A job without event time reorders its output for the next job](job-without-event-time-reorders-its-output.md)
 - [A join of format 20 could swap its sides](join-from-the-last-release-swaps-its-sides.md)
 - [A join of a hot key stalled after a takeover](join-of-a-hot-key-stalls-after-a-takeover.md)
 - [The key format json was ignored](json-key-format-is-ignored.md)
@@ -195,6 +198,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [On a backlog of large batches, tables stayed in memory whatever the worker's budget](large-batches-starve-eviction.md)
 - [A large row of a keyed table stopped its job for good](large-row-of-a-keyed-table-stops-its-job.md)
 - [The last reading of a chaos run could lose a race with retention](last-reading-races-retention.md)
+- [The last row by `PROCTIME()` was an earlier one](last-row-by-proctime-is-an-earlier-one.md)
 - [What went wrong](lasting-push-back-loses-clicks.md)
 - [A late request from a disk that had gone superseded the one in its place](late-enrolment-supersedes-a-living-disk.md)
 - [Late events were lost in a rollout](late-events-are-lost-in-a-rollout.md)
@@ -208,6 +212,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [`log read` passed over trimmed records in silence](log-read-skips-trimmed-records.md)
 - [A restarted node that had heard no peer said that its disk was full](lone-node-says-its-disk-is-full.md)
 - [One Produce, Fetch, CreateTopics or LeaveGroup could hold a node's Kafka thread](long-loops-freeze-the-kafka-door.md)
+- [A lookup denied a key that was written with spaces](lookup-denies-a-key-with-spaces.md)
 - [A lookup was stale after a rescale that its node had missed](lookup-is-stale-after-a-missed-rescale.md)
 - [A lookup of a table with JSON keys needs the whole object](lookup-of-a-json-key-needs-the-object.md)
 - [Lookups denied IP addresses and the empty key](lookups-deny-addresses-and-the-empty-key.md)
@@ -222,7 +227,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A worker that ran through a restore committed charges for clicks that the restore had undone](marker-outlives-restore.md)
 - [A member could push a tag's offsets past 2^60, and then no replica loaded its checkpoint](member-pushes-offsets-too-far.md)
 - [Under lasting overload, a node's memory grew with the number of its producers](memory-under-lasting-overload.md)
-- [Impressions in small batches fell behind their clicks under slow syncs](merged-impressions-wait-past-the-grace.md)
+- [Impressions in small batches fall behind their clicks under slow syncs](merged-impressions-wait-past-the-grace.md)
 - [The metrics could show a stalled job as well, with no sign of doubt](metrics-hide-an-unconfirmed-lag.md)
 - [A migration called a sound join damaged](migrate-calls-a-sound-join-damaged.md)
 - [A migration multiplied producers by users](migrate-multiplies-producers-by-users.md)
@@ -233,6 +238,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A move deleted records of a stream that was below its limit](move-deletes-records-below-the-stream-limit.md)
 - [A move of state lost an impression whose fingerprint collided](move-loses-a-colliding-impression.md)
 - [A move that spanned a recovery was reported as done, but never arrived](move-that-spans-a-recovery-never-arrives.md)
+- [A moved task's changelog was trimmed late after a rescale](moved-changelog-is-not-trimmed-after-a-rescale.md)
 - [A moved partition forgot its first offset](moved-partition-forgets-its-first-offset.md)
 - [One user's seeks queued in a node's store without limit](native-calls-queue-without-limit.md)
 - [Searches that came faster than the disk answered them took all of a node's memory](native-queries-take-all-memory.md)
@@ -276,10 +282,12 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A panic after a shuffle did not name the input record.](panic-after-a-shuffle-names-no-record.md)
 - [Reads that failed for two seconds destroyed intact records](passing-read-errors-destroy-intact-records.md)
 - [A stranger could test guesses at a password offline](password-is-guessed-offline.md)
+- [Patterns and dates differed from Flink's, unlisted](patterns-and-dates-differ-from-flink-unlisted.md)
 - [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
 - [A payment waits too long beside a cut link](payment-waits-beside-a-cut-link.md)
+- [A replica took over 30 s to catch up during rescales](peers-refuse-a-copy-during-rescales.md)
+- [Clicks aged while their impressions waited in front of `tagline stream write`](piped-impressions-wait-past-the-grace.md)
 - [Behind a pooler, a busy sink missed that Postgres had lost commits](pooler-hides-lost-commits.md)
-- [A replica took over 30 s to catch up during rescales (partly fixed)](peers-refuse-a-copy-during-rescales.md)
 - [Behind PgBouncer, upserts kept a column's old type](pooler-keeps-a-columns-old-type.md)
 - [A librdkafka producer died when its topic was made again, or the cluster was restored](producer-dies-when-topic-is-made-again.md)
 - [A product of wide decimals rejected small amounts](product-of-wide-decimals-rejects-small-amounts.md)
@@ -289,6 +297,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The leader of a quiescent shard kept the lead although its disk alone was full](quiescent-leader-keeps-the-lead-on-a-full-disk.md)
 - [Events that waited for a quiet partition killed each worker in turn](quiet-partition-kills-each-worker.md)
 - [A quoted key from SQL deleted another row](quoted-key-from-sql-deletes-another-row.md)
+- [A quotient of a sum rejected small amounts](quotient-of-a-sum-rejects-small-amounts.md)
 - [A shard lost its majority with one rack, while a replica moved within that rack](rack-lost-while-a-replica-moves.md)
 - [A node with an old catalog trimmed records by a retention that had been raised](raised-retention-is-ignored.md)
 - [A reader stayed with a follower whose disk took 300 ms for every page](reader-stays-on-a-crawling-follower.md)
@@ -340,9 +349,11 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [After an undone disk had come back, replicas could stay "catching up" for good](replicas-stay-catching-up.md)
 - [One user could end a node with Kafka requests that held far more memory than they were counted for](requests-hold-more-than-is-counted.md)
 - [A rescale brought back removed entries whose fingerprints collided](rescale-brings-back-colliding-entries.md)
+- [A rescale charged clicks that had been judged too late](rescale-charges-clicks-judged-too-late.md)
 - [A rescale copied all waiting events in one commit](rescale-copies-waiting-events-at-once.md)
 - [A rescale loaded all young aged timers at once](rescale-loads-all-aged-timers.md)
 - [The rescale of a busy job never ended](rescale-of-a-busy-job-never-ends.md)
+- [A simulated rescale did not end in 30 s (a fault of the simulator)](rescale-waits-for-the-simulators-read-limit.md)
 - [An operator's reset of a group with kafka-python was reported as done, and was not](reset-by-kafka-python-is-undone.md)
 - [A follower that was restarted on a disk with no room never made room](restarted-full-node-stays-full.md)
 - [A restarted node acted on each old catalog as it replayed them](restarted-node-denies-a-topic.md)
@@ -371,13 +382,13 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Scrubbing checked the page cache, and not the disk](scrubbing-reads-the-page-cache.md)
 - [A dead replica that could not be replaced kept a second one from being rebuilt](second-dead-replica-is-never-rebuilt.md)
 - [A second newcomer hid a full spare](second-newcomer-hides-a-full-spare.md)
-- [A second restore soon after a move lowers leader epochs](second-restore-lowers-leader-epochs.md)
 - [A second call of `rejects` silenced the first](second-rejects-call-silences-the-first.md)
 - [What went wrong](second-repartition-charges-old-input-again.md)
+- [A second restore soon after a move lowers leader epochs](second-restore-lowers-leader-epochs.md)
 - [Every local account could read a secured node's records and password hashes](secured-folder-is-open-to-all.md)
 - [A seek to the beginning went to the end after a move](seek-jumps-to-the-end-after-a-move.md)
-- [A bare SELECT passed over given-up records in silence](select-passes-over-given-up-records.md)
 - [A seek to the beginning went to the end](seek-to-the-beginning-jumps-to-the-end.md)
+- [A bare SELECT passed over given-up records in silence](select-passes-over-given-up-records.md)
 - [A session outstayed the watermark](session-outstays-the-watermark.md)
 - [A shard elects no leader while every round trip takes over three seconds (open)](shard-elects-no-leader-over-slow-links.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
@@ -393,6 +404,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A sink never left a frozen primary](sink-never-leaves-a-frozen-primary.md)
 - [A sink stopped for good at survivors that were given up](sink-stops-for-good-at-given-up-survivors.md)
 - [A sink that went back held no records](sink-that-went-back-holds-no-records.md)
+- [The sink trusted Postgres to complain](sink-trusts-postgres-to-complain.md)
 - [A sink's error could quote part of a JSON value](sinks-error-quotes-a-json-value.md)
 - [A sink's error showed a record's values to any user](sinks-error-shows-a-records-values.md)
 - [Two sinks swapped rows behind a pooler](sinks-swap-rows-behind-a-pooler.md)
@@ -445,6 +457,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The simulator's time checker missed that time had been set far back between two records](the-time-checker-missed-a-low-between-two-records.md)
 - [A task took ticks that came after records which it had missed](ticks-pass-a-gap-in-the-input.md)
 - [The simulator's check of logged time failed on runs that were right](time-check-fails-on-records-in-doubt.md)
+- [A time in microseconds made a backlog late](time-in-microseconds-makes-a-backlog-late.md)
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A long search by time gave a wrong offset, or froze the node's Kafka clients](time-search-stops-short.md)
 - [A tombstone missed a bytea key with backslashes](tombstone-misses-a-bytea-key-with-backslashes.md)
@@ -497,6 +510,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [`wait` ended before shards had five replicas](wait-ends-before-five-replicas.md)
 - [Sessions stayed open although every watermark had passed them](waiting-events-hold-back-another-stream.md)
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
+- [Wide decimals could not be divided](wide-decimals-cannot-be-divided.md)
 - [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
 - [Wide fetches killed a small node](wide-fetches-kill-a-small-node.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
