@@ -68,16 +68,19 @@ fn recorded_job() -> Rehearsal {
 
 #[test]
 fn its_entries_are_held_for_the_grace_from_the_upgrade_and_then_go() {
-    let mut job = recorded_job();
-    ["seen", "left", "right"].iter().for_each(|stream| job.send(stream, "", &(KEYS, 100_000)));
-    for (minutes, keys, is_held) in [(59, 0..KEYS / 2, true), (20, KEYS / 2..KEYS, false)] {
-        job.run();
-        job.pass_age(Duration::from_secs(60 * minutes));
-        job.run();
-        job.crash();
+    // The old events that show what is held would start the join's grace again, so each look has a job of its own.
+    for (waits, is_held) in [(&[59][..], true), (&[59, 20], false)] {
+        let mut job = recorded_job();
+        ["seen", "left", "right"].iter().for_each(|stream| job.send(stream, "", &(KEYS, 100_000)));
+        for minutes in waits {
+            job.run();
+            job.pass_age(Duration::from_secs(60 * minutes));
+            job.run();
+            job.crash();
+        }
         job.take_records("lasts");
         job.take_records("pairs");
-        for key in keys {
+        for key in 0..KEYS {
             ["seen", "right"].iter().for_each(|stream| job.send(stream, "", &(key, 500)));
             let old = is_held.then_some(Time::from(key));
             assert_eq!(job.take::<(u32, Option<Time>)>("lasts"), [(key, old)]);
