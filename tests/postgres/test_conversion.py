@@ -45,6 +45,17 @@ class ConversionTest(SinkFixture):
         self.expect([(10, 100, 10), (11, 110, 11), (13, 13, 13), (15, 15, 0)], HOURS.format("hours"))
         self.assertEqual(len(self.rejects()), 1)
 
+    def test_a_row_keeps_its_last_record_although_that_is_in_a_lower_partition(self) -> None:
+        self.prepare("moved", "at timestamp PRIMARY KEY, n int", "--partitions", "2")
+        self.begin_in_format(22, [("k", {"at": "2027-01-08T01:00Z", "n": 0})], "SELECT 1", "--key", "at")
+        rows = "(SELECT extract(hour FROM at)::int, n FROM moved) t"
+        for n, partition in enumerate("10"):
+            self.cluster.run("stream", "write", "moved", "-p", partition, json.dumps({"at": "2027-01-08T12:00+01:00", "n": n}))
+            self.expect([(1, 0), (11, n)], rows)
+        self.postgres.sql("UPDATE moved SET at = '2027-01-08 12:00' WHERE n = 1; UPDATE tagline_sink_rejected SET stamp = 21 WHERE target = 'moved'::regclass AND partition = -1")
+        self.send(("k", {"at": "2027-01-08T20:00+01:00", "n": 2}))
+        self.expect([(1, 0), (11, 1), (19, 2)], rows)
+
     def test_keys_that_lost_their_offsets_are_parted_and_joined(self) -> None:
         self.prepare("offsets", "at timestamp, shop text, n int, PRIMARY KEY (at, shop)")
         records = [("k", {"at": f"2027-01-08T{at}", "shop": "a", "n": n}) for n, at in enumerate(["10:00Z", "10:00-05:00", "12:00+01:00", "11:00Z"])]

@@ -148,6 +148,11 @@ impl Contents {
             let bytes = text_bytes(&it);
             self.bytes += bytes * usize::from(self.moves.insert(it));
         }
+        // Partitions are read one after the other, and a key changes its partition when the stream gains some.
+        let is_later = |it: &Row| it.partition != row.partition && it.stamp > row.stamp;
+        if self.last_records.get(&key).is_some_and(is_later) {
+            return;
+        }
         let key_bytes = text_bytes(&key);
         let size =
             |it: &Row| key_bytes + it.key.iter().chain(&it.value).map(Bytes::len).sum::<usize>();
