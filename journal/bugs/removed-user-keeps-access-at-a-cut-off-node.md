@@ -12,6 +12,8 @@ It waits a further moment, up to 250 ms in all, for the rest. Otherwise the edit
 **What cannot be fixed.** A node that is cut off sees just what it would if the control shard were down and nothing had changed. Logins, producers and consumers are promised to work then, so a lease on the catalog would break that promise.
 Such a node therefore still takes the old password, and shows its old lists of streams and jobs. It serves no records without their shard's majority, and that was so before.
 
+A review narrowed this argument. It holds only for a node that is cut off together with some shard's majority. A node that reaches no majority could refuse logins and lists without breaking a promise, and that has not been tried.
+
 **Test.** `a_removal_is_not_confirmed_while_the_majority_of_a_shard_has_not_heard_of_it`, in `crates/tagline/tests/security/revocations.rs`, and the test in `crates/controller/src/agent/revocations.rs`.
 The case `removed-user-keeps-access-at-a-cut-off-node` tries six ways to records at a single node that is cut off. It holds on the last release too.
 The login itself has the expected failure `known_issue_a_node_that_hears_of_no_removal_accepts_the_user`, in `crates/security/src/authenticator.rs`.
