@@ -25,7 +25,12 @@ type budget struct {
 // arm picks an advertiser, and a budget that it should reach within a second. The caller sends it.
 func (j *judge) arm(random *rand.Rand, now time.Duration) (advertiser int, amount int64, ok bool) {
 	for range 100 {
-		advertiser, _ = j.recipe.terms(random.Uint64())
+		id := random.Uint64()
+		if r := j.recipe; r.shapes != nil {
+			// Which advertiser is hot depends on the time, so this takes an impression of about now.
+			id = r.id(impressions, r.dueBefore(impressions, now)+int64(id%uint64(r.rate)))
+		}
+		advertiser, _ = j.recipe.terms(id)
 		a := &j.accounts[advertiser]
 		if a.armed == nil {
 			perSecond := float64(a.total) / max(now.Seconds(), 1)

@@ -26,7 +26,7 @@ type judge struct {
 	matchedPending int64
 	// From this click on, those with no impression may still be held at the end. The count is of the earlier ones.
 	heldFrom, unmatchedPending int64
-	accounts                   [advertisers]account
+	accounts                   []account
 	windows                    []window
 	// Whether heartbeats have begun to run ahead of the clock.
 	ending    bool
@@ -48,7 +48,7 @@ type account struct {
 
 func newJudge(o *options, r *recipe) *judge {
 	j := &judge{options: o, recipe: r, outcomes: make([]outcome, r.count[clicks]), windows: expectWindows(r),
-		chargeWaits: make([]histogram, o.seconds), problems: []string{}}
+		chargeWaits: make([]histogram, o.seconds), accounts: make([]account, r.advertisers), problems: []string{}}
 	j.heldFrom = r.count[clicks]
 	if o.settling() > longestSettling {
 		j.heldFrom = r.dueBefore(clicks, max(0, time.Duration(o.seconds)*time.Second-o.settling()))
@@ -65,7 +65,7 @@ func (o *options) settling() time.Duration { return o.grace + o.grace/20 + 30*ti
 func (j *judge) countPending(click, change int64) {
 	if _, expected := j.recipe.click(click); expected != noImpression {
 		j.matchedPending += change
-	} else if click < j.heldFrom {
+	} else if j.recipe.realBeside(click) < j.heldFrom {
 		j.unmatchedPending += change
 	}
 }
@@ -85,7 +85,7 @@ func (j *judge) read(topic string, key, value []byte, now time.Duration) {
 		problem = "no input was bad"
 	case topic == "unbilled":
 		problem = j.readUnbilled(key, &r, now)
-	case r.advertiser < 0 || len(key) == 0 || key[0] != 'a' || decimal(key[1:]) != int64(r.advertiser):
+	case r.advertiser < 0 || r.advertiser >= len(j.accounts) || len(key) == 0 || key[0] != 'a' || decimal(key[1:]) != int64(r.advertiser):
 		problem = "the advertiser is unknown, or is not the key"
 	case topic == "charges":
 		problem = j.readCharge(&r, now)
@@ -101,7 +101,7 @@ func (j *judge) read(topic string, key, value []byte, now time.Duration) {
 
 // answer records a click's outcome (rule 2). Whether it is the right one may depend on rows to come, so finish checks that.
 func (j *judge) answer(r *row, got outcome) (n int64, impression uint64, problem string) {
-	id, parsed := parseID(r.clickID)
+	id, parsed := j.recipe.parseID(r.clickID)
 	n, known := j.recipe.number(clicks, id)
 	if !parsed || !known {
 		return 0, 0, "no such click was sent"
@@ -112,7 +112,7 @@ func (j *judge) answer(r *row, got outcome) (n int64, impression uint64, problem
 	j.outcomes[n] = got
 	j.countPending(n, -1)
 	impression, _ = j.recipe.click(n)
-	if named, parsed := parseID(r.impressionID); !parsed || named != impression || r.ts != j.recipe.ts(clicks, n) {
+	if named, parsed := j.recipe.parseID(r.impressionID); !parsed || named != impression || r.ts != j.recipe.ts(clicks, n) {
 		return 0, 0, "the impression or the ts is not the click's"
 	}
 	return n, impression, ""
@@ -128,9 +128,9 @@ func (j *judge) readCharge(r *row, now time.Duration) string {
 	if problem != "" {
 		return problem
 	}
-	due := j.recipe.due(clicks, n)
+	due := j.recipe.chargeable(n, impression)
 	j.lastChargeDue = due
-	j.chargeWaits[due/time.Second].add(now - due)
+	j.chargeWaits[min(int(due/time.Second), len(j.chargeWaits)-1)].add(now - due)
 	advertiser, cpc := j.recipe.terms(impression)
 	j.windowOf(r.ts).expectCharge(advertiser, cpc)
 	j.noteCharge(a, due)
@@ -174,6 +174,13 @@ func (j *judge) balanced() bool {
 	return j.matchedPending == 0 && j.cutoffsOwed() == 0 && j.sumsAmiss() == 0
 }
 
+// overtook reports whether a duplicate was charged in place of the click that it repeats, and a redeploy allows that.
+func (j *judge) overtook(repeat int64) bool {
+	_, expected := j.recipe.click(repeat)
+	return repeat < j.recipe.firstBot && expected == duplicate && j.recipe.mayOvertake(repeat) &&
+		j.outcomes[repeat] == charged && j.outcomes[repeat-j.recipe.duplicateLag] == duplicate
+}
+
 // finish makes the checks that need all rows, and counts the clicks that lateness cost their charge (rule 6).
 // That is wrong for any click of which lateness has not been proved.
 func (j *judge) finish(provedLate map[int64]bool) (late int64) {
@@ -185,7 +192,8 @@ func (j *judge) finish(provedLate map[int64]bool) (late int64) {
 		}
 		switch {
 		case got == expected:
-		case got == unanswered && expected == noImpression && n >= j.heldFrom:
+		case expected == duplicate && j.overtook(n), expected == charged && j.overtook(n+j.recipe.duplicateLag):
+		case got == unanswered && expected == noImpression && j.recipe.realBeside(n) >= j.heldFrom:
 			j.stillHeld++
 		case got == noImpression && provedLate[n]:
 			late++

@@ -3,10 +3,12 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,10 +16,38 @@ import (
 
 type output struct{ topic, key, value string }
 
-// rightRun plays a job that sees only the events' JSON, and gives its rows and a judge that has read none of them.
-func rightRun() (*judge, []output) {
-	o := &options{rate: 2000, producers: 3, seconds: 20, lateness: 5 * time.Second, grace: 10 * time.Second,
+func standardLoad() *options {
+	return &options{rate: 2000, producers: 3, seconds: 20, lateness: 5 * time.Second, grace: 10 * time.Second,
 		skew: 2 * time.Second, seed: 7, startMs: 1_800_000_050_000}
+}
+
+// fleetLoad has every routine fault.
+func fleetLoad() *options {
+	o := standardLoad()
+	o.wide, o.shares, o.libraries = true, 1, []string{"one", "other"}
+	o.routineFaults = routineFaults{span{3 * time.Second, 12 * time.Second}, span{2 * time.Second, 8 * time.Second}, span{5 * time.Second, 15 * time.Second}}
+	return o
+}
+
+// readEvent gives the fields of an event that the job reads, with the cpc as its amount.
+func readEvent(value []byte) row {
+	var e struct {
+		Click      string `json:"click_id"`
+		Impression string `json:"impression_id"`
+		Advertiser string
+		Cpc, Ts    int64
+	}
+	if err := json.Unmarshal(value, &e); err != nil {
+		panic(fmt.Sprintf("%v: %s", err, value))
+	}
+	advertiser, _ := strconv.Atoi(strings.TrimPrefix(e.Advertiser, "a"))
+	return row{clickID: []byte(e.Click), impressionID: []byte(e.Impression), advertiser: advertiser, amount: e.Cpc, ts: e.Ts}
+}
+
+func rightRun() (*judge, []output) { return rightRunOf(standardLoad()) }
+
+// rightRunOf plays a job that sees only the events' JSON, and gives its rows and a judge that has read none of them.
+func rightRunOf(o *options) (*judge, []output) {
 	r := newRecipe(o)
 	j := newJudge(o, r)
 	type cell struct{ window, advertiser int64 }
@@ -39,7 +69,7 @@ func rightRun() (*judge, []output) {
 	for s := range streamCount {
 		for n := range r.count[s] {
 			_, value := r.appendEvent(nil, s, n, r.ts(s, n))
-			event := parseRow([]byte(strings.Replace(string(value), "cpc", "amount", 1)))
+			event := readEvent(value)
 			id := string(event.impressionID)
 			impression, isShown := shown[id]
 			switch unbilled := `{"click_id":"%s","impression_id":"%s","reason":"%s","ts":%d}`; {
@@ -73,9 +103,17 @@ func rightRun() (*judge, []output) {
 	return j, rows
 }
 
-// faultsAfter counts what the judge finds when the first row that has `text` is replaced.
+// faultsAfter counts what the judge finds when the first row that has `text` is replaced, in each load.
 func faultsAfter(t *testing.T, topic, text string, replace func(output) []output) int64 {
-	j, rows := rightRun()
+	standard, fleet := faultsIn(t, standardLoad(), topic, text, replace), faultsIn(t, fleetLoad(), topic, text, replace)
+	if (standard == 0) != (fleet == 0) {
+		t.Errorf("a row of %s gave %d faults in the standard load, and %d in the fleet's", topic, standard, fleet)
+	}
+	return standard
+}
+
+func faultsIn(t *testing.T, o *options, topic, text string, replace func(output) []output) int64 {
+	j, rows := rightRunOf(o)
 	at := slices.IndexFunc(rows, func(row output) bool { return row.topic == topic && strings.Contains(row.value, text) })
 	if at < 0 {
 		t.Fatalf("no row of %s has %q", topic, text)
@@ -96,6 +134,7 @@ func TestARightJobPasses(t *testing.T) {
 }
 
 func TestALostDoubledMiskeyedOrRejectedRowIsFound(t *testing.T) {
+	t.Parallel()
 	for name, mistake := range map[string]func(output) []output{
 		"lost":     func(output) []output { return nil },
 		"doubled":  func(row output) []output { return []output{row, row} },
@@ -111,6 +150,7 @@ func TestALostDoubledMiskeyedOrRejectedRowIsFound(t *testing.T) {
 }
 
 func TestAChangeToAnyFieldIsFound(t *testing.T) {
+	t.Parallel()
 	lastOfField := regexp.MustCompile(`[^"]"?[,}]`)
 	for _, kind := range kindsOfRow {
 		for field, fields := 0, 1; field < fields; field++ {

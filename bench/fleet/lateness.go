@@ -45,14 +45,14 @@ func (j *judge) newLateness(late *overdue) *lateness {
 
 // read takes a partition's next record.
 func (l *lateness) read(partition inputPartition, value []byte) {
-	event := parseRow(value)
+	event := l.recipe.parseEvent(value)
 	watermark := int64(math.MinInt64)
 	if greatest, isKnown := l.greatest[partition]; isKnown {
 		watermark = greatest - l.options.lateness.Milliseconds()
 	}
 	l.greatest[partition] = max(l.greatest[partition], event.ts)
 
-	if impression, isEvent := parseID(event.impressionID); isEvent && len(l.unproved[impression]) > 0 {
+	if impression, isEvent := l.recipe.parseID(event.impressionID); isEvent && len(l.unproved[impression]) > 0 {
 		shown, _ := l.recipe.number(impressions, impression)
 		expiry := l.recipe.ts(impressions, shown) + l.options.attribution.Milliseconds()
 		var rest []int64

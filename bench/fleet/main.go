@@ -1,4 +1,4 @@
-// Fleet sends the billing job its standard load as a fleet of servers would, through a real Kafka client, and checks
+// Fleet sends the billing job its standard load or the fleet's load, through real Kafka clients, and checks
 // every answer. It needs a job that has had no other input. See README.md.
 package main
 
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -35,17 +36,32 @@ type options struct {
 	timeline           bool
 	quickFailover      bool
 	apartFrom          int
+	// Whether this is the fleet's load, which alone has the options below.
+	wide      bool
+	libraries []string
+	relays    map[string]string
+	routineFaults
 }
 
 func (o *options) ownProducers() int64 { return (o.producers - o.share + o.shares - 1) / o.shares }
 
 func parseOptions() *options {
-	o := &options{shares: 1}
+	o := &options{shares: 1, relays: map[string]string{}}
+	load := flag.String("load", "standard", "standard, or fleet: wide events from mixed libraries")
+	libraries := flag.String("libraries", "java,librdkafka,java,librdkafka,java,franz-go", "the fleet's producers take these in turn")
+	flag.Func("relay", "`LIBRARY=COMMAND`: what runs the fleet's producers of a library other than franz-go: see clients/build", func(text string) error {
+		name, command, _ := strings.Cut(text, "=")
+		o.relays[name] = command
+		return nil
+	})
+	flag.Func("redeploy", "`FROM-TO`: in these seconds, replace each of the fleet's producers in turn", o.redeploy.parse)
+	flag.Func("backlog", "`FROM-TO`: one of the fleet's producers withholds these seconds' impressions and clicks, and then uploads them", o.backlog.parse)
+	flag.Func("bots", "`FROM-TO`: in these seconds, the fleet sends as many unmatched clicks again as there are real clicks", o.bots.parse)
 	flag.StringVar(&o.brokers, "brokers", "127.0.0.1:9092", "host:port, or several with commas between")
 	flag.StringVar(&o.sender, "sender", "", "a `command` that sends the events in place of franz-go: see clients/build")
 	flag.DurationVar(&o.encodeAhead, "encode-ahead", 0, "encode the batches up to this long before they are due, and send them without franz-go")
 	flag.Int64Var(&o.rate, "rate", 2_000_000, "events a second, in all")
-	flag.Int64Var(&o.producers, "producers", 6, "producers, each of which writes to every partition")
+	flag.Int64Var(&o.producers, "producers", 0, "producers, each of which writes to every partition (default: 6, or 500 for the fleet's load)")
 	flag.IntVar(&o.seconds, "seconds", 150, "length of the load, with its warm-up")
 	flag.IntVar(&o.warmup, "warmup", 10, "seconds at the start that are checked but not timed")
 	flag.DurationVar(&o.linger, "linger", 5*time.Millisecond, "the producers' linger")
@@ -74,6 +90,12 @@ func parseOptions() *options {
 		return err
 	})
 	flag.Parse()
+	o.wide, o.libraries = *load == "fleet", strings.Split(*libraries, ",")
+	if o.producers == 0 && o.wide {
+		o.producers = 500
+	} else if o.producers == 0 {
+		o.producers = 6
+	}
 
 	require := func(met bool, need string) {
 		if !met {
@@ -90,6 +112,16 @@ func parseOptions() *options {
 	require(o.sends || o.share == 0 && o.judges && o.startMs != 0, "--send=false is for the judge, and needs --start")
 	require(o.shares == 1 || o.startMs != 0, "--share needs --start")
 	require(0 <= o.spellFrom && o.spellFrom <= o.spellTo && o.spellTo <= o.seconds, "--spell must lie within --seconds")
+	require(o.wide || *load == "standard", "--load is standard or fleet")
+	require(o.wide || o.routineFaults == routineFaults{} && len(o.relays) == 0, "--redeploy, --backlog, --bots and --relay need --load fleet")
+	require(!o.wide || o.sender == "" && o.encodeAhead == 0 && !o.misplace && o.apartFrom == 0,
+		"--load fleet takes no --sender, --encode-ahead, --misplace or --apart-from")
+	for _, name := range o.libraries {
+		require(!o.wide || !o.sends || name == "franz-go" || o.relays[name] != "", "--libraries has "+name+", which needs --relay "+name+"=COMMAND")
+	}
+	require(max(o.redeploy.to, o.bots.to, o.uploadEnd()) <= time.Duration(o.seconds)*time.Second,
+		"--redeploy, --bots and --backlog must end within --seconds, the last with a nineteenth of its length to spare for the upload")
+	require(o.backlog.length() == 0 || o.backlog.length() < o.grace, "--backlog must be shorter than --grace, or the job may drop its matches")
 	if o.clickLinger >= 0 {
 		o.separateClicks = true
 	} else {
@@ -110,6 +142,8 @@ func main() {
 	t := &trial{options: o, recipe: newRecipe(o)}
 	if !o.sends {
 		t.fleet = noFleet{}
+	} else if o.wide {
+		t.fleet = newMixedFleet(o, t.recipe, &t.overdue, &t.steps, startLibrary)
 	} else if o.encodeAhead > 0 {
 		t.fleet = newEncodedFleet(o, t.recipe, &t.overdue)
 	} else if o.sender == "" {

@@ -17,8 +17,8 @@ type overdue struct {
 
 // note takes an event that was acknowledged `wait` after its ts, where that is over grace.
 func (d *overdue) note(o *options, r *recipe, s stream, value []byte, wait time.Duration) {
-	event := parseRow(value)
-	impression, _ := parseID(event.impressionID)
+	event := r.parseEvent(value)
+	impression, _ := r.parseID(event.impressionID)
 	shown, wasSent := r.number(impressions, impression)
 	if !wasSent {
 		return

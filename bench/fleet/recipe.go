@@ -1,4 +1,4 @@
-// The standard load, as a pure function of the seed and an event's number. Senders need no shared state, and the judge
+// The load, as a pure function of the seed and an event's number. Senders need no shared state, and the judge
 // works out the right answer to any click without remembering what was sent.
 
 package main
@@ -52,18 +52,31 @@ type recipe struct {
 	clickLags [len(clickDelaysMs)]int64
 	// A duplicate repeats the click this many before it. That one has the same producer, so their order is certain.
 	duplicateLag int64
+	producers    int64
+	advertisers  int
+	// The rest is for the fleet's load. The standard load has no shapes.
+	shapes *shapes
+	routineFaults
+	firstBot int64
 }
 
 func newRecipe(o *options) *recipe {
-	r := &recipe{start: time.UnixMilli(o.startMs), startMs: o.startMs, rate: o.rate, salt: mix(o.seed)}
+	r := &recipe{start: time.UnixMilli(o.startMs), startMs: o.startMs, rate: o.rate, salt: mix(o.seed),
+		producers: o.producers, advertisers: advertisers, routineFaults: o.routineFaults}
 	for s := range streamCount {
 		r.count[s] = r.dueBefore(s, time.Duration(o.seconds)*time.Second)
 	}
+	r.firstBot = r.count[clicks]
+	r.count[clicks] += r.botsBefore(r.bots.to)
 	for class, delay := range clickDelaysMs {
 		r.clickLags[class] = r.dueBefore(clicks, time.Duration(delay)*time.Millisecond)
 	}
 	r.duplicateLag = (r.dueBefore(clicks, 200*time.Millisecond)/o.producers + 1) * o.producers
 
+	if o.wide {
+		r.shapes, r.advertisers = drawShapes(o.seed), fleetAdvertisers
+		return r
+	}
 	var sums [advertisers]float64
 	sum := 0.0
 	for rank := range sums {
@@ -88,6 +101,9 @@ func mix(x uint64) uint64 {
 
 // due is when an event is to be sent, counted from the start.
 func (r *recipe) due(s stream, n int64) time.Duration {
+	if s == clicks {
+		n = r.realBeside(n)
+	}
 	return time.Duration(n*100_000_000/(r.rate*percentOfLoad[s])) * time.Microsecond
 }
 
@@ -109,7 +125,11 @@ func (r *recipe) number(s stream, id uint64) (int64, bool) {
 // terms gives the advertiser of a bid or an impression, and its price or cpc.
 func (r *recipe) terms(id uint64) (advertiser int, amount int64) {
 	draw := mix(id)
-	return int(r.zipf[draw>>(64-zipfTableBits)]), leastAmount + int64(uint32(draw)%amountRange)
+	amount = leastAmount + int64(uint32(draw)%amountRange)
+	if r.shapes != nil {
+		return r.fleetAdvertiser(id), amount
+	}
+	return int(r.zipf[draw>>(64-zipfTableBits)]), amount
 }
 
 // An outcome is what becomes of a click.
@@ -128,6 +148,7 @@ func (r *recipe) click(n int64) (impression uint64, expected outcome) {
 	draw := mix(r.id(clicks, n))
 	class := int64(draw >> 32 % 14)
 	switch roll := draw % 100; {
+	case r.isBot(n):
 	case roll == 0 && n >= r.duplicateLag:
 		if impression, expected := r.click(n - r.duplicateLag); expected == charged {
 			return impression, duplicate
@@ -150,12 +171,15 @@ func (r *recipe) clicksOn(shown int64) (all []int64) {
 }
 
 func (r *recipe) isClick(event *row, n int64) bool {
-	id, parsed := parseID(event.clickID)
+	id, parsed := r.parseID(event.clickID)
 	return parsed && id == r.id(clicks, n)
 }
 
 // appendEvent appends an event's JSON to an empty buffer. The key is a part of the value.
 func (r *recipe) appendEvent(value []byte, s stream, n, ts int64) (key, _ []byte) {
+	if r.shapes != nil {
+		return r.appendWideEvent(value, s, n, ts)
+	}
 	id := r.id(s, n)
 	if s == clicks {
 		impression, _ := r.click(n)

@@ -4,6 +4,7 @@ package main
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -37,6 +38,8 @@ type report struct {
 	waits
 	WorstSecondP99Ms float64  `json:"worst_second_p99_ms"`
 	WorstSecond      int      `json:"worst_second"`
+	WorstMinuteP99Ms float64  `json:"worst_minute_p99_ms"`
+	Minutes          []waits  `json:"minutes"`
 	Cutoffs          waits    `json:"cutoffs"`
 	WindowLagMs      float64  `json:"window_lag_ms"`
 	LateClicks       int64    `json:"late_clicks"`
@@ -72,6 +75,15 @@ func summarize(h *histogram) waits {
 	return waits{h.count, h.quantileMs(0.5), h.quantileMs(0.99), milliseconds(h.longest)}
 }
 
+// byMinute summarizes each 60 seconds, and then those that are left over.
+func byMinute(seconds []histogram) (minutes []waits, worstP99Ms float64) {
+	for minute := range slices.Chunk(seconds, 60) {
+		summary := summarize(merged(minute))
+		minutes, worstP99Ms = append(minutes, summary), max(worstP99Ms, summary.P99Ms)
+	}
+	return minutes, worstP99Ms
+}
+
 func (p progress) events() int64 { return p.acked[bids] + p.acked[impressions] + p.acked[clicks] }
 
 // wholeFleet scales a count by this machine's producers up to all of them.
@@ -95,7 +107,8 @@ func (t *trial) reportSending(samples []progress) sending {
 			s.Unacknowledged += (count - index + o.producers - 1) / o.producers
 		}
 	}
-	s.Held = s.Unacknowledged == 0 && float64(s.PerSecond) >= leastShareOfRate*float64(o.rate)
+	bots := t.recipe.botsBefore(t.length()) - t.recipe.botsBefore(time.Duration(o.warmup)*time.Second)
+	s.Held = s.Unacknowledged == 0 && float64(s.PerSecond) >= leastShareOfRate*float64(o.rate+bots/int64(o.seconds-o.warmup))
 	return s
 }
 
@@ -106,6 +119,7 @@ func (t *trial) report(samples []progress) report {
 		Cutoffs: summarize(&j.cutoffWaits), WindowLagMs: milliseconds(j.windowLag()), LateClicks: late,
 		UndecidedClicks: j.stillHeld, Right: j.wrong == 0, Wrong: j.wrong, Problems: j.problems}
 	r.Held = r.Held && late == 0 && j.windowLag() <= mostWindowLag
+	r.Minutes, r.WorstMinuteP99Ms = byMinute(j.chargeWaits[o.warmup:])
 	for at := range o.seconds {
 		p99 := j.chargeWaits[at].quantileMs(0.99)
 		if at >= o.warmup && p99 > r.WorstSecondP99Ms {

@@ -28,7 +28,7 @@ func parseRow(value []byte) row {
 		case "reason":
 			r.reason = within(text, '"', '"')
 		case "advertiser":
-			if rank, ok := bytes.CutPrefix(within(text, '"', '"'), []byte{'a'}); ok && decimal(rank) < advertisers {
+			if rank, ok := bytes.CutPrefix(within(text, '"', '"'), []byte{'a'}); ok {
 				r.advertiser = int(decimal(rank))
 			}
 		case "amount":

@@ -131,14 +131,18 @@ func (t *tally) addTo(sum *progress) {
 
 var spareRecords = sync.Pool{New: func() any { return &kgo.Record{Value: make([]byte, 0, 112)} }}
 
-func newProducer(o *options, r *recipe, late *overdue, steps *steps, kind role, index int64) *producer {
-	p := &producer{streams: kind.streams}
-	settings := []kgo.Opt{kgo.ProducerLinger(kind.linger), kgo.WithHooks(p),
+func connectProducer(o *options, linger time.Duration, t *tally) *kgo.Client {
+	settings := []kgo.Opt{kgo.ProducerLinger(linger), kgo.WithHooks(t),
 		kgo.MaxBufferedRecords(int(max(10_000, bufferedRecords/o.producers)))}
 	if o.misplace {
 		settings = append(settings, misplacing())
 	}
-	p.client = connect(o, settings...)
+	return connect(o, settings...)
+}
+
+func newProducer(o *options, r *recipe, late *overdue, steps *steps, kind role, index int64) *producer {
+	p := &producer{streams: kind.streams}
+	p.client = connectProducer(o, kind.linger, &p.tally)
 	for _, s := range kind.streams {
 		p.next[s] = index
 		// The client makes these calls one at a time.
@@ -161,9 +165,9 @@ func newProducer(o *options, r *recipe, late *overdue, steps *steps, kind role, 
 }
 
 // OnBrokerWrite counts the bytes of produce requests, with their headers and retries.
-func (p *producer) OnBrokerWrite(_ kgo.BrokerMetadata, key int16, written int, _, _ time.Duration, _ error) {
+func (t *tally) OnBrokerWrite(_ kgo.BrokerMetadata, key int16, written int, _, _ time.Duration, _ error) {
 	if key == kmsg.Produce.Int16() {
-		p.wireBytes.Add(int64(written))
+		t.wireBytes.Add(int64(written))
 	}
 }
 
@@ -194,20 +198,27 @@ func (f *franzFleet) run() {
 	senders.Wait()
 }
 
-func (f *franzFleet) send(group []*producer) {
-	end := time.Duration(f.options.seconds) * time.Second
-	time.Sleep(time.Until(f.recipe.start))
+// pace calls step at each tick of the load, with the time up to which events are to be sent.
+func pace(o *options, r *recipe, steps *steps, step func(elapsed time.Duration)) {
+	end := time.Duration(o.seconds) * time.Second
+	time.Sleep(time.Until(r.start))
 	// A sender that is behind catches up in short steps, so that its streams and producers stay level with each other.
 	for sent := time.Duration(0); sent < end; {
-		time.Sleep(time.Until(f.recipe.start.Add(sent + tick)))
-		if f.options.timeline {
-			f.steps.noteSent(sent, time.Since(f.recipe.start)-sent)
+		time.Sleep(time.Until(r.start.Add(sent + tick)))
+		if o.timeline {
+			steps.noteSent(sent, time.Since(r.start)-sent)
 		}
-		sent = min(time.Since(f.recipe.start), sent+4*tick, end)
-		for _, p := range group {
-			f.sendDue(p, sent)
-		}
+		sent = min(time.Since(r.start), sent+4*tick, end)
+		step(sent)
 	}
+}
+
+func (f *franzFleet) send(group []*producer) {
+	pace(f.options, f.recipe, f.steps, func(elapsed time.Duration) {
+		for _, p := range group {
+			f.sendDue(p, elapsed)
+		}
+	})
 	for _, p := range group {
 		if err := p.client.Flush(context.Background()); err != nil {
 			log.Fatal(err)

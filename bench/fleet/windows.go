@@ -14,7 +14,7 @@ type counts struct{ bids, impressions, clicks, spending int64 }
 type window struct {
 	startMs int64
 	// For each advertiser, what was sent less what the rows have reported.
-	owed [advertisers]counts
+	owed []counts
 	// When the heartbeats that close the window were due, and when its last row was read. Zero until then.
 	closed, lastRow time.Duration
 }
@@ -27,6 +27,7 @@ func expectWindows(r *recipe) []window {
 	for i := range windows {
 		w := &windows[i]
 		w.startMs = (first + int64(i)) * windowMs
+		w.owed = make([]counts, r.advertisers)
 		from := time.Duration(w.startMs-r.startMs) * time.Millisecond
 		each := func(s stream, count func(*counts)) {
 			end := min(r.dueBefore(s, from+time.Minute), r.count[s])
@@ -86,7 +87,7 @@ func (j *judge) noteHeartbeats(ts int64, now time.Duration) {
 
 func (j *judge) sumsAmiss() (amiss int) {
 	for i := range j.windows {
-		for _, owed := range &j.windows[i].owed {
+		for _, owed := range j.windows[i].owed {
 			if owed != (counts{}) {
 				amiss++
 			}
@@ -95,10 +96,12 @@ func (j *judge) sumsAmiss() (amiss int) {
 	return amiss
 }
 
-// windowLag is the longest time from a window's closing to one of its rows.
+// windowLag is the longest time from a window's closing to one of its rows. A backlog adds rows to closed windows, so those are left out.
 func (j *judge) windowLag() (longest time.Duration) {
 	for i := range j.windows {
-		longest = max(longest, j.windows[i].lastRow-j.windows[i].closed)
+		if w := &j.windows[i]; !j.recipe.isBacklogged(w.startMs) {
+			longest = max(longest, w.lastRow-w.closed)
+		}
 	}
 	return longest
 }

@@ -66,6 +66,10 @@ public final class Sender {
     }
 
     Producer open(int lingerMs, int streams, long index) {
+        return new Producer(connect(brokers, lingerMs, bytesSent), streams, new long[] {index, index, index});
+    }
+
+    static KafkaProducer<byte[], byte[]> connect(String brokers, int lingerMs, List<Metric> bytesSent) {
         // Idempotence and acks=all are the defaults. A full buffer blocks the sender for as long as it takes.
         Map<String, Object> settings = Map.of(
             "bootstrap.servers", brokers, "compression.type", "lz4", "linger.ms", lingerMs, "max.block.ms", Long.MAX_VALUE / 2_000_000);
@@ -73,7 +77,7 @@ public final class Sender {
         client.metrics().forEach((name, metric) -> {
             if (name.name().equals("outgoing-byte-total") && name.group().equals("producer-metrics")) bytesSent.add(metric);
         });
-        return new Producer(client, streams, new long[] {index, index, index});
+        return client;
     }
 
     long elapsedUs() {

@@ -1,28 +1,20 @@
 // Sends the fleet's load through librdkafka. ../recipe.go defines the events, and ../external.go the input and output.
 
 #define _GNU_SOURCE
-#include <inttypes.h>
-#include <librdkafka/rdkafka.h>
 #include <pthread.h>
-#include <stdatomic.h>
-#include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
-#include <sys/socket.h>
-#include <sys/syscall.h>
 #include <time.h>
-#include <unistd.h>
 
-enum { BIDS, IMPRESSIONS, CLICKS, STREAMS, NEVER_SENT = STREAMS };
+#include "connect.h"
+
 enum { ADVERTISERS = 9000, ZIPF_BITS = 20, CLASSES = 14, ID_LENGTH = 16, TICK_US = 500, BUFFERED_RECORDS = 2000000 };
-static const char *const TOPICS[] = {"bids", "impressions", "clicks"};
 static const int64_t PERCENT[] = {70, 28, 2};
 
 static char brokers[4096];
 static int64_t start_ms, seconds, rate, fleet_size, duplicate_lag, keyed_bids, click_lags[CLASSES];
 static uint64_t salt;
 static uint16_t zipf[1 << ZIPF_BITS];
-static _Atomic int64_t wire_bytes, running;
+static _Atomic int64_t running;
 
 struct producer {
     rd_kafka_t *client;
@@ -37,18 +29,6 @@ struct group {
     struct producer *producers;
     _Atomic int64_t acked[STREAMS], slowest_ms;
 };
-
-static void fail(const char *what, const char *why) {
-    fprintf(stderr, "librdkafka sender: %s: %s\n", what, why);
-    _exit(1);
-}
-
-// Takes the place of the C library's, to count bytes. librdkafka's own statistics are too costly with many partitions.
-ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
-    ssize_t sent = syscall(SYS_sendmsg, socket, message, flags);
-    if (sent > 0) wire_bytes += sent;
-    return sent;
-}
 
 static int64_t elapsed_us(void) {
     struct timespec now;
@@ -124,18 +104,8 @@ static void on_delivery(rd_kafka_t *, const rd_kafka_message_t *message, void *o
 }
 
 static void open_producer(struct group *group, struct producer *producer, int64_t index) {
-    char error[512], linger[24] = {0}, buffered[24] = {0};
-    put_number(linger, group->linger_ms);
-    put_number(buffered, BUFFERED_RECORDS / fleet_size > 10000 ? BUFFERED_RECORDS / fleet_size : 10000);
-    const char *settings[][2] = {{"bootstrap.servers", brokers},   {"enable.idempotence", "true"},
-                                 {"compression.type", "lz4"},      {"linger.ms", linger},
-                                 {"socket.nagle.disable", "true"}, {"queue.buffering.max.messages", buffered}};
-    rd_kafka_conf_t *conf = rd_kafka_conf_new();
-    for (size_t i = 0; i < sizeof settings / sizeof *settings; i++)
-        if (rd_kafka_conf_set(conf, settings[i][0], settings[i][1], error, sizeof error)) fail(settings[i][0], error);
-    rd_kafka_conf_set_dr_msg_cb(conf, on_delivery);
-    rd_kafka_conf_set_opaque(conf, group);
-    if (!(producer->client = rd_kafka_new(RD_KAFKA_PRODUCER, conf, error, sizeof error))) fail("opening a producer", error);
+    int64_t buffered = BUFFERED_RECORDS / fleet_size > 10000 ? BUFFERED_RECORDS / fleet_size : 10000;
+    producer->client = connect_producer(brokers, group->linger_ms, buffered, on_delivery, group);
     for (int stream = 0; stream < STREAMS; stream++) {
         producer->next[stream] = index;
         producer->topics[stream] = group->streams >> stream & 1 ? rd_kafka_topic_new(producer->client, TOPICS[stream], NULL) : NULL;

@@ -1,0 +1,143 @@
+// The libraries of a mixed fleet: franz-go in this process, and the others behind a relay. See clients/.
+//
+// A relay gets the brokers, the linger in ms and the number of slots as arguments. On its standard input come orders, in
+// big-endian numbers: a kind (1 byte), a slot (1), a ticket (8), a ts (8), the lengths of a key and a value (2 each), and
+// those two. The kinds 0 to 2 send to that stream, with no key if it is empty, and the others are below.
+// It writes the ticket of each event that is acknowledged, and every few ms the bytes that it has sent, negated.
+// At the end of its input it waits for all acknowledgements, and exits.
+
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+const (
+	orderOpen = byte(streamCount) + iota
+	orderReplace
+)
+
+type relay struct {
+	input  io.Closer
+	orders *bufio.Writer
+	ended  chan struct{}
+}
+
+func newRelay(c *crew, line string) *relay {
+	command := exec.Command("sh", "-c", "exec "+line+` "$@"`, "relay", c.options.brokers, fmt.Sprint(c.linger.Milliseconds()), fmt.Sprint(len(c.members)))
+	command.Stderr = os.Stderr
+	check := func(err error) {
+		if err != nil {
+			log.Fatalf("the relay %s failed: %v", line, err)
+		}
+	}
+	input, err := command.StdinPipe()
+	check(err)
+	output, err := command.StdoutPipe()
+	check(err)
+	check(command.Start())
+	r := &relay{input, bufio.NewWriterSize(input, 64<<10), make(chan struct{})}
+	go func() {
+		answers, answer := bufio.NewReaderSize(output, 64<<10), make([]byte, 8)
+		for {
+			if _, err := io.ReadFull(answers, answer); err != nil {
+				break
+			} else if ticket := int64(binary.BigEndian.Uint64(answer)); ticket > 0 {
+				c.acknowledge(stream((ticket-1)%int64(streamCount)), (ticket-1)/int64(streamCount))
+			} else {
+				c.wireBytes.Store(-ticket)
+			}
+		}
+		check(command.Wait())
+		close(r.ended)
+	}()
+	return r
+}
+
+// order leaves errors to push, since the writer remembers them.
+func (r *relay) order(kind byte, slot int, ticket, ts int64, key, value []byte) {
+	order, numbers := append(r.orders.AvailableBuffer(), kind, byte(slot)), binary.BigEndian
+	order = numbers.AppendUint64(numbers.AppendUint64(order, uint64(ticket)), uint64(ts))
+	order = numbers.AppendUint16(numbers.AppendUint16(order, uint16(len(key))), uint16(len(value)))
+	r.orders.Write(append(append(order, key...), value...))
+}
+
+func (r *relay) open(slot int)    { r.order(orderOpen, slot, 0, 0, nil, nil) }
+func (r *relay) replace(slot int) { r.order(orderReplace, slot, 0, 0, nil, nil) }
+
+func (r *relay) send(slot int, s stream, n, ts int64, key, value []byte) {
+	r.order(byte(s), slot, 1+n*int64(streamCount)+int64(s), ts, key, value)
+}
+
+func (r *relay) push() {
+	if err := r.orders.Flush(); err != nil {
+		log.Fatalf("a relay takes no more events: %v", err)
+	}
+}
+
+func (r *relay) finish() {
+	r.input.Close()
+	<-r.ended
+}
+
+type franzLibrary struct {
+	crew                *crew
+	clients, successors []*kgo.Client
+	closing             sync.WaitGroup
+}
+
+func newFranzLibrary(c *crew) *franzLibrary {
+	return &franzLibrary{crew: c, clients: make([]*kgo.Client, len(c.members)), successors: make([]*kgo.Client, len(c.members))}
+}
+
+func (l *franzLibrary) open(slot int) {
+	l.successors[slot] = connectProducer(l.crew.options, l.crew.linger, &l.crew.tally)
+}
+
+func (l *franzLibrary) replace(slot int) {
+	if old := l.clients[slot]; old != nil {
+		l.closing.Go(func() {
+			if err := old.Flush(context.Background()); err != nil {
+				log.Fatal(err)
+			}
+			old.Close()
+		})
+	}
+	l.clients[slot], l.successors[slot] = l.successors[slot], nil
+}
+
+func (l *franzLibrary) send(slot int, s stream, n, ts int64, key, value []byte) {
+	record := spareRecords.Get().(*kgo.Record)
+	both := append(append(record.Value[:0], value...), key...)
+	if key != nil {
+		key = both[len(value):]
+	}
+	*record = kgo.Record{Topic: topics[s], Key: key, Value: both[:len(value)], Timestamp: time.UnixMilli(ts)}
+	l.clients[slot].Produce(context.Background(), record, func(record *kgo.Record, err error) {
+		if err != nil {
+			log.Fatalf("a record for %s was refused: %v", topics[s], err)
+		}
+		l.crew.acknowledge(s, n)
+		spareRecords.Put(record)
+	})
+}
+
+func (l *franzLibrary) push() {}
+
+func (l *franzLibrary) finish() {
+	for slot := range l.clients {
+		l.replace(slot)
+	}
+	l.closing.Wait()
+}
