@@ -13,6 +13,8 @@ const (
 	producersOfACrew = 32
 	// A redeploy opens a producer's next client this long before it gets events.
 	startupTime = 2 * time.Second
+	// Each step wakes a relay, which on a busy machine can take longer than a short step covers. The crew would never catch up.
+	longestCrewStep = 100 * time.Millisecond
 )
 
 // A library runs the clients of one crew, each in a numbered slot. It is for one goroutine.
@@ -88,7 +90,7 @@ func (f mixedFleet) run() {
 	var crews sync.WaitGroup
 	for _, c := range f {
 		crews.Go(func() {
-			pace(c.options, c.recipe, c.steps, c.step)
+			pace(c.options, c.recipe, c.steps, longestCrewStep, c.step)
 			c.library.finish()
 		})
 	}

@@ -199,7 +199,7 @@ func (f *franzFleet) run() {
 }
 
 // pace calls step at each tick of the load, with the time up to which events are to be sent.
-func pace(o *options, r *recipe, steps *steps, step func(elapsed time.Duration)) {
+func pace(o *options, r *recipe, steps *steps, longestStep time.Duration, step func(elapsed time.Duration)) {
 	end := time.Duration(o.seconds) * time.Second
 	time.Sleep(time.Until(r.start))
 	// A sender that is behind catches up in short steps, so that its streams and producers stay level with each other.
@@ -208,13 +208,13 @@ func pace(o *options, r *recipe, steps *steps, step func(elapsed time.Duration))
 		if o.timeline {
 			steps.noteSent(sent, time.Since(r.start)-sent)
 		}
-		sent = min(time.Since(r.start), sent+4*tick, end)
+		sent = min(time.Since(r.start), sent+longestStep, end)
 		step(sent)
 	}
 }
 
 func (f *franzFleet) send(group []*producer) {
-	pace(f.options, f.recipe, f.steps, func(elapsed time.Duration) {
+	pace(f.options, f.recipe, f.steps, 4*tick, func(elapsed time.Duration) {
 		for _, p := range group {
 			f.sendDue(p, elapsed)
 		}
