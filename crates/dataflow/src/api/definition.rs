@@ -101,6 +101,13 @@ impl Definition {
         definitions.iter().filter(|it| !is_namesake(it)).copied().collect()
     }
 
+    /// Whether `definitions` has this version of a kind, and a later one. Unlike [`Definition::code`], it builds nothing.
+    #[doc(hidden)]
+    pub fn is_superseded(definitions: &[Self], kind: &str, version: u32) -> bool {
+        Self::find(definitions, kind, Some(version)).is_some()
+            && Self::find(definitions, kind, None).is_some_and(|it| it.version > version)
+    }
+
     /// Its name.
     pub fn kind(&self) -> &'static str {
         self.kind

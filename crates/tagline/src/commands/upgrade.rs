@@ -90,12 +90,10 @@ impl Progress {
         }
         let behind = status.shards.iter().filter(|shard| shard.format < Some(format));
         let usable = Definition::usable(JOBS, format);
-        let version =
-            |kind, version| Some(Definition::find(&usable, kind, version)?.code().version);
-        let jobs_behind = status.jobs.iter().filter(|job| {
-            version(&job.kind, Some(job.version))
-                .is_some_and(|it| Some(it) < version(&job.kind, None))
-        });
+        let jobs_behind = status
+            .jobs
+            .iter()
+            .filter(|it| Definition::is_superseded(&usable, &it.kind, it.version));
         let former = status.jobs.iter().filter(|job| {
             job.kind == SQL.kind()
                 && job.params.get(PLAN_PARAM).is_some_and(|it| keeps_former_results(it))
