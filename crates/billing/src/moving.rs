@@ -29,7 +29,7 @@ pub enum Entry {
     },
     /// The `ts` of each impression with this id whose charge is remembered.
     Charges {
-        key: Packed,
+        id: Id,
         times: Vec<Time>,
     },
     /// A partition's floors of impressions and of charges. Every partition goes on from the greatest of each.
@@ -44,7 +44,7 @@ impl<V: Version> Join<V> {
         let key = pack(id);
         let times = self.charges.as_mut().map(|it| it.take(&key));
         if let Some(times) = times.filter(|it| !it.is_empty()) {
-            return Some(Entry::Charges { key, times });
+            return Some(Entry::Charges { id: id.clone(), times });
         } else if let Some((held, expiry)) = self.held.get_held(&key) {
             self.held.remove(&key);
             return Some(Entry::Impression { key, held, expiry });
@@ -113,7 +113,8 @@ impl<V: Version> Movable for Join<V> {
                 self.waiting.push(&id, click);
             }
             Entry::Floor { partition, floor } => self.old_floors.raise(partition, floor, logged),
-            Entry::Charges { key, times } => {
+            Entry::Charges { id, times } => {
+                let key = pack(&id);
                 let charges = self.charges.as_mut().expect("version 2 has no such entries");
                 times.into_iter().for_each(|ts| charges.insert(&key, ts, logged));
             }
