@@ -48,9 +48,13 @@ As with any stream, a window closes only with a later row, or by an idle timeout
 Only a job that waits for its watermark after a shuffle announces one. For any other, such as billing's ledger or a `DISTINCT`, a quiet input partition is harmless today, and would have stopped its readers' windows.
 Many of those have no event time at all. Their readers still go by partitions, so the SQL refusal stays for them: [the entry](bugs/job-without-event-time-reorders-its-output.md) has what was considered.
 
+Compaction rebuilds batches without the mark, so a reader that starts on a compacted output goes by its partitions again. In a test, such a reader rejected 9,399 of 19,600 punctual rows from a table with a primary key.
+The cleaner could keep the mark, but the announcements of the compacted range would have to stay in order with its survivors. That has not been tried.
+
 ## Wrong guesses
 
 - One witness for each marker, its latest row, seemed enough. A join that works off a backlog in one marker writes its latest row at its watermark, so no witness was ever passed. An announcement now has the latest row below the watermark, and up to 31 above it.
+- Until a witness had passed, an idle timeout took the reader's lateness for that distance. A test found that a reader of sliding windows then rejected the writer's first two windows, 400 rows. It now waits for the first row.
 - Dropping every other waiting witness thins the oldest ones again and again. The one that is closest to its neighbours goes instead.
 - A worker gave an idle task no turn when it learnt that its input had a writer, so a task with empty partitions never read the tag. The simulator found that in 2 of its first 400 seeds.
 

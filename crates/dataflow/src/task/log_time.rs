@@ -72,7 +72,7 @@ impl Task {
                     time: steady(&tick.mark),
                     is_from_home: furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard,
                     offset: furthest.map_or(0, |(reached, _)| reached.offset),
-                    limit: self.writers.idle_limit(tag, idleness.lateness),
+                    limit: self.writers.idle_limit(tag),
                 });
                 clock.raise(idleness.watermark());
                 self.lanes[lane].wake = Some(Duration::ZERO);

@@ -99,6 +99,13 @@ impl WriterProgress {
         }
     }
 
+    /// The writer's watermark, in the reader's time. Only a row can show how far apart the two are.
+    fn idle_limit(&self) -> Time {
+        self.passed.or(self.waiting.first().copied()).map_or(Time::MIN, |it| {
+            self.watermark.saturating_sub(it.timestamp.saturating_sub(it.watermark))
+        })
+    }
+
     /// The stamp up to which the announcements of all shards have been taken, in a feed of this kind.
     fn read_through(&self, feed: InputGroup) -> Stamp {
         let stamps = self.read_to.values().copied();
@@ -153,15 +160,11 @@ impl AnnouncementReceiver {
     }
 
     /// How far an idle timeout may take a partition's watermark. Its quiet may be an outage of the job that writes it.
-    pub fn idle_limit(&self, partition: Tag, lateness: Time) -> Time {
+    pub fn idle_limit(&self, partition: Tag) -> Time {
         let space = partition.space();
-        let limit = |it: &WriterProgress| {
-            let lag = it.passed.map_or(lateness, |it| it.timestamp.saturating_sub(it.watermark));
-            it.watermark.saturating_sub(lag)
-        };
         let input = self.inputs.iter().find(|it| it.tag.space() == space);
         let written = input.filter(|it| it.has_writer != Some(false));
-        written.and_then(|_| self.progress(space, limit)).unwrap_or(Time::MAX)
+        written.and_then(|_| self.progress(space, WriterProgress::idle_limit)).unwrap_or(Time::MAX)
     }
 
     /// Goes on from the parent that had read the least. Its announcements cover no row that another had yet to read.
@@ -267,6 +270,15 @@ mod tests {
         assert_eq!(say(progress, (1, 2, 1), 9, None), Time::MIN);
         assert_eq!(say(progress, (1, 1, 1), 8, None), 40);
         assert_eq!(say(progress, (1, 2, 0), 9, None), 80);
+    }
+
+    #[test]
+    fn an_idle_timeout_moves_no_watermark_until_the_writer_has_shown_a_row() {
+        let progress = &mut WriterProgress::new(1);
+        (0..2).for_each(|sender| _ = say(progress, (1, 1, sender), 5, None));
+        assert_eq!(progress.idle_limit(), Time::MIN);
+        say(progress, (1, 1, 0), 9, Some(8));
+        assert_eq!(progress.idle_limit(), 5 + (80 - 8));
     }
 
     #[test]
