@@ -26,7 +26,7 @@ So a notice follows only when some task has committed behind the last, which its
 
 - **Age stands still on a full disk, so new entries would be as old as those just dropped.** Each notice therefore adds a millisecond to the births that follow.
 - **Dropping state frees nothing by itself.** The oldest entry of any store keeps the changelog, which may be four times the state. A notice also has each task write a 32nd of its state again, oldest first, and at most 1 MiB.
-  At first it always wrote up to 1 MiB, and left the usual 1 MiB of slack. On simulated disks of that size, it then left some 400 KB of dead changelog, and producers stayed refused.
+  At first it always wrote up to 1 MiB, and left the usual 256 KiB of slack. On simulated disks of 1 MiB, it then left some 400 KB of dead changelog, and producers stayed refused.
 - **A sixteenth of the unpromised part never ends.** From a week down to a second it takes 200 steps. A step is a sixteenth of all the time that is held, and half of it while producers are refused.
 - **A forecast from the first seconds is nonsense.** It is made only once the job's state takes an eighth of a disk.
 
@@ -47,4 +47,5 @@ One run each, on a busy machine with a quota of 64 MiB.
 - The simulation once had the usual careless controller, and about one seed in 100 filled a disk to its last byte. In three of the four that were traced, up to 100 KB of markers came within 2 ms, where the reserve is 96 KiB. In one, a zombie had just woken to a backlog.
   A real reserve is 1 GiB, or a quarter of a small quota. So the simulation now makes no payments while a zombie sleeps.
 - A follower that no commit needs causes no notice. It is left behind, as before.
+- A waiting click that is settled becomes a row of `unbilled`, which is about as large. So against a storm of unmatched clicks, `shorten` frees room only as fast as that stream's retention does.
 - Processes after a shuffle get no notice.
