@@ -2,7 +2,9 @@
 
 use tagline_billing::BILLING;
 use tagline_stream::Fullness::{self, Full, NearlyFull};
+use tagline_stream::{Budget, Memory, Sizes};
 
+use crate::pages::Pages;
 use crate::placement::START;
 use crate::remembering::Exchange;
 
@@ -123,4 +125,23 @@ fn under_shorten_the_oldest_waiting_clicks_are_settled_although_no_watermark_has
     assert!(rows.iter().all(|it| it["impression_id"] == "bot" && it["cause"] == "expired"));
     exchange.show("young", ts);
     assert_eq!(exchange.settle(), ["charged"]);
+}
+
+#[test]
+fn settled_clicks_free_their_share_of_the_changelog() {
+    let mut exchange = exchange("shorten");
+    let sizes = Sizes { decoded_bytes: 10_000, ..Sizes::USUAL };
+    let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), sizes, 7);
+    exchange.job = exchange.job.with_memory(memory);
+    for second in 0..8 {
+        (0..1000).for_each(|it| exchange.click(&format!("{second}-{it:0200}"), exchange.now));
+        exchange.pass(SECOND);
+    }
+    let before = exchange.job.changelog_bytes();
+    notify(&mut exchange, Full, 2);
+    notify(&mut exchange, NearlyFull, 10);
+    exchange.pass(SECOND);
+    assert_eq!(exchange.job.take::<serde_json::Value>("unbilled").len(), 2000);
+    let after = exchange.job.changelog_bytes();
+    assert!(after < before, "{before} bytes became {after}");
 }

@@ -294,7 +294,7 @@ impl Changelog {
             self.most_blocks = on_demand.map(|arena| arena.live_blocks()).max().unwrap_or(0);
             self.is_review_due = !self.renew(place, 2 * bytes + commits * BASE_RENEWAL_BYTES);
             if std::mem::take(&mut self.is_compaction_due) {
-                self.renew_before(self.compact_start(place));
+                self.renew_for_room(place);
             }
         }
         let (mut oldest, mut recent) = (place, place);
@@ -335,7 +335,7 @@ impl Changelog {
     pub fn compact(&mut self, place: u64) -> bool {
         let start = self.compact_start(place).saturating_sub(self.least_compaction_bytes());
         self.is_compaction_due = true;
-        self.needed_from < start
+        self.needed_from < start || self.arenas().any(|arena| arena.starts_with_waste())
     }
 
     /// Where a compact changelog would start. It has no more than the largest store needs anyway, and is at most
@@ -350,10 +350,17 @@ impl Changelog {
         (COMPACTION_BLOCKS.0 * self.sizes.block_bytes) as u64
     }
 
-    /// Renews what is before `start`, oldest first.
-    fn renew_before(&mut self, start: u64) {
+    /// Renews the blocks that are mostly waste at the start of each arena, and then the oldest of what a compact
+    /// changelog would not have.
+    fn renew_for_room(&mut self, place: u64) {
         let share = (self.live_bytes() / COMPACTION_SHARE).max(self.least_compaction_bytes());
         let mut budget = (share as usize).min(COMPACTION_BLOCKS.1 * self.sizes.block_bytes);
+        for mut arena in self.arenas() {
+            while budget > 0 && arena.starts_with_waste() {
+                budget = budget.saturating_sub(super::Store::renew_oldest(&mut *arena));
+            }
+        }
+        let start = self.compact_start(place);
         let oldest = |store: &SharedStore| store.borrow_mut().oldest().filter(|&it| it < start);
         while budget > 0
             && let Some((_, store)) =

@@ -89,20 +89,20 @@ impl<'a> Forecast<'a> {
             format!(
                 "job {name} {verb} node {node}'s disk with state that it must hold for its grace: \
                  {fitting} of it would fit, and it is to hold {promised}. {}",
-                self.advice(job, reach)
+                self.advice(name, &job.params, reach)
             )
         })
     }
 
-    fn advice(&self, job: &JobStatus, reach: &Reach) -> String {
-        let upgrade = |param: &str| format!("`tagline job upgrade {} --param {param}`", job.name);
+    fn advice(&self, name: &str, params: &BTreeMap<String, String>, reach: &Reach) -> String {
+        let upgrade = |param: &str| format!("`tagline job upgrade {name} --param {param}`");
         let lifetime_ms = reach.promised_ms.saturating_sub(reach.grace_ms);
         let grace_s = ((self.limit_ms * ADVISED_SHARE) as u64).saturating_sub(lifetime_ms) / 1000;
         let grace = match grace_s {
             ..600 => format!("{grace_s}s"),
             _ => format!("{}m", grace_s / 60),
         };
-        let shortens = job.params.get("when-full").is_some_and(|it| it == "shorten");
+        let shortens = params.get("when-full").is_some_and(|it| it == "shorten");
         let cure = match (grace_s, reach.can_set_grace) {
             (1.., true) => {
                 format!("Add disk space, or run {}", upgrade(&format!("grace={grace}")))
@@ -167,4 +167,62 @@ fn reaches_by_node<'a>(
         }
     }
     by_node
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::Role;
+
+    const MINUTE_MS: u64 = 60_000;
+
+    /// The hold that fits and the advice, for a job that has written a gigabyte a minute for so many minutes.
+    fn forecast(minutes: u64, room_gb: u64) -> Option<(u64, String)> {
+        let (promised_bytes, room_bytes) = (minutes << 30, room_gb << 30);
+        let reach = Reach {
+            promised_ms: 70 * MINUTE_MS,
+            grace_ms: 60 * MINUTE_MS,
+            oldest_ms: minutes * MINUTE_MS,
+            promised_bytes,
+            can_set_grace: true,
+            can_set_when_full: true,
+            ..Reach::default()
+        };
+        let node = NodeStatus {
+            id: 1,
+            role: Role::Log,
+            name: None,
+            pid: 0,
+            address: String::new(),
+            rack: String::new(),
+            dir: String::new(),
+            up: true,
+            draining: false,
+            newest_format: 22,
+            codes: Vec::new(),
+            disk_bytes: promised_bytes,
+            room_bytes,
+            written_bytes: 0,
+            disk_full: room_bytes == 0,
+        };
+        let forecast = Forecast::new(&node, &[reach])?;
+        Some((forecast.fitting_ms() / MINUTE_MS, forecast.advice("billing", &BTreeMap::new(), &reach)))
+    }
+
+    #[test]
+    fn state_that_takes_little_of_the_disk_gets_no_forecast() {
+        assert_eq!(forecast(5, 60), None);
+    }
+
+    #[test]
+    fn the_grace_that_is_named_leaves_room_for_the_lifetime_and_some_slack() {
+        let advice = "Add disk space, or run `tagline job upgrade billing --param grace=27m`";
+        assert_eq!(forecast(10, 60), Some((43, advice.into())));
+    }
+
+    #[test]
+    fn when_full_is_named_if_not_even_the_lifetime_fits() {
+        let (_, advice) = forecast(8, 0).unwrap();
+        assert!(advice.ends_with("`tagline job upgrade billing --param when-full=shorten`"), "{advice}");
+    }
 }

@@ -164,6 +164,12 @@ impl BlockStore {
         self.clocks.grace.is(grace)
     }
 
+    /// Whether most of its first block has been removed or written again, so that little keeps that block in the log.
+    pub(crate) fn starts_with_waste(&self) -> bool {
+        let first = self.ring.get(self.ring.live().start);
+        first.is_some_and(|block| 2 * block.live_bytes < block.summary.weight.max(1))
+    }
+
     /// About when its oldest entry was logged.
     pub fn first_birth(&self) -> Option<Time> {
         self.ring.get(self.ring.live().start).map(|block| block.summary.last_born)
