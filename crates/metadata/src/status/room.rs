@@ -206,7 +206,10 @@ mod tests {
             disk_full: room_bytes == 0,
         };
         let forecast = Forecast::new(&node, &[reach])?;
-        Some((forecast.fitting_ms() / MINUTE_MS, forecast.advice("billing", &BTreeMap::new(), &reach)))
+        Some((
+            forecast.fitting_ms() / MINUTE_MS,
+            forecast.advice("billing", &BTreeMap::new(), &reach),
+        ))
     }
 
     #[test]
@@ -223,6 +226,9 @@ mod tests {
     #[test]
     fn when_full_is_named_if_not_even_the_lifetime_fits() {
         let (_, advice) = forecast(8, 0).unwrap();
-        assert!(advice.ends_with("`tagline job upgrade billing --param when-full=shorten`"), "{advice}");
+        assert!(
+            advice.ends_with("`tagline job upgrade billing --param when-full=shorten`"),
+            "{advice}"
+        );
     }
 }

@@ -13,9 +13,9 @@ use tagline_stream::{
     Expiring, Job, Novelty, Once, Out, Process, Shortage, State, Stream, Table, Time,
 };
 
+use super::Deployment;
 use super::job::Payment;
-use super::trial::draw_setup;
-use super::{Deployment, WorkerId};
+use super::trial::{Manager, draw_setup};
 use crate::check::{Verdict, require};
 use crate::final_check::expect;
 use crate::{Breach, Promise, Setup, Stop, World, ms};
@@ -111,26 +111,14 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     SHEDDINGS.take();
     world.nodes().for_each(|node| world.disk(node).set_capacity(DISK_BYTES));
     let setup = Setup { ballast_bytes: 0, ..draw_setup(world) };
-    let mut deployment = Deployment::planned(world, setup, Some("hoarding"), |_| {});
+    let deployment = Deployment::planned(world, setup, Some("hoarding"), |_| {});
     deployment.start_ticker(world);
-    let (producer, mut worker) = (deployment.producer, take_over(world, &mut deployment));
+    let (producer, mut manager) = (deployment.producer, Manager::new(world, deployment));
 
     let (end, mut paid) = (ms(world.rng.random_range(20_000..40_000)), 0);
     while world.now() < end {
         world.run_for(ms(10));
-        // A zombie that woke to a backlog would send more at once than these disks keep in reserve.
-        if world.rng.random_ratio(1, 150) {
-            let zombie = worker;
-            world.pause(zombie);
-            worker = take_over(world, &mut deployment);
-            if world.rng.random() {
-                let time = world.up_to(ms(1500));
-                world.run_for(time);
-                world.resume(zombie);
-                world.run_for(ms(100));
-            }
-            deployment.kill(world, zombie);
-        }
+        manager.meddle(world);
         // No disk is lost, since a new replica would find no room.
         if world.rng.random_ratio(1, 1000) {
             let node = world.nodes().choose(&mut world.rng).expect("there are nodes");
@@ -138,12 +126,14 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
             world.stop(node, Stop::PowerCut);
             world.start(node).expect("it has room to start");
         }
-        if paid < deployment.progress(world).0 + MAX_BACKLOG {
+        if paid < manager.deployment.progress(world).0 + MAX_BACKLOG {
             let partition = world.rng.random_range(0..setup.partitions);
-            deployment.pay(world, partition, 0);
+            manager.deployment.pay(world, partition, 0);
             paid += 1;
         }
     }
+    let deployment = manager.finish(world);
+    deployment.duties.keys().for_each(|&worker| deployment.brief(world, worker));
     expect(world, "the job to make room for its producer", |world| {
         world.client(producer).oldest_unsaved().is_none()
     })?;
@@ -156,14 +146,6 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     Ok(breaches)
 }
 
-/// Gives all tasks to a new worker.
-fn take_over(world: &mut World, deployment: &mut Deployment) -> WorkerId {
-    let worker = deployment.hire(world);
-    deployment.tasks().into_iter().for_each(|task| deployment.assign(task, worker));
-    deployment.brief(world, worker);
-    worker
-}
-
 fn judge(sheddings: &[Shedding]) -> Verdict {
     let mut firsts = BTreeMap::new();
     for shedding in sheddings {
@@ -172,4 +154,48 @@ fn judge(sheddings: &[Shedding]) -> Verdict {
         require!(first == shedding, "a replay of {first:?} gave {shedding:?}");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::ShardId;
+    use tagline_store::Disk;
+
+    use super::*;
+    use crate::Shape;
+
+    /// A replaced instance's markers are stored as entries before they are refused, and its leader hears late that
+    /// followers are full.
+    #[test]
+    #[should_panic(expected = "the zombie has used up the reserve")]
+    fn known_issue_a_waking_zombie_uses_up_the_reserve_of_nearly_full_followers() {
+        let world = &mut World::new(Shape { nodes: 3, shards: 2, replicas: 3 }, 1);
+        let setup = Setup { partitions: 4, tasks: 8, is_ahead: true, ballast_bytes: 0 };
+        let mut job = Deployment::planned(world, setup, Some("hoarding"), |_| {});
+        let [zombie, _] = [true, false].map(|is_paused| {
+            let worker = job.hire(world);
+            job.tasks().into_iter().for_each(|task| job.assign(task, worker));
+            job.brief(world, worker);
+            world.run_for(ms(1000));
+            if is_paused {
+                world.pause(worker);
+            }
+            worker
+        });
+        for number in 0..200 {
+            job.pay(world, number % setup.partitions, 0);
+            world.run_for(ms(2));
+        }
+        world.run_for(ms(500));
+        let leader = world.leader(ShardId(1));
+        let followers = Vec::from_iter(world.nodes().filter(|&node| Some(node) != leader));
+        for &node in &followers {
+            world.disk(node).set_capacity(world.disk(node).used_bytes() + (100 << 10));
+        }
+        world.run_for(ms(200));
+        world.resume(zombie);
+        world.run_for(ms(10_000));
+        let has_room = |&node: &_| world.disk(node).free_bytes().unwrap() > 16 << 10;
+        assert!(followers.iter().any(has_room), "the zombie has used up the reserve");
+    }
 }
