@@ -47,4 +47,5 @@ One run each, on a busy machine with a quota of 64 MiB.
 - About one seed in 100 of `simulate shedding` [fills a disk to its last byte](bugs/waking-zombie-uses-up-the-reserve.md), so CI draws no fresh seeds of it.
 - A follower that no commit needs causes no notice. It is left behind, as before.
 - A waiting click that is settled becomes a row of `unbilled`, which is about as large. So against a storm of unmatched clicks, `shorten` frees room only as fast as that stream's retention does.
+  In one run each, 0 of 20,000 new pairs were taken a minute after such a storm, and all of them with a retention of a second.
 - Processes after a shuffle get no notice.
