@@ -23,8 +23,7 @@ use crate::rope::Rope;
 use crate::threads::{Seat, Threads};
 
 const LENGTH_BYTES: usize = 4;
-/// Large enough that an oversized batch gets its error rather than a closed connection.
-const MAX_PRODUCE_BYTES: usize = 64 << 20;
+/// A request other than Produce takes several times its size once it is decoded.
 const MAX_OTHER_REQUEST_BYTES: usize = 8 << 20;
 
 const MAX_REQUESTS_IN_FLIGHT: usize = 1024;
@@ -51,7 +50,7 @@ impl Inbox {
     fn peek(&self) -> Result<Option<Frame>, CloseReason> {
         let Some(mut start) = self.bytes.get(..LENGTH_BYTES + 2) else { return Ok(None) };
         let (len, is_produce) = (start.get_u32() as usize, start.get_i16() == api::PRODUCE);
-        if len > if is_produce { MAX_PRODUCE_BYTES } else { MAX_OTHER_REQUEST_BYTES } {
+        if len > if is_produce { api::MAX_PRODUCE_BYTES } else { MAX_OTHER_REQUEST_BYTES } {
             return Err(CloseReason::TooLarge(len));
         }
         Ok(Some(Frame { len, is_produce }))

@@ -13,8 +13,8 @@ use tagline_log::NodeMemory;
 use tokio::sync::oneshot;
 
 const MAX_BYTES: usize = 512 << 20;
-/// However small the node, the longest request must fit.
-const LEAST_BYTES: usize = 96 << 20;
+/// However small the node, the largest produce request must fit, behind those that its connection has open.
+const LEAST_BYTES: usize = crate::api::MAX_PRODUCE_MEMORY_BYTES + (16 << 20);
 /// A connection that holds no more than this is not counted.
 const SMALL_BYTES: usize = 16 << 10;
 /// The size of all open produce requests, beyond which only connections that hold little are read.
@@ -152,11 +152,11 @@ mod tests {
 
     #[test]
     fn a_small_node_keeps_fewer_requests() {
-        let budget = RequestBudget::new(NodeMemory::new(3 << 30));
+        let budget = RequestBudget::new(NodeMemory::new(6 << 30));
         let mut shares = [(); 8].map(|()| budget.share());
         shares.iter_mut().for_each(|it| it.set(MAX_BYTES / 8));
-        assert_eq!(budget.state.lock().staying_bytes, MAX_BYTES / 4);
-        shares[0].set_producing(1, MAX_PRODUCING_BYTES / 4);
+        assert_eq!(budget.state.lock().staying_bytes, MAX_BYTES / 2);
+        shares[0].set_producing(1, MAX_PRODUCING_BYTES / 2);
         assert!(!shares[0].may_produce());
     }
 }

@@ -38,6 +38,7 @@ use tokio::time::{Instant, sleep_until};
 use self::job_latencies::JobLatencies;
 use self::publisher::Publisher;
 use self::queue::Queue;
+use crate::api::MAX_PRODUCE_MEMORY_BYTES;
 use crate::headroom::Headroom;
 use crate::host::Host;
 use crate::threads::{Place, Threads, Weight};
@@ -49,6 +50,9 @@ pub use self::queue::{AppendResult, Submission};
 const MAX_WAITING_BYTES: usize = 256 << 20;
 /// So much more may wait of jobs' input that is not bulk, so that it is the last to be refused.
 const INPUT_RESERVE_BYTES: usize = 16 << 20;
+/// The batches of longer requests have a limit of their own, which any one request fits. On a small
+/// node such a request would otherwise never fit, or would leave no room for others.
+const LARGE_REQUEST_BYTES: usize = 16 << 20;
 /// A queue that has had nothing for this long is dropped. One that has had no answer stops waiting.
 const IDLE: Duration = Duration::from_secs(30);
 
@@ -86,6 +90,7 @@ pub struct Accumulator {
     max_waiting_bytes: usize,
     bulk_bytes: Arc<AtomicUsize>,
     other_bytes: Arc<AtomicUsize>,
+    large_request_bytes: Arc<AtomicUsize>,
 }
 
 impl Accumulator {
@@ -101,17 +106,20 @@ impl Accumulator {
             max_waiting_bytes: host.memory.budget(MAX_WAITING_BYTES),
             bulk_bytes,
             other_bytes,
+            large_request_bytes: Arc::default(),
         })
     }
 
-    /// Queues one or more batches of one stream for a shard. The result gives their fates.
+    /// Queues one or more batches of one stream for a shard. They came in a request of
+    /// `request_bytes`. The result gives their fates.
     pub fn submit(
         self: &Arc<Self>,
         now: Instant,
         shard: ShardId,
         submission: Submission,
+        request_bytes: usize,
     ) -> impl Future<Output = Result<Vec<AppendResult>, Failure>> + use<> {
-        let fates = self.make_room(&submission).map(|room| {
+        let fates = self.make_room(&submission, request_bytes).map(|room| {
             let ((sender, fates), is_blocking) = (oneshot::channel(), submission.is_blocking);
             let key = (shard, submission.batches[0].tag.space());
             let mut inboxes = self.inboxes.lock();
@@ -129,8 +137,11 @@ impl Accumulator {
         self.job_latencies.lock().note(Instant::now(), &report.spaces, report.latency);
     }
 
-    fn make_room(&self, submission: &Submission) -> Option<Room> {
+    fn make_room(&self, submission: &Submission, request_bytes: usize) -> Option<Room> {
         let (waiting, limit) = match (submission.priority, submission.batches[0].is_input) {
+            _ if request_bytes > LARGE_REQUEST_BYTES => {
+                (&self.large_request_bytes, self.max_waiting_bytes.max(MAX_PRODUCE_MEMORY_BYTES))
+            }
             (Priority::Bulk, _) => (&self.bulk_bytes, self.max_waiting_bytes),
             (_, true) => (&self.other_bytes, self.max_waiting_bytes + INPUT_RESERVE_BYTES),
             _ => (&self.other_bytes, self.max_waiting_bytes),

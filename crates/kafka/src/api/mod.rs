@@ -67,11 +67,13 @@ use crate::producer_backlog::ProducerBacklog;
 use crate::rope::Rope;
 
 pub use self::leader_hints::watch_leads;
-pub use self::produce::MAX_BATCH_BYTES;
+pub use self::produce::{MAX_BATCH_BYTES, MAX_PRODUCE_MEMORY_BYTES};
 pub use self::sasl::log_in;
 
 pub const PRODUCE: i16 = ProduceRequest::KEY;
 
+/// Kafka's default for `socket.request.max.bytes`. franz-go fills its requests up to this.
+pub const MAX_PRODUCE_BYTES: usize = 100 << 20;
 /// The most topics and partitions that one produce request may name.
 const MAX_WIDTH: usize = 200_000;
 /// About what a field of a request takes in memory, with what is made from it until it is answered.

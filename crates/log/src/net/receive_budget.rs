@@ -31,11 +31,13 @@ const SPARE_BYTES: usize = 4 << 10;
 /// The largest request of each class, and the full size of its pool. On a small node a pool
 /// shrinks, but always has room for one request.
 const CLASSES: [(usize, usize); 4] =
-    [(MIB / 4, 32 * MIB), (2 * MIB, 96 * MIB), (16 * MIB, 64 * MIB), (usize::MAX, 64 * MIB)];
-const SLOW_POOL_BYTES: usize = 64 * MIB;
+    [(MIB / 4, 32 * MIB), (2 * MIB, 96 * MIB), (16 * MIB, 64 * MIB), (usize::MAX, 100 * MIB)];
+const SLOW_POOL_BYTES: usize = 100 * MIB;
 /// A sender is behind once it has taken longer than this, plus its part of [`SENDING_TIME`].
 const GRACE_TIME: Duration = Duration::from_millis(500);
 const SENDING_TIME: Duration = Duration::from_secs(2);
+/// A longer request has [`SENDING_TIME`] for each part of this size, so it needs no faster link.
+const TIMED_BYTES: usize = 16 * MIB;
 /// A sender that holds a reservation and sends nothing for this long is closed in any case.
 const STALL_TIME: Duration = Duration::from_secs(30);
 const CHECK_TIME: Duration = Duration::from_millis(100);
@@ -175,7 +177,8 @@ impl Held {
     }
 
     fn may_stay(&mut self, budget: &ReceiveBudget) -> bool {
-        let allowed = GRACE_TIME + SENDING_TIME.mul_f64(self.received as f64 / self.len as f64);
+        let parts = self.received as f64 / self.len.min(TIMED_BYTES) as f64;
+        let allowed = GRACE_TIME + SENDING_TIME.mul_f64(parts);
         let (pool, permits) = budget.class_of(self.len);
         if !self.is_slow && self.granted_at.elapsed() > allowed && pool.available_permits() == 0 {
             let moved = Arc::clone(&budget.slow_pool).try_acquire_many_owned(permits);
@@ -196,14 +199,14 @@ mod tests {
             let ReceiveBudget { pools, slow_pool } = ReceiveBudget::new(NodeMemory::new(bytes));
             pools.iter().chain([&slow_pool]).map(|it| it.available_permits()).sum::<usize>() / MIB
         };
-        assert_eq!([12 << 30, 3 << 30, 0].map(total_mib), [320, 128, 104]);
+        assert_eq!([12 << 30, 3 << 30, 0].map(total_mib), [392, 173, 144]);
     }
 
     #[test]
     fn a_request_of_any_size_fits_on_any_node_and_is_not_taken_for_a_queue() {
         for memory_mib in (1000..13_000).step_by(7) {
             let budget = ReceiveBudget::new(NodeMemory::new(memory_mib << 20));
-            for len in [MIB / 4, 2 * MIB, 16 * MIB - 1, 16 * MIB, 64 * MIB + 4] {
+            for len in [MIB / 4, 2 * MIB, 16 * MIB - 1, 16 * MIB, 100 * MIB + 4] {
                 let (pool, permits) = budget.class_of(len);
                 let _held = pool.try_acquire_many(permits).unwrap();
                 assert_eq!(pool.available_permits() % 2, 1);

@@ -74,6 +74,14 @@ fn more_large_requests_than_fit_in_the_budget_at_once_are_all_stored() {
     scope(|threads| (0..60).for_each(|_| _ = threads.spawn(|| store(&cluster, &request))));
 }
 
+/// franz-go fills a request up to Kafka's limit of 100 MiB, and sends the same one after a hang-up.
+#[test]
+fn a_request_of_nearly_the_size_that_kafka_takes_is_stored() {
+    let cluster = Cluster::start(&["--partitions", "33"]);
+    store(&cluster, &request(33, 3 * MIB));
+    assert_eq!(cluster.read_all()[0].1.len(), 3 * MIB);
+}
+
 #[test]
 fn a_slow_sender_is_served_while_nobody_needs_its_memory() {
     let cluster = Cluster::start(&[]);

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout_at};
 use self::answers::Answers;
 use self::packer::{Packer, Parcel, Places};
 use self::request::Request;
-use super::{Answer, ApiError, ClientContext, leader_hints, millis};
+use super::{Answer, ApiError, ClientContext, MAX_PRODUCE_BYTES, MAX_WIDTH, leader_hints, millis};
 use crate::accumulator::{AppendResult, Submission};
 use crate::compat::CLIENT_WINDOW;
 use crate::compat::sequence_errors::{ErrorContext, SequenceErrors};
@@ -37,6 +37,8 @@ pub const MAX_BATCH_BYTES: usize = 4 << 20;
 
 /// About what is made for each topic and partition of a request, until that is answered.
 const PARTITION_BYTES: usize = 384;
+/// The most that any one request counts for in a budget of memory.
+pub const MAX_PRODUCE_MEMORY_BYTES: usize = MAX_PRODUCE_BYTES + MAX_WIDTH * PARTITION_BYTES;
 /// Batches may keep so much else of their request in memory, however small they are.
 const SLACK_BYTES: usize = 4 << 10;
 
@@ -62,7 +64,7 @@ pub async fn start<'a>(
     let Packer { mut parcels, mut answers, .. } = packer;
     let rest_bytes = hand_over(caller, &mut parcels);
     let timeout = millis(timeout_ms).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
-    let sent = submit(caller, parcels, timeout, acks != 0).await;
+    let sent = submit(caller, parcels, frame.len(), timeout, acks != 0).await;
     caller.request_bytes.store(rest_bytes, Relaxed);
     let (deadline, library) = (Instant::now() + timeout, *caller.library.lock());
     let host = &caller.broker.host;
@@ -127,6 +129,7 @@ fn hand_over(caller: &ClientContext<'_>, parcels: &mut [Parcel]) -> usize {
 async fn submit(
     caller: &ClientContext<'_>,
     parcels: Vec<Parcel>,
+    request_bytes: usize,
     timeout: Duration,
     wants_answer: bool,
 ) -> Vec<(Places, impl Future<Output = Fates> + use<>)> {
@@ -155,7 +158,7 @@ async fn submit(
             is_mixed,
             connection,
         };
-        sent.push((places, broker.accumulator.submit(now, shard, submission)));
+        sent.push((places, broker.accumulator.submit(now, shard, submission, request_bytes)));
     }
     sent
 }
