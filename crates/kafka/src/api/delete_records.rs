@@ -57,7 +57,7 @@ fn has_only_cache(broker: &Broker, shard: ShardId) -> bool {
     term == 1 || begun.is_some_and(|(it, time)| it == term && time.elapsed() > 2 * START_LEASE)
 }
 
-/// Gives the partition's first offset afterwards.
+/// Gives the partition's first offset afterwards, as ListOffsets does: in a gap, the gap's near side.
 async fn delete(
     broker: &Broker,
     stream: &Found,
@@ -107,7 +107,7 @@ async fn delete(
     } else if offset == 0 || through <= whole.trimmed {
         // The same deletion may still be waiting at another node.
         broker.tails.confirm(catalog.home(tag), vec![tag]).await.or(Err(NotLeaderOrFollower))?;
-        return Ok(whole.gaps.rewind(start).max(offset));
+        return Ok(whole.gaps.rewind(start.max(offset)));
     }
     // A shard leaves out an expiry of slices that a backup needs, but it puts a trim off until they are copied.
     for home in homes {
@@ -115,5 +115,5 @@ async fn delete(
     }
     // Otherwise fetches would learn of it only seconds later.
     broker.tails.confirm(catalog.home(tag), vec![tag]).await.or(Err(NotLeaderOrFollower))?;
-    Ok(whole.gaps.rewind(start).max(offset))
+    Ok(whole.gaps.rewind(start.max(offset)))
 }

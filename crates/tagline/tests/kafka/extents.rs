@@ -115,6 +115,18 @@ fn offsets_and_fetches_agree_with_a_model_through_deletions_moves_and_jumps() {
 }
 
 #[test]
+fn a_deletion_in_a_gap_confirms_the_first_offset_that_is_then_listed() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    call(&cluster, 1, Command::SkipOffsets(1000));
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    for (offset, start) in [(500, 3), (500, 3), (1000, 3), (1001, 1001)] {
+        assert_eq!(cluster.with_leader(|wire| delete(wire, offset)), start);
+        assert_eq!(cluster.with_leader(|wire| wire.list_offset(EARLIEST)), start);
+    }
+}
+
+#[test]
 fn a_moved_partition_serves_no_deleted_record_and_names_no_start_that_is_gone() {
     let cluster = Cluster::start(&["--partitions", "1"]);
     write(&mut cluster.leader(), &["k=v"; 3]);
