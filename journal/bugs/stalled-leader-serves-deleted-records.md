@@ -11,4 +11,6 @@ With only that, the test still failed in four runs of seven, since the node that
 
 **Cost.** A leader that cannot commit for two seconds serves no cached records. While commits take over half a second, some fetches wait for one.
 
-**What remains.** By reading, a deletion within two seconds of its partition's move does not wait for the lease of the former home's leader. This has no test.
+**After a move.** By reading, a deletion within two seconds of its partition's move did not wait for the lease of the former home's leader. Now a deletion in a partition that has ever moved always waits.
+Waiting only for two leases after the move would spare later deletions 2.1 s, but each node would have to track when it learned of each move.
+`a_deletion_after_a_move_waits_out_the_former_leaders_lease` checks the wait. The stale read itself was never reproduced.

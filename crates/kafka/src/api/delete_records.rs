@@ -8,7 +8,7 @@ use kafka_protocol::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
-use tagline_log::{Command, Seek, ShardId, Stamp, TagInfo};
+use tagline_log::{Command, Seek, Stamp, Tag, TagInfo};
 use tagline_metadata::Right;
 
 use super::{RequestContext, code_of};
@@ -38,7 +38,7 @@ pub async fn serve(
             futures::stream::iter(deletions).buffered(CONCURRENT_DELETIONS).collect().await;
         let deleted = partitions.iter().filter(|it| it.error_code == 0);
         let mut tags = deleted.flat_map(|it| tag_of(stream, it.partition_index));
-        is_cached_elsewhere |= tags.any(|tag| !has_only_cache(call.broker, call.broker.home(tag)));
+        is_cached_elsewhere |= tags.any(|tag| !has_only_cache(call.broker, tag));
         topics.push(
             DeleteRecordsTopicResult::default().with_name(topic.name).with_partitions(partitions),
         );
@@ -50,8 +50,13 @@ pub async fn serve(
     DeleteRecordsResponse::default().with_topics(topics)
 }
 
-/// Whether this node leads the shard, and has for so long that no former leader relies on its cache.
-fn has_only_cache(broker: &Broker, shard: ShardId) -> bool {
+/// Whether this node leads the partition, and has for so long that no former leader relies on its cache.
+fn has_only_cache(broker: &Broker, tag: Tag) -> bool {
+    // The time of a move is not recorded, so the former shard's leader may still hold a lease.
+    if broker.catalog().times_moved(tag) > 0 {
+        return false;
+    }
+    let shard = tag.anchor();
     let Some(term) = broker.host.leading.borrow().get(&shard).copied() else { return false };
     let begun = broker.lead_times.lock().get(&shard).copied();
     term == 1 || begun.is_some_and(|(it, time)| it == term && time.elapsed() > 2 * START_LEASE)

@@ -1,7 +1,7 @@
 //! Where a partition starts and ends, after deletions, moves, backups and jumps of its offsets.
 
 use std::io::{Read, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::OffsetOutOfRange;
 use rand::rngs::StdRng;
@@ -133,6 +133,20 @@ fn a_moved_partition_serves_no_deleted_record_and_names_no_start_that_is_gone() 
     cluster.with_leader(|wire| delete(wire, 2));
     move_to_new_shard(&cluster, 2);
     cluster.with_leader(|wire| Model { offsets: vec![0, 1, 2], deleted: 2, next: 3 }.check(wire));
+}
+
+/// The former shard's leader may serve the records from its cache for two seconds.
+#[test]
+fn a_deletion_after_a_move_waits_out_the_former_leaders_lease() {
+    let cluster = Cluster::start(&["--partitions", "1"]);
+    write(&mut cluster.leader(), &["k=v"; 3]);
+    move_to_new_shard(&cluster, 2);
+    let waited = cluster.with_leader(|wire| {
+        wire.fetch(0)?;
+        let began = Instant::now();
+        delete(wire, 2).map(|_| began.elapsed())
+    });
+    assert!(waited >= Duration::from_secs(2), "it was confirmed after {waited:?}");
 }
 
 #[test]
