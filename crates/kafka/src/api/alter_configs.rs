@@ -32,7 +32,7 @@ async fn alter(
     topics::check_is_alterable(resource.resource_type)?;
     let mut limits = topic_settings::defaults();
     for config in &resource.configs {
-        limits.extend(topic_settings::limit(&config.name, config.value.as_deref())?);
+        limits.extend(topic_settings::limits(&config.name, config.value.as_deref())?);
     }
     let edit = Edit::LimitStream(resource.resource_name.to_string(), limits);
     topics::edit_or_judge(call, edit, only_judge).await

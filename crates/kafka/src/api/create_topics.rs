@@ -38,7 +38,7 @@ async fn create(
     };
     let mut limits = Vec::new();
     for config in &topic.configs {
-        limits.extend(topic_settings::limit(&config.name, config.value.as_deref())?);
+        limits.extend(topic_settings::limits(&config.name, config.value.as_deref())?);
     }
     let edit = Edit::CreateStream { name: topic.name.to_string(), partitions, limits };
     topics::edit_or_judge(call, edit, only_judge).await

@@ -21,10 +21,6 @@ const BROKER: i8 = 4;
 /// How long a request waits for shards to take a change.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Where a value comes from, in Kafka's numbering.
-const SET_ON_TOPIC: i8 = 1;
-const DEFAULT: i8 = 5;
-
 pub async fn serve(
     call: &RequestContext<'_>,
     request: DescribeConfigsRequest,
@@ -43,9 +39,10 @@ pub async fn serve(
         let configs = settings.into_iter().flatten().filter(is_wanted).map(|setting| {
             DescribeConfigsResourceResult::default()
                 .with_name(setting.name.into())
-                .with_value(Some(setting.value.into()))
                 .with_read_only(setting.is_fixed)
-                .with_config_source(if setting.is_default { DEFAULT } else { SET_ON_TOPIC })
+                .with_config_source(setting.source())
+                .with_config_type(setting.kind as i8)
+                .with_value(Some(setting.value.into()))
         });
         let result = DescribeConfigsResult::default()
             .with_error_code(code)

@@ -56,7 +56,7 @@ async fn alter(
             }
             _ => return Err(ApiError::new(InvalidConfig, "only cleanup.policy is a list")),
         };
-        limits.extend(topic_settings::limit(&config.name, value.as_deref())?);
+        limits.extend(topic_settings::limits(&config.name, value.as_deref())?);
     }
     let edit = Edit::LimitStream(resource.resource_name.to_string(), limits);
     topics::edit_or_judge(call, edit, only_judge).await

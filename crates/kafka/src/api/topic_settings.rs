@@ -1,4 +1,7 @@
 //! Kafka's names for a stream's settings.
+//!
+//! Kafka describes a setting that was made on a topic as the topic's own, even if it equals the default.
+//! So each one that is made here is also listed in [`Stream::inert_settings`].
 
 use kafka_protocol::ResponseError::InvalidConfig;
 use tagline_log::NodeId;
@@ -11,11 +14,23 @@ pub const CLEANUP_POLICY: &str = "cleanup.policy";
 const MIN_INSYNC_REPLICAS: &str = "min.insync.replicas";
 const NO_MAXIMUM: &str = "9223372036854775807";
 
+/// A setting's type, in Kafka's numbering.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Boolean = 1,
+    Text = 2,
+    Int = 3,
+    Long = 5,
+    Double = 6,
+    List = 7,
+}
+
 /// A setting that has an effect.
 struct Definition {
     name: &'static str,
     /// The name of a broker's default for it.
     broker_name: &'static str,
+    kind: Kind,
     /// Its value, if that is not the default.
     get: fn(&Stream) -> Option<String>,
     default: fn() -> String,
@@ -27,6 +42,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "retention.ms",
         broker_name: "log.retention.ms",
+        kind: Kind::Long,
         get: |it| (it.retention.ms != Retention::DEFAULT.ms).then(|| limit_text(it.retention.ms)),
         default: || limit_text(Retention::DEFAULT.ms),
         set: |it| it.map_or(Ok(Retention::DEFAULT.ms), |_| parse_limit(it)).map(Limit::Ms),
@@ -34,6 +50,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "retention.bytes",
         broker_name: "log.retention.bytes",
+        kind: Kind::Long,
         get: |it| text(it.retention.partition_bytes),
         default: || limit_text(None),
         set: |it| parse_limit(it).map(Limit::PartitionBytes),
@@ -41,6 +58,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "retention.topic.bytes",
         broker_name: "log.retention.topic.bytes",
+        kind: Kind::Long,
         get: |it| text(it.retention.stream_bytes),
         default: || limit_text(None),
         set: |it| parse_limit(it).map(Limit::StreamBytes),
@@ -48,6 +66,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "max.message.bytes",
         broker_name: "message.max.bytes",
+        kind: Kind::Int,
         get: |it| text(it.max_batch_bytes),
         default: || MAX_BATCH_BYTES.to_string(),
         set: |it| {
@@ -58,6 +77,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: CLEANUP_POLICY,
         broker_name: "log.cleanup.policy",
+        kind: Kind::List,
         get: |it| it.cleanup.compacts().then(|| it.cleanup.policy.name().into()),
         default: || "delete".into(),
         set: |it| it.unwrap_or("delete").parse().map(Limit::CleanupPolicy),
@@ -65,6 +85,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "delete.retention.ms",
         broker_name: "log.cleaner.delete.retention.ms",
+        kind: Kind::Long,
         get: |it| text(it.cleanup.tombstone_ms),
         default: || Cleanup::DEFAULT_TOMBSTONE_MS.to_string(),
         set: |it| parse_ms(it).map(Limit::TombstoneMs),
@@ -72,6 +93,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "min.compaction.lag.ms",
         broker_name: "log.cleaner.min.compaction.lag.ms",
+        kind: Kind::Long,
         get: |it| text(it.cleanup.min_lag_ms),
         default: || "0".into(),
         set: |it| parse_ms(it).map(Limit::MinLagMs),
@@ -79,6 +101,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "max.compaction.lag.ms",
         broker_name: "log.cleaner.max.compaction.lag.ms",
+        kind: Kind::Long,
         get: |it| text(it.cleanup.max_lag_ms),
         default: || NO_MAXIMUM.into(),
         set: |it| parse_ms(it).map(Limit::MaxLagMs),
@@ -86,6 +109,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "min.cleanable.dirty.ratio",
         broker_name: "log.cleaner.min.cleanable.ratio",
+        kind: Kind::Double,
         get: |it| it.cleanup.dirty_ppm.map(ratio_text),
         default: || ratio_text(Cleanup::DEFAULT_DIRTY_PPM),
         set: |it| {
@@ -97,6 +121,7 @@ const EFFECTIVE: [Definition; 10] = [
     Definition {
         name: "message.timestamp.type",
         broker_name: "log.message.timestamp.type",
+        kind: Kind::Text,
         get: |it| it.has_append_time.then(|| "LogAppendTime".into()),
         default: || "CreateTime".into(),
         set: |it| match it {
@@ -108,22 +133,22 @@ const EFFECTIVE: [Definition; 10] = [
 ];
 
 /// Settings that tune only how Kafka stores or replicates a topic, each with its default there.
-/// They are kept and reported. A value must be of the same kind as the default.
-const INERT: [(&str, &str); 14] = [
-    ("compression.type", "producer"),
-    ("compression.gzip.level", "-1"),
-    ("compression.lz4.level", "9"),
-    ("compression.zstd.level", "3"),
-    ("file.delete.delay.ms", "60000"),
-    ("flush.messages", NO_MAXIMUM),
-    ("flush.ms", NO_MAXIMUM),
-    ("index.interval.bytes", "4096"),
-    ("preallocate", "false"),
-    ("segment.bytes", "1073741824"),
-    ("segment.index.bytes", "10485760"),
-    ("segment.jitter.ms", "0"),
-    ("segment.ms", "604800000"),
-    ("unclean.leader.election.enable", "false"),
+/// They are kept and reported.
+const INERT: [(&str, &str, Kind); 14] = [
+    ("compression.type", "producer", Kind::Text),
+    ("compression.gzip.level", "-1", Kind::Int),
+    ("compression.lz4.level", "9", Kind::Int),
+    ("compression.zstd.level", "3", Kind::Int),
+    ("file.delete.delay.ms", "60000", Kind::Long),
+    ("flush.messages", NO_MAXIMUM, Kind::Long),
+    ("flush.ms", NO_MAXIMUM, Kind::Long),
+    ("index.interval.bytes", "4096", Kind::Int),
+    ("preallocate", "false", Kind::Boolean),
+    ("segment.bytes", "1073741824", Kind::Int),
+    ("segment.index.bytes", "10485760", Kind::Int),
+    ("segment.jitter.ms", "0", Kind::Long),
+    ("segment.ms", "604800000", Kind::Long),
+    ("unclean.leader.election.enable", "false", Kind::Boolean),
 ];
 const CODECS: [&str; 6] = ["producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"];
 
@@ -159,69 +184,92 @@ fn parse_ms(value: Option<&str>) -> Result<Option<u64>, &'static str> {
 /// One setting of a topic or a broker.
 pub struct Setting {
     pub name: &'static str,
+    pub kind: Kind,
     pub value: String,
-    pub is_default: bool,
+    is_own: bool,
     pub is_fixed: bool,
 }
 
+impl Setting {
+    /// Where its value comes from, in Kafka's numbering.
+    pub fn source(&self) -> i8 {
+        const SET_ON_TOPIC: i8 = 1;
+        const DEFAULT: i8 = 5;
+        if self.is_own { SET_ON_TOPIC } else { DEFAULT }
+    }
+}
+
 pub fn settings(stream: &Stream, catalog: &Catalog) -> Vec<Setting> {
-    let setting = |name, value: Option<String>, default| Setting {
+    let given = &stream.inert_settings;
+    let setting = |name, kind, value: Option<String>, default| Setting {
         name,
-        is_default: value.is_none(),
+        kind,
+        is_own: value.is_some() || given.contains_key(name),
         value: value.unwrap_or(default),
         is_fixed: false,
     };
-    let effective = EFFECTIVE.map(|it| setting(it.name, (it.get)(stream), (it.default)()));
-    let inert =
-        INERT.map(|it| setting(it.0, stream.inert_settings.get(it.0).cloned(), it.1.into()));
-    let home = stream.tag(0).and_then(|tag| catalog.shards.get(&catalog.home(tag)));
-    let majority = home.map_or(1, |place| place.replicas.len() / 2 + 1).to_string();
-    let majority = Setting { is_fixed: true, ..setting(MIN_INSYNC_REPLICAS, None, majority) };
+    let effective = EFFECTIVE.map(|it| setting(it.name, it.kind, (it.get)(stream), (it.default)()));
+    let inert = INERT
+        .map(|(name, default, kind)| setting(name, kind, given.get(name).cloned(), default.into()));
+    let majority = (replicas(stream, catalog) / 2 + 1).to_string();
+    let majority =
+        Setting { is_fixed: true, ..setting(MIN_INSYNC_REPLICAS, Kind::Int, None, majority) };
     effective.into_iter().chain([majority]).chain(inert).collect()
+}
+
+/// How many replicas a stream's first partition has.
+fn replicas(stream: &Stream, catalog: &Catalog) -> usize {
+    let home = stream.tag(0).and_then(|tag| catalog.shards.get(&catalog.home(tag)));
+    home.map_or(1, |place| place.replicas.len())
 }
 
 /// What a broker reports: who it is, and the defaults for new topics. None can be changed through Kafka.
 pub fn broker_settings(node: NodeId, catalog: &Catalog) -> Vec<Setting> {
     let replicas = catalog.shards.values().map(|it| it.replicas.len()).min().unwrap_or(1);
+    let rack = catalog.nodes.get(&node).map(|it| it.rack.clone()).unwrap_or_default();
     let own = [
-        ("broker.id", node.to_string()),
-        ("node.id", node.to_string()),
-        ("broker.rack", catalog.nodes.get(&node).map(|it| it.rack.clone()).unwrap_or_default()),
-        ("auto.create.topics.enable", catalog.settings.auto_create.to_string()),
-        ("num.partitions", catalog.settings.default_partitions.to_string()),
-        ("default.replication.factor", replicas.to_string()),
-        (MIN_INSYNC_REPLICAS, (replicas / 2 + 1).to_string()),
-        ("delete.topic.enable", true.to_string()),
-        ("offsets.retention.minutes", (OFFSET_RETENTION.as_secs() / 60).to_string()),
+        ("broker.id", Kind::Int, node.to_string()),
+        ("node.id", Kind::Int, node.to_string()),
+        ("broker.rack", Kind::Text, rack),
+        ("auto.create.topics.enable", Kind::Boolean, catalog.settings.auto_create.to_string()),
+        ("num.partitions", Kind::Int, catalog.settings.default_partitions.to_string()),
+        ("default.replication.factor", Kind::Int, replicas.to_string()),
+        (MIN_INSYNC_REPLICAS, Kind::Int, (replicas / 2 + 1).to_string()),
+        ("delete.topic.enable", Kind::Boolean, true.to_string()),
+        ("offsets.retention.minutes", Kind::Int, (OFFSET_RETENTION.as_secs() / 60).to_string()),
     ];
-    let of_topics = EFFECTIVE.map(|it| (it.broker_name, (it.default)()));
-    let setting = |(name, value)| Setting { name, value, is_default: true, is_fixed: true };
+    let of_topics = EFFECTIVE.map(|it| (it.broker_name, it.kind, (it.default)()));
+    let setting =
+        |(name, kind, value)| Setting { name, kind, value, is_own: false, is_fixed: true };
     own.into_iter().chain(of_topics).map(setting).collect()
 }
 
 /// The changes that give every setting its default.
 pub fn defaults() -> Vec<Limit> {
-    let inert = INERT.map(|(name, _)| Limit::Inert(name.into(), None));
-    EFFECTIVE.iter().flat_map(|it| (it.set)(None)).chain(inert).collect()
+    let names = EFFECTIVE.iter().map(|it| it.name).chain(INERT.map(|it| it.0));
+    names.chain([MIN_INSYNC_REPLICAS]).flat_map(|name| limits(name, None)).flatten().collect()
 }
 
-/// The change, if any, that gives a setting this value, or else its default. A setting that Tagline
-/// lacks has its default already: MirrorMaker asks that for each one that its source has.
-pub fn limit(name: &str, value: Option<&str>) -> Result<Option<Limit>, ApiError> {
+/// The changes that give a setting this value, or else its default. A setting that Tagline lacks has
+/// its default already: MirrorMaker asks that for each one that its source has.
+pub fn limits(name: &str, value: Option<&str>) -> Result<Vec<Limit>, ApiError> {
     let value = value.map(str::trim);
-    let limit = if let Some(definition) = EFFECTIVE.iter().find(|it| it.name == name) {
-        (definition.set)(value).map(Some)
-    } else if let Some(&(_, default)) = INERT.iter().find(|it| it.0 == name) {
-        let value = match default {
-            "producer" => parse(value, |it: &String| CODECS.contains(&&**it), "must name a codec"),
-            "false" => parse(value, |_: &bool| true, "must be true or false").map(text),
+    let listing = |value| Limit::Inert(name.into(), value);
+    let inert = INERT.iter().find(|it| it.0 == name).map(|it| it.2);
+    let limits = if let Some(definition) = EFFECTIVE.iter().find(|it| it.name == name) {
+        // Its value is kept only where it has its effect.
+        (definition.set)(value).map(|limit| vec![limit, listing(value.map(|_| String::new()))])
+    } else if let Some(kind) = inert.or((name == MIN_INSYNC_REPLICAS).then_some(Kind::Int)) {
+        let value = match kind {
+            Kind::Text => parse(value, |it: &String| CODECS.contains(&&**it), "must name a codec"),
+            Kind::Boolean => parse(value, |_: &bool| true, "must be true or false").map(text),
             _ => parse(value, |_: &i64| true, "must be a whole number").map(text),
         };
-        value.map(|value| Some(Limit::Inert(name.into(), value)))
-    } else if value.is_none() || name == MIN_INSYNC_REPLICAS {
-        Ok(None)
+        value.map(|value| vec![listing(value)])
+    } else if value.is_none() {
+        Ok(Vec::new())
     } else {
         Err("is not a topic setting that Tagline has")
     };
-    limit.map_err(|problem| ApiError::new(InvalidConfig, format!("{name} {problem}")))
+    limits.map_err(|problem| ApiError::new(InvalidConfig, format!("{name} {problem}")))
 }

@@ -39,6 +39,7 @@ pub struct Stream {
     #[serde(with = "FieldSince::<19>")]
     pub has_append_time: bool,
     /// Kafka settings that have no effect here. They are kept for the tools that read them back.
+    /// Any other setting that a Kafka client made is listed too, with an empty value.
     #[serde(with = "FieldSince::<19>")]
     pub inert_settings: BTreeMap<String, String>,
 }

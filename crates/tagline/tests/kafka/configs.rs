@@ -2,6 +2,7 @@
 
 use kafka_protocol::ResponseError::InvalidConfig;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::describe_configs_response::DescribeConfigsResourceResult;
 use kafka_protocol::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
@@ -12,7 +13,7 @@ use kafka_protocol::messages::{
 use serde_json::{Value, json};
 use tagline_log::{Client, ReadSpec};
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, persist, until};
 use crate::wire::*;
 
 pub fn set(wire: &mut Wire, name: &'static str, value: impl ToString) {
@@ -48,13 +49,17 @@ fn replace(wire: &mut Wire, settings: &[(&'static str, &'static str)]) -> Outcom
     wire.send_frame(&encode(0, &request).unwrap()).unwrap();
     outcome(wire.receive_version::<AlterConfigsRequest>(0).unwrap().responses[0].error_code, ())?;
 
+    let own = describe(wire, 1)?.into_iter().filter(|it| it.config_source == 1);
+    Ok(own.map(|it| it.name.to_string()).collect())
+}
+
+fn describe(wire: &mut Wire, version: i16) -> Outcome<Vec<DescribeConfigsResourceResult>> {
     let resource =
         DescribeConfigsResource::default().with_resource_type(2).with_resource_name(TOPIC.into());
     let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
-    wire.send_frame(&encode(1, &request).unwrap()).unwrap();
-    let response = wire.receive_version::<DescribeConfigsRequest>(1).unwrap();
-    let own = response.results[0].configs.iter().filter(|it| it.config_source == 1);
-    Ok(own.map(|it| it.name.to_string()).collect())
+    wire.send_frame(&encode(version, &request).unwrap()).unwrap();
+    let result = wire.receive_version::<DescribeConfigsRequest>(version).unwrap().results.remove(0);
+    outcome(result.error_code, result.configs)
 }
 
 #[test]
@@ -70,6 +75,34 @@ fn the_older_call_resets_what_it_does_not_name_and_no_limit_is_taken_that_would_
     assert_eq!(replace(wire, &[size, compact]), Err(InvalidConfig));
     until(|| Ok(replace(wire, &[compact])? == [compact.0]));
     assert_eq!(replace(wire, &[size]), Err(InvalidConfig));
+}
+
+/// Tools that keep topics as code compare only a topic's own settings with their files.
+#[test]
+fn a_setting_that_equals_its_default_is_the_topics_own_until_it_is_reset() {
+    let cluster = Cluster::start(&[]);
+    let wire = &mut cluster.leader();
+    let settings = [
+        ("retention.ms", "604800000"),
+        ("retention.bytes", "-1"),
+        ("cleanup.policy", "delete"),
+        ("message.timestamp.type", "CreateTime"),
+        ("min.insync.replicas", "2"),
+    ];
+    until(|| Ok(replace(wire, &settings)? == settings.map(|it| it.0)));
+
+    cluster.cli().run(&["stream", "alter", TOPIC, "--retention", "1h"]).unwrap();
+    let described = persist(|| describe(wire, 3));
+    let of = |name: &str| {
+        let setting = described.iter().find(|it| &*it.name == name).unwrap();
+        (setting.value.as_deref().unwrap(), setting.config_source, setting.config_type)
+    };
+    let (own, default, int, long, list) = (1, 5, 3, 5, 7);
+    assert_eq!(of("retention.ms"), ("3600000", own, long));
+    assert_eq!(of("cleanup.policy"), ("delete", own, list));
+    assert_eq!(of("segment.bytes"), ("1073741824", default, int));
+
+    until(|| Ok(replace(wire, &[])?.is_empty()));
 }
 
 #[test]
