@@ -207,7 +207,7 @@ macro_rules! plain_apis {
     ($($module:ident: $request:ty, $versions:expr;)*) => {
         /// Every API's key, and the versions that are announced for it.
         const APIS: &[(i16, RangeInclusive<i16>)] = &[
-            (PRODUCE, 0..=10),
+            (PRODUCE, 0..=12),
             (FetchRequest::KEY, 4..=16),
             (MetadataRequest::KEY, 0..=12),
             $((<$request>::KEY, $versions)),*

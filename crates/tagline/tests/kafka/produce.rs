@@ -24,6 +24,22 @@ fn pipelined_requests_are_stored_and_answered_in_order_whatever_their_acks() {
     assert!(cluster.read_all().into_iter().eq((0..600).map(|it| (it, it.to_string()))));
 }
 
+/// A client that is told which Kafka it talks to asks for no versions. With `acks=0` it would not
+/// notice that its records were dropped.
+#[test]
+fn a_producer_that_is_pinned_to_a_recent_version_loses_nothing() {
+    let cluster = Cluster::start(&[]);
+    let mut wire = cluster.leader();
+    for (version, offset) in [(11, 1), (12, 3)] {
+        for acks in [0, -1] {
+            let request = produce([(0, batch(&["click"], None))]).with_acks(acks);
+            wire.send_frame(&encode(version, &request).unwrap()).unwrap();
+        }
+        assert_eq!(offsets(wire.receive_version::<ProduceRequest>(version).unwrap()), [Ok(offset)]);
+    }
+    assert_eq!(cluster.read_all(), rows(0, &["click"; 4]));
+}
+
 #[test]
 fn retries_among_batches_that_are_merged_get_their_first_offsets_also_from_the_next_leader() {
     let cluster = Cluster::start(&[]);

@@ -101,7 +101,7 @@ mod tests {
 
     #[test]
     fn a_success_is_written_as_the_library_writes_it_in_every_version() {
-        for version in 3..=10 {
+        for version in 3..=12 {
             let topics = [("bids".into(), 200), ("n".repeat(130).into(), 0), ("clicks".into(), 1)];
             let batches = (0..201).map(|index| {
                 let mut answer = BatchAnswer::new(index);

@@ -8,7 +8,7 @@ use crate::api::{check_width, undecodable};
 use crate::error::CloseReason;
 
 /// Older versions have another format of batches.
-const VERSIONS: RangeInclusive<i16> = 3..=10;
+const VERSIONS: RangeInclusive<i16> = 3..=12;
 /// The first version whose lengths are varints, and whose structures end with tagged fields.
 pub const FLEXIBLE_VERSION: i16 = 9;
 
@@ -34,7 +34,7 @@ impl<'a> Request<'a> {
         let mut things = 0;
         let request = Self::read(Reader { rest: frame, is_flexible: false }, &mut things);
         check_width(things)?;
-        request.ok_or_else(|| undecodable("it is no produce request of version 3 to 10"))
+        request.ok_or_else(|| undecodable("it is no produce request of version 3 to 12"))
     }
 
     /// Whether it has the version in which KafkaJS, aiokafka and Sarama send one.
