@@ -57,6 +57,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The simulator's checker of time did not allow for a jump of the monotonic clock just before an acceptance](checker-misses-a-jump-before-an-acceptance.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
 - [A click was once stored twice after a restore (not repeated)](click-stored-twice-after-a-restore.md)
+- [A client that is pinned to a version of Kafka is hung up on (partly open)](client-pinned-to-a-kafka-version-is-hung-up-on.md)
 - [`clock accept` went by old readings](clock-accept-goes-by-old-readings.md)
 - [`clock accept` took a time that the operator had not been shown](clock-accept-takes-an-unseen-time.md)
 - [A clock step at an election lost charges](clock-step-at-an-election-loses-charges.md)
@@ -134,7 +135,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Files from a history that a restore had undone passed for their namesakes, and hid records](files-from-undone-history.md)
 - [Once a shard had forgotten a producer, others could begin a partition with their second batch, and the first was lost](first-batch-acknowledged-and-lost.md)
 - [The first drain of a lost rack never ended](first-drain-of-a-lost-rack-never-ends.md)
-- [After a restore, the first offset is below what `DeleteRecords` confirmed (open)](first-offset-goes-back-after-a-deletion-in-a-gap.md)
+- [After a restore, the first offset was below what `DeleteRecords` confirmed](first-offset-goes-back-after-a-deletion-in-a-gap.md)
 - [The first row by PROCTIME() was a later one](first-row-by-proctime-is-a-later-one.md)
 - [A follower took entries whatever its room, far beyond its quota](follower-ignores-its-quota.md)
 - [`--force-join` outlasts the loss that it was given for](force-join-outlasts-its-loss.md)
@@ -143,6 +144,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The retry of a forgotten producer was stored twice](forgotten-producer-doubles.md)
 - [Founders whose disks are all unmounted create a new cluster, whose records are then stranded](founders-on-empty-folders.md)
 - [franz-go fails its records while most nodes are dead (open)](franz-go-fails-records-without-a-majority.md)
+- [franz-go never recovered from a large backlog](franz-go-never-recovers-from-a-large-backlog.md)
 - [A node with a frozen catalog gave wrong answers](frozen-catalog-gives-wrong-answers.md)
 - [A frozen sink and an ALTER blocked the table](frozen-sink-and-an-alter-block-the-table.md)
 - [A frozen sink with a role blocked its successor](frozen-sink-with-a-role-blocks-its-successor.md)
@@ -390,6 +392,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A seek to the beginning went to the end](seek-to-the-beginning-jumps-to-the-end.md)
 - [A bare SELECT passed over given-up records in silence](select-passes-over-given-up-records.md)
 - [A session outstayed the watermark](session-outstays-the-watermark.md)
+- [A setting that equalled its default was forgotten](setting-that-equals-its-default-is-forgotten.md)
 - [A shard elects no leader while every round trip takes over three seconds (open)](shard-elects-no-leader-over-slow-links.md)
 - [A shard all of whose replicas were rolled back served as if nothing were lost](shard-rolled-back-whole.md)
 - [What went wrong](short-clock-step-is-believed.md)
