@@ -41,6 +41,7 @@ Photon retries unjoined clicks, and guards its output with a registry of ids. Ub
   and `horizon` may be shorter than `attribution + grace`.
 - **The upgrade is one floor.** Version 2 remembered no charges, so version 3 starts its floor of charges at the latest `ts` that a partition holds or has dropped. That reads no entry.
   At first one impression that was dated 50 minutes ahead lifted this floor as far, and later stalls went unbilled. Now the blocks that have such entries are read once, and their charges are remembered.
+  What counts as ahead was first judged by the new version's first event, which fails in an idle partition. It now goes by the caps that version 2 stored.
   Walking the state to find its charged impressions would have been exact, but reads 2.4 billion entries.
 - **A resend restarts the hold.** Otherwise a pair that is sent again could arrive just around the end of its first copy's hold, and be missed a second time.
 - **Impressions of one id now come in any order of time.** The queue of waiting clicks had assumed that they only rise. A node of its search tree now keeps the whole gap in which none of its clicks can match, and not only that gap's end.
@@ -62,6 +63,7 @@ The aim was a rise of at most 5%. **Short runs meet it, and long ones do not.**
 | 60 | 81 (2.1%) | 20.6 and 21.2 |
 | 600, at first | about 340 (9%) | 22.2 and 23.7 |
 | 600, with one lookup for each entry that is written again | about 210 (5.5%) | the same |
+| 1,500, likewise | about 340 (9%) | 22.4 and 24.9 |
 
 The growth comes from writing old charges again, as the next paragraph explains. At first that looked each key up three times and searched its block.
 By calculation, a day at the default parameters rewrites each charge about six times, and each rewrite also reads a page of the cold index from the cache. That was not measured.

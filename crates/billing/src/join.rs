@@ -83,16 +83,17 @@ impl<V: Version> Join<V> {
     }
 
     /// Earlier versions remembered no charges. So the first time that this is called, all that they dropped or still
-    /// hold comes to count as forgotten, but for what is dated after `now`. That is read, and its charges are remembered.
+    /// hold comes to count as forgotten, but for what was dated ahead. That is read, and its charges are remembered.
     ///
     /// It must be called before the join takes an event or an entry.
     #[inline]
-    pub fn inherit_charges(&mut self, now: Time) {
+    pub fn inherit_charges(&mut self) {
         let offset = self.expiry_offset;
         if let Some(charges) = self.charges.as_mut().filter(|it| it.floor() < NONE_FORGOTTEN) {
-            let unread = self.held.visit_after(now.saturating_add(offset), |key, held, expiry| {
+            let latest = self.held.coming_floor();
+            let unread = self.held.visit_after(latest, |key, held, expiry| {
                 if held.charged {
-                    charges.insert(&key, expiry - offset, now);
+                    charges.insert(&key, expiry - offset, latest.saturating_sub(offset));
                 }
             });
             charges.raise_floor(unread.saturating_sub(offset).max(NONE_FORGOTTEN));
@@ -283,13 +284,6 @@ impl<V: Version> Join<V> {
     }
 }
 
-fn logged(event: &Either<Impression, Click>) -> Time {
-    match event {
-        Either::Left(impression) => impression.steady,
-        Either::Right(click) => click.logged,
-    }
-}
-
 pub fn pack(id: &Id) -> Packed {
     Packed::new(id).expect("an id has 1 to 512 bytes")
 }
@@ -310,7 +304,7 @@ impl<V: Version> Process for Join<V> {
     type Out = Outcome;
 
     fn on_event(&mut self, id: &Id, event: Self::In, out: &mut Out<'_, Outcome>) {
-        self.inherit_charges(logged(&event));
+        self.inherit_charges();
         match event {
             Either::Left(impression) => self.on_impression(id, impression, out),
             Either::Right(click) => self.on_click(id, click, out),
@@ -322,7 +316,7 @@ impl<V: Version> Process for Join<V> {
         let is_here = self.held.try_prefetch(&key);
         if let Some(charges) = &mut self.charges {
             if charges.floor() < NONE_FORGOTTEN {
-                self.held.prefetch_after(logged(event).saturating_add(self.expiry_offset));
+                self.held.prefetch_after(self.held.coming_floor());
             }
             charges.prefetch_if(&key, |ts| match event {
                 Either::Left(_) => ts <= latest_repeat || self.waiting.has_any(id),

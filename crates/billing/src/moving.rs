@@ -78,8 +78,7 @@ impl<V: Version> Movable for Join<V> {
     }
 
     fn take_entries_for_all(&mut self, partition: u32, placement: Placement) -> Vec<V::Entry> {
-        // A move reads all of the state anyway.
-        self.inherit_charges(Time::MIN);
+        self.inherit_charges();
         // Where no charges are remembered a floor refuses impressions, so it must apply only to its partition's.
         let is_shared = V::REMEMBERS && placement != Placement::ByProducers;
         let own_floor = if is_shared { Time::MIN } else { self.held.take_floor() };
@@ -91,7 +90,7 @@ impl<V: Version> Movable for Join<V> {
     }
 
     fn on_entry(&mut self, entry: V::Entry, logged: Time) {
-        self.inherit_charges(Time::MIN);
+        self.inherit_charges();
         match entry.into() {
             // Rule 6: of two with one id, one that was charged stays, and the later if both were.
             Entry::Impression { key, held, expiry } => {

@@ -202,7 +202,7 @@ fn a_charge_that_version_2_holds_with_a_time_ahead_refuses_nothing_after_the_upg
     let mut it = Exchange::new(BILLING_2, 1);
     assert_eq!(it.pair("ahead", START + 50 * MINUTE), "charged");
     it.job.upgrade(BILLING).unwrap();
-    it.show("first", it.now);
+    // Its time has come before the new version takes its first event.
     it.pass(60 * MINUTE);
     it.show("lifts the floor of impressions", it.now);
     it.pass(MINUTE);

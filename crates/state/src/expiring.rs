@@ -142,6 +142,11 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow().cutoff().expiry - 1
     }
 
+    /// Where the floor will be once the present entries are old enough. Only a capped entry expires above this.
+    pub fn coming_floor(&self) -> Time {
+        self.floor.iter().map(|it| it.borrow().greatest_offer()).fold(self.floor(), Time::max)
+    }
+
     /// Raises the floor of a map from `State::expiring_once`. Entries at or below it go once they are old enough.
     pub fn raise_floor(&mut self, floor: Time) {
         self.arena.borrow_mut().raise_floor(floor);

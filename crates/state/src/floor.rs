@@ -76,6 +76,15 @@ impl Floor {
         }
     }
 
+    /// The highest that the offers which have not been taken will raise the floor.
+    pub(crate) fn greatest_offer(&self) -> Time {
+        let mut greatest = Time::MIN;
+        self.offers.for_each(|_, offer| {
+            greatest = greatest.max(offer.expiry.saturating_sub_unsigned(offer.excess));
+        });
+        greatest
+    }
+
     /// Notes an entry that may raise the floor to its expiry, but not above `cap`.
     #[inline]
     pub fn offer(&mut self, born: Time, expiry: Time, cap: Time) {
