@@ -20,6 +20,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [sql-against-flink](sql-against-flink.md) | Generated expressions are compared with Flink's recorded answers. | Fixing differences one report at a time had left eleven more. |
 | [two-running-formats](two-running-formats.md) | A build opens every release's data, and runs beside only the one before it. | 29 branches kept the faults of format 20 alive. |
 | [ci-queue](ci-queue.md) | CI is one queue, and its seeds follow from the code. | It took 36 minutes, and one change of timing in seven failed it by chance. |
+| [the-fleets-load](the-fleets-load.md) | One generator makes the wide events of all three libraries, and each routine fault follows from the options. | The judge could not have seen three generators drift apart. Nothing was timed. |
 
 ## Decisions from 0.3.0 to 0.5.0
 

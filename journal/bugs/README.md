@@ -331,7 +331,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The rolling upgrade from 41a63c04 must go on holding](release-is-upgraded-while-it-runs.md)
 - [A job's tasks could commit after its removal had been confirmed](removed-job-commits.md)
 - [A removed node that was switched on enrolled itself again](removed-node-enrols-again.md)
-- [A removed user keeps access at a node that is cut off](removed-user-keeps-access-at-a-cut-off-node.md)
+- [A removed user kept access at nodes that were cut off](removed-user-keeps-access-at-a-cut-off-node.md)
 - [A librdkafka producer with a software name of its own got a fatal error for an ordinary retry](renamed-librdkafka-dies-at-a-retry.md)
 - [A renamed librdkafka that only asks for offsets stuck for a quarter of an hour](renamed-librdkafka-keeps-a-dead-leader.md)
 - [Any broken connection made a failing task forget its failure, which is all that halts a rollout](renewed-claim-lifts-a-halt.md)
@@ -512,6 +512,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A node that was drained and asked back elected a laggard on an operator's word](vouched-newcomer-elects-a-laggard.md)
 - [`wait` ended before shards had five replicas](wait-ends-before-five-replicas.md)
 - [Sessions stayed open although every watermark had passed them](waiting-events-hold-back-another-stream.md)
+- [A waking zombie can use up a full disk's reserve](waking-zombie-uses-up-the-reserve.md)
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [Wide decimals could not be divided](wide-decimals-cannot-be-divided.md)
 - [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
@@ -532,4 +533,3 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A writer with a large backlog never followed its move](writer-with-a-backlog-never-follows-its-move.md)
 - [Writes were acknowledged into a topic that had been deleted](writes-go-to-the-deleted-topic.md)
 - [Disks that fill with young state stop billing until an operator acts](young-state-fills-the-disk-for-good.md)
-- [A waking zombie can use up a full disk's reserve](waking-zombie-uses-up-the-reserve.md)
