@@ -3,16 +3,14 @@
 //! A [`Command`] is judged when it is applied, in log order, by every replica alike. So a refusal
 //! is as durable and as final as a success, and a deposed leader cannot give a wrong one.
 
-use std::num::NonZeroU32;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::VariantSince;
 use crate::{
-    CatalogPolicy, ClockNotice, ClockSkew, MovedState, NodeId, OffsetGaps, Position, Seek,
-    ShardClocks, ShardId, ShardLimit, Slice, SliceMeta, Spaces, Stamp, Tag, Tick, Ticked,
-    Violation,
+    CatalogPolicy, ClockNotice, ClockSkew, EpochStart, MovedState, NodeId, OffsetGaps, Position,
+    RetryEvidence, Seek, ShardClocks, ShardId, ShardLimit, Slice, SliceMeta, Spaces, Stamp, Tag,
+    Tick, Ticked, Violation,
 };
 
 /// The lasting name of a writer, such as a task. Unique within its home shard.
@@ -221,19 +219,6 @@ pub struct PublishItem<B = Bytes> {
     pub plausible_ms: Option<u64>,
 }
 
-/// The records with which a source begins an epoch, if it groups its unanswered ones afresh then.
-///
-/// Such a source gives each part the checksums of its [last](ProducerBatch::checksum) record and its
-/// [middle](ProducerBatch::second_checksum) one. It keeps its records in order, and cuts the rest of a part
-/// only beyond the middle. So if this item repeats any stored record, it also repeats one of those.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EpochStart {
-    /// The time of the first record, made [plausible](PublishItem::plausible_ms).
-    pub first_ms: u64,
-    /// The checksum of each record, or of as many of the first as can be afforded.
-    pub checksums: Vec<NonZeroU32>,
-}
-
 impl<B> PublishItem<B> {
     /// An item that is not merged from others, and declares no time.
     pub fn new(tag: Tag, count: u32, serial: Option<ProducerSequence>, data: B) -> Self {
@@ -259,57 +244,16 @@ pub struct ProducerBatch {
     pub serial: ProducerSequence,
     /// How many offsets it takes. At least one.
     pub count: u32,
-    /// A checksum of its contents, if its source may send it again under a new epoch. An epoch
-    /// cannot begin with one of the last five of the epoch before: see [`Refusal::MayBeStored`].
-    /// A part with the numbers of one of those and another checksum is out of order.
-    pub checksum: Option<NonZeroU32>,
-    /// Another checksum, which is compared across epochs and at the start of one. It is that of its middle record, if its
-    /// source sends [`EpochStart`]s and may cut it in two. Or it is that of all its contents, if
-    /// `checksum` is absent or covers less.
-    pub second_checksum: Option<NonZeroU32>,
-    /// Set if its source may count from zero again within an epoch. Such a source must give
-    /// checksums, and its first part is taken for a retry only while no later one is stored.
-    pub may_restart: bool,
-    /// Set if its source may send any number of later parts while it has no answer to this one.
-    pub via: Option<ProducerConnection>,
-    /// An epoch and a sequence number, such that its source will send nothing again that it had
-    /// numbered before those. Unless something later is stored, it is not taken for a renumbered part.
-    pub settled: Option<(u16, u32)>,
-    /// An epoch, such that whatever its source may send again from before that has the same
-    /// `second_checksum` as it had. Unless something later is stored, `checksum` is then not compared.
-    pub exact_before: Option<u16>,
-    /// Set unless its source has declared that it never gives a number to other items again. It is
-    /// then taken for a retry only on the evidence of checksums, as long as the shard has any.
-    #[serde(with = "crate::FieldSince::<19>")]
-    pub may_reuse_numbers: bool,
-    /// Set if its source never takes a new epoch, and has to go on in a tag that has none of its earlier parts.
-    /// One of those may yet come under other numbers, so for a while no retry of that source is acknowledged.
-    #[serde(with = "crate::FieldSince::<21>")]
-    pub may_begin_midway: bool,
+    /// What tells its retries apart where its numbers do not.
+    pub evidence: RetryEvidence,
 }
 
 impl ProducerBatch {
-    /// One without a checksum.
+    /// One whose numbers alone tell a retry.
     pub fn new(serial: ProducerSequence, count: u32) -> Self {
-        Self {
-            serial,
-            count,
-            checksum: None,
-            second_checksum: None,
-            may_restart: false,
-            via: None,
-            settled: None,
-            exact_before: None,
-            may_reuse_numbers: false,
-            may_begin_midway: false,
-        }
+        Self { serial, count, evidence: RetryEvidence::NONE }
     }
 }
-
-/// Names a way by which a source sends parts, such as a connection. The source must be done with a
-/// stored part before it sends a fifth later one to the same tag through the same pipeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProducerConnection(pub u32);
 
 /// An item's place in its source's own numbering of one tag.
 ///

@@ -5,13 +5,9 @@
 //! item's parts, so the log still recognises a retry of any one of the original batches.
 //! A job's input that is not urgent becomes [columns](tagline_batch::Columns), if it fits.
 
-use std::num::NonZeroU32;
-
 use bytes::Bytes;
 use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
-use tagline_log::{
-    EpochStart, ProducerBatch, ProducerConnection, ProducerSequence, PublishItem, Tag,
-};
+use tagline_log::{EpochStart, ProducerBatch, ProducerSequence, PublishItem, RetryEvidence, Tag};
 
 /// A batch whose records take more than this gains little from company.
 pub const SMALL_BYTES: usize = 4 << 10;
@@ -35,22 +31,7 @@ pub struct ProducedBatch {
     pub count: u32,
     pub max_timestamp_ms: u64,
     pub serial: Option<ProducerSequence>,
-    /// See [`ProducerBatch::checksum`].
-    pub checksum: Option<NonZeroU32>,
-    /// See [`ProducerBatch::second_checksum`].
-    pub second_checksum: Option<NonZeroU32>,
-    /// See [`ProducerBatch::may_restart`].
-    pub may_restart: bool,
-    /// See [`ProducerBatch::may_reuse_numbers`].
-    pub may_reuse_numbers: bool,
-    /// See [`ProducerBatch::may_begin_midway`].
-    pub may_begin_midway: bool,
-    /// See [`ProducerBatch::via`].
-    pub via: Option<ProducerConnection>,
-    /// See [`ProducerBatch::settled`].
-    pub settled: Option<(u16, u32)>,
-    /// See [`ProducerBatch::exact_before`].
-    pub exact_before: Option<u16>,
+    pub evidence: RetryEvidence,
     /// See [`PublishItem::opening`].
     pub opening: Option<Box<EpochStart>>,
     /// See [`PublishItem::plausible_ms`].
@@ -80,19 +61,8 @@ impl ProducedBatch {
     }
 
     fn part(&self) -> Option<ProducerBatch> {
-        let Self { count, checksum, second_checksum, may_restart, via, settled, .. } = *self;
-        self.serial.map(|serial| ProducerBatch {
-            serial,
-            count,
-            checksum,
-            second_checksum,
-            may_restart,
-            via,
-            settled,
-            exact_before: self.exact_before,
-            may_reuse_numbers: self.may_reuse_numbers,
-            may_begin_midway: self.may_begin_midway,
-        })
+        let Self { count, evidence, .. } = *self;
+        self.serial.map(|serial| ProducerBatch { serial, count, evidence })
     }
 
     /// The item that stores it as it came.

@@ -15,9 +15,8 @@ pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> Ap
     call.caller
         .is_veteran
         .store(library.was_a_member(call.header.correlation_id), Ordering::Relaxed);
-    // franz-go can be renamed too, but it counts its requests from zero.
-    let is_alike = call.version() == 3 && call.header.correlation_id > 0;
-    call.caller.may_be_librdkafka.store(library == Library::Unknown && is_alike, Ordering::Relaxed);
+    let is_alike = library.may_be_renamed_librdkafka(call.version(), call.header.correlation_id);
+    call.caller.may_be_librdkafka.store(is_alike, Ordering::Relaxed);
     listing()
 }
 

@@ -3,7 +3,7 @@
 //! The log refuses a batch that begins an epoch and equals a stored one, since it may be a retry. A
 //! producer whose batches are all equal would thus be refused for good. But most libraries give up on
 //! an answer only by closing its connection. So while that is open, a batch that was acknowledged or
-//! refused for good on it is done with, and the log can be told so: see [`tagline_log::ProducerBatch::settled`].
+//! refused for good on it is done with, and the log can be told so: see [`tagline_log::RetryEvidence::settled`].
 //!
 //! Java goes on while an earlier batch is in flight, through this connection or another. But it has at
 //! most five requests open on each, and they are answered in order. So a batch is done with once five
@@ -44,7 +44,7 @@ impl AcknowledgedBatches {
     }
 
     /// What the log may be told with this batch, if it begins an epoch: how far its producer is done,
-    /// and [`tagline_log::ProducerBatch::exact_before`]. Sarama has at most one retry that begins an epoch, so
+    /// and [`tagline_log::RetryEvidence::exact_before`]. Sarama has at most one retry that begins an epoch, so
     /// after one refusal only a client that sends the same batches again can have any left.
     pub fn hints(
         &self,

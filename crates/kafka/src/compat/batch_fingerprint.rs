@@ -30,9 +30,9 @@ const ABSURD_MS: u64 = 4_102_444_800_000;
 
 /// It is complete once it has been given each of the batch's records.
 pub struct Fingerprint {
-    /// See [`tagline_log::ProducerBatch::checksum`].
+    /// See [`tagline_log::RetryEvidence::checksum`].
     pub checksum: Option<NonZeroU32>,
-    /// See [`tagline_log::ProducerBatch::second_checksum`].
+    /// See [`tagline_log::RetryEvidence::second_checksum`].
     pub second_checksum: Option<NonZeroU32>,
     pub opening: Option<Box<EpochStart>>,
     /// The latest of the records' [`plausible`] times.

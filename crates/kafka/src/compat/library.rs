@@ -51,6 +51,12 @@ impl Library {
         matches!(self, Self::Librdkafka)
     }
 
+    /// Whether an unknown client has greeted as librdkafka does. franz-go can be renamed too, but it
+    /// counts its requests from zero.
+    pub fn may_be_renamed_librdkafka(self, api_versions_version: i16, correlation_id: i32) -> bool {
+        self == Self::Unknown && api_versions_version == 3 && correlation_id > 0
+    }
+
     /// Whether a consumer that begins a connection to its coordinator with this correlation id has been in
     /// its group before. librdkafka counts its requests to all coordinators in one series. It takes six to
     /// get an assignment and its offsets, and at most five to log in and be sent to another coordinator.

@@ -3,7 +3,7 @@
 //! KafkaJS and aiokafka keep their counts when a topic is made again, or a restore takes all their records.
 //! Either has only one batch of a partition open at a node. But KafkaJS may have another at a former leader,
 //! and lowers its count when that fails. So it must be unlikely that there is one. If there is, the log
-//! still loses nothing: see [`tagline_log::ProducerBatch::may_begin_midway`].
+//! still loses nothing: see [`tagline_log::RetryEvidence::may_begin_midway`].
 
 use std::time::{Duration, Instant};
 

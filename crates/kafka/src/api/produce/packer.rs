@@ -20,7 +20,7 @@ use super::{MAX_BATCH_BYTES, keyless_records};
 use crate::accumulator::ProducedBatch;
 use crate::api::{ApiError, ClientContext};
 use crate::broker::{Found, tag_of};
-use crate::compat::{BatchAnswer, BatchSequence, Library};
+use crate::compat::{BatchAnswer, BatchSequence, Sender};
 use crate::headroom::BACKGROUND_BYTES;
 
 /// After decompressing this much, other connections get a turn.
@@ -70,14 +70,9 @@ impl<'a, 'f> Packer<'a, 'f> {
         if let Some(batch) = first.and_then(|it| Batch::parse(it.1).ok()) {
             *library = library.having_sent(batch);
         }
-        let via = library.overtakes_unanswered_batches().then(|| caller.settled.lock().pipeline());
-        let validator = Validator {
-            library: *library,
-            owner: caller.user(),
-            via,
-            is_like_kafkajs: request.has_version_of_kafkajs(),
-            ..Validator::default()
-        };
+        let pipeline = || caller.settled.lock().pipeline();
+        let sender = Sender::new(*library, request.has_version_of_kafkajs(), pipeline);
+        let validator = Validator { sender, owner: caller.user(), ..Validator::default() };
         let topics =
             request.topics.iter().map(|it| (frame.slice_ref(it.name.as_bytes()), it.width));
         let batches = Vec::with_capacity(request.topics.iter().map(|it| it.width).sum());
@@ -113,7 +108,7 @@ impl<'a, 'f> Packer<'a, 'f> {
 
     fn note_misrouted(&self, topic: &str, index: i32) {
         let (caller, now) = (self.caller, Instant::now());
-        if self.request.acks == 0 && self.validator.library.is_librdkafka() {
+        if self.request.acks == 0 && self.validator.sender.library.is_librdkafka() {
             let topic = (caller.address, caller.user(), topic);
             caller.broker.hung_up_on.lock().refuse(topic, index, now);
         } else {
@@ -200,15 +195,14 @@ impl<'a, 'f> Packer<'a, 'f> {
             answer.log_append_time_ms = batch.max_timestamp_ms as i64;
         }
         answer.numbers = batch.serial.map(|it| (BatchSequence::new(tag, it), batch.count));
-        if let Some((numbers, _)) = answer.numbers.filter(|it| it.0.first == 0) {
-            (batch.settled, batch.exact_before) =
-                self.caller.settled.lock().hints(numbers, self.validator.library);
-        }
-        if let Some((numbers, _)) = answer.numbers
-            && self.validator.is_like_kafkajs
-            && self.validator.library == Library::Other
-        {
-            batch.may_begin_midway = may_begin_midway(self.caller, self.request, data, numbers);
+        if let Some((numbers, _)) = answer.numbers {
+            let may_begin_midway = || may_begin_midway(self.caller, self.request, data, numbers);
+            self.validator.sender.add_history(
+                &mut batch.evidence,
+                numbers,
+                &self.caller.settled,
+                may_begin_midway,
+            );
         }
         let Some(objection) = objection else { return Ok(()) };
         (batch.is_repeat, batch.data, batch.mergeable_bytes) = (true, Bytes::new(), None);

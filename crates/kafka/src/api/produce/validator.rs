@@ -5,12 +5,11 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use tagline_batch::{Batch, BatchError, ColumnBuilder, Unpacker, set_append_time};
-use tagline_log::{ProducerConnection, ProducerSequence, Tag};
+use tagline_log::{ProducerSequence, Tag};
 
 use crate::FIRST_SOURCE;
 use crate::accumulator::ProducedBatch;
-use crate::compat::Library;
-use crate::compat::batch_fingerprint::Fingerprint;
+use crate::compat::Sender;
 
 /// A batch of so many records, or bytes, needs no company to be worth storing as columns. It becomes
 /// those while it is validated, so that it is decompressed only once.
@@ -25,10 +24,8 @@ thread_local! {
 /// What the batches that a request has for one stream have in common.
 #[derive(Clone, Copy, Default)]
 pub struct Validator {
-    pub library: Library,
-    pub is_like_kafkajs: bool,
+    pub sender: Sender,
     pub owner: u64,
-    pub via: Option<ProducerConnection>,
     pub is_input: bool,
     pub as_columns: bool,
 }
@@ -49,10 +46,7 @@ impl Validator {
     ) -> Result<Findings, BatchError> {
         let batch = Batch::parse(&data)?;
         let (mut fingerprint, mut lacks_key) =
-            (Fingerprint::new(batch, self.library, has_objection), false);
-        if self.is_like_kafkajs {
-            fingerprint.allow_for_kafkajs(batch);
-        }
+            (self.sender.fingerprint(batch, has_objection), false);
         let mut validate = |mut columns: Option<&mut ColumnBuilder>| {
             UNPACKER.with_borrow_mut(|unpacker| {
                 unpacker.validate_with(batch, |record| {
@@ -89,14 +83,7 @@ impl Validator {
             count: batch.count(),
             max_timestamp_ms,
             serial,
-            checksum: fingerprint.checksum,
-            second_checksum: fingerprint.second_checksum,
-            may_restart: self.library.may_restart_numbering(),
-            may_reuse_numbers: !self.library.never_reuses_numbers(),
-            via: self.via,
-            settled: None,
-            exact_before: None,
-            may_begin_midway: false,
+            evidence: self.sender.evidence(&fingerprint),
             opening: fingerprint.opening,
             plausible_ms,
             is_repeat: false,
@@ -129,9 +116,10 @@ pub fn give_append_time(batch: &mut ProducedBatch) {
 #[cfg(test)]
 mod tests {
     use tagline_batch::{BatchBuilder, Compression, Producer};
-    use tagline_log::ShardId;
+    use tagline_log::{ProducerConnection, ShardId};
 
     use super::*;
+    use crate::compat::Library;
 
     const NOW_MS: i64 = 1_800_000_000_000;
 
@@ -141,8 +129,13 @@ mod tests {
         timestamps.iter().for_each(|&it| builder.push(it, None, None));
         builder.finish(Some(Producer { id: 1, epoch: 1, sequence: 0 }), &mut data);
         let tag = Tag::local(ShardId(1), 100, 0);
-        let (validator, mut valid) =
-            (Validator { library: Library::Librdkafka, ..Validator::default() }, Vec::new());
+        let (validator, mut valid) = (
+            Validator {
+                sender: Sender::new(Library::Librdkafka, false, || ProducerConnection(0)),
+                ..Validator::default()
+            },
+            Vec::new(),
+        );
         validator.validate(tag, data.into(), false, &mut valid).unwrap();
         let item = valid[0].to_item();
         assert_eq!(Some(&(item.time_ms as i64)), timestamps.iter().max());
@@ -157,12 +150,17 @@ mod tests {
             [b"a", last].into_iter().for_each(|it| builder.push(time_ms, None, Some(it)));
             builder.finish(Some(Producer { id: 1, epoch, sequence: 0 }), &mut data);
             tagline_batch::set_leader_epoch(&mut data, leader_epoch);
-            let (validator, mut valid) =
-                (Validator { is_like_kafkajs, ..Validator::default() }, Vec::new());
+            let (validator, mut valid) = (
+                Validator {
+                    sender: Sender::new(Library::Other, is_like_kafkajs, || ProducerConnection(0)),
+                    ..Validator::default()
+                },
+                Vec::new(),
+            );
             validator
                 .validate(Tag::local(ShardId(1), 100, 0), data.into(), false, &mut valid)
                 .unwrap();
-            (valid[0].checksum, valid[0].second_checksum)
+            (valid[0].evidence.checksum, valid[0].evidence.second_checksum)
         };
         let is_retry = |is_like, epochs, last| {
             checksums(is_like, epochs, NOW_MS, b"b") == checksums(is_like, epochs, NOW_MS + 1, last)

@@ -214,7 +214,7 @@ impl Producers {
             Some(window) => epoch > window.epoch,
             None => epoch > 0 && self.doubt_ms(key).is_some(),
         };
-        is_later && first > 0 && part.checksum.is_some()
+        is_later && first > 0 && part.evidence.checksum.is_some()
     }
 
     fn window(&self, key: Key, tag: Tag) -> Option<Window> {
@@ -302,7 +302,7 @@ impl Producers {
             _ if !fits => Err(Refusal::NoRoom(ShardLimit::Producers)),
             (_, 0) => Ok(Verdict::New),
             (Some(_), _) => Err(Refusal::UnknownProducer),
-            (None, _) if part.may_begin_midway => Ok(Verdict::New),
+            (None, _) if part.evidence.may_begin_midway => Ok(Verdict::New),
             (None, _) => Err(Refusal::OutOfOrder),
         }
     }

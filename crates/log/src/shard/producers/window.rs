@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::IDLE_MS;
 use super::retry_filter::RetryFilter;
-use crate::{EpochStart, FieldSince, ProducerBatch, Published, Refusal, Tag, format};
+use crate::{
+    EpochStart, FieldSince, ProducerBatch, Published, Refusal, RetryEvidence, Tag, format,
+};
 
 /// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
 pub(super) const BATCHES: usize = 5;
@@ -40,10 +42,10 @@ pub(super) struct Window {
     /// Set if the batches name their pipelines.
     unanswered: Option<RetryFilter>,
     /// The checksum of the epoch's contents while it has one batch, if its producer
-    /// [may reuse numbers](ProducerBatch::may_reuse_numbers). Unlike `batches`, a [`Summary`] keeps it.
+    /// [may reuse numbers](RetryEvidence::may_reuse_numbers). Unlike `batches`, a [`Summary`] keeps it.
     #[serde(with = "FieldSince::<19>")]
     only_batch: Option<NonZeroU32>,
-    /// Unless it is zero, the producer [began midway](ProducerBatch::may_begin_midway), and what looks like a retry
+    /// Unless it is zero, the producer [began midway](RetryEvidence::may_begin_midway), and what looks like a retry
     /// may be another batch with the same contents. That ends with the first batch stored from this logged time on.
     #[serde(with = "FieldSince::<21>")]
     unsure_until_ms: u64,
@@ -61,14 +63,21 @@ impl Batch {
     /// Whether a part has just its contents, although the checksum of those is the first of one and
     /// the second of the other. That is so if a client names itself on only some of its connections.
     fn has_contents_of(&self, part: ProducerBatch) -> bool {
-        let pairs = [(self.checksum, part.second_checksum), (self.second_checksum, part.checksum)];
-        part.may_reuse_numbers && pairs.iter().any(|(old, new)| old.is_some() && old == new)
+        let pairs = [
+            (self.checksum, part.evidence.second_checksum),
+            (self.second_checksum, part.evidence.checksum),
+        ];
+        part.evidence.may_reuse_numbers
+            && pairs.iter().any(|(old, new)| old.is_some() && old == new)
     }
 }
 
 /// The checksum of all of a part's contents, if its producer may reuse numbers.
 fn contents(part: ProducerBatch) -> Option<NonZeroU32> {
-    part.second_checksum.or(part.checksum).filter(|_| part.may_reuse_numbers)
+    part.evidence
+        .second_checksum
+        .or(part.evidence.checksum)
+        .filter(|_| part.evidence.may_reuse_numbers)
 }
 
 const UNUSED: Batch = Batch {
@@ -98,7 +107,8 @@ impl Window {
     }
 
     fn check_numbers(&self, part: ProducerBatch, time_ms: u64) -> Result<Verdict, Refusal> {
-        let ProducerBatch { serial, count, checksum, may_restart, may_reuse_numbers, .. } = part;
+        let ProducerBatch { serial, count, evidence } = part;
+        let RetryEvidence { checksum, may_restart, may_reuse_numbers, .. } = evidence;
         if serial.epoch < self.epoch {
             return Err(Refusal::Replaced);
         } else if serial.epoch > self.epoch {
@@ -123,7 +133,7 @@ impl Window {
                 let differs = differ(batch.checksum, checksum)
                     || may_reuse_numbers
                         && serial.first == 0
-                        && differ(batch.second_checksum, part.second_checksum);
+                        && differ(batch.second_checksum, part.evidence.second_checksum);
                 let differs = differs && !batch.has_contents_of(part);
                 // A batch that comes after others starts at zero only because the numbers wrapped.
                 let is_first = serial.first == 0 && recent >= u64::from(self.stored);
@@ -156,13 +166,13 @@ impl Window {
             self.batches.iter().any(|batch| batch.checksum == Some(checksum))
                 || self.unanswered.as_ref().is_some_and(|it| it.may_include(checksum, time_ms))
         };
-        let is_settled = part.settled.is_some_and(|(epoch, next)| {
+        let is_settled = part.evidence.settled.is_some_and(|(epoch, next)| {
             self.epoch < epoch || (self.epoch, self.next) == (epoch, next)
         });
         let is_unsure = self.has_lost_batches() && time_ms <= self.peak_ms;
-        let is_alike = part.exact_before.is_none_or(|epoch| self.epoch >= epoch)
-            && part.checksum.is_some_and(|own| may_be_stored(own) || is_unsure);
-        let is_equal = part.second_checksum.is_some_and(|own| {
+        let is_alike = part.evidence.exact_before.is_none_or(|epoch| self.epoch >= epoch)
+            && part.evidence.checksum.is_some_and(|own| may_be_stored(own) || is_unsure);
+        let is_equal = part.evidence.second_checksum.is_some_and(|own| {
             self.batches.iter().any(|batch| batch.second_checksum == Some(own)) || is_unsure
         });
         let is_equal = is_equal || self.batches.iter().any(|batch| batch.has_contents_of(part));
@@ -207,11 +217,12 @@ impl Window {
     }
 
     pub fn record(&mut self, part: ProducerBatch, time_ms: u64, at: Published) {
-        let ProducerBatch { serial, count, checksum, second_checksum, .. } = part;
+        let ProducerBatch { serial, count, evidence } = part;
+        let RetryEvidence { checksum, second_checksum, .. } = evidence;
         if self.epoch != serial.epoch {
             *self = Self { epoch: serial.epoch, peak_ms: self.peak_ms, ..Self::EMPTY };
         }
-        if part.may_begin_midway && self.stored == 0 && serial.first > 0 {
+        if part.evidence.may_begin_midway && self.stored == 0 && serial.first > 0 {
             self.unsure_until_ms = at.logged_ms.saturating_add(IDLE_MS);
         } else if at.logged_ms >= self.unsure_until_ms {
             self.unsure_until_ms = 0;
@@ -219,7 +230,7 @@ impl Window {
         self.batches.copy_within(..BATCHES - 1, 1);
         self.batches[0] = Batch { count, checksum, second_checksum, at };
         self.only_batch = contents(part).filter(|_| self.stored == 0);
-        if let Some((via, checksum)) = part.via.zip(checksum) {
+        if let Some((via, checksum)) = part.evidence.via.zip(checksum) {
             // A window that was part of a summary has lost its checksums.
             let earlier = || match self.stored {
                 0 => RetryFilter::default(),

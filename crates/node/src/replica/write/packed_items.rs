@@ -14,7 +14,9 @@ use std::num::NonZeroU32;
 
 use bytes::Buf;
 use foldhash::HashMap;
-use tagline_log::{Command, ProducerBatch, ProducerSequence, PublishItem, Tag, format, varint};
+use tagline_log::{
+    Command, ProducerBatch, ProducerSequence, PublishItem, RetryEvidence, Tag, format, varint,
+};
 
 /// The format that has this packing.
 pub(super) const SINCE_FORMAT: u32 = 20;
@@ -89,21 +91,27 @@ impl Producers {
     #[inline]
     fn put_part(&mut self, part: &ProducerBatch, output: &mut Vec<u8>) {
         let serial = ProducerSequence { first: 0, ..part.serial };
-        let rest =
-            ProducerBatch { serial, count: 0, checksum: None, second_checksum: None, ..*part };
-        let flags = flag(part.checksum.is_some(), HAS_CHECKSUM)
-            | flag(part.second_checksum.is_some(), HAS_SECOND_CHECKSUM);
+        let evidence = RetryEvidence { checksum: None, second_checksum: None, ..part.evidence };
+        let rest = ProducerBatch { serial, count: 0, evidence };
+        let flags = flag(part.evidence.checksum.is_some(), HAS_CHECKSUM)
+            | flag(part.evidence.second_checksum.is_some(), HAS_SECOND_CHECKSUM);
         if let Some((number, _)) = self.latest.get(&serial.source).filter(|it| it.1 == rest) {
             varint::put(number << 2 | flags, output);
         } else {
             varint::put(self.count << 2 | flags, output);
-            format::append_in(if part.may_begin_midway { 21 } else { SINCE_FORMAT }, &rest, output);
+            format::append_in(
+                if part.evidence.may_begin_midway { 21 } else { SINCE_FORMAT },
+                &rest,
+                output,
+            );
             self.latest.insert(serial.source, (self.count, rest));
             self.count += 1;
         }
         varint::put(part.serial.first.into(), output);
         varint::put(part.count.into(), output);
-        for checksum in [part.checksum, part.second_checksum].into_iter().flatten() {
+        for checksum in
+            [part.evidence.checksum, part.evidence.second_checksum].into_iter().flatten()
+        {
             output.extend_from_slice(&checksum.get().to_le_bytes());
         }
     }
@@ -161,10 +169,10 @@ fn take_part(producers: &mut Vec<ProducerBatch>, input: &mut &[u8]) -> Option<Pr
     let mut part = *producers.get(number)?;
     (part.serial.first, part.count) = (take(input)?, take(input)?);
     if head & HAS_CHECKSUM != 0 {
-        part.checksum = NonZeroU32::new(input.try_get_u32_le().ok()?);
+        part.evidence.checksum = NonZeroU32::new(input.try_get_u32_le().ok()?);
     }
     if head & HAS_SECOND_CHECKSUM != 0 {
-        part.second_checksum = NonZeroU32::new(input.try_get_u32_le().ok()?);
+        part.evidence.second_checksum = NonZeroU32::new(input.try_get_u32_le().ok()?);
     }
     Some(part)
 }
@@ -244,9 +252,7 @@ mod tests {
         let serial = ProducerSequence { source, epoch: epoch as u16, first: first as u32, owner };
         let [may_restart, may_reuse_numbers, may_begin_midway, a, b, c] =
             std::array::from_fn(|_| rng.random_ratio(1, 9));
-        ProducerBatch {
-            serial,
-            count: count as u32,
+        let evidence = RetryEvidence {
             checksum: NonZeroU32::new(one as u32),
             second_checksum: NonZeroU32::new(two as u32),
             may_restart,
@@ -255,7 +261,8 @@ mod tests {
             exact_before: c.then(|| rng.random()),
             may_reuse_numbers,
             may_begin_midway,
-        }
+        };
+        ProducerBatch { serial, count: count as u32, evidence }
     }
 
     fn any_item(rng: &mut SmallRng) -> PublishItem {

@@ -2,6 +2,7 @@
 
 use super::doubts::publish;
 use super::*;
+use crate::RetryEvidence;
 
 /// The space of the helpers' tags, and the one that their topic has once it is made again.
 const OLD: u32 = 100;
@@ -125,7 +126,10 @@ fn a_topic_that_was_made_again_takes_no_batch_for_a_retry_and_none_out_of_order(
 fn a_producer_that_began_midway_has_no_retry_acknowledged_until_its_earlier_batches_are_long_over()
 {
     let send = |shard: &mut Shard, first| {
-        let parts = vec![ProducerBatch { may_begin_midway: true, ..part(0, first) }];
+        let parts = vec![ProducerBatch {
+            evidence: RetryEvidence { may_begin_midway: true, ..RetryEvidence::NONE },
+            ..part(0, first)
+        }];
         publish(shard, PublishItem { parts, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
     };
     let shard = &mut Shard::small(HERE);

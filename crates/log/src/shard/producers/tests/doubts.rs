@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use super::*;
+use crate::RetryEvidence;
 
 #[test]
 fn forgetting_some_producers_lets_no_other_begin_a_partition_with_its_second_batch() {
@@ -103,8 +104,11 @@ fn a_batch_that_starts_at_zero_because_the_numbers_have_wrapped_is_not_taken_for
     let part = |first, count| {
         let serial = ProducerSequence { source: 0, epoch: 0, first, owner: 0 };
         ProducerBatch {
-            checksum: NonZeroU32::new(count),
-            may_restart: true,
+            evidence: RetryEvidence {
+                checksum: NonZeroU32::new(count),
+                may_restart: true,
+                ..RetryEvidence::NONE
+            },
             ..ProducerBatch::new(serial, count)
         }
     };
@@ -113,7 +117,10 @@ fn a_batch_that_starts_at_zero_because_the_numbers_have_wrapped_is_not_taken_for
         window.record(part(first, count), 0, at);
     }
     assert!(matches!(window.check(part(0, 10), 0), Ok(Verdict::Repeat(Some(_)))));
-    let other_contents = ProducerBatch { checksum: NonZeroU32::new(1), ..part(0, 10) };
+    let other_contents = ProducerBatch {
+        evidence: RetryEvidence { checksum: NonZeroU32::new(1), ..part(0, 10).evidence },
+        ..part(0, 10)
+    };
     assert!(matches!(window.check(other_contents, 0), Err(Refusal::OutOfOrder)));
 }
 
@@ -134,8 +141,11 @@ fn one_owner_can_neither_use_the_ids_of_another_nor_take_its_room() {
 pub(super) fn send_contents(shard: &mut Shard, (epoch, first): (u16, u32), checksum: u32) -> Fate {
     let serial = ProducerSequence { source: 0, epoch, first, owner: 0 };
     let part = ProducerBatch {
-        checksum: checksum.try_into().ok(),
-        may_restart: true,
+        evidence: RetryEvidence {
+            checksum: checksum.try_into().ok(),
+            may_restart: true,
+            ..RetryEvidence::NONE
+        },
         ..ProducerBatch::new(serial, 1)
     };
     let (parts, time_ms) = (vec![part], shard.declared_ms);
@@ -153,7 +163,7 @@ fn item_of((epoch, first): (u16, u32), records: Range<u32>) -> PublishItem<&'sta
     let (first_ms, time_ms) = (records.start.into(), u64::from(records.end - 1));
     let checksums = Vec::from_iter(records.filter_map(NonZeroU32::new));
     let parts = vec![ProducerBatch {
-        checksum: checksums.last().copied(),
+        evidence: RetryEvidence { checksum: checksums.last().copied(), ..RetryEvidence::NONE },
         ..ProducerBatch::new(serial, count)
     }];
     let opening = (epoch > 0 && first == 0).then(|| EpochStart { first_ms, checksums }.into());

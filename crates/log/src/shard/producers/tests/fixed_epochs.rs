@@ -2,12 +2,18 @@
 
 use super::doubts::publish;
 use super::*;
+use crate::RetryEvidence;
 
 fn send(shard: &mut Shard, first: u32) -> Fate {
     shard.declared_ms += 1;
     let part = ProducerBatch::new(ProducerSequence { source: 0, epoch: 0, first, owner: 0 }, 1);
-    let (parts, time_ms) =
-        (vec![ProducerBatch { may_begin_midway: true, ..part }], shard.declared_ms);
+    let (parts, time_ms) = (
+        vec![ProducerBatch {
+            evidence: RetryEvidence { may_begin_midway: true, ..RetryEvidence::NONE },
+            ..part
+        }],
+        shard.declared_ms,
+    );
     publish(shard, PublishItem { parts, time_ms, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
 }
 

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use super::*;
+use crate::RetryEvidence;
 use crate::recovery::LostMoves;
 use crate::shard::tests::lost_moves::lossy_recovery;
 use crate::{MAX_OPERATION_TAGS, MovedState, ProducerConnection};
@@ -197,9 +198,12 @@ fn largest_window() -> Window {
         let serial = ProducerSequence { source: 0, epoch: u16::MAX, first: 1 << 30, owner: 0 };
         let via = Some(ProducerConnection(u32::MAX - nth / 5));
         let part = ProducerBatch {
-            checksum,
-            second_checksum: checksum,
-            via,
+            evidence: RetryEvidence {
+                checksum,
+                second_checksum: checksum,
+                via,
+                ..RetryEvidence::NONE
+            },
             ..ProducerBatch::new(serial, 1 << 28)
         };
         // The first goes into one filter, and the next four into the other.

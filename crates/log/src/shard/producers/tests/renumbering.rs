@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use super::doubts::{publish, send_contents};
 use super::*;
 use crate::ProducerConnection;
+use crate::RetryEvidence;
 
 /// Sends a batch of one record whose contents have this checksum, as Java would through this pipeline.
 fn send_via(shard: &mut Shard, pipeline: u32, (epoch, first): (u16, u32), checksum: u32) -> Fate {
@@ -13,8 +14,7 @@ fn send_via(shard: &mut Shard, pipeline: u32, (epoch, first): (u16, u32), checks
         Some(ProducerConnection(pipeline)),
     );
     let parts = vec![ProducerBatch {
-        checksum: checksum.try_into().ok(),
-        via,
+        evidence: RetryEvidence { checksum: checksum.try_into().ok(), via, ..RetryEvidence::NONE },
         ..ProducerBatch::new(serial, 1)
     }];
     publish(
@@ -96,8 +96,7 @@ fn distinct((epoch, first): (u16, u32), pipeline: u32) -> ProducerBatch {
     let checksum = crc_fast::crc32_iscsi(format!("{epoch} {first} {pipeline}").as_bytes());
     let (checksum, via) = (NonZeroU32::new(checksum), Some(ProducerConnection(pipeline)));
     ProducerBatch {
-        checksum,
-        via,
+        evidence: RetryEvidence { checksum, via, ..RetryEvidence::NONE },
         ..ProducerBatch::new(ProducerSequence { source: 0, epoch, first, owner: 0 }, 1)
     }
 }
@@ -158,8 +157,11 @@ fn an_equal_batch_begins_an_epoch_only_if_its_producer_is_done_with_all_that_is_
         assert_eq!([0, 1].map(|first| send_contents(shard, (3, first), 10)), [Ok(0), Ok(1)]);
         let serial = ProducerSequence { source: 0, epoch: 9, first: 0, owner: 0 };
         let parts = vec![ProducerBatch {
-            checksum: NonZeroU32::new(10),
-            settled,
+            evidence: RetryEvidence {
+                checksum: NonZeroU32::new(10),
+                settled,
+                ..RetryEvidence::NONE
+            },
             ..ProducerBatch::new(serial, 1)
         }];
         publish(shard, PublishItem { parts, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
@@ -177,7 +179,15 @@ fn after_one_refusal_an_unnamed_clients_batch_is_a_retry_only_if_it_is_equal_in_
             let part =
                 ProducerBatch::new(ProducerSequence { source: 0, epoch, first: 0, owner: 0 }, 1);
             let (checksum, second_checksum) = (NonZeroU32::new(10), NonZeroU32::new(whole));
-            let parts = vec![ProducerBatch { checksum, second_checksum, exact_before, ..part }];
+            let parts = vec![ProducerBatch {
+                evidence: RetryEvidence {
+                    checksum,
+                    second_checksum,
+                    exact_before,
+                    ..RetryEvidence::NONE
+                },
+                ..part
+            }];
             publish(shard, PublishItem { parts, ..PublishItem::new(tag(0), 1, None, &b"x"[..]) })
         };
         assert_eq!(send(3, 20, None), Ok(0));

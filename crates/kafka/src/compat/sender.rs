@@ -1,0 +1,69 @@
+//! The only place that makes a [`RetryEvidence`], from what is known of a client and its connection.
+
+use parking_lot::Mutex;
+use tagline_batch::Batch;
+use tagline_log::{ProducerConnection, RetryEvidence};
+
+use super::acknowledged_batches::AcknowledgedBatches;
+use super::batch_fingerprint::Fingerprint;
+use super::{BatchSequence, Library};
+
+/// Who has sent a produce request, as far as that bears on its retries.
+#[derive(Clone, Copy, Default)]
+pub struct Sender {
+    pub library: Library,
+    is_like_kafkajs: bool,
+    via: Option<ProducerConnection>,
+}
+
+impl Sender {
+    pub fn new(
+        library: Library,
+        is_like_kafkajs: bool,
+        pipeline: impl FnOnce() -> ProducerConnection,
+    ) -> Self {
+        Self {
+            library,
+            is_like_kafkajs,
+            via: library.overtakes_unanswered_batches().then(pipeline),
+        }
+    }
+
+    /// See [`Fingerprint::new`].
+    pub fn fingerprint(&self, batch: Batch, has_objection: bool) -> Fingerprint {
+        let mut fingerprint = Fingerprint::new(batch, self.library, has_objection);
+        if self.is_like_kafkajs {
+            fingerprint.allow_for_kafkajs(batch);
+        }
+        fingerprint
+    }
+
+    /// The evidence that a batch's own records give.
+    pub fn evidence(&self, fingerprint: &Fingerprint) -> RetryEvidence {
+        RetryEvidence {
+            checksum: fingerprint.checksum,
+            second_checksum: fingerprint.second_checksum,
+            may_restart: self.library.may_restart_numbering(),
+            may_reuse_numbers: !self.library.never_reuses_numbers(),
+            via: self.via,
+            ..RetryEvidence::NONE
+        }
+    }
+
+    /// Adds what the connection's earlier batches show.
+    pub fn add_history(
+        &self,
+        evidence: &mut RetryEvidence,
+        numbers: BatchSequence,
+        acknowledged: &Mutex<AcknowledgedBatches>,
+        may_begin_midway: impl FnOnce() -> bool,
+    ) {
+        if numbers.first == 0 {
+            (evidence.settled, evidence.exact_before) =
+                acknowledged.lock().hints(numbers, self.library);
+        }
+        if self.is_like_kafkajs && self.library == Library::Other {
+            evidence.may_begin_midway = may_begin_midway();
+        }
+    }
+}
