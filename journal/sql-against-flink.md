@@ -22,7 +22,8 @@ Most of the rest are overflows, results that are not finite, places that Flink d
 The test's rules for a listed difference go by an expression's form and operands, so they can hide a fault of ours in the same form. A new seed may need a new rule.
 
 **Fixed,** beyond what had been reported: the types of decimal constants, remainders, `FLOOR` and `ROUND`; most of Java's classes and anchors; and `ROUND` of a wide decimal that is rounded up, which a second seed found.
-`FLOOR` and `CEIL` still reject a decimal of 38 digits if the result needs one more before its places are dropped, as `CEIL` of 99.5 does in `DECIMAL(38, 36)`.
+`FLOOR` and `CEIL` also rejected a decimal of 38 digits if the result needed one more before its places were dropped, as `CEIL` of 99.5 does in `DECIMAL(38, 36)`.
+That result is at most 10³⁸, which 128 bits hold, so only the cast that follows now checks the range.
 
 **Not followed.** Flink's `COALESCE(SUM(cost), 0.001)` is 0.00, and its date plus 36 hours is a date. Following it would have silently lost what earlier releases kept. Its `n IN (i, f)` holds for 0 and 0.5.
 

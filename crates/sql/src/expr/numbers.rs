@@ -133,7 +133,11 @@ impl Rounding {
             (&Value::Integer(value), &Value::Integer(unit)) => {
                 integer(exactly(value.into(), unit.into()).and_then(|it| it.try_into().ok()))
             }
-            (&Value::Decimal(digits), &Value::Decimal(unit)) => decimal(exactly(digits, unit)),
+            (&Value::Decimal(digits), &Value::Decimal(unit)) => match exactly(digits, unit) {
+                // It may have a digit too many, until the cast that follows drops its places.
+                Some(whole) if self != Self::Nearest => Ok(Value::Decimal(whole)),
+                result => decimal(result),
+            },
             (&Value::Double(Double(value)), &Value::Double(Double(unit))) => {
                 Value::double(match self {
                     Self::Down => (value / unit).floor() * unit,

@@ -278,3 +278,12 @@ fn patterns_and_times_are_read_as_java_reads_them() {
         ),
     ]);
 }
+
+#[test]
+fn the_widest_decimals_are_rounded_to_a_whole_number_that_their_own_type_lacks() {
+    let wide = |value| format!("CAST({value} + i - 7 AS DECIMAL(38, 36))");
+    assert_values(&[
+        (&format!("CEIL({}), FLOOR({})", wide("99.5"), wide("-99.5")), "100|-100"),
+        ("CEIL(CAST(0.5 AS DECIMAL(38, 38))), FLOOR(CAST(-0.5 AS DECIMAL(38, 38)))", "1|-1"),
+    ]);
+}

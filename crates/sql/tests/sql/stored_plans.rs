@@ -167,3 +167,14 @@ fn an_old_job_makes_the_keys_that_it_did_of_connects_dates() {
         assert!(rows.contains(day), "{rows}");
     }
 }
+
+#[test]
+fn an_old_jobs_retractions_depend_on_ceil_only_if_its_operand_has_38_digits() {
+    for (digits, is_kept) in [(38, true), (37, false)] {
+        let sql = format!(
+            "CREATE TABLE t (k INT PRIMARY KEY, p DECIMAL({digits}, 36)); CREATE TABLE r (k INT PRIMARY KEY, n DECIMAL(9, 0));
+             INSERT INTO r SELECT 1, SUM(CEIL(p)) FROM t"
+        );
+        assert_eq!(keeps_former_results(&old_spec(&sql, "2.").params[PLAN_PARAM]), is_kept);
+    }
+}

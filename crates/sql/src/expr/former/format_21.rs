@@ -3,7 +3,8 @@
 use std::cell::Cell;
 
 use super::wide_decimals::{is_widening, unifies};
-use crate::expr::{Arithmetic, Expr, Function, Regexp, RegexpFunction, TextFunction};
+use crate::expr::{Arithmetic, Expr, Function, Regexp, RegexpFunction, Rounding, TextFunction};
+use crate::value::decimal::MAX_PRECISION;
 use crate::value::{Fault, Type, Value, cast, decimal};
 
 thread_local!(static BINDS_AS_FORMAT_21: Cell<bool> = const { Cell::new(false) });
@@ -36,6 +37,14 @@ impl Expr {
                 }
             } else if function.was_corrected_after_format_21() {
                 keep(function);
+            } else if let Function::Cast(Type::Decimal(_, scale), Type::Decimal(whole, 0)) =
+                *function
+                && whole + scale > MAX_PRECISION
+                && let Self::Call(round @ Function::Round(Rounding::Down | Rounding::Up), _) =
+                    &mut args[0]
+            {
+                // Only this cast's types tell that the operand has 38 digits.
+                keep(round);
             }
         });
     }
@@ -91,6 +100,12 @@ impl Function {
             {
                 Err("the operands are too large for this job; a new job would divide them".into())
             }
+            (Self::Round(_), _) => match self.apply(values)? {
+                Value::Decimal(digits) if !decimal::fits(digits, MAX_PRECISION) => {
+                    Err(format!("the result has over {MAX_PRECISION} digits"))
+                }
+                whole => Ok(whole),
+            },
             (&Self::Cast(from, to), [value]) => cast::convert(value, from, to),
             (&Self::TryCast(from, to), [value]) => {
                 Ok(cast::convert(value, from, to).unwrap_or_default())
