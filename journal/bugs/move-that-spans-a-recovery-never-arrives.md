@@ -25,7 +25,10 @@ A recovery also keeps the room of each arrival that it stops expecting, and such
 **A new home that is not recovered** could not tell a lost seal from a kept one, if a mover was frozen between the seal and the adoption for a whole recovery of the old home. Both shards then took the tag's records.
 From format 22, `recover` first sends `DoubtSeals` to every running shard, which treats it like a recovery of its own: it stops expecting, and refuses every handover that began earlier.
 Only then does `recover` survey the moves for the last time, so a handover is either seen or refused. The tests are `a_new_home_that_is_not_recovered_adopts_nothing_that_a_lost_seal_returned`, which was an expected failure, and
-`a_mover_that_sleeps_through_the_loss_of_its_seal_gives_the_tag_no_second_home`. A new home that has no leader at that moment, and later serves again without a recovery, is not told.
+`a_mover_that_sleeps_through_the_loss_of_its_seal_gives_the_tag_no_second_home`. At first only shards with a leader were told, so one that was holding an election still adopted the lost seal. Waiting for every such shard let an unrelated one block the recovery, which
+`readers_find_a_guest_whose_admission_the_anchor_has_lost` showed. So each replica's survey now names the shards from which it expects a move. `recover` waits for a shard without a leader
+only if that expects one from a shard that may lose its tail, and does nothing if no leader comes. The test is `a_new_home_that_is_electing_a_leader_during_a_recovery_adopts_no_lost_seal`. Any other shard serves again only
+through a recovery of its own, or through nodes that the plan took for lost, which the operator has promised to keep off.
 
 **Tests.** CI runs both seeds. The others are `a_mover_must_start_again_if_a_recovery_may_have_lost_its_earlier_pieces`, `what_a_lost_seal_returned_is_refused_although_another_mover_has_repeated_the_first_step`
 and `a_recovery_keeps_the_room_for_a_move_that_is_sealed`. The check of every loss in `lost_moves.rs` took either answer to a stale handover, and now demands the refusal.

@@ -12,7 +12,9 @@ It waits a further moment, up to 250 ms in all, for the rest. Otherwise the edit
 **What cannot be fixed.** A node that is cut off sees just what it would if the control shard were down and nothing had changed. Logins, producers and consumers are promised to work then, so a lease on the catalog would break that promise.
 Such a node therefore still takes the old password, and shows its old lists of streams and jobs. It serves no records without their shard's majority, and that was so before.
 
-A review narrowed this argument. It holds only for a node that is cut off together with some shard's majority. A node that reaches no majority could refuse logins and lists without breaking a promise, and that has not been tried.
+A review asked whether a node that reaches no shard's majority could at least refuse logins. It cannot refuse administrators: `status` and `recover` must log in at just such nodes, when the majorities are gone for good.
+It could refuse other users, but that would hide nothing. The node applies the catalog's changes in order, so a copy that still has the account is from before the removal. It lists only what the user was
+then allowed to list, and could have saved. It serves no record and takes no edit, since both need a majority. A refusal would also do harm, because Kafka's clients take a failed login for final.
 
 **Test.** `a_removal_is_not_confirmed_while_the_majority_of_a_shard_has_not_heard_of_it`, in `crates/tagline/tests/security/revocations.rs`, and the test in `crates/controller/src/agent/revocations.rs`.
 The case `removed-user-keeps-access-at-a-cut-off-node` tries six ways to records at a single node that is cut off. It holds on the last release too.

@@ -39,6 +39,9 @@ pub struct Plan {
     /// The shards that serve, in a cluster whose format lets them be warned.
     #[serde(skip)]
     running: Vec<ShardId>,
+    /// The shards that will serve once they have a leader, each with those from which it expects a move.
+    #[serde(skip)]
+    electing: BTreeMap<ShardId, BTreeSet<ShardId>>,
     /// What most of the nodes' clocks have reached.
     #[serde(skip)]
     wall_ms: u64,
@@ -141,9 +144,14 @@ impl Plan {
             let obstacle =
                 if !is_stopped(&statuses, |node| answering.contains(&node) && holds(node)) {
                     plan.lost_slices.extend(lost_slices(&answers).map(|lost| (shard, lost)));
-                    let has_leader = answers.iter().any(|it| it.status.role == Role::Leader);
-                    plan.running.extend((has_leader && topology.format() >= 22).then_some(shard));
-                    find_dependence(&answers).filter(|_| !silent.is_empty())
+                    let dependence = find_dependence(&answers).filter(|_| !silent.is_empty());
+                    if answers.iter().any(|it| it.status.role == Role::Leader) {
+                        plan.running.extend((topology.format() >= 22).then_some(shard));
+                    } else if dependence != Some(Obstacle::SilentMajority) {
+                        let old_homes = answers.iter().flat_map(|it| &it.log.expects_from);
+                        plan.electing.insert(shard, old_homes.copied().collect());
+                    }
+                    dependence
                 } else if let Some(obstacle) = find_obstacle(&answers, placement) {
                     Some(obstacle)
                 } else {
@@ -220,12 +228,15 @@ impl Plan {
     }
 
     /// What the running shards must be told before the plan is made again and carried out. A mover that has a
-    /// seal which the recovery loses has then either been seen to deliver it, or never can.
+    /// seal which the recovery loses has then either been seen to deliver it, or never can. A shard that has no
+    /// leader holds the recovery up only if such a mover may be on its way to it.
     pub fn warnings(&self) -> impl Iterator<Item = (ShardId, Command)> {
         let lossy =
             Vec::from_iter(self.shards.iter().filter(|it| it.may_lose_tail).map(|it| it.shard));
-        let warned = if lossy.is_empty() { &[][..] } else { &self.running };
-        warned.iter().map(move |&shard| (shard, Command::DoubtSeals(lossy.clone())))
+        let running = self.running.iter().filter(|_| !lossy.is_empty());
+        let at_risk = self.electing.iter().filter(|it| lossy.iter().any(|old| it.1.contains(old)));
+        let warned = Vec::from_iter(running.chain(at_risk.map(|it| it.0)));
+        warned.into_iter().map(move |&shard| (shard, Command::DoubtSeals(lossy.clone())))
     }
 
     /// The steps that restart the shards. Each must wait until its shard's [holds](ShardPlan::holds)

@@ -60,6 +60,9 @@ pub struct LogSurvey {
     /// Whether it lacks old slices because its peers had trimmed them, and the later entries that made up for those.
     #[serde(with = "FieldSince::<21>")]
     pub is_trimmed_ahead: bool,
+    /// The shards from which its state or its log expects a move.
+    #[serde(with = "FieldSince::<22>")]
+    pub expects_from: Vec<ShardId>,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

@@ -225,6 +225,12 @@ impl<K: Copy + Eq + Hash> MoveTable<K> {
 }
 
 impl ShardState {
+    /// The shards from which it expects a move.
+    pub fn expects_from(&self) -> BTreeSet<ShardId> {
+        let records = self.writers.stays.0.values().chain(self.tags.stays.0.values());
+        records.filter(|it| it.is_awaited).filter_map(|it| it.from).collect()
+    }
+
     /// Every move that has been sealed here or adopted here.
     pub fn hops(&self) -> Vec<Hop> {
         let writers = self.writers.stays.0.iter().map(|(&id, it)| (MovedItem::Writer(id), it));

@@ -1,7 +1,8 @@
 //! The rules for moving a writer or a partition to another shard, each played out on the raw log.
 
+use tagline_log::recovery::Plan;
 use tagline_log::{
-    Answer, Command, Failure, HolderId, Move, Order, Placement, Position, ProducerSequence,
+    Answer, Command, Failure, HolderId, Move, NodeId, Order, Placement, Position, ProducerSequence,
     PublishItem, Query, ReadError, ReadSpec, Refusal, Seek, ShardId, ShardLimit, Stamp, Tag,
     Violation, WriterId, WriterSpec,
 };
@@ -332,6 +333,25 @@ fn a_move_that_was_given_up_leaves_nothing_expected_even_if_its_first_step_comes
 
 #[test]
 fn a_mover_that_sleeps_through_the_loss_of_its_seal_gives_the_tag_no_second_home() {
+    lose_a_seal_under_a_sleeping_mover(Stage::recover);
+}
+
+#[test]
+fn a_new_home_that_is_electing_a_leader_during_a_recovery_adopts_no_lost_seal() {
+    lose_a_seal_under_a_sleeping_mover(|stage| {
+        stage.cut(NodeId(3), NodeId(4));
+        stage.cut(NodeId(3), NodeId(5));
+        stage.cut(NodeId(4), NodeId(5));
+        stage.run_for(ms(5000));
+        assert_eq!(stage.leader(THIRD), None);
+        let plan = stage.plan_recovery();
+        stage.heal();
+        assert!(stage.confirm(&plan));
+        plan
+    });
+}
+
+fn lose_a_seal_under_a_sleeping_mover(recover: impl FnOnce(&mut Stage) -> Plan) {
     let mut stage = Stage::new(Shape { nodes: 5, shards: 3, replicas: 3 }, None);
     let what = Move { number: 1, from: HOME, to: THIRD, writers: vec![CLERK], tags: vec![ORDERS] };
     let last_answer =
@@ -341,7 +361,7 @@ fn a_mover_that_sleeps_through_the_loss_of_its_seal_gives_the_tag_no_second_home
     stage.command(HOME, Command::Seal(what));
     let Ok(Answer::Sealed(handover)) = last_answer(&stage) else { panic!("it was not sealed") };
     NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
-    let plan = stage.recover();
+    let plan = recover(&mut stage);
     assert!(plan.may_lose_records() && plan.shards.iter().all(|it| it.shard != THIRD));
     stage.command(THIRD, Command::Adopt(handover));
     assert_eq!(last_answer(&stage), Err(Refusal::GivenUp.into()));

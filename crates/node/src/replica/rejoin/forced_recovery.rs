@@ -69,7 +69,7 @@ impl Replica {
         let mut is_usable =
             self.halted.as_ref().is_none_or(|it| !it.has_imported) && !self.has_diverged();
         let (mut hops, mut joined) = (self.state.hops(), self.state.tags.joined());
-        let mut has_compacted = false;
+        let (mut expects_from, mut has_compacted) = (self.state.expects_from(), false);
         for entry in self.unapplied() {
             match entry::decode(entry) {
                 None => undecodable.push(entry.index),
@@ -88,6 +88,7 @@ impl Replica {
                     for command in it.commands {
                         match command {
                             Command::Adopt(sealed) => hops.extend(sealed.hops(self.shard)),
+                            Command::Expect(what) => _ = expects_from.insert(what.from),
                             Command::Join { tags, .. } => joined.extend(tags),
                             Command::Compact(_) => has_compacted = true,
                             _ => {}
@@ -124,6 +125,7 @@ impl Replica {
             joined,
             compacted_below,
             is_trimmed_ahead: self.is_trimmed_ahead(cx),
+            expects_from: expects_from.into_iter().filter(|_| cx.topology.format() >= 22).collect(),
         }
     }
 
