@@ -24,9 +24,19 @@ The note of the rules is a row in Postgres, which is written with the conversion
 Rows are deleted and inserted in one statement, since a unique index would refuse an `UPDATE` that shifts consecutive hours. That would fire a ledger's triggers twice, or cascade, so such tables are left to the operator.
 Moving rows is not enough: two records that shared an old key left one row, and a tombstone may have missed. So each key's last record is written again.
 
+## Compacted streams
+
+Compaction goes by partition and by a record's key, so the last survivor for a row need not be its last record. In a test, a row that a tombstone in another partition had deleted came back, and another went back to its first value.
+We first suspected the survivors' stamps, but compaction keeps those. The table had every record, so it is the witness: a survivor is written again only if its row still shows it, by the old rules (`postgres/survivors.rs`).
+
+Writing nothing again would be simpler, but would leave shifted times in the other columns, and lose one of two keys that shared a row. Such a row shows only one of them, so both are written unasked.
+That leaves one case with no evidence in the stream or the table: a key that shared its row with another, and whose last record was also compacted away in another partition.
+
 ## What it does not do
 
 A table whose keys do not change is not rewritten. Its new rows are right, and its old ones stay as they were. An appended row has no identity to find it by, and its sink need not have the right to update.
+One could look an appended row up by all its columns, as for a compacted stream. But rows of the old and the present rules then lie side by side, and in Berlin the old reading of 11:00 is the right one of 10:00. Other writers' rows,
+and those that an operator has corrected as the manual says, look the same again. A wrong match would move a right row, and the records that could tell are usually gone: the table keeps years, and the stream days.
 A table whose stream is idle is converted only when a record comes.
 
 **Tests.** `tests/postgres/test_conversion.py`, and with real releases the cases `sinks-keys-are-converted-once` and `upgraded-sink-overwrites-another-hours-row`.

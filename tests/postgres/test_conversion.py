@@ -8,7 +8,7 @@ import re
 from typing import Any
 
 from confluent_kafka import Producer
-from confluent_kafka.admin import AdminClient
+from confluent_kafka.admin import AdminClient, ConfigResource
 from confluent_kafka.cimpl import TopicPartition
 from fixture import SinkFixture
 from local_cluster import ROOT, wait_for
@@ -86,6 +86,46 @@ class ConversionTest(SinkFixture):
         wait_for("compaction", lambda: all(it["offset"] > 0 for it in self.cluster.records("squeezed")), 120)
         self.send(total(14, None))
         self.expect([(1, 1, 0), *((hour, hour, hour) for hour in range(10, 14))], HOURS.format("squeezed"))
+
+    def test_a_survivor_of_compaction_does_not_outlive_a_later_record_in_another_partition(self) -> None:
+        self.prepare("strayed", "at timestamp PRIMARY KEY, n int, seen timestamp, doc json", "--partitions", "2", "--cleanup", "compact")
+        self.cluster.run(*self.command("--key", "at", "--rewind", "0s"))
+        producer = Producer({"bootstrap.servers": self.cluster.address, "enable.idempotence": True})
+        rows = "(SELECT extract(hour FROM at)::int, n, extract(hour FROM seen)::int FROM strayed) t"
+
+        def send(partition: int, key: str, at: str, n: int | None, **more: str) -> None:
+            value: dict[str, Any] = {"at": f"2027-01-08T{at}", "n": n, "seen": "2027-01-08T09:00+01:00", "doc": {}, **more}
+            producer.produce("strayed", None if n is None else json.dumps(value), key or f"2027-01-08T{at}", partition)
+
+        for hour in 12, 14, 16:
+            send(0, "", f"{hour}:00+01:00", 1)
+        send(0, "", "16:00-02:00", 2)
+        self.assertEqual(producer.flush(60), 0)
+        self.expect([(11, 1, 8), (13, 1, 8), (15, 1, 8), (18, 2, 8)], rows)
+        send(0, "", "20:00+01:00", 1)
+        send(1, "", "12:00+01:00", None)
+        send(1, "k", "14:00+01:00", 2)
+        self.assertEqual(producer.flush(60), 0)
+        self.expect([(13, 2, 8), (15, 1, 8), (18, 2, 8), (19, 1, 8)], rows)
+        admin = AdminClient({"bootstrap.servers": self.cluster.address})
+        settings = ConfigResource("topic", "strayed", {"cleanup.policy": "compact", "delete.retention.ms": "0"})
+        admin.alter_configs([settings])[settings].result(30)
+
+        def is_compacted() -> bool:
+            for _ in range(1000):
+                send(1, "k", "01:00Z", 0, padding="x" * 1000)
+            self.assertEqual(producer.flush(60), 0)
+            return all(it["offset"] > 1 for it in self.cluster.records("strayed") if it["partition"] == 1)
+
+        wait_for("compaction", is_compacted, 120)
+        wait_for("the sink", lambda: self.show()["lag"] == 0)
+        self.postgres.sql("""DELETE FROM strayed WHERE at = '2027-01-08 15:00'; UPDATE strayed SET seen = '2027-01-08 09:00';
+            UPDATE strayed SET at = at + CASE extract(hour FROM at) WHEN 1 THEN interval '0' WHEN 18 THEN '-2h' ELSE '1h' END;
+            UPDATE tagline_sink_rejected SET stamp = 21 WHERE target = 'strayed'::regclass AND partition = -1""")
+        send(0, "", "23:00+01:00", 3)
+        self.assertEqual(producer.flush(60), 0)
+        self.expect([(1, 0), (13, 2), (15, 1), (18, 2), (19, 1), (22, 3)], "(SELECT extract(hour FROM at)::int, n FROM strayed) t")
+        self.expect([(8,)], "(SELECT DISTINCT extract(hour FROM seen)::int FROM strayed WHERE extract(hour FROM at) <> 13) t")
 
     def test_it_stops_if_it_cannot_convert_until_the_operator_has(self) -> None:
         admin = AdminClient({"bootstrap.servers": self.cluster.address})

@@ -33,7 +33,9 @@ const FIND_OBSTACLE: &str = "
 struct Contents {
     /// By the texts of their keys.
     last_records: HashMap<Vec<String>, Row>,
-    moves: HashSet<Move>,
+    /// Both readings of every key, each with whether it has made a row. A tombstone has not, and its old key
+    /// may be that of a row which is to stay.
+    readings: HashMap<Move, bool>,
     bytes: usize,
 }
 
@@ -69,12 +71,15 @@ impl PostgresTable {
             return Err(Stop::Failed("some of its partitions belong to another cluster".into()));
         }
         let cursors = progress.into_iter().map(|(at, (_, cursor))| (at, cursor)).collect();
-        let Contents { last_records, moves, .. } =
+        let Contents { mut last_records, readings, .. } =
             self.read_contents(cluster, &cursors, &old_keys).await?;
-        old_keys
-            .move_rows(&self.session, &self.target.name, &Vec::from_iter(moves))
-            .await
-            .map_err(unquoted)?;
+        let moves = Vec::from_iter(readings.iter().filter(|it| *it.1).map(|it| it.0.clone()));
+        // This is asked after the read, during which a pass may have come.
+        if cluster.survey().await?.values().any(|it| !it.compacted.is_empty()) {
+            let readings = Vec::from_iter(readings.into_keys());
+            self.drop_outdated(&mut last_records, &readings, &old_keys).await.map_err(unquoted)?;
+        }
+        old_keys.move_rows(&self.session, &self.target.name, &moves).await.map_err(unquoted)?;
         self.has_written = true;
         // Texts that differ may be one key to Postgres, so the order counts.
         let mut rows = Vec::from_iter(last_records.into_values());
@@ -88,6 +93,25 @@ impl PostgresTable {
         }
         self.progress.note_conversion(&self.session).await?;
         self.commit(&Rejected::new()).await
+    }
+
+    /// Leaves out each record that had a row to itself, which [no longer shows it](super::survivors).
+    async fn drop_outdated(
+        &self,
+        last_records: &mut HashMap<Vec<String>, Row>,
+        readings: &[Move],
+        old_keys: &OldKeys,
+    ) -> Result<(), tokio_postgres::Error> {
+        let shared = old_keys.shared_keys(&self.session, readings).await?;
+        let doubtful =
+            last_records.iter().filter(|it| it.1.value.is_some() && !shared.contains(it.0));
+        let (doubtful, mut outdated) = (Vec::from_iter(doubtful.map(|it| it.1)), HashSet::new());
+        for some in doubtful.chunks(ROWS_OF_WRITE) {
+            let are_shown = old_keys.are_shown(&self.session, &self.target.name, some).await?;
+            outdated.extend(some.iter().zip(are_shown).filter(|it| !it.1).map(|it| it.0.id()));
+        }
+        last_records.retain(|_, row| !outdated.contains(&row.id()));
+        Ok(())
     }
 
     async fn check_convertible(&self) -> Result<(), Stop> {
@@ -119,14 +143,8 @@ impl PostgresTable {
             }
             utc::convert(&self.session, columns, &mut cells).await.map_err(unquoted)?;
             for (row, cells) in rows.iter().zip(cells.chunks(columns.len())) {
-                // A tombstone has made no row, and its old key may be that of a row which is to stay.
-                let moves =
-                    row.value.as_ref().map(|_| old_keys.moves(std::slice::from_ref(row), cells));
-                contents.add(
-                    key_of(columns, cells).map(String::from).collect(),
-                    row,
-                    moves.unwrap_or_default(),
-                );
+                let key = key_of(columns, cells).map(String::from).collect();
+                contents.add(key, row, old_keys.read(row, cells, true));
             }
             match contents.bytes <= MAX_BYTES {
                 true => Ok(()),
@@ -141,12 +159,12 @@ impl PostgresTable {
 }
 
 impl Contents {
-    fn add(&mut self, key: Vec<String>, row: &Row, moves: Vec<Move>) {
+    fn add(&mut self, key: Vec<String>, row: &Row, reading: Option<Move>) {
         let text_bytes =
             |texts: &[String]| ENTRY_BYTES + texts.iter().map(String::len).sum::<usize>();
-        for it in moves {
-            let bytes = text_bytes(&it);
-            self.bytes += bytes * usize::from(self.moves.insert(it));
+        if let Some(it) = reading {
+            self.bytes += text_bytes(&it) * usize::from(!self.readings.contains_key(&it));
+            *self.readings.entry(it).or_default() |= row.value.is_some();
         }
         // Partitions are read one after the other, and a key changes its partition when the stream gains some.
         let is_later = |it: &Row| it.partition != row.partition && it.stamp > row.stamp;

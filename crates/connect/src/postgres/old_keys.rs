@@ -43,15 +43,22 @@ impl OldKeys {
         self.0.iter().filter(|it| it.is_key)
     }
 
+    pub fn columns(&self) -> &[Column] {
+        &self.0
+    }
+
     /// One for each row whose key had another text. `cells` are those of the present rules.
     pub fn moves(&self, rows: &[Row], cells: &[Cell<'_>]) -> Vec<Move> {
-        let of_row = |(row, cells)| {
-            let mut old_cells = Vec::new();
-            push_cells(&self.0, row, &mut old_cells).ok()?;
-            let (old, new) = (|| key_of(&self.0, &old_cells), || key_of(&self.0, cells));
-            old().ne(new()).then(|| old().chain(new()).map(String::from).collect())
-        };
-        rows.iter().zip(cells.chunks(self.0.len())).filter_map(of_row).collect()
+        let rows = rows.iter().zip(cells.chunks(self.0.len()));
+        rows.filter_map(|(row, cells)| self.read(row, cells, false)).collect()
+    }
+
+    /// Both texts of a row's key, if the old rules can read it, and if they differ or that is not asked.
+    pub fn read(&self, row: &Row, cells: &[Cell<'_>], may_be_same: bool) -> Option<Move> {
+        let mut old_cells = Vec::new();
+        push_cells(&self.0, row, &mut old_cells).ok()?;
+        let (old, new) = (|| key_of(&self.0, &old_cells), || key_of(&self.0, cells));
+        (may_be_same || old().ne(new())).then(|| old().chain(new()).map(String::from).collect())
     }
 
     /// Only Postgres knows whether two texts are one value.
@@ -86,17 +93,36 @@ impl OldKeys {
 
     /// Runs the rest of a statement that begins with the query `moves`, whose columns are `old0`, `new0` and so on.
     async fn run(&self, session: &Session, moves: &[Move], rest: &str) -> Result<u64, Error> {
-        let count = self.key().count();
-        let names = |side| Vec::from_iter((0..count).map(|at| format!("{side}{at}"))).join(", ");
-        let (old, new) = (names("old"), names("new"));
+        let (old, new, readings) = (self.names("old"), self.names("new"), self.readings());
+        let sql = format!(
+            "WITH moves AS (SELECT * FROM ({readings}) m WHERE ({old}) IS DISTINCT FROM ({new})) {rest}"
+        );
+        session.execute(&sql, &parameters(&self.texts(moves))).await
+    }
+
+    /// Such as `old0, old1`.
+    pub fn names(&self, side: &str) -> String {
+        Vec::from_iter((0..self.key().count()).map(|at| format!("{side}{at}"))).join(", ")
+    }
+
+    /// A query of the moves whose [texts](Self::texts) are its parameters, each with its `place` from 1.
+    pub fn readings(&self) -> String {
         let types = self.key().chain(self.key()).map(|it| &it.type_name);
         let casts = types.zip(1..).map(|(name, number)| format!("unnest(${number})::{name}"));
-        let sql = format!(
-            "WITH moves AS (SELECT * FROM (SELECT {}) m({old}, {new}) WHERE ({old}) IS DISTINCT FROM ({new})) {rest}",
-            Vec::from_iter(casts).join(", ")
-        );
-        let texts = |at: usize| Vec::from_iter(moves.iter().map(|it| it[at].clone()));
-        let texts = Vec::from_iter((0..2 * count).map(texts));
-        session.execute(&sql, &Vec::from_iter(texts.iter().map(|it| it as &dyn Parameter))).await
+        format!(
+            "SELECT * FROM (SELECT {}, generate_subscripts($1, 1)) m({}, {}, place)",
+            Vec::from_iter(casts).join(", "),
+            self.names("old"),
+            self.names("new")
+        )
     }
+
+    pub fn texts(&self, moves: &[Move]) -> Vec<Vec<String>> {
+        let texts = |at: usize| Vec::from_iter(moves.iter().map(|it| it[at].clone()));
+        (0..2 * self.key().count()).map(texts).collect()
+    }
+}
+
+pub fn parameters(texts: &[Vec<String>]) -> Vec<&dyn Parameter> {
+    texts.iter().map(|it| it as &dyn Parameter).collect()
 }
