@@ -407,6 +407,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A sink never left a frozen primary](sink-never-leaves-a-frozen-primary.md)
 - [A sink stopped for good at survivors that were given up](sink-stops-for-good-at-given-up-survivors.md)
 - [A sink that went back held no records](sink-that-went-back-holds-no-records.md)
+- [A new job or sink shut a stream's producers out](new-writer-shuts-producers-out.md)
 - [The sink trusted Postgres to complain](sink-trusts-postgres-to-complain.md)
 - [A sink's error could quote part of a JSON value](sinks-error-quotes-a-json-value.md)
 - [A sink's error showed a record's values to any user](sinks-error-shows-a-records-values.md)

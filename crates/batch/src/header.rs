@@ -26,6 +26,8 @@ pub(crate) const MAGIC: u8 = 2;
 
 /// The stored base offset of a batch whose writer announces its watermark. A fetch gives it a true one.
 const ANNOUNCED: i64 = i64::MIN + 1;
+/// That of any other batch that a job has written.
+const FROM_JOB: i64 = i64::MIN + 2;
 
 const CODEC_MASK: u16 = 0b111;
 /// The codec of a batch of columns. That of its records, for a fetch, is in the attributes' upper byte.
@@ -85,6 +87,11 @@ impl<'a> Batch<'a> {
     /// Whether it has been [marked as announced](mark_as_announced).
     pub fn is_announced(self) -> bool {
         self.base_offset() == ANNOUNCED
+    }
+
+    /// Whether it has been [marked as a job's](mark_as_from_job). Release 0.5.0 marked none.
+    pub fn is_from_job(self) -> bool {
+        matches!(self.base_offset(), ANNOUNCED | FROM_JOB)
     }
 
     /// How many records the header claims.
@@ -250,6 +257,11 @@ pub fn set_base_offset(bytes: &mut [u8], offset: i64) {
         header[at::BASE_OFFSET..at::LENGTH].copy_from_slice(&offset.to_be_bytes());
         header[at::LEADER_EPOCH..at::MAGIC].copy_from_slice(&(-1_i32).to_be_bytes());
     }
+}
+
+/// Notes in the batch that starts `bytes` that a job writes it, and not a client. No Kafka client sees that.
+pub fn mark_as_from_job(bytes: &mut [u8]) {
+    set_base_offset(bytes, FROM_JOB);
 }
 
 /// Notes in the batch that starts `bytes` that the job which writes it announces its watermark. No Kafka client sees that.

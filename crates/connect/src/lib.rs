@@ -14,3 +14,4 @@ mod sink;
 pub use driver::postgres_connector;
 pub use plan::SinkSpec;
 pub use postgres::Address;
+pub use sink::has_rejects;

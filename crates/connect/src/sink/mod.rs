@@ -28,6 +28,7 @@ use changelog::Changelog;
 pub use input::RowLimit;
 use input::{Input, Rows};
 pub use interface::*;
+pub use old_rejects::has_rejects;
 use old_rejects::{OldRejects, RejectedBy};
 pub use replay::replay;
 

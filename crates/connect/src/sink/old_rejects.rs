@@ -9,6 +9,7 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_log::Stamp;
 
@@ -21,6 +22,18 @@ struct Reject {
     offset: u64,
     key: Option<String>,
     value: Option<String>,
+}
+
+/// Whether a batch is one of rejects, as the sinks of all releases write them.
+pub fn has_rejects(batch: Batch) -> bool {
+    let fields = ["partition", "offset", "error", "key", "value"];
+    let is_reject = |value| {
+        let object = serde_json::from_slice::<HashMap<String, IgnoredAny>>(value);
+        object.is_ok_and(|it| fields.iter().all(|&field| it.contains_key(field)))
+    };
+    let mut unpacker = Unpacker::new();
+    let first = unpacker.records(batch).ok().and_then(|mut it| it.next()?.ok()?.value);
+    first.is_some_and(is_reject)
 }
 
 /// When a record was rejected.

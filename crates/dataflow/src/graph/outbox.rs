@@ -217,6 +217,7 @@ fn check_size(bytes: usize) {
 fn batch_part((tag, mut batch): (Tag, BatchBuilder)) -> Part {
     let (count, mut data) = (batch.count(), Vec::new());
     batch.finish(None, &mut data);
+    tagline_batch::mark_as_from_job(&mut data);
     Part { tag, count, data: data.into() }
 }
 

@@ -24,6 +24,8 @@ use tagline_worker::process::watchdog::runtime;
 use crate::Definition;
 
 pub use config::parse_with_config;
+#[doc(hidden)]
+pub use outputs::{Command as ClaimingCommand, OutputClaim};
 pub use rescale::RescaleArgs;
 pub use start::StartArgs;
 pub use state::StateArgs;

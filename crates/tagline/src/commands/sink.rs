@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
-use tagline_connect::{Address, SinkSpec};
+use tagline_connect::{Address, SinkSpec, has_rejects};
 use tagline_metadata::status::{Status, TaskStatus};
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Job, Phase};
+use tagline_stream::cli::{ClaimingCommand, OutputClaim};
 
 use crate::output::{self, line, list, table};
 
@@ -64,6 +65,9 @@ pub struct CreateArgs {
     /// Send records that do not fit to this stream [default: stop at the first]
     #[arg(long, value_name = "STREAM")]
     rejects: Option<String>,
+    /// Let the sink write this stream of rejects although producers may, and so shut them out
+    #[arg(long, value_name = "STREAM", requires = "rejects")]
+    take_over: Option<String>,
     /// Tasks, each with one connection and some of the partitions [default: 1]
     #[arg(long, value_name = "N")]
     tasks: Option<u32>,
@@ -103,7 +107,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn create(admin: &Admin, args: CreateArgs) -> anyhow::Result<()> {
-    let CreateArgs { name, stream, postgres, table, key, rejects, tasks, rewind } = args;
+    let CreateArgs { name, stream, postgres, table, key, rejects, take_over, tasks, rewind } = args;
     let (postgres, password) = Address::parse(&postgres)?;
     let password = password.or_else(|| Some(std::env::var_os("PGPASSWORD")?.into_vec()));
     let spec = SinkSpec { stream, postgres, table, key, rejects, rewind };
@@ -113,6 +117,9 @@ async fn create(admin: &Admin, args: CreateArgs) -> anyhow::Result<()> {
         catalog.workers.values().any(|worker| worker.codes.contains(&plan.release.code)),
         "no worker can run a sink; start one with `tagline worker`"
     );
+    let (outputs, taken_over) = (Vec::from_iter(spec.rejects.as_deref()), take_over.as_slice());
+    let command = ClaimingCommand::SinkCreate(has_rejects);
+    OutputClaim { job: &name, outputs, taken_over, command }.check(admin, &catalog).await?;
     // Its offsets are in Postgres, so an earlier sink's rejects are not written again.
     let edit =
         Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: true };

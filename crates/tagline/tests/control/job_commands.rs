@@ -59,6 +59,25 @@ fn a_stopped_job_resumes_as_it_was_and_a_removed_one_does_not_run_again_unasked(
 }
 
 #[test]
+fn reprocessing_takes_an_output_from_producers_only_if_it_is_told_to() {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
+    let wait = |what, test: &dyn Fn() -> bool| cluster.cli().wait_until(what, PATIENCE, |_| test());
+    run("job start billing --partitions 2").unwrap();
+    run("stream write clicks nonsense").unwrap();
+    wait("a reject", &|| !run("stream read rejects").unwrap().is_empty()).unwrap();
+    run("job remove billing").unwrap();
+    run("job start billing --reprocess").unwrap();
+
+    run("job remove billing").unwrap();
+    wait("a write", &|| run("stream write charges {}").is_ok()).unwrap();
+    let said = run("job start billing --reprocess").unwrap_err().to_string();
+    assert!(said.contains("--take-over charges"), "{said}");
+    run("stream write charges {}").unwrap();
+    run("job start billing --reprocess --take-over charges").unwrap();
+}
+
+#[test]
 fn a_job_resumes_although_it_is_upgraded_at_that_moment() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' ')));
