@@ -14,7 +14,7 @@ A model that read public bug reports of other connectors found five faults, and 
 | `COPY` got round the table's rules for `INSERT`. | A table with rules gets `INSERT`. |
 
 We first meant to convert times with `jiff`. That reads neither `23:30 America/New_York` nor `EST`, which Postgres reads and then ignores. Setting the session's zone to UTC would not help, since the type ignores
-an offset in any zone, and it would change the table's defaults. An array of `time` still loses its offsets, because Postgres has no cast for it that keeps its dimensions.
+an offset in any zone, and it would change the table's defaults. Postgres has no cast that converts an array of `time`, and `unnest` loses its dimensions. So the array's own text serves as a pattern for `format`, which puts the converted times back.
 
 Two things were left on purpose. Rounding to a column's declared precision is what its owner asked for, and SQL's `DECIMAL` does the same. A trigger that returns NULL is how inheritance partitioning and soft deletion work,
 so counting rows would reject good records. That is also why a row that survives its tombstone is tested against the policies' own conditions.
@@ -27,11 +27,16 @@ a column left to its default, for a table without a policy for `INSERT`, and for
 The sink now traces a constraint to its columns, and rejects only if the record gives one of them. A missing partition always stops it: a record's own time is as likely to be right as the partition is to be late,
 and a stop loses nothing. We considered writing a known good row as a control. A fresh task has none, and a second copy of one breaks a unique index before it reaches the fault.
 
-**What remains.** Nothing shows what a trigger writes to another table. A constraint there on a column without a default is taken to be about the record, and so is a data error in a trigger's own code.
+**Triggers and rules.** At first a constraint of another table was taken to be about the record unless its column had a default, and so was any data error in a trigger's code. A trigger that divided by the size of an empty table
+thus rejected every record. But nothing shows what a function does with a record. A control row would not either, since a bug in one branch of a trigger fails only some good records. So any error that arises inside a function now stops the sink,
+unless it is a `RAISE`, by which the trigger's author says whose fault it is. That removed two guesses. Its price is that a bad record which breaks a trigger's table, as under partitioning by inheritance, stops the sink until the trigger catches the error.
+
+Such an error has a context. `COPY` adds one of its own, in the server's language, so an appended row is tried once more by `INSERT`. `log_parameter_max_length_on_error` adds one too, and is turned off for the last try.
+A rule leaves no context, so a constraint of another table counts only if it is a foreign key to the sink's table.
 
 ## Records that only jobs could read
 
 The sink had its own reader, which knew no registry's framing, byte order mark or `2.5E5`. `tagline_batch::Unframed` and `whole_number` now serve jobs, SQL, billing and sinks.
 
-**Tests.** In `tests/postgres/test_values.py`: `test_a_type_without_a_zone_gets_a_time_in_utc_however_its_offset_is_written` and the three after it. In `test_blame.py`:
-`test_nor_does_a_missing_partition_or_policy_or_a_constraint_that_no_field_reaches` and `test_no_policy_swallows_a_tombstone_but_a_trigger_may`.
+**Tests.** In `tests/postgres/test_values.py`: `test_a_type_without_a_zone_gets_a_time_in_utc_however_its_offset_is_written` and the four after it. In `test_blame.py`:
+`test_nor_does_a_missing_partition_or_policy_or_a_constraint_that_no_field_reaches`, `test_nor_does_a_trigger_or_a_rule_that_fails_by_itself` and `test_no_policy_swallows_a_tombstone_but_a_trigger_may`.

@@ -1,6 +1,9 @@
 """A record is rejected just if it is itself at fault."""
 
+import itertools
+
 from fixture import SinkFixture
+from local_cluster import wait_for
 
 
 class BlameTest(SinkFixture):
@@ -53,6 +56,43 @@ class BlameTest(SinkFixture):
                 self.postgres.sql(cure.format(name))
                 self.expect([(1,), (2,)], f"(SELECT n FROM {name}) t")
                 self.assert_rejected(1)
+
+    def test_nor_does_a_trigger_or_a_rule_that_fails_by_itself(self) -> None:
+        self.postgres.sql("CREATE TABLE rates (rate int); CREATE TABLE sums (n int UNIQUE, note varchar(3), kind text CHECK (kind <> 'new')); INSERT INTO sums VALUES (0)")
+        faults = [("divided", "PERFORM NEW.n / count(*) FROM rates", "division by zero"), ("strict", "SELECT rate INTO STRICT NEW.n FROM rates", "no rows"),
+                  ("long", "INSERT INTO sums (note) VALUES (TG_OP)", "too long"), ("checked", "INSERT INTO sums (kind) VALUES ('new')", "check constraint"),
+                  ("doubled", "INSERT INTO sums VALUES (0)", "duplicate key"), ("ruled", "", "check constraint")]
+        for (fault, code, error), (when, options) in itertools.product(faults, [("BEFORE", []), ("AFTER", []), ("AFTER", ["--key", "n"])]):
+            if not code and (when, options) != ("AFTER", []):
+                continue
+            name = f"{fault}_{when.lower()}_{len(options)}"
+            with self.subTest(name):
+                self.prepare(name, "n int PRIMARY KEY CHECK (n > 0), other int")
+                self.postgres.sql(f"""CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {code}; RETURN NEW; END $$;
+                    CREATE TRIGGER t {when} INSERT ON {name} FOR EACH ROW EXECUTE FUNCTION {name}()""" if code else
+                    f"CREATE RULE t AS ON INSERT TO {name} DO ALSO INSERT INTO sums (kind) VALUES ('new')")
+                self.start(*options)
+                self.send((None, {"n": 1}), (None, {"n": -1}), (None, {"n": 2}))
+                self.await_error(error)
+                self.postgres.sql(f"DROP {'TRIGGER' if code else 'RULE'} t ON {name}")
+                self.expect([(1, None), (2, None)])
+                self.assert_rejected(1)
+
+    def test_a_record_with_two_faults_is_rejected_whichever_postgres_meets_first(self) -> None:
+        self.prepare("twice", "note varchar(2), n int")
+        self.start()
+        self.send((None, {"note": "long", "n": "bad"}), (None, {"note": "long"}), (None, {"n": 1}))
+        self.expect([(None, 1)])
+        self.assert_rejected(0, 1)
+
+    def test_a_server_that_logs_parameters_has_the_same_records_rejected(self) -> None:
+        url = self.postgres.url("?options=-c%20log_parameter_max_length_on_error%3D64")
+        for name, options in (("logged", []), ("logged_keyed", ["--key", "n"])):
+            self.prepare(name, "n int PRIMARY KEY CHECK (n > 0)")
+            self.cluster.run(*self.command("--rejects", f"{name}-rejects", *options, url=url))
+            self.send(*[(None, {"n": n}) for n in (1, -1, 2)])
+            self.expect([(1,), (2,)])
+            self.assert_rejected(1)
 
     def test_a_constraint_that_a_field_reaches_rejects_its_record(self) -> None:
         self.postgres.sql("CREATE TABLE shops (id int PRIMARY KEY); INSERT INTO shops VALUES (1)")
@@ -125,8 +165,28 @@ class BlameTest(SinkFixture):
             CREATE TRIGGER book BEFORE INSERT ON balances FOR EACH ROW EXECUTE FUNCTION book()""")
         self.start("--key", "n")
         self.send(("1", {"balance": 5}), ("1", {"balance": -7}), ("1", {"balance": 9}), ("2", {"balance": 1}))
+        self.await_error("ledger")
+        self.postgres.sql("""CREATE OR REPLACE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS $$
+            BEGIN IF NEW.balance < 0 THEN RAISE check_violation; END IF; INSERT INTO ledger VALUES (NEW.balance); RETURN NEW;
+            EXCEPTION WHEN check_violation THEN RAISE EXCEPTION '%', SQLERRM; END $$""")
         self.expect([(1, 5, ""), (2, 1, "")])
         self.assert_rejected(1, 2)
+
+    def test_rejects_take_a_stream_from_its_producers_only_if_they_are_told_to(self) -> None:
+        self.prepare("shut", "n int")
+        self.cluster.run("stream", "create", "shut-rejects")
+        self.cluster.run("stream", "write", "shut-rejects", "{}")
+        command = self.command("--rejects", "shut-rejects")
+        self.assert_refused(command, "--take-over shut-rejects")
+        self.cluster.run("stream", "write", "shut-rejects", "{}")
+        self.start("--take-over", "shut-rejects")
+        self.send((None, {"n": "bad"}), (None, {"n": 1}))
+        self.expect([(1,)])
+        self.cluster.run("sink", "remove", "shut")
+        self.start()
+        self.cluster.run("sink", "remove", "shut")
+        wait_for("a write", lambda: self.cluster.attempt("stream", "write", "shut-rejects", "{}").returncode == 0)
+        self.assert_refused(command, "--take-over shut-rejects")
 
     def test_a_deferrable_key_is_refused(self) -> None:
         self.prepare("deferred_key", "n int PRIMARY KEY DEFERRABLE")

@@ -65,6 +65,14 @@ class ValueTest(SinkFixture):
                         "(SELECT at::text, day::text, hour::text, cardinality(ats), at = ALL(ats), zone FROM zoneless) t")
         self.assertEqual(len(self.rejects()), len(times))
 
+    def test_an_array_of_times_is_in_utc_and_keeps_its_shape(self) -> None:
+        self.prepare("rota", "n int, hours time[]")
+        self.cluster.run(*self.command("--rejects", "rota-rejects", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo")))
+        hours = [[["23:30-05", None], ["24:00", "1:02:03.5+01:30"]], "[10:11]={08:00Z,4:00pm EST}", [], [None], ["08:00"], ["%s"], ["00:00Z"]]
+        self.send(*[(None, {"n": n, "hours": it}) for n, it in enumerate(hours)])
+        self.expect([(0, "{{04:30:00,NULL},{24:00:00,23:32:03.5}}"), (1, "[10:11]={08:00:00,21:00:00}"), (2, "{}"), (3, "{NULL}"), (4, "{08:00:00}"), (6, "{00:00:00}")],
+                    "(SELECT n, hours::text FROM rota) t")
+
     def test_a_record_is_read_as_jobs_read_it_and_a_long_name_as_postgres_reads_it(self) -> None:
         name = "стоимость_клика_с_учётом_комиссии_агентства"
         self.prepare("prices", f"{name} bigint PRIMARY KEY")

@@ -14,19 +14,25 @@ use crate::sink::{Misfit, Stop};
 const EXHAUSTED_ROUTINES: [&str; 4] =
     ["GetNewTransactionId", "GetNewMultiXactId", "CommandCounterIncrement", "mdextend"];
 
+/// A server that is set to log parameters gives every error a context, until this has run.
+pub const OMIT_PARAMETERS: &str = "
+    SELECT set_config(name, '0', true) FROM (VALUES ('log_parameter_max_length_on_error')) s(name)
+    WHERE current_setting(name, true) <> '0'";
+
 const LIST_DEFAULTS: &str = "
     SELECT format('(%s)::%s', pg_get_expr(coalesce(d.adbin, t.typdefaultbin), 0), format_type(a.atttypid, a.atttypmod))
     FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
     LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
     WHERE a.attrelid = $1 AND a.attname = ANY($2) AND coalesce(d.adbin, t.typdefaultbin) IS NOT NULL";
 
-/// For each column of a constraint or an index, or for one named column: its name, whether it has a default,
-/// whether that is a sequence's, and whether its table is the target or a partition of that. An expression, a
+/// For each column of a constraint or an index, or for one named column: its name, whether a sequence fills it,
+/// whether its table is the target or a partition of that, and whether it refers to the target. An expression, a
 /// whole row or a generated column has no name here.
 const LIST_CONSTRAINED: &str = "
-    SELECT a.attname::text, (a.atthasdef OR a.attidentity <> '') IS TRUE,
-        (a.attidentity <> '' OR pg_get_expr(d.adbin, 0) LIKE '%nextval(%') IS TRUE,
-        c.oid = $1 OR $1 IN (SELECT relid FROM pg_partition_ancestors(c.oid))
+    SELECT a.attname::text, (a.attidentity <> '' OR pg_get_expr(d.adbin, 0) LIKE '%nextval(%') IS TRUE,
+        c.oid = $1 OR $1 IN (SELECT relid FROM pg_partition_ancestors(c.oid)),
+        EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conname = $4 AND contype = 'f'
+            AND (confrelid = $1 OR $1 IN (SELECT relid FROM pg_partition_ancestors(confrelid))))
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace CROSS JOIN unnest(coalesce(
         (SELECT coalesce(conkey, '{}') FROM pg_constraint WHERE conrelid = c.oid AND conname = $4 LIMIT 1),
         (SELECT (indkey::int2[])[0:indnkeyatts - 1] FROM pg_index JOIN pg_class i ON i.oid = indexrelid
@@ -72,13 +78,10 @@ impl PostgresTable {
         cells: &[Cell<'_>],
         error: &DbError,
     ) -> Result<Option<Misfit>, Stop> {
-        let parsed = self.session.call(async |it| self.writer.parse_values(it, cells).await).await;
-        let is_bad_value = self.same_error(parsed, error).await?.is_some_and(|it| {
-            // With more context, the error is in the SQL of a function that a domain's check calls.
-            let is_nested = it.where_().is_some_and(|it| it.contains('\n'));
-            !(it.code().code().starts_with("42") && is_nested)
-        });
-        if !is_bad_value && !self.is_refused_for_itself(cells, error).await? {
+        let is_bad_value = self.is_bad_value(cells, error).await?;
+        if !is_bad_value && self.writer.can_copy && error.where_().is_some() {
+            return self.blame_insertion(cells).await;
+        } else if !is_bad_value && !self.is_refused_for_itself(cells, error).await? {
             return Ok(None);
         }
         let context = error.where_().and_then(|it| it.split_once(", column ")?.1.split(':').next());
@@ -86,6 +89,30 @@ impl PostgresTable {
         let context = context.filter(|name| self.writer.columns.iter().any(|it| it.name == *name));
         let column = context.map(|name| format!(", in column {name}")).unwrap_or_default();
         Ok(Some(Misfit(reason(error) + if is_bad_value { &column } else { "" })))
+    }
+
+    /// Judges by an `INSERT`, since the context that `COPY` gives an error cannot be told from a function's in every language.
+    /// Of a row's several faults, it may meet another first.
+    async fn blame_insertion(&self, cells: &[Cell<'_>]) -> Result<Option<Misfit>, Stop> {
+        self.session.batch_execute(OMIT_PARAMETERS).await?;
+        let Err(error) = self.session.call(async |it| self.writer.insert(it, cells).await).await
+        else {
+            return Ok(self.session.batch_execute("ROLLBACK TO written").await.map(|()| None)?);
+        };
+        let error = self.survive(error).await?;
+        let is_own = self.is_bad_value(cells, &error).await?
+            || self.is_refused_for_itself(cells, &error).await?;
+        Ok(is_own.then(|| Misfit(reason(&error))))
+    }
+
+    /// Whether one of the row's values fails so when it is only parsed.
+    async fn is_bad_value(&self, cells: &[Cell<'_>], error: &DbError) -> Result<bool, Stop> {
+        let parsed = self.session.call(async |it| self.writer.parse_values(it, cells).await).await;
+        Ok(self.same_error(parsed, error).await?.is_some_and(|it| {
+            // With more context, the error is in the SQL of a function that a domain's check calls.
+            let is_nested = it.where_().is_some_and(|it| it.contains('\n'));
+            !(it.code().code().starts_with("42") && is_nested)
+        }))
     }
 
     /// The reason to reject a tombstone whose row is still there. If no policy has kept it, a trigger or
@@ -111,17 +138,16 @@ impl PostgresTable {
         // Even if the record has chosen the missing partition, that may only be late in being made.
         if !is_about_data(error) || error.routine() == Some("ExecFindPartition") {
             return Ok(false);
+        } else if error.where_().is_some() && error.routine() != Some("exec_stmt_raise") {
+            // It arose in a trigger or another function, and nothing shows what that does with a record.
+            return Ok(false);
         } else if error.routine() == Some("ExecWithCheckOptions") {
-            // With a context, the policy is that of a table which a trigger writes.
-            if error.where_().is_some() {
-                return Ok(false);
-            }
             let policies = Policies::of(&self.session, self.target.oid).await?;
             policies.require(INSERT)?;
             if columns.iter().any(|it| it.is_key) {
                 policies.require(SELECT).and(policies.require(UPDATE))?;
             }
-        } else if !is_refusal(error) && !self.has_say_in_constraint(cells, &absent, error).await? {
+        } else if !is_refusal(error) && !self.has_say_in_constraint(&absent, error).await? {
             return Ok(false);
         }
         Ok(!self.is_from_default(&absent, error).await?)
@@ -130,7 +156,6 @@ impl PostgresTable {
     /// Whether the record gives a value to the constraint that the error names, if it names one.
     async fn has_say_in_constraint(
         &self,
-        cells: &[Cell<'_>],
         absent: &[String],
         error: &DbError,
     ) -> Result<bool, Stop> {
@@ -143,17 +168,11 @@ impl PostgresTable {
             [&self.target.oid as _, &schema as _, &table as _, &constraint as _, &column as _];
         let (mut has_say, is_unique) = (false, *error.code() == SqlState::UNIQUE_VIOLATION);
         for row in self.session.query(LIST_CONSTRAINED, &values).await? {
-            let [has_default, is_counter, is_target] = [1, 2, 3].map(|at| row.get::<_, bool>(at));
-            let is_given = match row.get::<_, Option<String>>(0) {
-                None => true,
-                Some(name) if is_target => !absent.contains(&name),
-                // Another table refers to the row that the record would delete or change.
-                Some(_) if error.where_().is_none() => true,
-                // What a trigger writes to another table may come from the record, unless it has a default there.
-                Some(_) if *error.code() == SqlState::NOT_NULL_VIOLATION => {
-                    cells.contains(&Cell::Null)
-                }
-                Some(_) => !has_default,
+            let [is_counter, is_target, is_referrer] = [1, 2, 3].map(|at| row.get::<_, bool>(at));
+            let is_given = match is_target {
+                true => row.get::<_, Option<String>>(0).is_none_or(|it| !absent.contains(&it)),
+                // It refers to the row that the record would delete or change. Otherwise a rule has written it.
+                false => is_referrer,
             };
             if is_unique && is_counter && !is_given {
                 return Ok(false);

@@ -12,6 +12,7 @@ mod old_keys;
 mod policies;
 mod progress;
 mod session;
+mod survivors;
 mod target;
 mod tls;
 mod utc;
@@ -241,6 +242,7 @@ impl Table for PostgresTable {
                 Err(error) => {
                     let error = self.survive(error).await?;
                     is_last_try = true;
+                    self.session.batch_execute(blame::OMIT_PARAMETERS).await?;
                     if cells.contains(&Cell::Absent) && blame::may_be_about_unused_default(&error) {
                         method = Method::Update;
                     }

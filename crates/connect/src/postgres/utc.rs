@@ -11,6 +11,13 @@ use super::session::Session;
 const ENTER: &str = "SAVEPOINT utc; SET LOCAL TimeZone = 'UTC'; SET LOCAL DateStyle = 'ISO'";
 const LEAVE: &str = "ROLLBACK TO utc; RELEASE utc";
 
+/// No cast converts an array of times. So its text, with a gap for each time, keeps its dimensions and its nulls.
+const TIMES: &str = "format(
+    regexp_replace(it::timetz[]::text, '[0-9]+:[0-9]+:[0-9][^,}]*', '%s', 'g'),
+    VARIADIC ARRAY(
+        SELECT CASE extract(timezone FROM t) WHEN 0 THEN t::time ELSE (t AT TIME ZONE 'UTC')::time END
+        FROM unnest(it::timetz[]) WITH ORDINALITY e(t, at) WHERE t IS NOT NULL ORDER BY at))";
+
 /// `cells` has one for each column of each row. It asks nothing if all times are plainly in UTC.
 pub async fn convert(
     session: &Session,
@@ -52,6 +59,7 @@ fn conversion(column: &Column) -> Option<&'static str> {
         (Kind::Date, false) => Some("it::timestamptz::date"),
         (Kind::Date, true) => Some("it::timestamptz[]::date[]"),
         (Kind::Time, false) => Some("(it::timetz AT TIME ZONE 'UTC')::time"),
+        (Kind::Time, true) => Some(TIMES),
         _ => None,
     }
 }
@@ -59,7 +67,7 @@ fn conversion(column: &Column) -> Option<&'static str> {
 fn is_plain(kind: Kind, text: &str) -> bool {
     let text = text.strip_suffix('Z').unwrap_or(text);
     match kind {
-        Kind::Time => text.bytes().all(|it| it.is_ascii_digit() || b":.".contains(&it)),
+        Kind::Time => text.bytes().all(|it| it.is_ascii_digit() || b":.{},\"".contains(&it)),
         _ => lacks_offset(text),
     }
 }

@@ -59,7 +59,7 @@ pub struct RowWriter {
     types: Vec<Oid>,
     has_row_security: bool,
     /// Postgres refuses `COPY` under row-level security, and lets it get round a table's rules.
-    can_copy: bool,
+    pub can_copy: bool,
     statements: HashMap<String, Statement>,
 }
 
@@ -128,6 +128,13 @@ impl RowWriter {
         let values = cells.iter().zip(&self.types).filter(|(it, _)| **it != Cell::Absent);
         let values = Vec::from_iter(values.map(|(it, &oid)| (it as _, by_oid(oid))));
         client.execute_typed("SELECT", &values).await.map(drop)
+    }
+
+    /// Appends one row without `COPY`.
+    pub async fn insert(&self, client: &Client, cells: &[Cell<'_>]) -> Result<(), Error> {
+        let values = Vec::from_iter(cells.iter().filter(|it| **it != Cell::Absent));
+        let rows = RowStatement::Unnamed(self.insertion(cells).into()).run(client, values).await?;
+        rows.try_collect::<Vec<_>>().await.map(drop)
     }
 
     /// `cells` has one for each column of each row.
