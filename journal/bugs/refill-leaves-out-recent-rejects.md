@@ -24,6 +24,8 @@ just before its own, then no other job has been there to write it. Such a reject
 Saving the database's list of rejects in the changelog at the first start was proposed instead. That fails if Postgres fails over before then, and the list would have to be kept for ever.
 
 **What remains.** If the sink was removed and created again with the same stream of rejects, its rejects from before format 21 are still tried again after such a loss. No record says which table they were for.
+Take two histories under 0.4.0. In one, this table's sink rejects a record, and the table is then widened. In the other, a sink for a narrower table rejects it, is removed, and this table's sink stores it. After the loss, both have the same stream of
+rejects, the same table, and a changelog that is trimmed past the record, and the catalog keeps no time for a job's start. The record must stay out in the first and come back in the second, so no rule is right in both. Trying it again errs towards a row too many among the rejects, and not towards a lost row.
 If a release before format 21 refilled the table, and a record that it had rejected then fitted, such a loss now leaves that record among the rejects only.
 
 **Tests.** `test_a_recent_reject_is_tried_again_when_the_table_is_filled_anew` and `test_another_tables_reject_keeps_no_record_out`.

@@ -29,4 +29,10 @@ The stored bytes cannot close it either, because they name no types: the byte 2 
 So no fix is possible that goes by the two programs' probes and by state as it is stored now. One that stores more is possible, and was not attempted. It would keep a hash of its layout with each such value, and stop a task that reads another.
 That changes the format of every job's state, and it finds the change only after the upgrade has been accepted.
 
+It was also proposed that `upgrade --check` decode a sample of the real state with both versions, and compare the calls that each makes. But the old type is not there to ask. A type that is edited in place changes in every version that the new
+program lists, so both would make the same calls. And its workers read the state as soon as they take over the running version's tasks, before anybody runs `job upgrade`. Trying more values does not work either: each is part of the recorded shape, so running jobs would seem to have changed.
+
+The evidence must therefore be left by the old program, when it writes. The cheapest form that we see is for the read-back of each value to hash the calls of a hand-written visitor, and to keep one value for each new hash, in a store of the task's.
+A program that restores the task decodes those first, and stops if a hash differs. That needs a new store in every job's shape, a rule for rescales, and the same for shuffled events. It has not been built.
+
 A program built with `panic = "abort"` still ends if a type panics.
