@@ -1,6 +1,7 @@
-//! What a node serves over HTTP, on its one port: the web console, lookups of state, `/metrics` and health.
+//! What a node serves over HTTP, on its one port: the web console, lookups of state, `/metrics`, health
+//! and the schema registry's API.
 //!
-//! It only reads, and only when asked. The page asks for an overview every second, and works out
+//! The console only reads, and only when asked. The page asks for an overview every second, and works out
 //! rates, charts and takeovers from the differences, so a node keeps no history.
 //!
 //! Records are hostile. They travel as JSON strings, the page puts them only in text nodes, and
@@ -19,12 +20,13 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
-use axum::middleware::map_response;
+use axum::middleware::{map_request_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use tagline_dataflow::inspect::InspectError;
 use tagline_log::{Failure, NodeId, Stamp};
 use tagline_metadata::{Admin, Catalog};
+use tagline_registry::Registry;
 use tagline_security::Authenticator;
 use tokio::sync::{Mutex, watch};
 
@@ -56,6 +58,8 @@ pub struct Host {
     pub gatekeeper: Option<Authenticator>,
     /// Its copies of the tables that it is asked about.
     pub lookups: Lookups,
+    /// Its part of the schema registry.
+    pub registry: Registry,
 }
 
 struct Console {
@@ -75,6 +79,13 @@ impl Console {
 
 /// Everything that a node serves, for a [`Site`](tagline_monitor::HttpServer).
 pub fn routes(host: Host) -> Router {
+    let registry = tagline_registry::routes(host.registry.clone());
+    let console = Arc::new(Console {
+        host,
+        overviews: overview::Cache::default(),
+        consumption: consumption::Cache::default(),
+        replays: Arc::default(),
+    });
     Router::new()
         .route("/healthz", get(health::liveness))
         .route("/readyz", get(health::readiness))
@@ -87,13 +98,9 @@ pub fn routes(host: Host) -> Router {
         .route("/api/jobs/{job}/state/{table}/", get(lookup::state))
         .route("/api/jobs/{job}/state/{table}/{*key}", get(lookup::state))
         .merge(assets::routes())
+        .with_state(console.clone())
+        .merge(registry.route_layer(map_request_with_state(console, principal::name_caller)))
         .layer(map_response(harden))
-        .with_state(Arc::new(Console {
-            host,
-            overviews: overview::Cache::default(),
-            consumption: consumption::Cache::default(),
-            replays: Arc::default(),
-        }))
 }
 
 async fn harden(mut response: Response) -> Response {

@@ -4,7 +4,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use tagline_log::Tag;
 use tagline_metadata::{Catalog, ConfirmedCatalog, Job, Right, Stream, Viewer};
 use tagline_monitor::Challenge;
+use tagline_registry::Caller;
 use tagline_security::Login;
 
 use crate::{Console, Problem, Shared};
@@ -27,6 +28,11 @@ impl Principal {
     pub fn viewer(&self) -> Viewer {
         let restricted = self.login.as_ref().filter(|_| !self.may_read(""));
         restricted.map_or(Viewer::Unrestricted, |it| Viewer::User(it.account().name.clone()))
+    }
+
+    /// Who they are to the schema registry.
+    pub fn caller(&self) -> Caller {
+        Caller(self.login.as_ref().map(|it| it.account().clone()))
     }
 
     /// Brings their catalog up to date. Until then, what it lacks may exist all the same.
@@ -112,6 +118,12 @@ impl FromRequestParts<Shared> for Principal {
         }
         Ok(Self { catalog: console.catalog(), login: None })
     }
+}
+
+/// Tells the schema registry's routes who has logged in.
+pub async fn name_caller(principal: Principal, mut request: Request) -> Request {
+    request.extensions_mut().insert(principal.caller());
+    request
 }
 
 /// Any web site can point a name of its own at loopback, and then read whatever answers to it.

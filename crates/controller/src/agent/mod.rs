@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use tagline_log::{Client, ClusterIdentity, NodeId, Role, ShardId, Stamp};
 use tagline_metadata::protocol::{JobLatency, NodeHeartbeat, Reply, Request};
-use tagline_metadata::{Admin, Catalog, Node, SurveyRequest};
+use tagline_metadata::{Admin, Catalog, Node, SavedFile, SurveyRequest};
 use tagline_server::Server;
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::task::{JoinError, JoinSet};
@@ -67,7 +67,7 @@ impl Agent {
         let questions = server.take_questions().expect("the agent answers the node's questions");
         let (publisher, catalog) = watch::channel(Catalog::default());
         let (client, leading) = (server.client(), server.leading());
-        let file = saved_catalog::CatalogFile { dir, cluster: cluster.id };
+        let file = SavedFile::<Catalog>::new(&dir, saved_catalog::FILE_NAME, cluster.id);
         let at_start = file.load().unwrap_or_default();
         let (saver, saved) = watch::channel(at_start.clone());
         let (router, routing) = watch::channel(Catalog::default());
@@ -87,7 +87,9 @@ impl Agent {
             surveys,
         );
         let (mut tasks, job_latencies) = (JoinSet::new(), desk.job_latencies.clone());
-        tasks.spawn(file.keep_up(catalog.clone(), saver.clone()));
+        let offered = saver.clone();
+        tasks
+            .spawn(file.keep_up(catalog.clone(), move |it| drop(offered.send_replace(it.clone()))));
         tasks.spawn(saved_catalog::route(
             client.clone(),
             server.id(),

@@ -17,6 +17,7 @@ use tagline_log::{ClusterId, Identity, Membership, NodeId, OtherProtocol, Topolo
 use tagline_metadata::{Admin, AdminError, Edit, Node, SurveyRequest, WorkerId};
 use tagline_monitor::HttpServer;
 use tagline_node::{NodeConfig, Tuning};
+use tagline_registry::Registry;
 use tagline_security::{Authenticator, check_exposure};
 use tagline_server::{Server, ServerConfig};
 use tagline_store::StoreConfig;
@@ -140,11 +141,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         tagline_console::Lookups::start(memory, super::job::key_normalizer, || server.client())?;
     let topologies = server.topology();
     let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_SURVEYS);
-    let mut agent = Agent::start(server, &cluster, args.dir, node.clone(), survey_sender);
+    let mut agent = Agent::start(server, &cluster, args.dir.clone(), node.clone(), survey_sender);
     let gatekeeper = args.tls.is_some().then(|| Authenticator::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
     }
+    // Unpacking, compressing and parsing must delay neither the controller nor any client.
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let cleaning = builder.worker_threads(1).thread_name("cleaner").enable_time().build()?;
+    let registry = {
+        let _inside = cleaning.enter();
+        Registry::start(client.clone(), agent.catalog(), &args.dir)
+    };
     let console = tagline_console::Host {
         node: id,
         admin: admin.clone(),
@@ -152,12 +160,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         logged_catalog: agent.logged_catalog(),
         is_local,
         lookups,
+        registry,
         gatekeeper: gatekeeper.clone(),
     };
-    // Unpacking and compressing must delay neither the controller nor any client.
     let cleaner = tagline_compaction::run(client.clone(), id, agent.catalog(), leading.clone());
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let cleaning = builder.worker_threads(1).thread_name("cleaner").enable_time().build()?;
     let cleaner = cleaning.spawn(cleaner);
     let catalog = agent.routing_catalog();
     let farewell = std::sync::Arc::new(tagline_kafka::Farewell::default());

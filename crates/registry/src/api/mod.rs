@@ -1,0 +1,91 @@
+//! Confluent's REST API. The routes expect the [`Caller`] among a request's extensions.
+
+mod schemas;
+mod settings;
+mod subjects;
+mod wire;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{HeaderValue, header};
+use axum::middleware::map_response;
+use axum::response::Response;
+use axum::routing::{any, get, post};
+use serde_json::json;
+
+use crate::Registry;
+use crate::contents::Contents;
+use crate::error::{RegistryError, Result};
+use crate::store::Log;
+use wire::{Answer, MAX_BODY_BYTES};
+
+/// All paths of the API.
+pub fn routes(registry: Registry) -> Router {
+    let level = || get(settings::level).put(settings::set_level).delete(settings::clear_level);
+    let mode = || get(settings::mode).put(settings::set_mode).delete(settings::clear_mode);
+    let absent = || any(async || RegistryError::NoRoute);
+    Router::new()
+        .route("/schemas", get(schemas::list))
+        .route("/schemas/types", get(async || Answer(json!(["JSON", "PROTOBUF", "AVRO"]))))
+        .route("/schemas/ids/{id}", get(schemas::by_id))
+        .route("/schemas/ids/{id}/schema", get(schemas::text))
+        .route("/schemas/ids/{id}/subjects", get(schemas::subjects))
+        .route("/schemas/ids/{id}/versions", get(schemas::versions))
+        .route("/schemas/guids/{guid}", get(schemas::by_guid))
+        .route("/subjects", get(subjects::list))
+        .route("/subjects/", get(subjects::list))
+        .route("/subjects/{subject}", post(subjects::look_up).delete(subjects::delete))
+        .route("/subjects/{subject}/versions", get(subjects::versions).post(subjects::register))
+        .route(
+            "/subjects/{subject}/versions/{version}",
+            get(subjects::version).delete(subjects::delete_version),
+        )
+        .route("/subjects/{subject}/versions/{version}/schema", get(subjects::text))
+        .route("/subjects/{subject}/versions/{version}/referencedby", get(subjects::referrers))
+        .route("/compatibility/subjects/{subject}/versions", post(subjects::test))
+        .route("/compatibility/subjects/{subject}/versions/{version}", post(subjects::test))
+        .route("/config", level())
+        .route("/config/", level())
+        .route("/config/{subject}", level())
+        .route("/mode", mode())
+        .route("/mode/", mode())
+        .route("/mode/{subject}", mode())
+        .route("/contexts", get(async || Answer(json!(["."]))))
+        // On this answer, serializers name the subject after the topic.
+        .route("/associations", absent())
+        .route("/associations/{*rest}", absent())
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(map_response(close))
+        .with_state(registry)
+}
+
+/// A node has few connections for HTTP, and a fleet of producers that starts together would keep them all idle.
+async fn close(mut response: Response) -> Response {
+    response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    response
+}
+
+impl Registry {
+    /// Answers from contents that are up to date.
+    async fn read<T: Send + 'static>(
+        &self,
+        answer: impl FnOnce(&Contents) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let contents = self.store.confirmed().await?;
+        self.store.log.compute(move || answer(&contents)).await
+    }
+
+    /// The same, but while the log is out of reach it answers from the node's copy, if that has what is asked for.
+    /// It is for what clients need in order to start, and what only a deletion can change.
+    async fn read_or_recall<T: Send + 'static>(
+        &self,
+        answer: impl FnOnce(&Contents) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (contents, outage) = match self.store.confirmed().await {
+            Ok(contents) => (contents, None),
+            Err(outage) => (self.store.copy(), Some(outage)),
+        };
+        let answer = self.store.log.compute(move || answer(&contents)).await;
+        answer.map_err(|error| outage.unwrap_or(error))
+    }
+}

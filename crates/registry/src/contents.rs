@@ -1,0 +1,257 @@
+//! What the registry holds, and the entries of its log. A copy of it is cheap.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use tagline_log::Stamp;
+use tagline_schema::{Format, Parsed, Source};
+
+use crate::compatibility::Level;
+use crate::error::{RegistryError, Result};
+
+/// How many schemas one may refer to, directly or not, and how much text those may have together.
+const MAX_REFERENCES: usize = 200;
+const MAX_REFERENCED_BYTES: usize = 4 << 20;
+
+/// A hash of a schema's canonical form and its references.
+pub type Digest = [u8; 16];
+
+/// One record of the registry's tag.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The stamp of the record before it. A copy that has another is of a history that was undone.
+    pub(crate) previous: Stamp,
+    /// Where its writer expected it. It is void at any other offset, since a restore or a recovery came between.
+    pub(crate) offset: u64,
+    /// The user whose quota it counts against.
+    pub(crate) user: Option<String>,
+    pub(crate) changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    AddSchema {
+        id: u32,
+        schema: Arc<Schema>,
+        is_imported: bool,
+    },
+    AddVersion {
+        subject: String,
+        version: u32,
+        id: u32,
+    },
+    DeleteVersion {
+        subject: String,
+        version: u32,
+        is_permanent: bool,
+    },
+    /// The empty subject stands for the whole registry, here and in `SetMode`.
+    SetLevel {
+        subject: String,
+        level: Option<Level>,
+    },
+    SetMode {
+        subject: String,
+        mode: Option<Mode>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    pub format: Format,
+    /// As it was first registered.
+    pub text: String,
+    pub references: Vec<Reference>,
+    pub digest: Digest,
+    /// What names it in a record's header. It is the digest, unless the schema was imported with another.
+    pub guid: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reference {
+    pub name: String,
+    pub subject: String,
+    pub version: u32,
+    /// The schema that this version had then, which outlasts it.
+    pub id: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum Mode {
+    #[default]
+    ReadWrite,
+    ReadOnly,
+    /// Schemas are registered with their ids, and are not checked for compatibility.
+    Import,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub id: u32,
+    pub is_deleted: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// The stamp of the last record that it follows from.
+    pub stamp: Stamp,
+    /// The highest id that was not imported.
+    pub last_issued: u32,
+    /// What the records take: in all, and those of each user who has a quota.
+    pub bytes: u64,
+    pub user_bytes: OrdMap<String, u64>,
+    /// None is ever removed, since records that were written with it may remain.
+    pub schemas: OrdMap<u32, Arc<Schema>>,
+    /// None is without a version.
+    pub subjects: OrdMap<String, OrdMap<u32, Version>>,
+    pub levels: OrdMap<String, Level>,
+    pub modes: OrdMap<String, Mode>,
+    /// The first id of each digest and guid.
+    ids: OrdMap<Digest, u32>,
+    /// Each id with each subject that has ever had it.
+    uses: OrdSet<(u32, String)>,
+}
+
+impl Contents {
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::AddSchema { id, schema, is_imported } => {
+                self.last_issued = if is_imported { self.last_issued } else { id };
+                for key in [schema.digest, schema.guid] {
+                    self.ids.entry(key).or_insert(id);
+                }
+                self.schemas.insert(id, schema);
+            }
+            Change::AddVersion { subject, version, id } => {
+                self.uses.insert((id, subject.clone()));
+                let versions = self.subjects.entry(subject).or_default();
+                versions.insert(version, Version { id, is_deleted: false });
+            }
+            Change::DeleteVersion { subject, version, is_permanent } => {
+                let mut versions = self.subjects.remove(&subject).unwrap_or_default();
+                if let Some(deleted) = versions.remove(&version).filter(|_| !is_permanent) {
+                    versions.insert(version, Version { is_deleted: true, ..deleted });
+                }
+                if !versions.is_empty() {
+                    self.subjects.insert(subject, versions);
+                }
+            }
+            Change::SetLevel { subject, level } => set(&mut self.levels, subject, level),
+            Change::SetMode { subject, mode } => set(&mut self.modes, subject, mode),
+        }
+    }
+
+    /// The id of the schema with this digest or guid.
+    pub fn id_of(&self, digest: &Digest) -> Option<u32> {
+        self.ids.get(digest).copied()
+    }
+
+    /// The subjects that have or had the schema.
+    pub fn subjects_of(&self, id: u32) -> impl Iterator<Item = &str> {
+        let uses = self.uses.range((id, String::new())..).take_while(move |it| it.0 == id);
+        uses.map(|(_, subject)| subject.as_str())
+    }
+
+    pub fn level(&self, subject: &str) -> Level {
+        self.levels.get(subject).or(self.levels.get("")).copied().unwrap_or_default()
+    }
+
+    pub fn mode(&self, subject: &str) -> Mode {
+        self.modes.get(subject).or(self.modes.get("")).copied().unwrap_or_default()
+    }
+
+    /// A subject's versions with their ids, oldest first.
+    pub fn versions(&self, subject: &str, with_deleted: bool) -> Vec<(u32, u32)> {
+        let versions = self.subjects.get(subject).into_iter().flatten();
+        let shown = versions.filter(|(_, it)| with_deleted || !it.is_deleted);
+        shown.map(|(&version, it)| (version, it.id)).collect()
+    }
+
+    /// The same for a subject that must have some.
+    pub fn existing_versions(&self, subject: &str, with_deleted: bool) -> Result<Vec<(u32, u32)>> {
+        let versions = Some(self.versions(subject, with_deleted)).filter(|it| !it.is_empty());
+        versions.ok_or_else(|| RegistryError::NoSubject(subject.into()))
+    }
+
+    /// One version with its id, or else the latest.
+    pub fn version(
+        &self,
+        subject: &str,
+        wanted: Option<u32>,
+        with_deleted: bool,
+    ) -> Result<(u32, u32)> {
+        let versions = self.existing_versions(subject, with_deleted)?;
+        let found = versions.into_iter().rfind(|it| wanted.is_none_or(|wanted| it.0 == wanted));
+        found.ok_or(RegistryError::NoVersion(wanted.unwrap_or_default()))
+    }
+
+    /// The schemas that refer to a version, and are themselves a version that has not been deleted.
+    pub fn referrers(&self, subject: &str, version: u32) -> Vec<u32> {
+        let live = self.subjects.values().flat_map(OrdMap::values).filter(|it| !it.is_deleted);
+        let refers = |it: &Reference| it.version == version && it.subject == subject;
+        let ids = live.map(|it| it.id).filter(|id| self.schemas[id].references.iter().any(refers));
+        BTreeSet::from_iter(ids).into_iter().collect()
+    }
+
+    /// The name and text of all that these references lead to, each after those that it refers to.
+    pub fn resolve<'a>(&'a self, references: &'a [Reference]) -> Result<Vec<(&'a str, &'a str)>> {
+        let mut texts = Vec::new();
+        self.add_texts(references, &mut BTreeSet::new(), &mut texts)?;
+        if texts.iter().map(|(_, text)| text.len()).sum::<usize>() > MAX_REFERENCED_BYTES {
+            let limit = format!("its references have over {MAX_REFERENCED_BYTES} bytes together");
+            return Err(RegistryError::InvalidSchema(limit));
+        }
+        Ok(texts)
+    }
+
+    /// As with Confluent's clients, the first schema that is met under a name counts.
+    fn add_texts<'a>(
+        &'a self,
+        references: &'a [Reference],
+        names: &mut BTreeSet<&'a str>,
+        texts: &mut Vec<(&'a str, &'a str)>,
+    ) -> Result<()> {
+        for Reference { name, id, .. } in references {
+            if !names.insert(name) {
+                continue;
+            } else if names.len() > MAX_REFERENCES {
+                let limit = format!("it refers to over {MAX_REFERENCES} schemas, directly or not");
+                return Err(RegistryError::InvalidSchema(limit));
+            }
+            let schema = &self.schemas[id];
+            self.add_texts(&schema.references, names, texts)?;
+            texts.push((name, &schema.text));
+        }
+        Ok(())
+    }
+
+    pub fn parse(&self, format: Format, text: &str, references: &[Reference]) -> Result<Whole> {
+        let references = &self.resolve(references)?;
+        let parsed = Source { format, text, references }.parse()?;
+        let json = references.iter().filter(|_| format == Format::Json);
+        let json = json.filter_map(|&(name, text)| Some((name.into(), text.parse().ok()?)));
+        Ok(Whole { parsed, json_references: json.collect() })
+    }
+
+    pub fn parse_stored(&self, id: u32) -> Result<Whole> {
+        let Schema { format, text, references, .. } = &*self.schemas[&id];
+        self.parse(*format, text, references)
+    }
+}
+
+/// A schema with all that it refers to.
+pub struct Whole {
+    pub parsed: Parsed,
+    /// The other formats have theirs in `parsed`.
+    pub json_references: Vec<(String, serde_json::Value)>,
+}
+
+fn set<T: Clone>(settings: &mut OrdMap<String, T>, subject: String, value: Option<T>) {
+    match value {
+        Some(value) => settings.insert(subject, value),
+        None => settings.remove(&subject),
+    };
+}

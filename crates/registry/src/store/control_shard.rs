@@ -1,0 +1,114 @@
+//! The registry's tag in the real log.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tagline_log::{
+    Client, Cursor, Failure, Order, Position, ReadSpec, Reader, Record, Refusal, ShardId, Stamp,
+    Start, Tag, WriterId, WriterSpec,
+};
+use tagline_metadata::{Catalog, Rejection};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::sleep;
+
+use super::{End, Log, RETRY_PAUSE, Store, Stored};
+use crate::error::{RegistryError, Result};
+use crate::ids::IdClock;
+
+const HOME: ShardId = ShardId::CONTROL;
+/// It shares the catalog's space, which no user can read on the log's own protocol.
+const TAG: Tag = Tag::local(HOME, tagline_metadata::CATALOG_TAG.space(), 1);
+/// It is never written, so it ends at the shard's offset floor.
+const UNUSED_TAG: Tag = Tag::local(HOME, TAG.space(), Tag::MAX_INDEX);
+const WRITER: WriterId = WriterId(104);
+const FIRST_FORMAT: u32 = 22;
+/// How many cores the parsing of schemas can keep busy.
+const DECISIONS_AT_ONCE: usize = 2;
+
+pub struct ControlShard {
+    client: Client,
+    catalog: watch::Receiver<Catalog>,
+    cores: Arc<Semaphore>,
+}
+
+impl ControlShard {
+    pub fn new(client: Client, catalog: watch::Receiver<Catalog>) -> Self {
+        Self { client, catalog, cores: Arc::new(Semaphore::new(DECISIONS_AT_ONCE)) }
+    }
+
+    fn reader(&self, after: Stamp, through: Option<Stamp>) -> Reader {
+        let from = Start::After(Cursor::after(Position { stamp: after, shard: HOME }));
+        self.client.reader(ReadSpec { from, through, order: Order::Ahead, ..ReadSpec::new([TAG]) })
+    }
+}
+
+impl Log for ControlShard {
+    fn check_format(&self) -> Result<()> {
+        let catalog = self.catalog.borrow();
+        if catalog.version == 0 {
+            Err(Failure::Unknown.into())
+        } else if catalog.format() < FIRST_FORMAT {
+            Err(RegistryError::NotPermitted(Rejection::NeedsFormat(FIRST_FORMAT).to_string()))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn end(&self) -> Result<End, Failure> {
+        let tags = self.client.describe(HOME, vec![TAG, UNUSED_TAG]);
+        let (tags, now_ms) = futures::try_join!(tags, self.client.time_ms(HOME))?;
+        let [tag, unused] = &tags[..] else { return Err(Failure::Unknown) };
+        Ok(End {
+            stamp: tag.last.map_or(Stamp::ZERO, |it| it.stamp),
+            offset: tag.end_offset(),
+            clock: IdClock { now_ms, offset_floor: unused.end_offset() },
+        })
+    }
+
+    async fn read(&self, after: Stamp, through: Stamp) -> Result<Vec<Stored>, Failure> {
+        let (mut reader, mut records) = (self.reader(after, Some(through)), Vec::new());
+        while let Some(batch) = reader.next().await.map_err(|_| Failure::Unknown)? {
+            records.extend(
+                batch.slices.into_iter().map(|it| (it.mark.stamp, it.mark.offset, it.data)),
+            );
+        }
+        Ok(records)
+    }
+
+    async fn append(&self, after: Stamp, entry: Bytes) -> Result<(), Failure> {
+        let spec = WriterSpec { id: WRITER, home: HOME, claim: 0, reserved: false };
+        let writer = self.client.writer(spec).await?;
+        if writer.fence().last.map_or(Stamp::ZERO, |it| it.stamp) != after {
+            return Err(Refusal::Replaced.into());
+        }
+        let appended = writer.append(Record::new().with(TAG, entry)).await;
+        appended.map_err(|_| Failure::Unknown)?.await.map(drop)
+    }
+
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let core = Arc::clone(&self.cores).acquire_owned().await;
+        let done = tokio::task::spawn_blocking(move || (work(), drop(core)).0).await;
+        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+impl Store<ControlShard> {
+    /// Keeps the copy up to date, so that it has all schemas if the control shard goes down.
+    pub async fn follow(self: Arc<Self>) {
+        loop {
+            if let Ok((contents, _)) = self.catch_up().await {
+                let mut reader = self.log.reader(contents.stamp, None);
+                let next = loop {
+                    match reader.next().await {
+                        Ok(Some(batch)) if batch.slices.is_empty() => {}
+                        next => break next,
+                    }
+                };
+                if next.is_ok() {
+                    continue;
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}

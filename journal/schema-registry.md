@@ -1,0 +1,55 @@
+# The schema registry
+
+Each node serves Confluent's API from its own copy of one tag on the control shard. Any node appends, and a fence acts as compare-and-swap. Ids follow the clock.
+
+## The problem
+
+Ad logs are Avro or Protobuf, and their serializers do not start without a registry. With 0.5.0, every registry call got an empty 404, and billing rejected all 1,200 events
+that Confluent's serializers wrote in a trial. A second system for schemas would be a second thing to replicate, secure and back up, and a restore of one without the other misreads Avro in silence.
+
+## Where it is stored
+
+| Option | Verdict |
+| --- | --- |
+| In the catalog | The catalog stops at 5 MiB, and goes to every worker and command. |
+| A compacted stream, as Confluent's `_schemas` | Users could write or delete it, and retention would have to be taught to spare it. |
+| **A tag on the control shard** | Chosen. Backups, restores and recoveries needed no change. It is in the catalog's space, which users cannot read, and which a full follower may still copy. |
+
+The tag is never trimmed. No schema is ever removed, so a snapshot would save only the small entries for versions and settings. The limit of 256 MiB is for life instead.
+
+## Who writes
+
+| Option | Verdict |
+| --- | --- |
+| The control shard's leader, with other nodes forwarding | The first plan. It needs a message for every kind of request, a takeover, and parsing beside the controller. |
+| Unfenced appends that name their predecessor, with losers ignored by readers | Every lost race would leave a schema's bytes in a tag that is never trimmed. |
+| **Any node, after a fence** | Chosen. The fence says where the tag ends, and ends all earlier writers. A change costs two commits, and racing nodes back off at random. |
+
+A node parses and compares before it fences, so the window for a race is one round trip. One race is left by the fence: a node decides on an id, the shard is recovered to a state that still has its fence,
+and its append then lands with an id that the lost history also gave out. So an entry names the offset at which it expects to land, and is void elsewhere. A recovery skips offsets, so that always shows.
+An entry also names its predecessor's stamp, by which a node finds that its copy is of an undone history.
+
+`store/tests.rs` runs four nodes over a log that loses requests and answers, delays them for seconds, and is restored to random points.
+
+## Ids
+
+An id has 31 bits, and a restore cannot know how many the lost history gave out.
+
+| Option | Verdict |
+| --- | --- |
+| Count from 1, and skip a fixed number at a restore | Two restores of one backup give the same ids. |
+| A hash of the schema | With 31 bits, 10,000 schemas collide with a probability of 2%, and a collision with a lost schema cannot be seen. |
+| Skip to the seconds since 2026 at a restore | The first plan. A burst of 100 ids after one restore overtakes a second restore a minute later. |
+| **No id above the seconds since 2026** | Chosen. The skip is then always enough. It costs a limit of one id a second just after a restore, when only lost schemas need ids. |
+
+Ids also never trail the clock by more than a million. That keeps them far from the small ids of other registries, so imports do not collide, and a record from elsewhere is rejected instead of misread.
+
+## Comparing schemas
+
+`apache-avro` parses, but its `can_read` takes no names from references, and reports a union or an enum that only partly fits as a success of a second kind. Our own check is 170 lines.
+No maintained crate compares Protobuf or JSON schemas. The `jsonschema` crate would only have checked a schema against its draft, and was left out.
+
+Avro's own canonical form drops defaults and logical types, and the library's serialization drops the attributes of primitive types, such as Debezium's `connect.name`. Either would give two schemas one id.
+So the digest is over the JSON with full names and sorted keys. Protobuf's is over the text that we print from the descriptor, which is also what a client gets for a schema that came as a descriptor.
+
+Confluent's Java serializers are not on Maven Central, so only the Python ones are tested. The compatibility rules follow Confluent's documented behaviour, and have not been compared with its server.
