@@ -213,7 +213,6 @@ These pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 - [audit.md](audit.md): every promise, checked from outside
 - [admitted-limits.md](admitted-limits.md): what has become of each limit that the documents admitted at `76aff74`
 - [unreleased-work.md](unreleased-work.md): the features that were taken out before the bugs of that commit were fixed
-- [kafka-versions-draft.md](kafka-versions-draft.md): a patch, never compiled, that serves the API versions of Kafka 4.4
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): speed and recovery before and after those fixes
 - [annexes.md](annexes.md): annexes: more state for the operators of jobs that are running already
 - [fixes-that-await-ci.md](fixes-that-await-ci.md): fixes that await a full CI run

@@ -57,7 +57,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [The simulator's checker of time did not allow for a jump of the monotonic clock just before an acceptance](checker-misses-a-jump-before-an-acceptance.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
 - [A click was once stored twice after a restore (not repeated)](click-stored-twice-after-a-restore.md)
-- [A client that is pinned to a version of Kafka is hung up on (partly open)](client-pinned-to-a-kafka-version-is-hung-up-on.md)
+- [A client that was pinned to a version of Kafka was hung up on](client-pinned-to-a-kafka-version-is-hung-up-on.md)
 - [`clock accept` went by old readings](clock-accept-goes-by-old-readings.md)
 - [`clock accept` took a time that the operator had not been shown](clock-accept-takes-an-unseen-time.md)
 - [A clock step at an election lost charges](clock-step-at-an-election-loses-charges.md)

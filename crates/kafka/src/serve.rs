@@ -53,7 +53,8 @@ impl Broker {
         let OtherProtocol { mut socket, from, slot, .. } = client;
         let (login, library) = match &self.host.gatekeeper {
             Some(gatekeeper) => {
-                let login = tokio::time::timeout(ADMISSION_TIME, log_in(&mut socket, gatekeeper));
+                let login =
+                    tokio::time::timeout(ADMISSION_TIME, log_in(&mut socket, self, gatekeeper));
                 let (login, library) = login.await.map_err(|_| CloseReason::Idle)??;
                 (Some(login), library)
             }

@@ -1,4 +1,4 @@
-//! Topic ids, by which fetches name topics from version 13 on.
+//! Topic ids, by which the later versions of several APIs name topics.
 //!
 //! None is stored. An id is the cluster's id with the stream's space mixed in, so a topic that is
 //! made again has another. The name is mixed in too: a cluster that was restored from a backup hands
@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tagline_metadata::Stream;
+use tagline_metadata::{Catalog, Stream};
 use uuid::Uuid;
 
 use crate::Broker;
@@ -18,13 +18,20 @@ impl Broker {
     }
 
     pub(crate) fn topic_id(&self, stream: &Stream) -> Uuid {
-        let name = u128::from(crc_fast::crc32_iscsi(stream.name.as_bytes()));
-        Uuid::from_u128(self.topic_id_seed() ^ (name << 32 | u128::from(stream.space)))
+        self.topic_id_of(&stream.name, stream.space)
+    }
+
+    pub(crate) fn topic_id_of(&self, name: &str, space: u32) -> Uuid {
+        let name = u128::from(crc_fast::crc32_iscsi(name.as_bytes()));
+        Uuid::from_u128(self.topic_id_seed() ^ (name << 32 | u128::from(space)))
     }
 
     pub(crate) fn stream_with_id(&self, id: Uuid) -> Option<Arc<Stream>> {
+        self.stream_with_id_in(&self.catalog(), id)
+    }
+
+    pub(crate) fn stream_with_id_in(&self, catalog: &Catalog, id: Uuid) -> Option<Arc<Stream>> {
         let space = (id.as_u128() ^ self.topic_id_seed()) as u32;
-        let stream = self.host.catalog.borrow().stream_in(space).cloned();
-        stream.filter(|stream| self.topic_id(stream) == id)
+        catalog.stream_in(space).filter(|stream| self.topic_id(stream) == id).cloned()
     }
 }

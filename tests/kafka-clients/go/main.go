@@ -11,7 +11,10 @@ import (
 	"syscall"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kversion"
 )
+
+const apiVersions = 18
 
 var codecs = map[string]kgo.CompressionCodec{
 	"none":   kgo.NoCompression(),
@@ -22,12 +25,20 @@ var codecs = map[string]kgo.CompressionCodec{
 }
 
 func main() {
-	commands := map[string]func(kgo.Opt, string, string){"produce": produce, "consume": consume}
-	commands[os.Args[1]](kgo.SeedBrokers(os.Args[2]), os.Args[3], os.Args[4])
+	options := []kgo.Opt{kgo.SeedBrokers(os.Args[2])}
+	if pinned := os.Getenv("PINNED_KAFKA"); pinned != "" {
+		versions := kversion.FromString(pinned)
+		if versions == nil {
+			log.Fatal("franz-go does not know Kafka ", pinned)
+		}
+		versions.SetMaxKeyVersion(apiVersions, -1)
+		options = append(options, kgo.MaxVersions(versions))
+	}
+	commands := map[string]func([]kgo.Opt, string, string){"produce": produce, "consume": consume}
+	commands[os.Args[1]](options, os.Args[3], os.Args[4])
 }
 
-func produce(seeds kgo.Opt, topic, codec string) {
-	options := []kgo.Opt{seeds}
+func produce(options []kgo.Opt, topic, codec string) {
 	if chosen, ok := codecs[codec]; ok {
 		options = append(options, kgo.ProducerBatchCompression(chosen))
 	}
@@ -44,9 +55,9 @@ func produce(seeds kgo.Opt, topic, codec string) {
 	check(client.Flush(context.Background()))
 }
 
-func consume(seeds kgo.Opt, topic, group string) {
+func consume(options []kgo.Opt, topic, group string) {
 	running, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	client, err := kgo.NewClient(seeds, kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic))
+	client, err := kgo.NewClient(append(options, kgo.ConsumerGroup(group), kgo.ConsumeTopics(topic))...)
 	check(err)
 	defer client.Close()
 	for running.Err() == nil {

@@ -21,6 +21,17 @@ fn a_retried_edit_is_made_once_even_by_the_next_controller() {
 }
 
 #[test]
+fn a_deletion_that_names_a_space_spares_a_newer_stream_of_that_name() {
+    let mut world = World::new(0);
+    world.edit(create("a", 1)).unwrap();
+    let deletion =
+        Edit::DeleteStreamInSpace(("a".into(), world.catalog.stream("a").unwrap().space));
+    world.edit(deletion.clone()).unwrap();
+    world.edit(create("a", 1)).unwrap();
+    assert_eq!(world.edit(deletion), Err(Rejection::UnknownStream("a".into())));
+}
+
+#[test]
 fn not_even_a_refusal_is_given_without_the_log() {
     let mut world = World::new(0);
     world.log_is_up = false;

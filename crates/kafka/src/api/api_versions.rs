@@ -6,7 +6,9 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
 
+use super::metadata::broker_id;
 use super::{APIS, RequestContext};
+use crate::Broker;
 use crate::compat::Library;
 
 pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
@@ -17,7 +19,25 @@ pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> Ap
         .store(library.was_a_member(call.header.correlation_id), Ordering::Relaxed);
     let is_alike = library.may_be_renamed_librdkafka(call.version(), call.header.correlation_id);
     call.caller.may_be_librdkafka.store(is_alike, Ordering::Relaxed);
-    listing()
+    answer(call.broker, &request)
+}
+
+/// The versions, unless the client meant to reach another node, whose address this one has taken over.
+pub fn answer(broker: &Broker, request: &ApiVersionsRequest) -> ApiVersionsResponse {
+    let error = match (&request.cluster_id, request.node_id) {
+        (None, -1) => return listing(),
+        (None, _) | (_, -1) => ResponseError::InvalidRequest,
+        (Some(cluster), node) if is_this_node(broker, cluster, node) => return listing(),
+        _ => ResponseError::RebootstrapRequired,
+    };
+    ApiVersionsResponse::default().with_error_code(error.code())
+}
+
+/// A cluster that was restored has a new id, but its clients may go on with the first one.
+fn is_this_node(broker: &Broker, cluster: &str, node: i32) -> bool {
+    let own = broker.host.client.cluster().id;
+    let ids = [own, broker.catalog().first_cluster(own)];
+    broker_id(broker.host.node) == node && ids.iter().any(|id| id.to_string() == cluster)
 }
 
 /// The answer to a version that is too new. As in Kafka it lists only this API, so that the client asks
@@ -28,7 +48,7 @@ pub fn refusal() -> ApiVersionsResponse {
     refusal
 }
 
-pub fn listing() -> ApiVersionsResponse {
+fn listing() -> ApiVersionsResponse {
     let apis = APIS.iter().map(|(key, versions)| {
         ApiVersion::default()
             .with_api_key(*key)

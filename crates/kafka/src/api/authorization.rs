@@ -43,6 +43,12 @@ impl ClientContext<'_> {
             .ok_or(UnknownTopicId)
     }
 
+    /// As [`Self::stream`], for the versions that name a topic by its id.
+    pub(super) fn stream_by_id(&self, right: Right, id: Uuid) -> Found {
+        let stream = self.stream_with_id(id)?;
+        self.may(right, &stream.name).then_some(stream).ok_or(TopicAuthorizationFailed)
+    }
+
     fn find(&self, is_allowed: bool, name: &str) -> Found {
         if !is_allowed {
             return Err(TopicAuthorizationFailed);

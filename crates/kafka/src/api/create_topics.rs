@@ -1,10 +1,15 @@
 //! CreateTopics. A partition has as many replicas as its shard, whatever factor is asked for.
 
-use kafka_protocol::ResponseError::{InvalidPartitions, InvalidReplicationFactor};
+use kafka_protocol::ResponseError::{
+    InvalidPartitions, InvalidReplicationFactor, UnknownTopicOrPartition,
+};
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
-use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
+use kafka_protocol::messages::create_topics_response::{
+    CreatableTopicConfigs, CreatableTopicResult,
+};
 use kafka_protocol::messages::{CreateTopicsRequest, CreateTopicsResponse};
-use tagline_metadata::Edit;
+use tagline_metadata::{Catalog, Change, Edit, Stream};
+use uuid::Uuid;
 
 use super::{ApiError, RequestContext, topic_settings, topics};
 
@@ -14,8 +19,9 @@ pub async fn serve(
 ) -> CreateTopicsResponse {
     let mut results = Vec::new();
     for topic in request.topics {
-        let (code, message) = ApiError::of(&create(call, &topic, request.validate_only).await);
-        let result = CreatableTopicResult::default().with_name(topic.name);
+        let created = create(call, &topic, request.validate_only).await;
+        let (code, message) = ApiError::of(&created);
+        let result = created.unwrap_or_default().with_name(topic.name);
         results.push(result.with_error_code(code).with_error_message(message));
     }
     CreateTopicsResponse::default().with_topics(results)
@@ -25,7 +31,7 @@ async fn create(
     call: &RequestContext<'_>,
     topic: &CreatableTopic,
     only_judge: bool,
-) -> Result<(), ApiError> {
+) -> Result<CreatableTopicResult, ApiError> {
     if !topic.assignments.is_empty() {
         return Err(topics::placement_is_ours());
     }
@@ -41,5 +47,34 @@ async fn create(
         limits.extend(topic_settings::limits(&config.name, config.value.as_deref())?);
     }
     let edit = Edit::CreateStream { name: topic.name.to_string(), partitions, limits };
-    topics::edit_or_judge(call, edit, only_judge).await
+    let stream = if only_judge {
+        topics::judge(call, edit).await?.into_iter().find_map(|change| match change {
+            Change::Stream(stream) => Some(stream),
+            _ => None,
+        })
+    } else {
+        topics::edit(call.caller, edit).await?;
+        call.broker.catalog().stream(&topic.name).cloned()
+    };
+    let Some(stream) = stream else {
+        // It has been deleted again, or this node is cut off.
+        let undescribed = CreatableTopicResult::default();
+        return Ok(undescribed.with_topic_config_error_code(UnknownTopicOrPartition.code()));
+    };
+    let id = if only_judge { Uuid::nil() } else { call.broker.topic_id(&stream) };
+    Ok(describe(&stream, &call.broker.catalog()).with_topic_id(id))
+}
+
+fn describe(stream: &Stream, catalog: &Catalog) -> CreatableTopicResult {
+    let configs = topic_settings::settings(stream, catalog).into_iter().map(|setting| {
+        CreatableTopicConfigs::default()
+            .with_name(setting.name.into())
+            .with_read_only(setting.is_fixed)
+            .with_config_source(setting.source())
+            .with_value(Some(setting.value.into()))
+    });
+    CreatableTopicResult::default()
+        .with_num_partitions(stream.tags().count() as i32)
+        .with_replication_factor(topic_settings::replicas(stream, catalog) as i16)
+        .with_configs(Some(configs.collect()))
 }

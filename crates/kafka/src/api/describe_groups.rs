@@ -1,10 +1,11 @@
-//! DescribeGroups: each group's state and members. One that does not exist is `Dead`.
+//! DescribeGroups: each group's state and members. One that does not exist is `Dead`, and from
+//! version 6 on also an error.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
-use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress};
+use kafka_protocol::ResponseError::{CoordinatorLoadInProgress, GroupIdNotFound};
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
 use kafka_protocol::messages::{DescribeGroupsRequest, DescribeGroupsResponse, GroupId};
 use tokio::time::timeout;
@@ -17,6 +18,7 @@ use crate::response_budget::COPY_PATIENCE;
 
 /// At most what a group's description takes, apart from its members.
 const OUTLINE_BYTES: usize = 2 << 10;
+const NOT_FOUND_VERSION: i16 = 6;
 
 pub async fn serve(
     call: &RequestContext<'_>,
@@ -48,15 +50,20 @@ pub async fn serve(
     let confirmed = BTreeMap::from_iter(join_all(confirmations).await);
 
     let groups = names.into_iter().zip(seats).zip(views).map(|((name, seat), view)| {
-        let failed = |error: ResponseError| DescribedGroup::default().with_error_code(error.code());
         let view = seat.and_then(|seat| confirmed[&key(&seat)]).and(view);
         let operations = match request.include_authorized_operations {
             true => acls::operations_on_group(call.caller, &name),
             false => acls::NOT_ASKED,
         };
-        view.map_or_else(failed, |group| describe(group.map(|it| redact(call.caller, it))))
-            .with_authorized_operations(operations)
-            .with_group_id(name)
+        let described = match view {
+            Ok(Some(group)) => describe(redact(call.caller, group)),
+            Ok(None) if call.version() < NOT_FOUND_VERSION => dead(),
+            Ok(None) => dead()
+                .with_error_code(GroupIdNotFound.code())
+                .with_error_message(Some("there is no such group".into())),
+            Err(error) => DescribedGroup::default().with_error_code(error.code()),
+        };
+        described.with_authorized_operations(operations).with_group_id(name)
     });
     DescribeGroupsResponse::default().with_groups(groups.collect())
 }
@@ -73,10 +80,11 @@ fn redact(caller: &ClientContext<'_>, mut group: GroupView) -> GroupView {
     group
 }
 
-fn describe(group: Option<GroupView>) -> DescribedGroup {
-    let Some(group) = group else {
-        return DescribedGroup::default().with_group_state("Dead".into());
-    };
+fn dead() -> DescribedGroup {
+    DescribedGroup::default().with_group_state("Dead".into())
+}
+
+fn describe(group: GroupView) -> DescribedGroup {
     let member = |it: MemberView| {
         DescribedGroupMember::default()
             .with_member_id(it.id.into())

@@ -1,4 +1,7 @@
 //! JoinGroup: answered once the group's next generation has gathered.
+//!
+//! A static leader that has restarted is not told to skip its assignment, as version 9 allows. What it
+//! assigns shows the coordinator whether the topics' partitions have changed meanwhile.
 
 use std::sync::atomic::Ordering;
 
@@ -10,8 +13,11 @@ use kafka_protocol::messages::{JoinGroupRequest, JoinGroupResponse};
 use super::{RequestContext, millis};
 use crate::groups::{Admission, Join, MemberMetadata, MemberView};
 
+const NULLABLE_PROTOCOL_VERSION: i16 = 7;
+
 pub async fn serve(call: &RequestContext<'_>, request: JoinGroupRequest) -> JoinGroupResponse {
-    let response = JoinGroupResponse::default().with_protocol_name(Some("".into()));
+    let no_protocol = (call.version() < NULLABLE_PROTOCOL_VERSION).then(Default::default);
+    let response = JoinGroupResponse::default().with_protocol_name(no_protocol);
     match join(call, &request).await {
         Err(error) => response.with_error_code(error.code()).with_member_id(request.member_id),
         Ok(Admission::Invited(id)) => {
@@ -26,6 +32,7 @@ pub async fn serve(call: &RequestContext<'_>, request: JoinGroupRequest) -> Join
             };
             response
                 .with_generation_id(joined.generation)
+                .with_protocol_type(Some(request.protocol_type))
                 .with_protocol_name(Some(joined.protocol.into()))
                 .with_leader(joined.leader.into())
                 .with_member_id(joined.member.into())

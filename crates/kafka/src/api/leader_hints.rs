@@ -42,9 +42,13 @@ pub async fn add_to_produce(
     caller.broker.host.farewell.note_redirect();
     let mut refused = Vec::new();
     for topic in &mut response.responses {
+        let stream = match version {
+            super::produce::TOPIC_ID_VERSION.. => caller.stream_with_id(topic.topic_id),
+            _ => caller.visible_stream(&topic.name),
+        };
         for answer in &mut topic.partition_responses {
             if answer.error_code == NotLeaderOrFollower.code()
-                && let Ok(tag) = tag_of(&caller.visible_stream(&topic.name), answer.index)
+                && let Ok(tag) = tag_of(&stream, answer.index)
             {
                 refused.push((tag, &mut answer.current_leader));
             }

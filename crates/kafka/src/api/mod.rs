@@ -1,6 +1,7 @@
 //! Kafka's APIs, a file each, and the one place through which every request passes.
 //!
-//! Old versions are kept because librdkafka looks for them to decide what a broker can do.
+//! Each API is served in every version that Kafka 4.4 has released. A client that was told which Kafka it talks
+//! to asks for no versions, and librdkafka looks for old ones to decide what a broker can do.
 
 mod acls;
 mod alter_configs;
@@ -207,9 +208,9 @@ macro_rules! plain_apis {
     ($($module:ident: $request:ty, $versions:expr;)*) => {
         /// Every API's key, and the versions that are announced for it.
         const APIS: &[(i16, RangeInclusive<i16>)] = &[
-            (PRODUCE, 0..=12),
-            (FetchRequest::KEY, 4..=16),
-            (MetadataRequest::KEY, 0..=12),
+            (PRODUCE, 0..=13),
+            (FetchRequest::KEY, 4..=18),
+            (MetadataRequest::KEY, 0..=13),
             $((<$request>::KEY, $versions)),*
         ];
 
@@ -227,28 +228,28 @@ macro_rules! plain_apis {
 
 plain_apis! {
     list_offsets: ListOffsetsRequest, 1..=11;
-    offset_commit: OffsetCommitRequest, 2..=8;
-    offset_fetch: OffsetFetchRequest, 1..=7;
+    offset_commit: OffsetCommitRequest, 2..=10;
+    offset_fetch: OffsetFetchRequest, 1..=10;
     offset_for_leader_epoch: OffsetForLeaderEpochRequest, 2..=4;
     find_coordinator: FindCoordinatorRequest, 0..=6;
-    join_group: JoinGroupRequest, 0..=6;
+    join_group: JoinGroupRequest, 0..=9;
     heartbeat: HeartbeatRequest, 0..=4;
-    leave_group: LeaveGroupRequest, 0..=4;
-    sync_group: SyncGroupRequest, 0..=4;
-    describe_groups: DescribeGroupsRequest, 0..=5;
+    leave_group: LeaveGroupRequest, 0..=5;
+    sync_group: SyncGroupRequest, 0..=5;
+    describe_groups: DescribeGroupsRequest, 0..=6;
     list_groups: ListGroupsRequest, 0..=5;
-    api_versions: ApiVersionsRequest, 0..=4;
-    create_topics: CreateTopicsRequest, 2..=4;
-    delete_topics: DeleteTopicsRequest, 1..=5;
-    init_producer_id: InitProducerIdRequest, 0..=4;
+    api_versions: ApiVersionsRequest, 0..=5;
+    create_topics: CreateTopicsRequest, 2..=7;
+    delete_topics: DeleteTopicsRequest, 1..=6;
+    init_producer_id: InitProducerIdRequest, 0..=5;
     describe_configs: DescribeConfigsRequest, 1..=4;
     create_partitions: CreatePartitionsRequest, 0..=3;
-    delete_groups: DeleteGroupsRequest, 0..=2;
+    delete_groups: DeleteGroupsRequest, 0..=3;
     incremental_alter_configs: IncrementalAlterConfigsRequest, 0..=1;
     alter_configs: AlterConfigsRequest, 0..=2;
     delete_records: DeleteRecordsRequest, 0..=2;
     offset_delete: OffsetDeleteRequest, 0..=0;
-    describe_log_dirs: DescribeLogDirsRequest, 1..=4;
+    describe_log_dirs: DescribeLogDirsRequest, 1..=5;
     describe_acls: DescribeAclsRequest, 1..=3;
     create_acls: CreateAclsRequest, 1..=3;
     delete_acls: DeleteAclsRequest, 1..=3;

@@ -16,6 +16,8 @@ use crate::broker::tag_of;
 use crate::groups::{Committed, Identity, Partition};
 
 const MAX_METADATA_BYTES: usize = 4096;
+/// The first version that names topics by id.
+const TOPIC_ID_VERSION: i16 = 10;
 
 type Positions = BTreeMap<Partition, (Tag, Committed)>;
 
@@ -26,18 +28,21 @@ pub async fn serve(
     // Of a partition that is named several times, only the last offset is saved.
     let (mut offsets, mut checks) = (BTreeMap::new(), Vec::new());
     for topic in &request.topics {
-        let stream = call.caller.stream(Right::Read, &topic.name);
+        let stream = match call.version() {
+            TOPIC_ID_VERSION.. => call.caller.stream_by_id(Right::Read, topic.topic_id),
+            _ => call.caller.stream(Right::Read, &topic.name),
+        };
         for partition in &topic.partitions {
             let metadata = partition.committed_metadata.as_deref().unwrap_or_default();
             let tag = match metadata.len() {
                 ..=MAX_METADATA_BYTES => tag_of(&stream, partition.partition_index),
                 _ => Err(OffsetMetadataTooLarge),
             };
-            if let Ok(tag) = tag {
+            if let (Ok(tag), Ok(stream)) = (tag, &stream) {
                 let (space, offset) = (tag.space(), partition.committed_offset);
                 let committed =
                     Committed { space, offset, unused_epoch: None, metadata: metadata.into() };
-                let key = (topic.name.to_string(), partition.partition_index);
+                let key = (stream.name.clone(), partition.partition_index);
                 offsets.insert(key, (tag, committed));
             }
             checks.push(tag);
@@ -64,6 +69,7 @@ pub async fn serve(
         OffsetCommitResponseTopic::default()
             .with_partitions(answers.collect())
             .with_name(topic.name)
+            .with_topic_id(topic.topic_id)
     });
     OffsetCommitResponse::default().with_topics(topics.collect())
 }

@@ -10,6 +10,7 @@ use tagline_security::{Authenticator, Exchange, Login, MECHANISMS, Step};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{Library, api_versions, encode, undecodable};
+use crate::Broker;
 use crate::error::CloseReason;
 
 const MAX_REQUEST_BYTES: usize = 4096;
@@ -20,9 +21,10 @@ const APIS: [(ApiKey, i16); 2] = [(ApiKey::SaslHandshake, 1), (ApiKey::SaslAuthe
 /// Reads no further than the end of the login. Also gives what the client is built on.
 pub async fn log_in(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    broker: &Broker,
     gatekeeper: &Authenticator,
 ) -> Result<(Login, Library), CloseReason> {
-    let mut client = Stranger { stream, library: Library::default() };
+    let mut client = Stranger { stream, broker, library: Library::default() };
     let (mut exchange, is_bare) = client.shake_hands().await?;
     loop {
         let (header, message) = client.message(is_bare).await?;
@@ -55,6 +57,7 @@ pub async fn log_in(
 
 struct Stranger<'a, S> {
     stream: &'a mut S,
+    broker: &'a Broker,
     library: Library,
 }
 
@@ -92,8 +95,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stranger<'_, S> {
                 .await;
         }
         let request = ApiVersionsRequest::decode(&mut body, header.request_api_version);
-        self.library = request.map_or(Library::default(), |request| Library::of(&request));
-        let mut listing = api_versions::listing();
+        let request = request.unwrap_or_default();
+        self.library = Library::of(&request);
+        let mut listing = api_versions::answer(self.broker, &request);
         let ours =
             |(api, newest)| ApiVersion::default().with_api_key(api as i16).with_max_version(newest);
         listing.api_keys.extend(APIS.map(ours));

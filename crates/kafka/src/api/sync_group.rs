@@ -1,27 +1,33 @@
 //! SyncGroup: answered once the leader's assignments are saved.
 
 use bytes::Bytes;
-use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, RebalanceInProgress};
+use kafka_protocol::ResponseError::{
+    self, CoordinatorLoadInProgress, InconsistentGroupProtocol, RebalanceInProgress,
+};
 use kafka_protocol::messages::{SyncGroupRequest, SyncGroupResponse};
+use kafka_protocol::protocol::StrBytes;
 
-use super::{RequestContext, code_of};
-use crate::groups::Identity;
+use super::RequestContext;
+use crate::groups::{GroupView, Identity};
 
 pub async fn serve(call: &RequestContext<'_>, request: SyncGroupRequest) -> SyncGroupResponse {
-    let assignment = sync(call, &request).await.map_err(|error| match error {
+    let response = SyncGroupResponse::default();
+    match sync(call, &request).await {
+        Ok((group, assignment)) => response
+            .with_protocol_type(group.as_ref().map(|it| it.protocol_type.clone().into()))
+            .with_protocol_name(group.map(|it| it.protocol.into()))
+            .with_assignment(assignment),
         // As in Kafka. The Java client takes this error for fatal here.
-        CoordinatorLoadInProgress => RebalanceInProgress,
-        _ => error,
-    });
-    SyncGroupResponse::default()
-        .with_error_code(code_of(&assignment))
-        .with_assignment(assignment.unwrap_or_default())
+        Err(CoordinatorLoadInProgress) => response.with_error_code(RebalanceInProgress.code()),
+        Err(error) => response.with_error_code(error.code()),
+    }
 }
 
+/// Gives the group, for its protocol, and the member's assignment.
 async fn sync(
     call: &RequestContext<'_>,
     request: &SyncGroupRequest,
-) -> Result<Bytes, ResponseError> {
+) -> Result<(Option<GroupView>, Bytes), ResponseError> {
     let who = Identity {
         member: &request.member_id,
         instance: request.group_instance_id.as_deref(),
@@ -32,5 +38,16 @@ async fn sync(
         shares.map(|it| (it.member_id.to_string(), Bytes::copy_from_slice(&it.assignment)));
     let shares = shares.collect();
     let seat = call.caller.seat(&request.group_id)?;
-    seat.eventually(|coordinator, now| coordinator.sync(now, &request.group_id, who, shares)).await
+    let name = &request.group_id;
+    let group = seat.hastily(|coordinator, _| coordinator.outline_for(name, who))?;
+    let differs =
+        |given: &Option<StrBytes>, own: &str| given.as_deref().is_some_and(|it| it != own);
+    if group.as_ref().is_some_and(|it| {
+        differs(&request.protocol_type, &it.protocol_type)
+            || differs(&request.protocol_name, &it.protocol)
+    }) {
+        return Err(InconsistentGroupProtocol);
+    }
+    let assignment = seat.eventually(|coordinator, now| coordinator.sync(now, name, who, shares));
+    Ok((group, assignment.await?))
 }

@@ -218,7 +218,7 @@ pub fn settings(stream: &Stream, catalog: &Catalog) -> Vec<Setting> {
 }
 
 /// How many replicas a stream's first partition has.
-fn replicas(stream: &Stream, catalog: &Catalog) -> usize {
+pub fn replicas(stream: &Stream, catalog: &Catalog) -> usize {
     let home = stream.tag(0).and_then(|tag| catalog.shards.get(&catalog.home(tag)));
     home.map_or(1, |place| place.replicas.len())
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError::*;
-use tagline_metadata::{AdminError, Catalog, Edit, Rejection, Right, Stream};
+use tagline_metadata::{AdminError, Catalog, Change, Edit, Rejection, Right, Stream};
 
 use super::{ApiError, ClientContext, RequestContext};
 
@@ -34,12 +34,14 @@ pub async fn edit_or_judge(
     wish: Edit,
     only_judge: bool,
 ) -> Result<(), ApiError> {
-    if !only_judge {
-        return edit(call.caller, wish).await;
-    }
+    if only_judge { judge(call, wish).await.map(drop) } else { edit(call.caller, wish).await }
+}
+
+/// The changes that an edit would lead to.
+pub async fn judge(call: &RequestContext<'_>, wish: Edit) -> Result<Vec<Change>, ApiError> {
     check_right(call.caller, &wish).await?;
     let catalog = confirmed_catalog(call).await?;
-    call.broker.judging.run(|| catalog.judge(&wish).map(drop)).await.map_err(rejected)
+    call.broker.judging.run(|| catalog.judge(&wish)).await.map_err(rejected)
 }
 
 async fn check_right(caller: &ClientContext<'_>, edit: &Edit) -> Result<(), ApiError> {

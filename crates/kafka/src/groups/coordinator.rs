@@ -291,6 +291,11 @@ impl Coordinator {
         self.groups.get(name).map(Group::view)
     }
 
+    /// A group without its members, if `who` belongs to its present generation.
+    pub fn outline_for(&self, name: &str, who: Identity<'_>) -> Option<GroupView> {
+        self.groups.get(name).filter(|it| it.check_current(who).is_ok()).map(Group::outline)
+    }
+
     /// Every group, without its members.
     pub fn list(&self) -> Vec<(String, GroupView)> {
         self.groups.iter().map(|(name, group)| (name.clone(), group.outline())).collect()

@@ -365,11 +365,14 @@ impl Group {
         }
     }
 
-    fn hear_from(&mut self, now: Duration, who: Identity) -> Result<&mut Member, ResponseError> {
+    /// Checks that `who` is a member of the present generation.
+    pub fn check_current(&self, who: Identity) -> Result<(), ResponseError> {
         self.check_member(who.member, who.instance)?;
-        if who.generation != self.generation {
-            return Err(IllegalGeneration);
-        }
+        (who.generation == self.generation).then_some(()).ok_or(IllegalGeneration)
+    }
+
+    fn hear_from(&mut self, now: Duration, who: Identity) -> Result<&mut Member, ResponseError> {
+        self.check_current(who)?;
         let member = self.members.get_mut(who.member).ok_or(UnknownMemberId)?;
         member.heard = now;
         Ok(member)

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::format::VariantSince;
 use tagline_log::{NodeId, ShardId};
 
 use crate::catalog::Subject;
@@ -132,6 +133,9 @@ pub enum Edit {
     },
     /// Calls off the rescale of the job of this name, unless a task has been told to hand over.
     CancelRescale(String),
+    /// As [`Self::DeleteStream`], but only if it has this space. A newer stream of that name is spared.
+    #[serde(with = "VariantSince::<22>")]
+    DeleteStreamInSpace((String, u32)),
 }
 
 impl Edit {
@@ -140,6 +144,7 @@ impl Edit {
         match self {
             Self::CreateStream { name, .. } | Self::GrowStream { name, .. } => Some(name),
             Self::DeleteStream(name) | Self::LimitStream(name, _) => Some(name),
+            Self::DeleteStreamInSpace((name, _)) => Some(name),
             _ => None,
         }
     }
@@ -309,6 +314,12 @@ impl Catalog {
                 self.create_stream(name, *partitions, limits)?
             }
             Edit::DeleteStream(name) => Change::StreamGone(self.unused_stream(name)?.name),
+            Edit::DeleteStreamInSpace((name, space)) => {
+                if self.known_stream(name)?.space != *space {
+                    return Err(Rejection::UnknownStream(name.clone()));
+                }
+                Change::StreamGone(self.unused_stream(name)?.name)
+            }
             Edit::GrowStream { name, partitions } => self.grow_stream(name, *partitions)?,
             Edit::LimitStream(name, limits) => streams::limit(self.known_stream(name)?, limits)?,
             Edit::NameTags(names) => return self.name_tags(names),

@@ -40,6 +40,7 @@ impl Corpus {
         corpus.add_data_requests();
         corpus.add_group_requests();
         corpus.add_admin_requests();
+        corpus.add_requests_by_id();
         corpus.add_tools_requests();
         for api in &corpus.announced.api_keys {
             let start = [api.api_key.to_be_bytes(), api.max_version.to_be_bytes()].concat();
@@ -84,6 +85,23 @@ impl Corpus {
         self.add(ListGroupsRequest::default());
         self.add(LeaveGroupRequest::default().with_group_id(group()));
         self.add(DeleteGroupsRequest::default().with_groups_names(vec![group()]));
+    }
+
+    fn add_requests_by_id(&mut self) {
+        let id = self.wire.topic_id().unwrap();
+        let mut write = produce([(0, batch(&["a", "b"], None)), (9, Vec::new())]);
+        write.topic_data[0].topic_id = id;
+        self.add(write);
+        let mut commit = offset_commit(1, "note".into());
+        commit.topics[0].topic_id = id;
+        self.add(commit);
+        let mut offsets = offset_fetch_of(&[GROUP, "other"]);
+        let wanted = offset_fetch_request::OffsetFetchRequestTopics::default().with_topic_id(id);
+        offsets.groups[0].topics = Some(vec![wanted.with_partition_indexes(vec![0, 9])]);
+        self.add(offsets);
+        let unknown = delete_topics_request::DeleteTopicState::default().with_name(None);
+        let unknown = unknown.with_topic_id(uuid::Uuid::max());
+        self.add(DeleteTopicsRequest::default().with_topics(vec![unknown]));
     }
 
     fn add_tools_requests(&mut self) {

@@ -23,4 +23,5 @@ mod produce;
 mod renumbering;
 mod resource_limits;
 mod undecodable;
+mod versions;
 mod wire;

@@ -16,6 +16,7 @@ use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProdu
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use tagline_batch::{BatchBuilder, Compression, Producer, Unpacker, batches};
+use uuid::Uuid;
 
 use crate::harness::PATIENCE;
 
@@ -103,6 +104,18 @@ impl Wire {
     pub fn call<R: Request>(&mut self, request: &R) -> io::Result<R::Response> {
         self.send(request)?;
         self.receive::<R>()
+    }
+
+    pub fn call_version<R: Request>(&mut self, version: i16, request: &R) -> Outcome<R::Response> {
+        self.send_frame(&encode(version, request).expect("it suits the version")).map_err(lost)?;
+        self.receive_version::<R>(version).map_err(lost)
+    }
+
+    /// The id that the topic has now.
+    pub fn topic_id(&mut self) -> Outcome<Uuid> {
+        let all = self.call_version(13, &MetadataRequest::default().with_topics(None))?.topics;
+        let own = all.into_iter().find(|it| it.name == Some(topic()));
+        own.map(|it| it.topic_id).ok_or(ResponseError::UnknownTopicOrPartition)
     }
 
     /// Writes a batch to partition 0, and gives its offset.
@@ -229,6 +242,15 @@ pub fn offset_commit(offset: i64, metadata: String) -> OffsetCommitRequest {
 
 pub fn offset_fetch() -> OffsetFetchRequest {
     OffsetFetchRequest::default().with_group_id(group()).with_topics(None)
+}
+
+/// An OffsetFetch of version 8 or later, for all of these groups' offsets.
+pub fn offset_fetch_of(groups: &[&str]) -> OffsetFetchRequest {
+    let groups = groups.iter().map(|&name| {
+        let group = offset_fetch_request::OffsetFetchRequestGroup::default().with_topics(None);
+        group.with_group_id(GroupId(name.to_owned().into()))
+    });
+    OffsetFetchRequest::default().with_groups(groups.collect())
 }
 
 pub fn committed(response: OffsetFetchResponse) -> Outcome<Option<i64>> {

@@ -112,6 +112,46 @@ fn a_kafka_client_has_its_users_rights_and_no_more() {
 }
 
 #[test]
+fn a_topics_id_gives_no_more_rights_than_its_name() {
+    let rig = Harness::start(1, 0);
+    let all = MetadataRequest::default().with_topics(None);
+    let topics = call(&mut session(&rig, "root"), 13, &all).unwrap().topics;
+    let id_of = |topic| topics.iter().find(|it| it.name == Some(name(topic))).unwrap().topic_id;
+    let (rob, group) = (&mut session(&rig, "rob"), GroupId("ads.readers".into()));
+    for (topic, error) in [("ads.clicks", TopicAuthorizationFailed), ("payroll", UnknownTopicId)] {
+        let data = produce_request::TopicProduceData::default().with_topic_id(id_of(topic));
+        let data = data.with_partition_data(vec![Default::default()]);
+        let write = ProduceRequest::default().with_acks(-1).with_topic_data(vec![data]);
+        let written = call(rob, 13, &write).unwrap().responses.remove(0);
+        assert_eq!(written.partition_responses[0].error_code, error.code());
+        let doomed = delete_topics_request::DeleteTopicState::default().with_name(None);
+        let delete =
+            DeleteTopicsRequest::default().with_topics(vec![doomed.with_topic_id(id_of(topic))]);
+        let deleted = call(rob, 6, &delete).unwrap().responses.remove(0);
+        assert_eq!(deleted.error_code, error.code());
+        assert_ne!(deleted.name, Some(name("payroll")));
+    }
+
+    let offset = offset_commit_request::OffsetCommitRequestTopic::default();
+    let offset = offset.with_topic_id(id_of("payroll")).with_partitions(vec![Default::default()]);
+    let commit =
+        OffsetCommitRequest::default().with_group_id(group.clone()).with_topics(vec![offset]);
+    let code = |tls: &mut Tls| call(tls, 10, &commit).unwrap().topics[0].partitions[0].error_code;
+    let root = &mut session(&rig, "root");
+    eventually("an offset is committed", || code(root) == 0);
+    assert_eq!(code(rob), UnknownTopicId.code());
+    let wanted = offset_fetch_request::OffsetFetchRequestTopics::default();
+    let wanted = wanted.with_topic_id(id_of("payroll")).with_partition_indexes(vec![0]);
+    let question = offset_fetch_request::OffsetFetchRequestGroup::default().with_group_id(group);
+    let questions = [Some(vec![wanted]), None].map(|it| question.clone().with_topics(it));
+    let answers =
+        call(rob, 10, &OffsetFetchRequest::default().with_groups(questions.into())).unwrap().groups;
+    let answer = &answers[0].topics[0].partitions[0];
+    assert_eq!((answer.error_code, answer.committed_offset), (UnknownTopicId.code(), -1));
+    assert_eq!((answers[1].error_code, answers[1].topics.len()), (0, 0));
+}
+
+#[test]
 fn an_administrator_grants_and_revokes_through_acls_and_none_is_widened() {
     let rig = Harness::start(1, 0);
     run(&mut rig.as_member(), "user grant ann --admin *").unwrap();

@@ -78,7 +78,7 @@ mod tests {
     #[test]
     fn the_frame_is_what_the_library_makes_of_the_whole_answer_in_every_version() {
         let lengths = [0, 1, 126, 127, 0, 5000, 16_383, 20_000, 3];
-        for version in 4..=16 {
+        for version in 4..=18 {
             let (mut whole, mut records) = (FetchResponse::default(), Vec::new());
             for width in [2, 0, 130, 9] {
                 let partitions = (0..width).zip(lengths.iter().cycle()).map(|(index, &len)| {

@@ -117,10 +117,7 @@ impl Topic {
     fn find(&self, caller: &ClientContext<'_>) -> Found {
         match self {
             Self::Name(name) => caller.stream(Right::Read, name),
-            Self::Id(id) => caller.stream_with_id(*id).and_then(|stream| {
-                let may_read = caller.may(Right::Read, &stream.name);
-                may_read.then_some(stream).ok_or(ResponseError::TopicAuthorizationFailed)
-            }),
+            Self::Id(id) => caller.stream_by_id(Right::Read, *id),
         }
     }
 

@@ -5,8 +5,9 @@ use kafka_protocol::messages::produce_response::TopicProduceResponse;
 use kafka_protocol::messages::{ProduceResponse, TopicName};
 use kafka_protocol::protocol::StrBytes;
 use smallvec::SmallVec;
+use uuid::Uuid;
 
-use super::request::FLEXIBLE_VERSION;
+use super::request::{FLEXIBLE_VERSION, TOPIC_ID_VERSION};
 use crate::compat::BatchAnswer;
 
 /// The first versions that give a partition's first offset, and that give words with an error.
@@ -17,7 +18,7 @@ const BATCH_BYTES: usize = 36;
 const FRAMING_BYTES: usize = 20;
 
 pub struct Answers {
-    /// Each topic's name, which is UTF-8, and how many of the batches are its own.
+    /// Each topic's [key](super::request::Topic::key), and how many of the batches are its own.
     pub topics: SmallVec<[(Bytes, usize); 3]>,
     pub batches: Vec<BatchAnswer>,
 }
@@ -55,9 +56,11 @@ impl Answers {
         out.put_i32(correlation_id);
         out.put_slice(no_tags);
         put_length(&mut out, self.topics.len(), 4);
-        for (name, batches) in self.by_topic() {
-            put_length(&mut out, name.len(), 2);
-            out.put_slice(name);
+        for (key, batches) in self.by_topic() {
+            if version < TOPIC_ID_VERSION {
+                put_length(&mut out, key.len(), 2);
+            }
+            out.put_slice(key);
             put_length(&mut out, batches.len(), 4);
             for batch in batches {
                 out.put_i32(batch.index);
@@ -76,11 +79,15 @@ impl Answers {
         Some(BytesMut::from_iter(out))
     }
 
-    pub fn into_response(self) -> ProduceResponse {
+    pub fn into_response(self, version: i16) -> ProduceResponse {
         let mut batches = self.batches.into_iter().map(Into::into);
-        let topics = self.topics.into_iter().map(|(name, width)| {
-            let name = TopicName(StrBytes::from_utf8(name).expect("it was read as UTF-8"));
-            let topic = TopicProduceResponse::default().with_name(name);
+        let topics = self.topics.into_iter().map(|(key, width)| {
+            let mut topic = TopicProduceResponse::default();
+            if version >= TOPIC_ID_VERSION {
+                topic.topic_id = Uuid::from_slice(&key).expect("it was read as an id");
+            } else {
+                topic.name = TopicName(StrBytes::from_utf8(key).expect("it was read as UTF-8"));
+            }
             topic.with_partition_responses(batches.by_ref().take(width).collect())
         });
         ProduceResponse::default().with_responses(topics.collect())
@@ -101,8 +108,10 @@ mod tests {
 
     #[test]
     fn a_success_is_written_as_the_library_writes_it_in_every_version() {
-        for version in 3..=12 {
-            let topics = [("bids".into(), 200), ("n".repeat(130).into(), 0), ("clicks".into(), 1)];
+        for version in 3..=13 {
+            let topics = [("b", 4, 200), ("n", 130, 0), ("c", 6, 1)].map(|(letter, len, width)| {
+                (letter.repeat(if version >= TOPIC_ID_VERSION { 16 } else { len }).into(), width)
+            });
             let batches = (0..201).map(|index| {
                 let mut answer = BatchAnswer::new(index);
                 answer.succeed(i64::from(index) << 40);
@@ -111,7 +120,7 @@ mod tests {
             });
             let mut answers = Answers { topics: topics.into(), batches: batches.collect() };
             let ours = answers.encode_success(77, version);
-            assert_eq!(ours, crate::api::encode(77, version, &answers.into_response()).ok());
+            assert_eq!(ours, crate::api::encode(77, version, &answers.into_response(version)).ok());
         }
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use kafka_protocol::ResponseError::{NotLeaderOrFollower, UnknownTopicOrPartition};
+use kafka_protocol::ResponseError::{NotLeaderOrFollower, UnknownTopicId, UnknownTopicOrPartition};
 use tagline_log::{Failure, Refusal};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -24,6 +24,7 @@ use tokio::time::{Instant, timeout_at};
 use self::answers::Answers;
 use self::packer::{Packer, Parcel, Places};
 use self::request::Request;
+pub(super) use self::request::TOPIC_ID_VERSION;
 use super::{Answer, ApiError, ClientContext, MAX_PRODUCE_BYTES, MAX_WIDTH, leader_hints, millis};
 use crate::accumulator::{AppendResult, Submission};
 use crate::compat::CLIENT_WINDOW;
@@ -93,7 +94,8 @@ pub async fn start<'a>(
         _ = to_next.send(errors);
         if acks == 0 {
             // Hanging up is the only way to make such a producer look for the leader.
-            let misdirected = [NotLeaderOrFollower.code(), UnknownTopicOrPartition.code()];
+            let misdirected =
+                [NotLeaderOrFollower, UnknownTopicOrPartition, UnknownTopicId].map(|it| it.code());
             let is_misdirected =
                 answers.batches.iter().any(|it| misdirected.contains(&it.error_code));
             return if is_misdirected {
@@ -188,7 +190,7 @@ async fn encode_failure(
     version: i16,
 ) -> Result<Rope, CloseReason> {
     caller.midway_starts.lock().note(&answers.batches, Instant::now().into_std());
-    let mut response = answers.into_response();
+    let mut response = answers.into_response(version);
     leader_hints::add_to_produce(caller, version, &mut response).await;
     super::encode(correlation_id, version, &response).map(Rope::from)
 }

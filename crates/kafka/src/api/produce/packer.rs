@@ -11,10 +11,11 @@ use smallvec::SmallVec;
 use tagline_batch::{Batch, BatchError, Compression};
 use tagline_log::{ShardId, Tag};
 use tagline_metadata::{Priority, Right, Stream};
+use uuid::Uuid;
 
 use super::answers::Answers;
 use super::errors::invalid;
-use super::request::{Request, Topic};
+use super::request::{Request, TOPIC_ID_VERSION, Topic};
 use super::validator::{UNPACKER, Validator, give_append_time};
 use super::{MAX_BATCH_BYTES, keyless_records};
 use crate::accumulator::ProducedBatch;
@@ -73,8 +74,7 @@ impl<'a, 'f> Packer<'a, 'f> {
         let pipeline = || caller.settled.lock().pipeline();
         let sender = Sender::new(*library, request.has_version_of_kafkajs(), pipeline);
         let validator = Validator { sender, owner: caller.user(), ..Validator::default() };
-        let topics =
-            request.topics.iter().map(|it| (frame.slice_ref(it.name.as_bytes()), it.width));
+        let topics = request.topics.iter().map(|it| (frame.slice_ref(it.key), it.width));
         let batches = Vec::with_capacity(request.topics.iter().map(|it| it.width).sum());
         let answers = Answers { topics: topics.collect(), batches };
         Self { caller, frame, request, validator, work_bytes: 0, parcels: Vec::new(), answers }
@@ -90,8 +90,8 @@ impl<'a, 'f> Packer<'a, 'f> {
                 if let Err(ApiError(error, message)) =
                     self.admit(&mut destination, route, data, &mut answer)
                 {
-                    if error == NotLeaderOrFollower {
-                        self.note_misrouted(topic.name, index);
+                    if let (NotLeaderOrFollower, Ok(stream)) = (error, &destination.stream) {
+                        self.note_misrouted(&stream.name, index);
                     }
                     answer.fail(error, message);
                 }
@@ -120,7 +120,12 @@ impl<'a, 'f> Packer<'a, 'f> {
     /// not taken for each.
     fn look_up(&mut self, topic: &Topic, routes: &mut Vec<Route>) -> Destination {
         let (caller, host) = (self.caller, &self.caller.broker.host);
-        let stream = caller.stream(Right::Write, topic.name);
+        let stream = if self.request.version >= TOPIC_ID_VERSION {
+            let id = Uuid::from_slice(topic.key).expect("it was read as an id");
+            caller.stream_by_id(Right::Write, id)
+        } else {
+            caller.stream(Right::Write, str::from_utf8(topic.key).expect("it was read as UTF-8"))
+        };
         let (leading, catalog) = (host.leading.borrow(), host.catalog.borrow());
         routes.clear();
         routes.extend(topic.partitions().map(|(index, _)| {

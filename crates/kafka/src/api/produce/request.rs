@@ -3,14 +3,17 @@
 use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
+use uuid::Uuid;
 
 use crate::api::{check_width, undecodable};
 use crate::error::CloseReason;
 
 /// Older versions have another format of batches.
-const VERSIONS: RangeInclusive<i16> = 3..=12;
+const VERSIONS: RangeInclusive<i16> = 3..=13;
 /// The first version whose lengths are varints, and whose structures end with tagged fields.
 pub const FLEXIBLE_VERSION: i16 = 9;
+/// The first version that names topics by id.
+pub const TOPIC_ID_VERSION: i16 = 13;
 
 pub struct Request<'a> {
     pub version: i16,
@@ -23,7 +26,8 @@ pub struct Request<'a> {
 }
 
 pub struct Topic<'a> {
-    pub name: &'a str,
+    /// Its name, which is UTF-8, or from [`TOPIC_ID_VERSION`] on the 16 bytes of its id.
+    pub key: &'a [u8],
     pub width: usize,
     partitions: Reader<'a>,
 }
@@ -34,7 +38,7 @@ impl<'a> Request<'a> {
         let mut things = 0;
         let request = Self::read(Reader { rest: frame, is_flexible: false }, &mut things);
         check_width(things)?;
-        request.ok_or_else(|| undecodable("it is no produce request of version 3 to 12"))
+        request.ok_or_else(|| undecodable("it is no produce request of version 3 to 13"))
     }
 
     /// Whether it has the version in which KafkaJS, aiokafka and Sarama send one.
@@ -56,8 +60,12 @@ impl<'a> Request<'a> {
         let is_transactional = !reader.string()?.is_empty();
         let (acks, timeout_ms, mut topics) = (reader.i16()?, reader.i32()?, SmallVec::new());
         for _ in 0..reader.length()? {
-            let (name, width) = (str::from_utf8(reader.string()?).ok()?, reader.length()?);
-            topics.push(Topic { name, width, partitions: reader });
+            let key = match version {
+                TOPIC_ID_VERSION.. => reader.rest.split_off(..size_of::<Uuid>())?,
+                _ => reader.string().filter(|name| str::from_utf8(name).is_ok())?,
+            };
+            let width = reader.length()?;
+            topics.push(Topic { key, width, partitions: reader });
             (0..width).try_for_each(|_| reader.partition().map(drop))?;
             reader.skip_tagged_fields()?;
             *things += 1 + width;
@@ -172,6 +180,7 @@ mod tests {
         let has_tags = version >= FLEXIBLE_VERSION && rng.random();
         let tags = || BTreeMap::from_iter(has_tags.then_some((300, Bytes::from("tag"))));
         let topics = (0..rng.random_range(0..5)).map(|_| {
+            let id = Uuid::from_u128(rng.random());
             let partitions = (0..rng.random_range(0..4)).map(|_| {
                 let records =
                     rng.random_bool(0.9).then(|| vec![7; rng.random_range(0..150)].into());
@@ -179,6 +188,7 @@ mod tests {
                 partition.with_records(records).with_unknown_tagged_fields(tags())
             });
             let topic = TopicProduceData::default().with_name(TopicName("bids".into()));
+            let topic = topic.with_topic_id(id);
             topic.with_partition_data(partitions.collect()).with_unknown_tagged_fields(tags())
         });
         let request = ProduceRequest::default()
@@ -220,7 +230,11 @@ mod tests {
                 let partitions = theirs.partition_data.iter();
                 let partitions =
                     partitions.map(|it| (it.index, it.records.as_deref().unwrap_or_default()));
-                assert!(ours.name == theirs.name.as_str() && ours.partitions().eq(partitions));
+                let key = match version {
+                    TOPIC_ID_VERSION.. => theirs.topic_id.as_bytes(),
+                    _ => theirs.name.as_bytes(),
+                };
+                assert!(ours.key == key && ours.partitions().eq(partitions));
             }
             compared += 1;
         }
