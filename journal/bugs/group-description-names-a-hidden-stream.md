@@ -9,9 +9,22 @@
 **Fix.** Unless the user has a right over all streams, both are written anew with only the streams that the user may know of (`kafka/src/groups/consumer_protocol.rs`).
 The assignor's data and the fields of later versions are left out, because they can name streams too.
 
-**What stays open.** A user who joins the group and becomes its leader is sent every subscription. The leader computes all assignments from them, so one that was cut down would leave a member without its partitions, or hide which it still owns. No fix for that was tried.
-Groups of other protocols than the consumers' are opaque, and are shown whole.
+**The leader.** A user who joined the group and became its leader was still sent every subscription. The leader computes all assignments from them.
 
-**Tests.** `a_groups_description_names_only_the_streams_that_its_user_may_know_of`, and the expected failure `known_issue_a_groups_leader_is_told_what_every_member_subscribes_to`, in `crates/tagline/tests/security/groups.rs`.
+| Option | Verdict |
+| --- | --- |
+| Cut the subscriptions down, as in a description | A member would silently get none of its partitions, and the rewriting would hide which it still owns. |
+| Refuse a member that may not know of all the group's streams | It refuses groups that work, and the result depends on who came first. |
+| **Elect a member that may know of them all** | Chosen (`kafka/src/groups/visibility.rs`). A stream that a member names itself is no secret from it, so a group of equal subscriptions is never affected. |
+
+If no member is fit, the usual one leads, and the members whose streams are hidden from it get `GROUP_AUTHORIZATION_FAILED`. Such a group did not work before either, since the leader is refused those streams' metadata.
+Rights come with each join, and only a member that has just joined is told of the others, so nothing more is logged.
+
+Reading found two more ways, both through ids that a description shows. A user could give the leader's member id or instance id and be answered at once, which now causes an election.
+And SyncGroup with another's id gave that member's assignment, which is now cut down as in a description.
+
+**What stays opaque.** Groups of other protocols than the consumers' are shown whole. The leader gets the assignor's data and the list of owned partitions unchanged, and those can name a stream that a member has just stopped reading.
+
+**Tests.** Both in `crates/tagline/tests/security/groups.rs`, and the last three in `kafka/src/groups/tests.rs`.
 
 **Cost.** Such a user no longer sees the members' racks or their assignor's data.

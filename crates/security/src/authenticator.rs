@@ -151,6 +151,11 @@ impl Login {
         &self.account
     }
 
+    /// The same, for keeping.
+    pub fn shared_account(&self) -> Arc<Account> {
+        self.account.clone()
+    }
+
     /// Whether the user has `right` over the stream or group of this name.
     pub fn may(&self, right: Right, name: &str) -> bool {
         self.account.may(right, name)

@@ -65,6 +65,7 @@ async fn join(
             protocols: protocols.collect(),
         },
         user: call.caller.user(),
+        account: call.caller.login.as_ref().map(|it| it.shared_account()),
     };
     let seat = call.caller.seat(&request.group_id)?;
     if call.caller.is_veteran.load(Ordering::Relaxed) && join.member.is_empty() {

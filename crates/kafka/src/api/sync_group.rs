@@ -8,7 +8,7 @@ use kafka_protocol::messages::{SyncGroupRequest, SyncGroupResponse};
 use kafka_protocol::protocol::StrBytes;
 
 use super::RequestContext;
-use crate::groups::{GroupView, Identity};
+use crate::groups::{GroupView, Identity, assigned_partitions, redact_assignment};
 
 pub async fn serve(call: &RequestContext<'_>, request: SyncGroupRequest) -> SyncGroupResponse {
     let response = SyncGroupResponse::default();
@@ -49,5 +49,14 @@ async fn sync(
         return Err(InconsistentGroupProtocol);
     }
     let assignment = seat.eventually(|coordinator, now| coordinator.sync(now, name, who, shares));
-    Ok((group, assignment.await?))
+    let mut assignment = assignment.await?;
+    // Anyone who may use the group can give another member's id.
+    let may_see = |topic: &str| call.caller.may_see(topic);
+    let is_hidden = |topic: &Bytes| !may_see(&String::from_utf8_lossy(topic));
+    if group.as_ref().is_none_or(|it| it.protocol_type == "consumer")
+        && assigned_partitions([&assignment].into_iter()).keys().any(is_hidden)
+    {
+        assignment = redact_assignment(&assignment, may_see);
+    }
+    Ok((group, assignment))
 }

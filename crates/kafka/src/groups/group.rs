@@ -19,6 +19,7 @@ use kafka_protocol::ResponseError::{self, *};
 use super::consumer_protocol::{assigned_partitions, subscribed_topics};
 use super::group_store::MEMBER_OVERHEAD_BYTES;
 use super::member::{Member, Reply, answer, is_issued_after};
+use super::visibility::{Sight, Subscriptions};
 use super::{Admission, GroupMetadata, Identity, Join, Joined, MemberView};
 
 /// How long the first member waits for others that were started with it.
@@ -95,7 +96,7 @@ impl Group {
             Ok(former) => former,
             Err(error) => return answer(reply, Err(error)),
         };
-        let Join { member, takes_invitation, protocol_type, profile, .. } = join;
+        let Join { member, takes_invitation, protocol_type, profile, account, .. } = join;
         if member.is_empty() && takes_invitation && profile.instance.is_none() {
             self.invited.insert(fresh_id.clone(), now + profile.session_timeout);
             return answer(reply, Ok(Admission::Invited(fresh_id)));
@@ -105,7 +106,7 @@ impl Group {
         self.invited.remove(&id);
         self.is_unsaved |= self.settled.hand_over(profile.instance.as_deref(), &id);
 
-        let mut member = Member::new(now, profile, Bytes::new());
+        let mut member = Member { account, ..Member::new(now, profile, Bytes::new()) };
         let mut keeps_place = false;
         if let Some(mut earlier) = former.as_ref().and_then(|id| self.members.remove(id)) {
             earlier.interrupt(if is_restart { FencedInstanceId } else { RebalanceInProgress });
@@ -117,6 +118,9 @@ impl Group {
                 Phase::Syncing { .. } => is_unchanged && !is_restart,
                 Phase::Empty | Phase::Joining { .. } => false,
             };
+            // Anyone who may use the group can give the leader's id.
+            keeps_place &= former.as_ref() != Some(&self.leader)
+                || self.subscriptions().may_be_shown(&Sight::of(&member));
             member.assignment = earlier.assignment;
         }
         self.protocol_type = protocol_type;
@@ -180,8 +184,45 @@ impl Group {
         match (is_compatible, is_full) {
             (false, _) => Err(InconsistentGroupProtocol),
             (true, true) => Err(GroupMaxSizeReached),
+            (true, false) if former.is_none() && self.could_not_be_led_with(join) => {
+                Err(GroupAuthorizationFailed)
+            }
             (true, false) => Ok(former.cloned()),
         }
+    }
+
+    /// Whether neither the leader nor this newcomer could be told of all subscriptions. It is then
+    /// refused at once, so that its retries cause no rebalances.
+    fn could_not_be_led_with(&self, join: &Join) -> bool {
+        self.protocol_type == "consumer"
+            && self.members.get(&self.leader).is_some_and(|it| !Sight::of(it).covers(&join.profile))
+            && !self.subscriptions().may_be_shown(&Sight::new(join.account.clone(), &join.profile))
+    }
+
+    /// What its leader is told of. Other protocols than the consumers' are opaque.
+    fn subscriptions(&self) -> Subscriptions {
+        let members = self.members.values().filter(|_| self.protocol_type == "consumer");
+        Subscriptions::of(members.map(|it| &it.profile))
+    }
+
+    /// Chooses one of the members that have joined, the present leader first. If none may be told of
+    /// every subscription, the members whose subscriptions are hidden from that one are dismissed.
+    fn elect_leader(&mut self) -> Option<String> {
+        let mut joined = Vec::from_iter(self.members.iter().filter(|it| it.1.joining.is_some()));
+        joined.sort_by_key(|&(id, _)| *id != self.leader);
+        let &(first_id, first) = joined.first()?;
+        if first.account.is_none() {
+            return Some(first_id.clone());
+        }
+        let mut all = self.subscriptions();
+        let fit = joined.iter().find(|(_, it)| all.may_be_shown(&Sight::of(it)));
+        if let Some(&(id, _)) = fit {
+            return Some(id.clone());
+        }
+        let (id, leader) = (first_id.clone(), Sight::of(first));
+        let hidden = self.members.extract_if(.., |_, it| !leader.covers(&it.profile));
+        hidden.for_each(|(_, mut member)| member.interrupt(GroupAuthorizationFailed));
+        Some(id)
     }
 
     pub fn sync(
@@ -411,8 +452,7 @@ impl Group {
         if now < not_before || self.members.values().any(is_awaited) {
             return;
         }
-        let joined = self.members.iter().filter(|(_, it)| it.joining.is_some()).map(|it| it.0);
-        let leader = joined.min_by_key(|&id| *id != self.leader).cloned();
+        let leader = self.elect_leader();
         if leader.is_none() && !self.members.is_empty() {
             self.phase = Phase::Joining { not_before, deadline: self.deadline(now) };
             return;

@@ -1,9 +1,11 @@
 //! One member of a group, and what it sends and is told while it joins.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
+use tagline_metadata::Account;
 use tokio::sync::oneshot;
 
 use super::MemberMetadata;
@@ -53,6 +55,8 @@ pub struct Join {
     pub profile: MemberMetadata,
     /// Who asks. A group that this founds counts as theirs.
     pub user: u64,
+    /// That user's rights, if the cluster has logins.
+    pub account: Option<Arc<Account>>,
 }
 
 impl Join {
@@ -98,6 +102,8 @@ pub struct Member {
     pub profile: MemberMetadata,
     pub assignment: Bytes,
     pub heard: Duration,
+    /// See [`Join::account`]. It is not logged, since a member is told of others only when it joins.
+    pub account: Option<Arc<Account>>,
     /// Its join, while that waits for the other members'.
     pub joining: Option<Reply<Admission>>,
     /// Its sync, while that waits for the leader's.
@@ -106,7 +112,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(now: Duration, profile: MemberMetadata, assignment: Bytes) -> Self {
-        Self { profile, assignment, heard: now, joining: None, syncing: None }
+        Self { profile, assignment, heard: now, account: None, joining: None, syncing: None }
     }
 
     /// About how much memory it takes.

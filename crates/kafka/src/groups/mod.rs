@@ -18,8 +18,9 @@ mod size_tests;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod visibility;
 
-pub use consumer_protocol::{redact_assignment, redact_subscription};
+pub use consumer_protocol::{assigned_partitions, redact_assignment, redact_subscription};
 pub use coordinator::{Coordinator, OFFSET_RETENTION};
 pub use driver::{CoordinatorHandle, Coordinators};
 pub use group::{GroupView, MAX_MEMBERS};

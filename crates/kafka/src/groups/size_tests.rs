@@ -108,7 +108,8 @@ fn join_as(
         ..MemberMetadata::default()
     };
     let (member, protocol_type) = (String::new(), "other".into());
-    let join = Join { member, takes_invitation: false, protocol_type, profile, user };
+    let join =
+        Join { member, takes_invitation: false, protocol_type, profile, user, account: None };
     let mut pending = to.join(NOW, group, join);
     pending.try_recv().map_or(Ok(pending), |answer| Err(answer.unwrap_err()))
 }

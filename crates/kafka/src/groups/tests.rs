@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
+use tagline_metadata::{Account, Grant, Right};
 
 use super::coordinator::{OFFSET_RETENTION, Pending};
 use super::group::GATHERING;
@@ -38,6 +39,7 @@ fn request(member: &str, instance: Option<&str>, protocols: &[&str]) -> Join {
         protocol_type: "consumer".into(),
         profile,
         user: ANONYMOUS_OWNER,
+        account: None,
     }
 }
 
@@ -530,4 +532,48 @@ fn a_member_to_which_the_last_release_gave_an_id_after_a_restore_has_lost_nothin
     scene.wait(2 * SESSION);
     assert_eq!(scene.heartbeat(&member), Err(UnknownMemberId));
     assert!(!scene.coordinator.may_have_lost_offsets(GROUP));
+}
+
+/// A consumer of this topic, whose user may know only of the streams with these prefixes.
+fn restricted(member: &str, instance: Option<&str>, topic: &str, prefixes: &[&str]) -> Join {
+    let grants = prefixes.iter().map(|&it| Grant { right: Right::Read, prefix: it.into() });
+    let account = Account { name: prefixes.concat(), secret: None, grants: grants.collect() };
+    let mut join = Join { account: Some(account.into()), ..request(member, instance, &["range"]) };
+    join.profile.protocols[0].1 =
+        [&[0, 0, 0, 0, 0, 1, 0, topic.len() as u8], topic.as_bytes()].concat().into();
+    join
+}
+
+#[test]
+fn a_member_from_which_the_leader_must_be_kept_is_refused_if_nobody_else_can_lead() {
+    let mut scene = Scene::new();
+    let [first, mut second] = ["ads", "pay"].map(|it| scene.send(restricted("", None, it, &[it])));
+    scene.wait(GATHERING);
+    let leader = joined(first);
+    assert_eq!((leader.members.len(), second.try_recv()), (1, Ok(Err(GroupAuthorizationFailed))));
+    scene.sync(&leader);
+    let mut retry = scene.send(restricted("", None, "pay", &["pay"]));
+    assert_eq!(retry.try_recv(), Ok(Err(GroupAuthorizationFailed)));
+    assert_eq!(scene.heartbeat(&leader), Ok(()), "a retry causes no rebalance");
+}
+
+#[test]
+fn members_that_name_the_same_topic_need_no_right_over_it_to_share_a_group() {
+    let mut scene = Scene::new();
+    let pending = ["ads", "pay"].map(|it| scene.send(restricted("", None, "other", &[it])));
+    scene.wait(GATHERING);
+    assert_eq!(pending.map(|it| joined(it).members.len()), [2, 0]);
+}
+
+#[test]
+fn a_user_who_gives_the_leaders_instance_is_not_told_of_the_other_members() {
+    let mut scene = Scene::new();
+    let pending = ["ads", "pay"].map(|it| scene.send(restricted("", Some(it), it, &[""])));
+    scene.wait(GATHERING);
+    let [leader, other] = pending.map(joined);
+    scene.sync(&leader);
+    scene.fail_over();
+    let impostor = scene.send(restricted("", Some("ads"), "ads", &["ads"]));
+    let other = scene.send(restricted(&other.member, Some("pay"), "pay", &[""]));
+    assert_eq!([impostor, other].map(|it| joined(it).members.len()), [0, 2]);
 }

@@ -82,20 +82,20 @@ fn a_groups_description_names_only_the_streams_that_its_user_may_know_of() {
 
     assert_eq!(shown_to(&rig, "root"), [[subscription, assignment]]);
     assert_eq!(shown_to(&rig, "rob"), [reading(&["ads.clicks"], "")]);
+    let borrowed = call(&mut session(&rig, "rob"), 2, &sync).unwrap().assignment;
+    assert_eq!(borrowed, reading(&["ads.clicks"], "")[1], "nor does a member's id show more");
 }
 
 #[test]
-#[should_panic(expected = "the leader is told of a hidden stream")]
-fn known_issue_a_groups_leader_is_told_what_every_member_subscribes_to() {
+fn the_lead_goes_to_a_member_whose_user_may_know_of_every_subscribed_stream() {
     let rig = Harness::start(1, 0);
     let ([own, _], [other, _]) = (reading(&["ads.clicks"], ""), reading(&BOTH, ""));
     let leader = join(&rig, "rob", "", &own).member_id;
-    let members = std::thread::scope(|scope| {
-        scope.spawn(|| join(&rig, "root", "", &other));
+    let (rob, root) = std::thread::scope(|scope| {
+        let root = scope.spawn(|| join(&rig, "root", "", &other));
         eventually("the other is joining", || shown_to(&rig, "root").len() == 2);
-        join(&rig, "rob", &leader, &own).members
+        (join(&rig, "rob", &leader, &own), root.join().unwrap())
     });
-    let is_told =
-        members.iter().any(|it| String::from_utf8_lossy(&it.metadata).contains("payroll"));
-    assert!(!is_told, "the leader is told of a hidden stream");
+    assert_eq!(rob.members, [], "the leader is told of a hidden stream");
+    assert_eq!((root.members.len(), root.leader), (2, root.member_id));
 }
