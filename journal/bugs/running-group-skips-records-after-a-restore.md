@@ -16,14 +16,22 @@ That first fix left three holes, which were found by reading.
 
 No sign counted after a day, because an id without a mark [may be from the last release](old-member-is-rewound-after-the-upgrade.md). Now every id has a mark, also before the first jump.
 A member whose mark is an earlier one, and which its group does not have, counts however late it comes (`a_member_that_comes_back_a_month_after_a_restore_shows_that_commits_may_be_lost`).
-A librdkafka that has dropped its id still counts only for a day, since any that loses its session looks the same
-(`known_issue_a_consumer_that_has_dropped_its_id_comes_back_over_a_day_after_a_restore`).
+
+A librdkafka that had dropped its id, or a member from release 0.4.0, still counted only for a day, since any consumer that loses its session looks the same. These cures were weighed.
+
+| Option | Verdict |
+| --- | --- |
+| An option of `restore` that starts every group at the beginning | The default would still skip records. |
+| Count the signs for ever | Each lost session would rewind a group's uncommitted partitions, for the rest of the cluster's life. |
+| **Count them for seven days, but after the first only for a group that has committed nothing beyond the jump** | Chosen. Offsets expire after seven days, so a consumer that stays away for longer starts by `auto.offset.reset` without any restore, as in Kafka. An offset beyond the jump proves that the group has run since. |
+
+If another consumer has used the group meanwhile, the group's place is the one that this consumer chose.
 
 Giving every group without an offset the beginning, for some time after a restore, would need no sign at all. It was rejected because a new consumer that asks for the latest records would then get old ones.
 A consumer whose process was restarted is such a new one: no fact, in the backup or in its requests, says that its group ever existed.
 
-**Cost.** A new librdkafka consumer that is turned away by coordinators twice, or loses its session, on the day after a restore, may read from the beginning. So does a running group that rebalances
+**Cost.** A new librdkafka consumer that is turned away by coordinators twice, or loses its session, on the day after a restore, may read from the beginning. For six more days that holds only if its group has committed no new record. So does a running group that rebalances
 soon after a recovery, on a partition for which it has never committed, even if the recovery lost nothing.
 
 **Tests.** `only_a_member_from_before_the_last_jump_in_offsets_shows_that_commits_may_be_lost`, `the_next_coordinator_knows_of_a_member_that_outlived_a_restore_until_that_lapses`,
-`members_in_a_backup_and_veterans_without_an_id_count_only_soon_after_a_restore`, and the three cases.
+`members_in_a_backup_and_veterans_without_an_id_count_until_offsets_would_have_expired`, `a_consumer_without_an_id_counts_days_after_a_restore_unless_its_group_has_read_on_since`, and the three cases.

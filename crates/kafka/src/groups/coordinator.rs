@@ -128,9 +128,14 @@ impl Coordinator {
     /// Notes a consumer without a member id that has had long dealings with a coordinator. Soon after
     /// a jump, it has probably dropped its id during the outage.
     pub fn note_veteran(&mut self, now: Duration, name: &str) {
-        if self.outlived.is_recent(now) {
+        if self.heeds_signs_of(now, name) {
             self.note_outlived(now, name);
         }
+    }
+
+    fn heeds_signs_of(&self, now: Duration, name: &str) -> bool {
+        let offsets = self.ledger.offsets(name).into_iter().flatten();
+        self.outlived.heeds_signs(now, offsets.map(|(_, it)| it.offset))
     }
 
     /// A member counts even if its group has it, since a backup can have a join and lack the commits.
@@ -139,7 +144,7 @@ impl Coordinator {
             return;
         }
         let is_known = self.groups.get(name).is_some_and(|it| it.has(member));
-        if self.outlived.is_recent(now) || !is_known && self.outlived.has_earlier_mark(member) {
+        if self.heeds_signs_of(now, name) || !is_known && self.outlived.has_earlier_mark(member) {
             self.note_outlived(now, name);
         }
         if is_known {

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use tagline_log::offset_floor;
 
+use super::OFFSET_RETENTION;
 use super::member::marked_floor;
 
 /// For how long after such a member was last heard. A consumer may wait until its next poll to join again.
 const MEMORY: Duration = Duration::from_secs(30 * 60);
-/// For how long after a jump a group's uncertain signs count. It can also show them for other reasons.
+/// For how long after a jump every group's uncertain signs count. It can also show them for other reasons.
 const AFTERMATH: Duration = Duration::from_secs(24 * 3600);
 const MAX_GROUPS: usize = 10_000;
 
@@ -64,9 +65,16 @@ impl Outlived {
         }
     }
 
-    /// Whether the jump is within [`AFTERMATH`]. Its floor tells its time.
-    pub fn is_recent(&self, now: Duration) -> bool {
-        self.floor > offset_floor((self.origin + now).saturating_sub(AFTERMATH).as_millis() as u64)
+    /// Whether the uncertain signs of a group with these offsets count. After the [`AFTERMATH`] they do
+    /// until it commits an offset beyond the jump, or until any offsets that it has lost would have expired.
+    pub fn heeds_signs(&self, now: Duration, mut offsets: impl Iterator<Item = i64>) -> bool {
+        self.is_within(now, AFTERMATH)
+            || self.is_within(now, OFFSET_RETENTION) && offsets.all(|it| it <= self.floor as i64)
+    }
+
+    /// Whether the jump is so recent. Its floor tells its time.
+    fn is_within(&self, now: Duration, time: Duration) -> bool {
+        self.floor > offset_floor((self.origin + now).saturating_sub(time).as_millis() as u64)
     }
 
     /// Counts `group` from now on. False if there is no room for it.

@@ -454,8 +454,8 @@ fn the_next_coordinator_knows_of_a_member_that_outlived_a_restore_until_that_lap
 }
 
 #[test]
-fn members_in_a_backup_and_veterans_without_an_id_count_only_soon_after_a_restore() {
-    for (hours, counts) in [(1, true), (25, false)] {
+fn members_in_a_backup_and_veterans_without_an_id_count_until_offsets_would_have_expired() {
+    for (hours, counts) in [(1, true), (25, true), (7 * 24 - 1, true), (7 * 24 + 1, false)] {
         let logged = RESTORED_AT + Duration::from_secs(hours * 3600);
         let ((mut backed_up, member, _), mut unknown) =
             (Scene::with_pair([None, None]), Scene::new());
@@ -490,13 +490,16 @@ fn a_member_that_comes_back_a_month_after_a_restore_shows_that_commits_may_be_lo
 }
 
 #[test]
-#[should_panic(expected = "it starts by auto.offset.reset")]
-fn known_issue_a_consumer_that_has_dropped_its_id_comes_back_over_a_day_after_a_restore() {
-    let mut scene = Scene::new();
-    scene.fail_over_above(restored_floor(), RESTORED_AT + Duration::from_secs(25 * 3600));
-    scene.coordinator.note_veteran(scene.now, GROUP);
-    drop(scene.join(""));
-    assert!(scene.coordinator.may_have_lost_offsets(GROUP), "it starts by auto.offset.reset");
+fn a_consumer_without_an_id_counts_days_after_a_restore_unless_its_group_has_read_on_since() {
+    let beyond_the_jump = restored_floor() as i64 + 1;
+    for (offset, counts) in [(None, true), (Some(7), true), (Some(beyond_the_jump), false)] {
+        let mut scene = Scene::new();
+        offset.into_iter().for_each(|it| scene.commit(OUTSIDER, it).unwrap());
+        scene.fail_over_above(restored_floor(), RESTORED_AT + Duration::from_secs(25 * 3600));
+        scene.coordinator.note_veteran(scene.now, GROUP);
+        drop(scene.join(""));
+        assert_eq!(scene.coordinator.may_have_lost_offsets(GROUP), counts, "{offset:?}");
+    }
 }
 
 #[test]
