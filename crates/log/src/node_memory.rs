@@ -6,7 +6,7 @@ const AMPLE_BYTES: u64 = 12 << 30;
 const LEAST_BYTES: u64 = AMPLE_BYTES / 8;
 
 /// The memory of a node's machine or container. By default there is plenty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct NodeMemory(u64);
 
 impl NodeMemory {

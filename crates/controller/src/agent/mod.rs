@@ -193,6 +193,8 @@ async fn beat(
     loop {
         let interval = NodeHeartbeat::interval(catalog.borrow().nodes.len());
         last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
+        let memory_bytes = node.memory_bytes.filter(|_| catalog.borrow().format() >= 22);
+        let node = Node { memory_bytes, ..node.clone() };
         let delivered =
             timeout(BEAT, send_beat(&admin, &mut controller, &mut last, &mut offers, id, &node))
                 .await;

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
+use tagline_log::NodeMemory;
+use tagline_metadata::Catalog;
 use tokio::sync::oneshot;
 
 use super::group::Group;
@@ -80,15 +82,12 @@ impl Coordinator {
         this
     }
 
-    /// Keeps to the limits of a node with this memory.
-    pub fn within(mut self, memory: tagline_log::NodeMemory) -> Self {
-        self.room.memory = memory;
-        self
-    }
-
-    /// Keeps some room for each of so many users.
-    pub fn handle_accounts(&mut self, accounts: usize) {
-        self.room.accounts = accounts;
+    /// Keeps some room for each of the catalog's users, and keeps to the limits of its smallest node,
+    /// which may take over. A node that is not listed with its memory knows only its `own`.
+    pub fn handle_catalog(&mut self, catalog: &Catalog, own: NodeMemory) {
+        self.room.accounts = catalog.accounts.len();
+        let listed = catalog.nodes.values().filter_map(|it| it.memory_bytes);
+        self.room.memory = listed.map(NodeMemory::new).fold(own, Ord::min);
     }
 
     /// Keeps to this shard's part of the limits, if so many shards hold groups.

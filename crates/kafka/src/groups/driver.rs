@@ -114,16 +114,15 @@ impl Coordinators {
         let (mut journal, ledger) = GroupLog::take_over(client, shard, term).await?;
         let shards = self.host.catalog.borrow().first_shards().len();
         let (floor, moment) = (journal.offset_floor().await?, journal.moment().await?);
-        let mut coordinator = Coordinator::resume(Duration::ZERO, journal.instance(), ledger)
-            .among(shards)
-            .within(self.host.memory);
+        let mut coordinator =
+            Coordinator::resume(Duration::ZERO, journal.instance(), ledger).among(shards);
         let mut seen = self.host.catalog.borrow().clone();
         let offsets = std::mem::take(&mut journal.roster_offsets);
         let has_settled_since = move |group: &str| offsets.get(group) >= Some(&floor);
         coordinator.handle_jump(Duration::ZERO, floor, moment, has_settled_since);
         coordinator.handle_moment(Duration::ZERO, moment);
         coordinator.check_assignments(Duration::ZERO, |it| Some(seen.stream(it)?.partitions()));
-        coordinator.handle_accounts(seen.accounts.len());
+        coordinator.handle_catalog(&seen, self.host.memory);
         let seat = Arc::new(CoordinatorHandle {
             desk: Mutex::new(Some(CoordinatorState { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
@@ -147,8 +146,10 @@ impl Coordinators {
                 if now >= next_tick {
                     let catalog = self.host.catalog.borrow().clone();
                     resized(&seen, &catalog).for_each(|it| coordinator.handle_resize(now, it));
+                    if catalog.version != seen.version {
+                        coordinator.handle_catalog(&catalog, self.host.memory);
+                    }
                     seen = catalog;
-                    coordinator.handle_accounts(seen.accounts.len());
                     coordinator.handle_tick(now);
                     next_tick = now + TICK;
                 }

@@ -6,6 +6,7 @@
 //!
 //! One node may come to lead every shard, and cannot refuse the groups that it takes over. So the
 //! more shards hold groups, the lower are the limits of each. Their number is fixed at the founding.
+//! For the same reason, the limits follow the memory of the cluster's smallest node.
 
 use foldhash::HashMap;
 use tagline_log::NodeMemory;
@@ -23,8 +24,10 @@ const EXCESS: usize = 4;
 const WHOLE_SHARDS: usize = 4;
 /// Limits are divided no further than among so many.
 const MAX_DIVISOR: usize = 64;
-/// However small the node, a group with the most members must fit.
-const LEAST_MEMBER_BYTES: usize = 16 << 20;
+/// What the largest group takes. Each shard has room for it, as far as [`ALL_MEMBER_BYTES`] allows.
+const LARGEST_GROUP_BYTES: usize = 16 << 20;
+/// The most that the members of all shards get, on a node of full size. It is a quarter of its memory.
+const ALL_MEMBER_BYTES: usize = 3 << 30;
 
 /// What is limited.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +58,11 @@ pub struct Quotas {
 impl Quotas {
     /// What one of the limits comes to on this shard.
     pub fn share_of(&self, limit: usize) -> usize {
-        self.memory.budget(limit) * WHOLE_SHARDS / self.shards.clamp(WHOLE_SHARDS, MAX_DIVISOR)
+        self.memory.budget(limit) * WHOLE_SHARDS / self.divisor()
+    }
+
+    fn divisor(&self) -> usize {
+        self.shards.clamp(WHOLE_SHARDS, MAX_DIVISOR)
     }
 
     /// How much more the groups of `user` may take, if a part of the limit is `reserved` for others.
@@ -63,7 +70,10 @@ impl Quotas {
         let limit = match resource {
             Resource::Groups => self.share_of(MAX_GROUPS),
             Resource::OffsetBytes => self.share_of(MAX_OFFSET_BYTES),
-            Resource::MemberBytes => self.share_of(MAX_MEMBER_BYTES).max(LEAST_MEMBER_BYTES),
+            Resource::MemberBytes => {
+                let affordable = self.memory.budget(ALL_MEMBER_BYTES) / self.divisor();
+                self.share_of(MAX_MEMBER_BYTES).max(LARGEST_GROUP_BYTES.min(affordable))
+            }
         };
         let reserved = self.share_of(reserved);
         let uncounted = [self.overdue_groups.min(limit / EXCESS), 0, 0][resource as usize];
@@ -125,11 +135,11 @@ mod tests {
     }
 
     #[test]
-    fn a_small_node_holds_less_for_groups_but_still_one_of_the_largest() {
+    fn a_small_node_holds_less_for_groups_and_a_quarter_of_its_memory_at_most() {
         let memory = NodeMemory::new(3 << 30);
         let share = |shards| {
             Quotas { shards, memory, ..Quotas::default() }.left(0, Resource::MemberBytes, 0)
         };
-        assert_eq!([4, 1000].map(share), [64 << 20, 16 << 20]);
+        assert_eq!([4, 1000].map(share), [64 << 20, 12 << 20]);
     }
 }

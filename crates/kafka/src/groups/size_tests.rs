@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
-use tagline_log::NodeMemory;
+use tagline_log::{NodeId, NodeMemory};
+use tagline_metadata::{Catalog, Node};
 
 use super::coordinator::{MAX_UNSAVED_BYTES, OFFSET_RETENTION, Pending};
 use super::group::GATHERING;
@@ -270,8 +271,9 @@ fn groups_that_only_a_pause_has_aged_are_kept_but_do_not_shut_newcomers_out() {
 const SMALL_NODE_BYTES: usize = 1536 << 20;
 
 fn on_a_small_node(shards: usize) -> Coordinator {
-    let memory = NodeMemory::new(SMALL_NODE_BYTES as u64);
-    Coordinator::resume(NOW, 1, GroupStore::default()).among(shards).within(memory)
+    let mut it = Coordinator::resume(NOW, 1, GroupStore::default()).among(shards);
+    it.handle_catalog(&Catalog::default(), NodeMemory::new(SMALL_NODE_BYTES as u64));
+    it
 }
 
 /// Founds groups with so many offsets until one is refused, and gives their number.
@@ -293,8 +295,8 @@ fn a_small_node_holds_no_more_offsets_for_64_shards_than_for_four() {
 fn a_small_node_keeps_and_moves_the_offsets_that_a_larger_one_accepted() {
     let mut large = Coordinator::resume(NOW, 1, GroupStore::default()).among(64);
     let groups = fill_with_groups(&mut large, 10);
-    let mut small =
-        Coordinator::resume(NOW, 2, large.ledger().clone()).among(64).within(NodeMemory::new(0));
+    let mut small = Coordinator::resume(NOW, 2, large.ledger().clone()).among(64);
+    small.handle_catalog(&Catalog::default(), NodeMemory::new(0));
     for group in 0..groups {
         small.take_changes();
         assert_eq!(commit(&mut small, &group.to_string(), 10, 2), Ok(()));
@@ -302,16 +304,30 @@ fn a_small_node_keeps_and_moves_the_offsets_that_a_larger_one_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "members take over half of the node")]
-fn known_issue_the_members_of_64_shards_can_exhaust_a_small_node() {
-    let (mut it, metadata) = (on_a_small_node(64), Bytes::from(vec![0; 100_000]));
-    let bytes = (0..1000).map(|group| {
-        it.take_changes();
-        _ = join_as(ANN, &mut it, &group.to_string(), &metadata);
-        it.member_bytes_of(&group.to_string())
-    });
-    let on_all_shards = 64 * bytes.sum::<usize>();
-    assert!(on_all_shards <= SMALL_NODE_BYTES / 2, "members take over half of the node");
+fn the_members_of_64_shards_fit_on_a_small_node_even_if_a_large_one_admitted_them() {
+    let mut catalog = Catalog::default();
+    let small = Node { memory_bytes: Some(SMALL_NODE_BYTES as u64), ..Node::default() };
+    catalog.nodes.insert(NodeId(2), small.into());
+    let mut on_a_large_node = Coordinator::resume(NOW, 1, GroupStore::default()).among(64);
+    on_a_large_node.handle_catalog(&catalog, NodeMemory::default());
+    let metadata = Bytes::from(vec![0; 100_000]);
+    for mut it in [on_a_small_node(64), on_a_large_node] {
+        let bytes = (0..1000).map(|group| {
+            it.take_changes();
+            _ = join_as(ANN, &mut it, &group.to_string(), &metadata);
+            it.member_bytes_of(&group.to_string())
+        });
+        let on_all_shards = 64 * bytes.sum::<usize>();
+        assert!(on_all_shards <= SMALL_NODE_BYTES / 2, "members take over half of the node");
+    }
+}
+
+#[test]
+fn the_smallest_share_holds_a_group_with_the_most_members_of_the_usual_size() {
+    let (mut it, metadata) = (on_a_small_node(64), Bytes::from(vec![0; 500]));
+    for _ in 0..MAX_MEMBERS {
+        join_as(ANN, &mut it, "large", &metadata).unwrap();
+    }
 }
 
 #[test]

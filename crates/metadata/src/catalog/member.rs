@@ -31,6 +31,9 @@ pub struct Node {
     /// See [`tagline_log::NodeStatus::process`]. New shards are founded by that process.
     #[serde(with = "FieldSince::<22>")]
     pub process: Option<u64>,
+    /// The memory of its machine or container.
+    #[serde(with = "FieldSince::<22>")]
+    pub memory_bytes: Option<u64>,
 }
 
 impl Node {

@@ -114,7 +114,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };
     let store = StoreConfig { is_read_only: !is_confirmed, ..store };
-    let memory = tagline_log::NodeMemory::new(tagline_stream::cli::machine_memory_bytes());
+    let memory_bytes = tagline_stream::cli::machine_memory_bytes();
+    let memory = tagline_log::NodeMemory::new(memory_bytes);
     let config =
         NodeConfig { identity, topology, store, tuning: Tuning { memory, ..Tuning::default() } };
     let mut server = Server::start(ServerConfig {
@@ -141,7 +142,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         tagline_console::Lookups::start(memory, super::job::key_normalizer, || server.client())?;
     let topologies = server.topology();
     let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_SURVEYS);
-    let mut agent = Agent::start(server, &cluster, args.dir.clone(), node.clone(), survey_sender);
+    let described = Node { memory_bytes: Some(memory_bytes), ..node.clone() };
+    let mut agent = Agent::start(server, &cluster, args.dir.clone(), described, survey_sender);
     let gatekeeper = args.tls.is_some().then(|| Authenticator::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
@@ -264,6 +266,7 @@ impl Args {
             dir: std::path::absolute(&self.dir)?.display().to_string(),
             disk: None,
             process: None,
+            memory_bytes: None,
             newest_format: tagline_log::format::newest(),
         })
     }
