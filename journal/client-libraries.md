@@ -25,14 +25,29 @@ Two first attempts were wrong.
 
 **Cost.** Sarama 1.45 gives a retry new timestamps. If that is its first batch to a partition, it now gets an error although the batch is stored. Byte for byte, that is also franz-go
 sending the same value after a purge. An unnamed client's records each take one more CRC, which was not timed.
-Since [the fix for KafkaJS](bugs/kafkajs-producer-never-recovers-from-a-retry.md), that error comes only after the first epoch, as `known_issue_saramas_retry_of_the_first_batch_of_a_later_epoch_is_refused` shows with batches made by hand.
-Ignoring the times in later epochs too was tried. A new record with an earlier one's key and value then passes for its retry, so it was not kept.
+Since [the fix for KafkaJS](bugs/kafkajs-producer-never-recovers-from-a-retry.md), that error comes only after the first epoch, and [not always then](#saramas-first-batch).
 
 **What no node can tell apart.** A batch with the same id, epoch, numbers, records and timestamps as one of the last five is a retry by the protocol's definition. If franz-go makes
 one after a purge, it is dropped, as Kafka drops it. A client that does say `kgo` keeps its stricter rules, which narrow that to the [case](bugs/purged-topic-drops-records.md) of a new connection.
 
 **What still goes by name.** Recognising a retry under a *new* epoch, which Kafka does not attempt, uses the way each library regroups its records. An unrecognised one gets the
 [general rule](bugs/other-libraries-double-under-a-new-epoch.md). The choice of retriable errors and librdkafka's stand-in leaders go by name too, and affect only progress.
+
+### Sarama's first batch
+
+By its source, Sarama 1.45 numbers a record when it queues it, and gives the batch its epoch only when it sends it. Each failed record raises the epoch, and restarts every partition's numbers.
+So two batches can both arrive as sequence 0 of epoch 2: one that was numbered in epoch 1, and one that was numbered in epoch 2. If their keys and values are equal, and the connection changes between them,
+a node gets the same bytes as when the first one's answer was lost and it was retried with new timestamps. One history needs an acknowledgement, and the other a refusal.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore the timestamps in later epochs too | It was tried. The new record is acknowledged and lost. |
+| Keep the library's name with its producer id, and ignore them only for Sarama | The same loss, since both histories are Sarama's own. |
+| Ignore them unless this connection has acknowledged the first batch | The same loss, after a change of leader. Epochs rise during just such outages. |
+| **Ignore them where the first try's connection proves that there is no second batch** | Chosen. It has acknowledged the start of epoch 0 and of each epoch since, so no batch numbered 0 is left over (`AcknowledgedBatches::is_only_start`). |
+
+That covers a producer whose records fail one at a time. After a skipped epoch, or on a connection that is newer than the producer's first batch, the two histories remain, and the error is kept because it loses nothing.
+The last three tests in `crates/tagline/tests/kafka/kafkajs.rs` use batches made by hand. Two of them send the same requests and demand opposite answers, so one must fail.
 
 ## Consumers
 

@@ -33,6 +33,9 @@ struct Progress {
     before: Option<(u16, u32)>,
     /// Of the batches at sequence 0 that were refused since: the first one's epoch, and how many.
     refused: Option<(u16, usize)>,
+    /// Whether the epoch of `before` began with the batch that was numbered 0 in it. Sarama may
+    /// instead send one that it numbered earlier, and then has that epoch's own still to send.
+    began_with_own: bool,
 }
 
 impl AcknowledgedBatches {
@@ -52,8 +55,21 @@ impl AcknowledgedBatches {
         library: Library,
     ) -> (Option<(u16, u32)>, Option<u16>) {
         let progress = (batch.first == 0).then(|| self.pairs.get(&(batch.run.0, batch.tag)));
-        let Some(Progress { before, refused }) = progress.flatten() else { return (None, None) };
+        let Some(Progress { before, refused, .. }) = progress.flatten() else {
+            return (None, None);
+        };
         (*before, refused.filter(|_| library == Library::Other).map(|(epoch, _)| epoch))
+    }
+
+    /// Whether this batch begins an epoch, and its producer can have no other that is numbered 0.
+    /// That is so if the same held for each earlier epoch's first batch, and all were acknowledged here.
+    pub fn is_only_start(&self, batch: BatchSequence) -> bool {
+        let (source, epoch) = batch.run;
+        let leads_up_to_it = |it: &Progress| {
+            it.began_with_own
+                && it.before.is_some_and(|(last, _)| last.checked_add(1) == Some(epoch))
+        };
+        batch.first == 0 && self.pairs.get(&(source, batch.tag)).is_some_and(leads_up_to_it)
     }
 
     /// Must see the connection's answers in order.
@@ -77,7 +93,8 @@ impl AcknowledgedBatches {
         let ((source, epoch), first) = (batch.run, batch.first);
         let before = Some((epoch, first.wrapping_add(count) & MAX_SEQUENCE));
         if first == 0 {
-            *self.entry(batch) = Progress { before, refused: None };
+            let began_with_own = epoch == 0 || self.is_only_start(batch);
+            *self.entry(batch) = Progress { before, refused: None, began_with_own };
         } else if let Some(progress) = self.pairs.get_mut(&(source, batch.tag))
             && progress.before == Some((epoch, first))
         {
@@ -92,7 +109,7 @@ impl AcknowledgedBatches {
         let (epoch, count) = progress.refused.get_or_insert((batch.run.1, 0));
         *count += 1;
         if *count >= most_renumbered {
-            *progress = Progress { before: Some((*epoch, 0)), refused: None };
+            *progress = Progress { before: Some((*epoch, 0)), ..Progress::default() };
         }
     }
 
@@ -155,6 +172,18 @@ mod tests {
         assert_eq!(settled.hints(numbers(4, 0), Library::Other), (None, None));
         note(&mut settled, (4, 0, REFUSED));
         assert_eq!(settled.hints(numbers(5, 0), Library::Other), (None, Some(4)));
+    }
+
+    #[test]
+    fn a_batch_is_the_only_start_of_its_epoch_if_every_earlier_epoch_was_begun_here() {
+        let is_only_start = |epochs: &[u16], next| {
+            let mut settled = AcknowledgedBatches::default();
+            epochs.iter().for_each(|&epoch| note(&mut settled, (epoch, 0, STORED)));
+            settled.is_only_start(numbers(next, 0))
+        };
+        assert!(is_only_start(&[0], 1) && is_only_start(&[0, 1, 2], 3));
+        assert!(!is_only_start(&[], 1) && !is_only_start(&[0], 2) && !is_only_start(&[0, 1], 1));
+        assert!(!is_only_start(&[1], 2) && !is_only_start(&[0, 2], 3));
     }
 
     #[test]

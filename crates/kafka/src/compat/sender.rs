@@ -54,7 +54,7 @@ impl Sender {
     pub fn add_history(
         &self,
         evidence: &mut RetryEvidence,
-        numbers: BatchSequence,
+        (batch, numbers): (&[u8], BatchSequence),
         acknowledged: &Mutex<AcknowledgedBatches>,
         may_begin_midway: impl FnOnce() -> bool,
     ) {
@@ -64,6 +64,13 @@ impl Sender {
         }
         if self.is_like_kafkajs && self.library == Library::Other {
             evidence.may_begin_midway = may_begin_midway();
+            // Sarama's retry has new timestamps. They are needed only to tell it from another batch numbered 0.
+            if numbers.first == 0
+                && acknowledged.lock().is_only_start(numbers)
+                && Batch::parse(batch).is_ok_and(|it| it.leader_epoch() == 0)
+            {
+                evidence.second_checksum = None;
+            }
         }
     }
 }

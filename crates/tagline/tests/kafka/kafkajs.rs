@@ -86,15 +86,40 @@ fn a_second_batch_does_not_overtake_the_first_where_no_topic_was_deleted() {
     assert_eq!(sender.send(0, "a"), Ok(0));
 }
 
-/// Sarama gives each try new timestamps too, and in a later epoch it may give sequence 0 to new records.
+/// Sarama gives each try new timestamps too.
 #[test]
-#[should_panic(expected = "a stored batch gets an error")]
-fn known_issue_saramas_retry_of_the_first_batch_of_a_later_epoch_is_refused() {
+fn saramas_retry_of_the_first_batch_of_its_next_epoch_is_acknowledged() {
     let cluster = Cluster::start(&[]);
     let mut sender = Sender::new(&cluster, 10_000);
     assert_eq!([sender.send(0, "a"), sender.send(0, "a")], [Ok(0); 2]);
     sender.producer.epoch = 1;
-    let [_, retry] = [(); 2].map(|()| sender.send(0, "b"));
+    assert_eq!(sender.send(0, "b"), Ok(1));
+    sender.wire = cluster.leader();
+    assert_eq!([sender.send(0, "b"), sender.send(0, "c")], [Ok(1), Err(OutOfOrderSequenceNumber)]);
     assert_eq!(cluster.read_all(), rows(0, &["a", "b"]));
-    assert_eq!(retry, Ok(1), "a stored batch gets an error");
+}
+
+/// Sends the same record twice at the start of epoch 2, on two connections. It may be a retry. Or the first
+/// was numbered in epoch 1, and the second is a new record.
+fn second_of_two_equal_starts() -> Outcome<i64> {
+    let cluster = Cluster::start(&[]);
+    let mut sender = Sender::new(&cluster, 10_000);
+    assert_eq!(sender.send(0, "a"), Ok(0));
+    sender.producer.epoch = 2;
+    assert_eq!(sender.send(0, "b"), Ok(1));
+    sender.wire = cluster.leader();
+    let second = sender.send(0, "b");
+    assert_eq!(cluster.read_all(), rows(0, &["a", "b"]));
+    second
+}
+
+#[test]
+fn a_new_record_of_saramas_that_equals_one_from_a_skipped_epoch_is_not_acknowledged_unstored() {
+    assert_eq!(second_of_two_equal_starts(), Err(OutOfOrderSequenceNumber));
+}
+
+#[test]
+#[should_panic(expected = "a stored batch gets an error")]
+fn known_issue_saramas_retry_of_its_first_batch_after_a_skipped_epoch_is_refused() {
+    assert_eq!(second_of_two_equal_starts(), Ok(1), "a stored batch gets an error");
 }

@@ -204,7 +204,7 @@ impl<'a, 'f> Packer<'a, 'f> {
             let may_begin_midway = || may_begin_midway(self.caller, self.request, data, numbers);
             self.validator.sender.add_history(
                 &mut batch.evidence,
-                numbers,
+                (data, numbers),
                 &self.caller.settled,
                 may_begin_midway,
             );
