@@ -34,6 +34,16 @@ The test is `tied_rows_of_a_window_that_get_one_key_have_one_order_with_any_numb
 
 Afterwards, 450 fresh seeds of generated jobs gave the same rows with one task and with 19, and live, across crashes and across rescales. Jobs that the planner refuses count among those.
 
+## Jobs that already have their tasks
+
+Only the planner of a new job knew that rule. An upgrade could add timers behind sessions whose stage had many tasks, and so bring the dependence back in any release. (Our first test had a tumbling window, and was refused already, since its shuffle would have had to be sorted.)
+Such an upgrade is now refused, unless it calls `unordered()`.
+The test is `an_added_sorter_does_not_break_ties_by_the_number_of_tasks`.
+
+A job from before 0.5.0 keeps its tasks in such a stage, and no rescale changes them. So its own order of ties is the same across crashes and rescales, and differs only from that of a copy which starts with other tasks.
+Narrowing the stage was considered and not built. Waiting events are ranked by their sender, and a lone sender's events have another form, so it needs a conversion of both. It would change the order in the middle of the job's life, which is the fault that it is meant to cure,
+and would take its parallelism unasked. Starting the job anew gives it one task.
+
 ## Ties in SQL
 
 Of 50 keys with equal counts, a window's top three were 0, 1 and 2 with one task, 1, 5 and 7 with seven, and 5, 14 and 19 with eleven.

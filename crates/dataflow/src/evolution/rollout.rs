@@ -6,7 +6,7 @@ use tagline_state::schema::conversion::DeclaredConversion;
 use super::SchemaHistory;
 use super::rewiring::{Rewiring, check_late_events};
 use super::succession::evolve;
-use super::topology::additions;
+use super::topology::{additions, check_ties};
 use crate::api::Definition;
 use crate::error::PlanError;
 use crate::graph::{Graph, Params};
@@ -75,6 +75,7 @@ impl Rollout {
         }
         let (history, changes) = evolve(history, [now, &release], graph).map_err(summarize)?;
         check_functions(&history)?;
+        check_ties(planned, graph).map_err(misfit)?;
         let step = if history.trial.is_some() { Evolution::OnTrial } else { Evolution::Final };
         let additions = additions(planned, graph);
         Ok(Self { edit: edit(job, release, &history, step, additions), changes })

@@ -159,6 +159,22 @@ impl Successor<'_> {
     }
 }
 
+/// Refuses a new shuffle whose ties would go by the tasks of a stage, where a new job would have only one.
+pub(super) fn check_ties(planned: &PlannedJob, graph: &Graph) -> Result<(), String> {
+    let first = shuffles(&planned.job.plan.release);
+    let has_ties = |stage| [false, true].iter().any(|&it| graph.feeds_sorter(stage, it, first));
+    let mut stages = planned.layout.stages.iter().enumerate();
+    match stages.find(|&(number, stage)| stage.tasks > 1 && has_ties(number)) {
+        None => Ok(()),
+        Some((number, stage)) => Err(format!(
+            "a new key_by would take events from the {} tasks of stage {} to timers, so the order of those with \
+             equal times would depend on the number of tasks; call unordered() before it if that order does not \
+             matter, or let a second job read an output",
+            stage.tasks, planned.layout.outline.stages[number].name
+        )),
+    }
+}
+
 /// What the plan of a job lacks for it to be built as `graph`, but for the outputs of its first stage.
 pub(super) fn additions(planned: &PlannedJob, graph: &Graph) -> Vec<Addition> {
     let (old, stages) = (&planned.job.plan.release, &planned.layout.stages);

@@ -79,10 +79,10 @@ impl Graph {
 
     /// Whether what reaches a stage with a key, or else without one, goes on to a sorter. That breaks ties by sender,
     /// so their order would depend on which events share a task. This is no part of the shape, because jobs of
-    /// earlier releases keep the tasks that they have.
-    fn feeds_sorter(&self, stage: usize, is_keyed: bool) -> bool {
-        let sorted =
-            self.shuffles.iter().filter(|it| it.from == stage && it.received.needs_order());
+    /// earlier releases keep the tasks that they have. Only the shuffles from number `first` on count as sorters.
+    pub(crate) fn feeds_sorter(&self, stage: usize, is_keyed: bool, first: usize) -> bool {
+        let sent = self.shuffles.iter().skip(first);
+        let sorted = sent.filter(|it| it.from == stage && it.received.needs_order());
         let mut inputs =
             self.shuffles.iter().filter(|it| it.to == stage && it.is_keyed == is_keyed);
         !self.unordered_stages.contains(&stage)
@@ -91,11 +91,11 @@ impl Graph {
 
     /// Why a stage can have only one task, if that is so.
     pub fn why_narrow(&self, stage: usize) -> Option<&'static str> {
-        if !self.narrow_stages.contains(&stage) && self.feeds_sorter(stage, false) {
+        if !self.narrow_stages.contains(&stage) && self.feeds_sorter(stage, false, 0) {
             return Some(
                 "some events only pass through it on their way to timers, and only one task can fix their order among the others",
             );
-        } else if !self.narrow_stages.contains(&stage) && self.feeds_sorter(stage, true) {
+        } else if !self.narrow_stages.contains(&stage) && self.feeds_sorter(stage, true, 0) {
             return Some(
                 "its rows are shuffled to timers, and only one task can fix the order of those that have the same time",
             );

@@ -169,6 +169,27 @@ fn an_output_behind_a_shuffle_can_be_added_rolled_back_added_again_and_dropped()
 }
 
 #[test]
+fn an_added_sorter_does_not_break_ties_by_the_number_of_tasks() {
+    /// Gives the rows of sessions, whose stage has many tasks since no timers follow it.
+    fn rows(job: &mut Job) -> Stream<u32> {
+        let events = job.read(Source::json("in").timed_by(|event: &(u32, Time)| event.1));
+        let rows = events.key_by(|it| it.0).sessions(SECOND).count("visits");
+        let (keys, copies) = rows.map(|row| row.key).branch(Clone::clone);
+        let by_parity = copies.key_by(|it| it % 2);
+        by_parity.scan("seen", |_: &mut u8, it, out| out.emit(it)).write(Sink::json("seen"));
+        keys
+    }
+    fn sort(keys: Stream<u32>) {
+        keys.key_by(|_| 0_u8).shuffled().split_late().0.write(Sink::json("sorted"));
+    }
+    let start = |tasks| rehearse(|job| _ = rows(job), 4, tasks);
+    let refusal = upgrade(&mut start(12), |job| sort(rows(job))).unwrap_err();
+    assert!(refusal.contains("would depend on the number of tasks"), "{refusal}");
+    upgrade(&mut start(12), |job| sort(rows(job).unordered())).unwrap();
+    upgrade(&mut start(1), |job| sort(rows(job))).unwrap();
+}
+
+#[test]
 fn what_cannot_be_carried_over_is_refused_with_one_reason_that_says_what_to_do() {
     fn both(job: &mut Job, size: Duration) {
         first(job);
