@@ -32,9 +32,10 @@ mod key;
 mod logical_types;
 mod lz4;
 mod number;
+pub mod plain_text;
 mod record;
 mod unpacker;
-mod varint;
+pub mod varint;
 
 pub use builder::{BatchBuilder, empty_batch};
 pub use columns::{

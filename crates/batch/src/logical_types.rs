@@ -8,13 +8,12 @@ use std::collections::BTreeMap;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use jiff::SignedDuration;
-use jiff::civil::date;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-/// Converting a decimal takes time by the square of its length.
-const MAX_DECIMAL_BYTES: usize = 512;
+use crate::plain_text;
+
 const PACKAGES: [&str; 3] =
     ["org.apache.kafka.connect.data.", "io.debezium.time.", "io.debezium.data."];
 const DAY_NS: i64 = 86_400_000_000_000;
@@ -106,9 +105,9 @@ fn decode(schema: &Value, json: &str, destination: Destination) -> Decoded {
                 .map(Some)
                 .ok_or(LogicalTypeError);
         }
-        ("bytes", _) if destination == Destination::Bytes => bytes(json).map(|bytes| {
-            format!("\\x{}", String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))))
-        }),
+        ("bytes", _) if destination == Destination::Bytes => {
+            bytes(json).map(|it| plain_text::hex(&it))
+        }
         _ if destination == Destination::Number || json.starts_with('"') => return Ok(None),
         (_, "Date") => after_1970(json, DAY_NS).map(|it| it.date().to_string()),
         (_, name) => {
@@ -118,7 +117,7 @@ fn decode(schema: &Value, json: &str, destination: Destination) -> Decoded {
                 _ => (name, 1_000_000),
             };
             match name {
-                "Time" | "Duration" => hours_and_minutes(json, unit_ns),
+                "Time" | "Duration" => duration(json, unit_ns).map(plain_text::hours_and_minutes),
                 "Timestamp" => after_1970(json, unit_ns).map(|it| format!("{it}Z")),
                 _ => return Ok(None),
             }
@@ -139,45 +138,12 @@ fn duration(count: &str, unit_ns: i64) -> Option<SignedDuration> {
 }
 
 fn after_1970(count: &str, unit_ns: i64) -> Option<jiff::civil::DateTime> {
-    let time = date(1970, 1, 1).at(0, 0, 0, 0).checked_add(duration(count, unit_ns)?);
-    time.ok().filter(|it| it.year() > 0)
+    plain_text::after_1970(duration(count, unit_ns)?)
 }
 
-/// A time of day, or an interval, which may be negative or over a day long.
-fn hours_and_minutes(count: &str, unit_ns: i64) -> Option<String> {
-    let signed = duration(count, unit_ns)?;
-    let (sign, length) = (if signed.is_negative() { "-" } else { "" }, signed.unsigned_abs());
-    let (minutes, seconds) = (length.as_secs() / 60, length.as_secs() % 60);
-    let fraction = format!(".{:09}", length.subsec_nanos());
-    let fraction = fraction.trim_end_matches(['0', '.']);
-    Some(format!("{sign}{:02}:{:02}:{seconds:02}{fraction}", minutes / 60, minutes % 60))
-}
-
-/// The bytes are the unscaled number, in two's complement and with the highest first.
 fn decimal(scale: &Value, json: &str) -> Option<Box<RawValue>> {
-    let scale: i16 = scale.to_string().trim_matches('"').parse().ok()?;
-    let mut bytes = bytes(json).filter(|it| it.len() <= MAX_DECIMAL_BYTES)?;
-    let is_negative = *bytes.first()? >= 0x80;
-    if is_negative {
-        let mut carry = true;
-        bytes.iter_mut().rev().for_each(|it| (*it, carry) = (!*it).overflowing_add(carry.into()));
-    }
-    let (mut digits, point) = (Vec::new(), scale.clamp(0, 3 * MAX_DECIMAL_BYTES as i16));
-    while digits.len() <= point as usize || bytes.iter().any(|&it| it != 0) {
-        let digit = bytes.iter_mut().fold(0, |rest, byte| {
-            let number = rest << 8 | u32::from(*byte);
-            *byte = (number / 10) as u8;
-            number % 10
-        });
-        digits.push(char::from_digit(digit, 10)?);
-    }
-    if point > 0 {
-        digits.insert(point as usize, '.');
-    }
-    digits.extend(is_negative.then_some('-'));
-    let number = String::from_iter(digits.iter().rev());
-    let exponent = i32::from(point) - i32::from(scale);
-    RawValue::from_string(if exponent == 0 { number } else { format!("{number}E{exponent}") }).ok()
+    let scale = scale.to_string().trim_matches('"').parse().ok()?;
+    RawValue::from_string(plain_text::decimal(&bytes(json)?, scale)?).ok()
 }
 
 #[cfg(test)]

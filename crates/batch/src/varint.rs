@@ -1,4 +1,4 @@
-//! The zigzag integers, and the byte strings prefixed by them, of which records are made.
+//! The zigzag integers, and the byte strings prefixed by them, of which Kafka's records and Avro's are made.
 
 /// Takes an integer off the front of `input`.
 #[inline(always)]
@@ -12,15 +12,26 @@ pub fn take_i32(input: &mut &[u8]) -> Option<i32> {
     take_zigzag::<5>(input)?.try_into().ok()
 }
 
+/// Takes an integer that has no sign, as Protobuf writes it.
+#[inline(always)]
+pub fn take_u64(input: &mut &[u8]) -> Option<u64> {
+    take_bits::<10>(input)
+}
+
 #[inline(always)]
 fn take_zigzag<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<i64> {
+    take_bits::<MAX_BYTES>(input).map(|bits| (bits >> 1) as i64 ^ -((bits & 1) as i64))
+}
+
+#[inline(always)]
+fn take_bits<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<u64> {
     let mut bits = 0;
     for index in 0..MAX_BYTES {
         let byte = *input.split_off_first()?;
         bits |= u64::from(byte & 0x7f) << (7 * index);
         if byte < 0x80 {
             let overflows = index == 9 && byte > 1;
-            return (!overflows).then_some((bits >> 1) as i64 ^ -((bits & 1) as i64));
+            return (!overflows).then_some(bits);
         }
     }
     None
@@ -39,6 +50,7 @@ fn zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }
 
+/// Appends an integer.
 #[inline]
 pub fn put(out: &mut Vec<u8>, value: i64) {
     let mut bits = zigzag(value);
@@ -49,6 +61,7 @@ pub fn put(out: &mut Vec<u8>, value: i64) {
     out.push(bits as u8);
 }
 
+/// Appends a byte string, or a null.
 #[inline]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: Option<&[u8]>) {
     put(out, bytes.map_or(-1, |bytes| bytes.len() as i64));

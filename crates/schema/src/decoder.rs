@@ -1,0 +1,92 @@
+//! A schema, compiled for reading.
+
+use std::sync::Arc;
+
+use crate::avro::Avro;
+use crate::json::Json;
+use crate::layout::{Layout, Pass, Result, Scratch, TypeId};
+use crate::protobuf::Protobuf;
+use crate::{
+    Column, DecodeError, Format, MAX_JSON_BYTES, MessagePath, Parsed, Projection, Reading,
+    SchemaError, Source, render,
+};
+
+/// Reads the records that were written with one schema. Clones share their tables.
+#[derive(Clone, Debug)]
+pub struct Decoder(pub(crate) Arc<Compiled>);
+
+#[derive(Debug)]
+pub(crate) enum Compiled {
+    Avro(Avro),
+    Protobuf(Protobuf),
+    Json(Json),
+}
+
+/// Evaluates the expression with the decoder's [`Layout`], so that each format gets its own machine code.
+macro_rules! with_layout {
+    ($decoder:expr, |$layout:ident| $body:expr) => {
+        match &*$decoder.0 {
+            $crate::decoder::Compiled::Avro($layout) => $body,
+            $crate::decoder::Compiled::Protobuf($layout) => $body,
+            $crate::decoder::Compiled::Json($layout) => $body,
+        }
+    };
+}
+pub(crate) use with_layout;
+
+impl Decoder {
+    /// Parses and compiles a schema. Records are not validated against a JSON Schema.
+    pub fn compile(source: &Source<'_>) -> Result<Self, SchemaError> {
+        Ok(Self(Arc::new(match source.parse()? {
+            Parsed::Avro { schema, references } => {
+                Compiled::Avro(Avro::compile(&schema, &references)?)
+            }
+            Parsed::Protobuf(file) => Compiled::Protobuf(Protobuf::compile(&file)),
+            Parsed::Json(_) => Compiled::Json(Json),
+        })))
+    }
+
+    /// Reads JSON that has no schema, for the sake of [paths](Column::at).
+    pub fn json() -> Self {
+        Self(Arc::new(Compiled::Json(Json)))
+    }
+
+    /// The format of its records.
+    pub fn format(&self) -> Format {
+        match *self.0 {
+            Compiled::Avro(_) => Format::Avro,
+            Compiled::Protobuf(_) => Format::Protobuf,
+            Compiled::Json(_) => Format::Json,
+        }
+    }
+
+    /// The Protobuf message with this name, with or without its package.
+    pub fn message_named(&self, name: &str) -> Option<MessagePath> {
+        let Compiled::Protobuf(protobuf) = &*self.0 else { return None };
+        protobuf.message_named(name)
+    }
+
+    /// Appends the whole record as JSON, with every field of its schema. If it fails, `out` is as it was.
+    pub fn to_json(&self, message: &MessagePath, payload: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        let (ty, scratch, start) = (self.root_type(message)?, Scratch::default(), out.len());
+        let (pass, limit) = (Pass::new(payload, &scratch), start + MAX_JSON_BYTES);
+        with_layout!(self, |layout| layout.root(ty, payload, &pass).and_then(|root| render::write(
+            layout,
+            root,
+            Reading::Plain,
+            &pass,
+            out,
+            limit
+        )))
+        .inspect_err(|_| out.truncate(start))
+    }
+
+    /// Prepares to read these columns of records of this type.
+    pub fn project(&self, message: &MessagePath, columns: &[Column]) -> Result<Projection> {
+        Ok(Projection::new(self.clone(), self.root_type(message)?, columns))
+    }
+
+    fn root_type(&self, message: &MessagePath) -> Result<TypeId> {
+        with_layout!(self, |layout| layout.root_type(message)).ok_or(DecodeError::NoSuchMessage)
+    }
+}

@@ -1,0 +1,166 @@
+//! Writes a value as the JSON that it would have been.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use jiff::SignedDuration;
+use serde::Serialize;
+use tagline_batch::{Field, plain_text};
+
+use crate::layout::{Key, Layout, Pass, Result, Time, TimeKind, Unit, Value, text};
+use crate::{DecodeError, MAX_JSON_BYTES};
+
+/// What a field is read into. It matters only for the types that JSON lacks, and holds for an array's items too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reading {
+    /// Dates and times are ISO 8601, enums are names, and bytes are base64.
+    #[default]
+    Plain,
+    /// A date, a time or a Protobuf enum is the number that stands for it. Protobuf's times count milliseconds.
+    Number,
+    /// A date or a time is a number of milliseconds, rounded down, whatever its schema's unit.
+    Milliseconds,
+    /// Bytes are `\x` and hexadecimal digits.
+    Bytes,
+}
+
+/// The value in the form in which columns give it.
+#[inline(always)]
+pub(crate) fn field<'a>(
+    layout: &'a impl Layout,
+    value: Value<'a>,
+    reading: Reading,
+    pass: &Pass<'a>,
+) -> Result<Field<'a>> {
+    const WHOLE_LIMIT: u64 = 10_u64.pow(18);
+    Ok(match simplify(value, reading)? {
+        Value::Text(text) if !needs_escapes(text) => Field::Text(text),
+        Value::Signed(number) if (number as u64) < WHOLE_LIMIT => Field::Whole(number as u64),
+        Value::Unsigned(number) if number < WHOLE_LIMIT => Field::Whole(number),
+        Value::Null => Field::Json("null"),
+        Value::Bool(it) => Field::Json(if it { "true" } else { "false" }),
+        Value::Json(json) => Field::Json(json),
+        value => Field::Json(in_arena(layout, value, reading, pass)?),
+    })
+}
+
+#[inline]
+fn needs_escapes(text: &str) -> bool {
+    text.bytes().fold(false, |any, byte| any | (byte < 0x20) | (byte == b'"') | (byte == b'\\'))
+}
+
+#[inline(never)]
+fn in_arena<'a>(
+    layout: &'a impl Layout,
+    value: Value<'a>,
+    reading: Reading,
+    pass: &Pass<'a>,
+) -> Result<&'a str> {
+    let mut json = Vec::new();
+    write(layout, value, reading, pass, &mut json, MAX_JSON_BYTES)?;
+    Ok(pass.arena.alloc_str(text(&json)?))
+}
+
+/// Makes a plain number or text of a value that is read as one.
+#[inline(always)]
+fn simplify(value: Value<'_>, reading: Reading) -> Result<Value<'_>> {
+    Ok(match (value, reading) {
+        (Value::Symbol(_, number), Reading::Number) => Value::Signed(number.into()),
+        (Value::Symbol(name, _), _) => Value::Text(name),
+        (Value::Time(time), Reading::Number) => Value::Signed(time.count),
+        (Value::Time(Time { unit, count, .. }), Reading::Milliseconds) => {
+            Value::Signed(match unit {
+                Unit::Days => count.checked_mul(86_400_000).ok_or(DecodeError::OutOfRange)?,
+                Unit::Millis => count,
+                Unit::Micros => count.div_euclid(1_000),
+                Unit::Nanos => count.div_euclid(1_000_000),
+            })
+        }
+        _ => value,
+    })
+}
+
+/// Appends the value, and fails once `out` is longer than `limit`.
+pub(crate) fn write<'a>(
+    layout: &'a impl Layout,
+    value: Value<'a>,
+    reading: Reading,
+    pass: &Pass<'a>,
+    out: &mut Vec<u8>,
+    limit: usize,
+) -> Result<()> {
+    match simplify(value, reading)? {
+        Value::Null => out.extend_from_slice(b"null"),
+        Value::Bool(it) => put(it, out),
+        Value::Signed(it) => put(it, out),
+        Value::Unsigned(it) => put(it, out),
+        Value::Float(it) if it.is_finite() => put(it, out),
+        Value::Double(it) if it.is_finite() => put(it, out),
+        Value::Float(it) => put(name_of_non_finite(it.into()), out),
+        Value::Double(it) => put(name_of_non_finite(it), out),
+        Value::Text(it) | Value::Symbol(it, _) => put(it, out),
+        Value::Bytes(it) if reading == Reading::Bytes => put(plain_text::hex(it), out),
+        Value::Bytes(it) => put(STANDARD.encode(it), out),
+        Value::Uuid(it) => {
+            let uuid = uuid::Uuid::from_slice(it).or(Err(DecodeError::OutOfRange))?;
+            put(&*uuid.hyphenated().encode_lower(&mut uuid::Uuid::encode_buffer()), out);
+        }
+        Value::Decimal(unscaled, scale) => {
+            let number = scale.try_into().ok().and_then(|it| plain_text::decimal(unscaled, it));
+            out.extend_from_slice(number.ok_or(DecodeError::OutOfRange)?.as_bytes());
+        }
+        // A time outside the years 1 to 9999 often stands for "never", and need not spoil its record.
+        Value::Time(time) => match iso_8601(time) {
+            Some(text) => put(text, out),
+            None => put(time.count, out),
+        },
+        Value::Json(json) => out.extend_from_slice(json.as_bytes()),
+        Value::Nested(nested) => match layout.as_json(nested) {
+            Some(json) => out.extend_from_slice(json),
+            None => {
+                let (brackets, reading) =
+                    if nested.is_array { (b"[]", reading) } else { (b"{}", Reading::Plain) };
+                out.push(brackets[0]);
+                let start = out.len();
+                layout.members(nested, None, pass, |key, member| {
+                    out.extend((out.len() > start).then_some(b','));
+                    if let Key::Name(name) = key {
+                        put(name, out);
+                        out.push(b':');
+                    }
+                    write(layout, member, reading, pass, out, limit)
+                })?;
+                out.push(brackets[1]);
+            }
+        },
+    }
+    if out.len() > limit { Err(DecodeError::TooLarge) } else { Ok(()) }
+}
+
+pub(crate) fn put(scalar: impl Serialize, out: &mut Vec<u8>) {
+    serde_json::to_writer(out, &scalar).expect("a vector takes any scalar");
+}
+
+/// The names that Protobuf's JSON, Flink and Postgres all use.
+fn name_of_non_finite(number: f64) -> &'static str {
+    match number {
+        f64::INFINITY => "Infinity",
+        f64::NEG_INFINITY => "-Infinity",
+        _ => "NaN",
+    }
+}
+
+fn iso_8601(Time { kind, unit, count, nanos }: Time) -> Option<String> {
+    let whole = match unit {
+        Unit::Days => SignedDuration::from_secs(count.checked_mul(86_400)?),
+        Unit::Millis => SignedDuration::from_millis(count),
+        Unit::Micros => SignedDuration::from_micros(count),
+        Unit::Nanos => SignedDuration::from_nanos(count),
+    };
+    let length = whole.checked_add(SignedDuration::from_nanos(nanos.into()))?;
+    Some(match kind {
+        TimeKind::Date => plain_text::after_1970(length)?.date().to_string(),
+        TimeKind::Length => plain_text::hours_and_minutes(length),
+        TimeKind::Instant => format!("{}Z", plain_text::after_1970(length)?),
+        TimeKind::Local => plain_text::after_1970(length)?.to_string(),
+    })
+}
