@@ -7,6 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::VariantSince;
+use crate::transaction::{
+    HomeStep, NameState, Overdue, SlotState, SlotStep, Stage, TransactionId, TransactionRefusal,
+};
 use crate::{
     CatalogPolicy, ClockNotice, ClockSkew, EpochStart, MovedState, NodeId, OffsetGaps, Position,
     RetryEvidence, Seek, ShardClocks, ShardId, ShardLimit, Slice, SliceMeta, Spaces, Stamp, Tag,
@@ -32,7 +35,7 @@ impl WriterId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HolderId(pub u64);
 
-/// A change to a shard. All but a [`Command::Publish`] without serials are safe to repeat.
+/// A change to a shard. All are safe to repeat, unless they have [items](Command::items) without serials.
 ///
 /// `B` holds payloads: owned on the wire, borrowed from the log entry when applied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +96,8 @@ pub enum Command<B = Bytes> {
     /// An operator's word that the nodes' clocks are right to show this
     /// [time](ClockSkew::wall_ms). It has no effect once they show another. Gives [`Answer::Done`].
     AcceptClocks(u64),
-    /// Replaces the shard's policy, unless that has a higher version. Gives [`Answer::Done`].
+    /// Replaces the shard's policy, unless that has a higher version. Gives [`Answer::Done`] or
+    /// [`Answer::StillStaged`].
     Enforce(Box<CatalogPolicy>),
     /// A [trim](Command::Trim) for the sake of retention. Gives [`Answer::Done`].
     Expire {
@@ -131,9 +135,29 @@ pub enum Command<B = Bytes> {
     #[serde(with = "VariantSince::<19>")]
     Compact(Box<crate::Compact>),
     /// Says that a [recovery](crate::recovery) may take the seals of these shards away. No handover that a mover
-    /// holds by now is adopted, and each mover starts again. Gives [`Answer::Done`].
+    /// holds by now is adopted, and each mover starts again. Open transactions that have written to those shards
+    /// are aborted. Gives [`Answer::Done`].
     #[serde(with = "VariantSince::<22>")]
     DoubtSeals(Vec<ShardId>),
+    /// Changes a [transaction](crate::transaction)'s name, on its home. Gives [`Answer::Name`].
+    #[serde(with = "VariantSince::<22>")]
+    Home(Box<(String, HomeStep)>),
+    /// Changes a transaction's slot. Gives [`Answer::Slot`].
+    #[serde(with = "VariantSince::<22>")]
+    Slot(Box<(TransactionId, SlotStep<B>)>),
+    /// Stores batches in a transaction's slot. Gives [`Answer::Published`].
+    #[serde(with = "VariantSince::<22>")]
+    Stage(Stage<B>),
+}
+
+impl<B> Command<B> {
+    /// What it brings from producers, whose causes the log cannot see, and who are the first to be refused room.
+    pub fn items(&self) -> Option<&[PublishItem<B>]> {
+        match self {
+            Self::Publish(items) | Self::Stage(Stage { items, .. }) => Some(items),
+            _ => None,
+        }
+    }
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.
@@ -301,6 +325,12 @@ pub enum Query {
     Clocks,
     /// Gives [`Answer::OnEveryReplica`].
     OnEveryReplica,
+    /// Gives [`Answer::Name`] for a name of [transactions](crate::transaction) whose home this is.
+    #[serde(with = "VariantSince::<22>")]
+    Name(String),
+    /// Gives [`Answer::Overdue`].
+    #[serde(with = "VariantSince::<22>")]
+    Overdue(()),
 }
 
 /// Anything that a shard can be asked.
@@ -362,6 +392,18 @@ pub enum Answer {
     /// Whether every voter has synced all that was committed before the question. The leader waits a
     /// moment for those that lag. What they all have, no recovery from a current disk can undo.
     OnEveryReplica(bool),
+    /// What the home knows of the name, if anything.
+    #[serde(with = "VariantSince::<22>")]
+    Name(Option<Box<NameState>>),
+    /// What is left to do for the slot.
+    #[serde(with = "VariantSince::<22>")]
+    Slot(Box<SlotState>),
+    /// Up to a thousand transactions that somebody should settle.
+    #[serde(with = "VariantSince::<22>")]
+    Overdue(Vec<Overdue>),
+    /// The policy is taken, but transactions have batches staged for spaces that it closes. They may still publish those.
+    #[serde(with = "VariantSince::<22>")]
+    StillStaged(()),
 }
 
 /// A shard's leader, and the Raft term in which it leads.
@@ -601,6 +643,10 @@ pub enum Refusal {
     /// The tag of a [`Compact`](crate::Compact) has changed since it was copied, or the copy has.
     #[error("the tag has been moved, held or compacted since it was copied")]
     CopyOutdated,
+    /// A step of a transaction is out of turn, or beyond a limit.
+    #[error("{0}")]
+    #[serde(with = "VariantSince::<22>")]
+    Transaction(TransactionRefusal),
 }
 
 /// Why an operation has no [`Answer`]. "Did not happen" and "may have happened" are kept apart.

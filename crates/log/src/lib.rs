@@ -31,6 +31,7 @@ mod survivors;
 mod tag;
 mod ticks;
 mod topology;
+pub mod transaction;
 pub mod validation;
 pub mod varint;
 

@@ -93,6 +93,9 @@ pub struct ReplicaStatus {
     pub damaged: usize,
     /// How full the shard's table of idempotent producers is. At 100, new ones are refused.
     pub producer_table_percent: u8,
+    /// How many unfinished transactions have their home on the shard, and how many slots it has.
+    #[serde(with = "crate::FieldSince::<22>")]
+    pub unsettled_transactions: usize,
     /// Why it has stopped applying entries, if it has.
     pub halt: Option<Halt>,
     /// Whether it may have applied later entries than `applied` before it restarted, on this disk or

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::PackedRun;
+use crate::transaction::{MAX_NAME_BYTES, SlotStep};
 use crate::{
     BackupStep, Command, MAX_RECORD_BYTES, Operation, PublishItem, Query, ShardId, Stamp, Tag,
 };
@@ -82,7 +83,7 @@ impl Operation {
 }
 
 impl<B> PublishItem<B> {
-    fn is_well_formed(&self) -> bool {
+    pub(crate) fn is_well_formed(&self) -> bool {
         let counts = || self.parts.iter().map(|part| u64::from(part.count));
         let adds_up = self.parts.is_empty() || counts().sum::<u64>() == u64::from(self.count);
         self.count > 0 && adds_up && counts().all(|count| count > 0)
@@ -100,6 +101,29 @@ impl<B: AsRef<[u8]>> Command<B> {
             Self::Publish(items) => {
                 require(items.iter().all(PublishItem::is_well_formed), Violation::Malformed)?;
                 (items.len(), Stamp::ZERO)
+            }
+            Self::Stage(stage) => {
+                require(stage.is_well_formed(), Violation::Malformed)?;
+                (stage.items.len(), Stamp::ZERO)
+            }
+            Self::Home(step) => {
+                require(
+                    step.0.len() <= MAX_NAME_BYTES && step.1.is_well_formed(),
+                    Violation::Malformed,
+                )?;
+                (0, Stamp::ZERO)
+            }
+            Self::Slot(step) => {
+                let is_sound = match &step.1 {
+                    SlotStep::Open { header, .. } => header.is_well_formed(),
+                    SlotStep::Publish(piece) => {
+                        piece.batches.is_sorted_by(|a, b| a.0 < b.0)
+                            && piece.batches.last().is_none_or(|it| it.0 <= piece.extent.through)
+                    }
+                    _ => true,
+                };
+                require(is_sound, Violation::Malformed)?;
+                (step.1.width(), Stamp::ZERO)
             }
             Self::Admit { guest, tags } => exists(*guest).map(|()| (tags.len(), Stamp::ZERO))?,
             Self::Join { tags, above } => (tags.len(), *above),

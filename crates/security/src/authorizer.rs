@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use tagline_batch::{Batch, Compression, Unpacker};
 use tagline_log::protocol::{EndReason, NodeQuery, Reply, Request, RequestId, Response};
+use tagline_log::transaction::STAGING_SPACE;
 use tagline_log::{Authorization, Command, Operation, PublishItem, Query, Refusal, Stamp, Tag};
 use tagline_metadata::protocol::{self, decode, encode};
 use tagline_metadata::{Account, CATALOG_TAG, Catalog, Rejection, Right, Stream};
@@ -108,7 +109,9 @@ impl Authorizer {
                 | Query::Uptime
                 | Query::OlderThan(_)
                 | Query::LastThrough(..)
-                | Query::OnEveryReplica,
+                | Query::OnEveryReplica
+                | Query::Name(_)
+                | Query::Overdue(()),
             )
             | Operation::Command(Command::AcceptClocks(_) | Command::DoubtSeals(_)) => {
                 self.account.is_administrator()
@@ -120,7 +123,10 @@ impl Authorizer {
             // The leader takes it only for what every replica has lost.
             Operation::Command(Command::AcceptLoss(ranges)) => {
                 self.account.is_administrator()
-                    && ranges.iter().all(|it| self.stream_with_records_in(it.tag).is_some())
+                    && ranges.iter().all(|it| {
+                        it.tag.space() == STAGING_SPACE
+                            || self.stream_with_records_in(it.tag).is_some()
+                    })
             }
             Operation::Command(_) => false,
         }

@@ -27,11 +27,13 @@ mod retention;
 mod run;
 mod scenarios;
 mod trace;
+mod transactions;
 mod workload;
 mod world;
 
 pub use backup_client::BackupClient;
 pub use check::{Breach, Promise, judge};
+pub use clients::async_client::{AsyncClient, Link};
 pub use clients::mover::MovingClient;
 pub use clients::recorder::{Outline, RecordingClient};
 pub use final_check::audit;

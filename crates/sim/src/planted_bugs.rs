@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use tagline_log::protocol::{Delivery, Request, Response};
+use tagline_log::transaction::{HomeStep, SlotStep};
 use tagline_log::{
     Answer, CatalogPolicy, Command, NodeId, Operation, Refusal, ShardId, Slice, Spaces, Stamp, Tag,
 };
@@ -66,6 +67,18 @@ pub enum Bug {
     IgnoresPolicy,
     /// Compaction trims a little further than it has copied.
     TrimsUncopied,
+    /// A slot that is to be dropped is published.
+    PublishesAborted,
+    /// A piece leaves out its second batch.
+    SkipsStagedBatch,
+    /// A tag's new home does not wait for it, and says that it has nothing to publish.
+    OutrunsMove,
+    /// A commit is answered before its slots are published.
+    HastyCommit,
+    /// A batch is told too high an offset.
+    OffsetsTooHigh,
+    /// A registration leaves the name's last holder in place.
+    WeakRegistration,
 }
 
 pub(crate) struct BugInjector {
@@ -141,6 +154,21 @@ impl BugInjector {
                 *spaces =
                     Vec::from_iter(spaces.ranges().iter().map(|it| it.start..it.end + 1)).into();
             }
+            (_, Command::Slot(step)) => match (bug, &mut step.1) {
+                (Bug::PublishesAborted, SlotStep::Abort { arriving }) => {
+                    step.1 = SlotStep::Commit { arriving: arriving.clone() }
+                }
+                (Bug::SkipsStagedBatch, SlotStep::Publish(piece)) if piece.batches.len() > 1 => {
+                    _ = piece.batches.remove(1)
+                }
+                (Bug::OutrunsMove, SlotStep::Commit { arriving }) => arriving.clear(),
+                _ => {}
+            },
+            (Bug::WeakRegistration, Command::Home(step))
+                if !matches!(step.1, HomeStep::Revoke { .. }) =>
+            {
+                step.0 += &client.to_string();
+            }
             (Bug::SkipsTrimmed, Command::Trim(trims)) => {
                 self.trims.extend(trims.iter().map(|&(tag, stamp)| ((shard, tag), stamp)));
             }
@@ -155,6 +183,14 @@ impl BugInjector {
                 if wall_ns.is_multiple_of(7) =>
             {
                 *result = Err(Refusal::DiskFull.into());
+            }
+            (Bug::HastyCommit, Response::Answer(_, Ok(Answer::Slot(it))))
+                if wall_ns.is_multiple_of(7) =>
+            {
+                it.next = None
+            }
+            (Bug::OffsetsTooHigh, Response::Answer(_, Ok(Answer::Published(fates)))) => {
+                fates.iter_mut().flatten().for_each(|it| it.offset += 1);
             }
             (Bug::ForgetfulFence, Response::Answer(_, Ok(Answer::Fenced(it)))) => it.last = None,
             (Bug::SwapsSlices, Response::Deliver(_, it)) => edit_slices(it, |slices| {

@@ -15,7 +15,7 @@ use crate::scenarios::{full_disks, minority, producer_eviction, restore};
 use crate::workload::Workload;
 use crate::{
     Breach, Bug, Coverage, Fate, History, Promise, Shape, SharedHistory, Verbosity, World, audit,
-    jobs, judge, ms, recovery, retention,
+    jobs, judge, ms, recovery, retention, transactions,
 };
 
 /// What a trial puts under load.
@@ -76,6 +76,8 @@ pub enum Subject {
     ClusterRecovery,
     /// The log or a growing job, while nodes change releases back and forth, and the format is raised.
     Upgrade,
+    /// Transactions, whose producers and settlers are killed while tags move and backups are taken.
+    Transactions,
 }
 
 /// A run that has yet to be made.
@@ -134,6 +136,7 @@ impl SeededRun {
                     | Subject::Compaction
                     | Subject::Backup
                     | Subject::Upgrade
+                    | Subject::Transactions
             ));
         let (shape, seed) = (Shape { nodes, shards, replicas }, rng.random());
         let mut world = match self.subject {
@@ -169,6 +172,7 @@ impl SeededRun {
             Subject::Links => jobs::cut_links::play(&mut world),
             Subject::Retention => retention::play(&mut world),
             Subject::Compaction => retention::compaction::play(&mut world),
+            Subject::Transactions => transactions::play(&mut world),
             Subject::Minority => minority::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Restore => restore::play(&mut world, &history).map(|()| Vec::new()),
             Subject::Backup => jobs::live_backup::play(&mut world, false),

@@ -93,7 +93,7 @@ impl CatalogLog {
         self.recall.poll(&self.client, &self.controller);
         while let Some((shard, policy)) = self.controller.poll_policy() {
             let outcome = self.client.call(shard, Command::Enforce(policy.into()));
-            self.policies.spawn(async move { (shard, outcome.await.map(drop)) });
+            self.policies.spawn(async move { (shard, outcome.await.and_then(confirmation)) });
         }
         while let Some(draft) = self.controller.poll_draft() {
             let appended = self.writer.append(Record::new().with(CATALOG_TAG, draft.data)).await;
@@ -177,4 +177,9 @@ async fn inherit(
         sleep(UNDECODABLE_PAUSE).await;
     }
     Some((catalog, Some(run?)))
+}
+
+/// A job must not start while a transaction can still publish to its output, so the shard is asked again.
+fn confirmation(answer: tagline_log::Answer) -> Result<(), Failure> {
+    (answer == tagline_log::Answer::Done).then_some(()).ok_or(Failure::Unknown)
 }

@@ -262,7 +262,9 @@ fn common_fate(result: &Result<Answer, Failure>) -> Option<Failure> {
 
 fn is_safe_to_repeat(operation: &Operation) -> bool {
     match operation {
-        Operation::Command(Command::Publish(items)) => items.iter().all(|it| !it.parts.is_empty()),
-        _ => true,
+        Operation::Command(command) => {
+            command.items().unwrap_or_default().iter().all(|it| !it.parts.is_empty())
+        }
+        Operation::Query(_) => true,
     }
 }

@@ -235,6 +235,7 @@ impl Pipeline {
             | Refusal::Closed
             | Refusal::BackupLapsed
             | Refusal::CopyOutdated
+            | Refusal::Transaction(_)
             | Refusal::SendSingly
             | Refusal::Forbidden => true,
         }

@@ -111,7 +111,9 @@ impl Backups {
     pub(super) fn delays<B>(&self, command: &Command<B>) -> bool {
         let goes_on = match command {
             Command::Append(append) => !append.reserved || append.writer.space() != 0,
-            Command::Publish(_) | Command::Advance(_) | Command::Backup(_) => true,
+            Command::Publish(_) | Command::Stage(_) | Command::Advance(_) | Command::Backup(_) => {
+                true
+            }
             _ => false,
         };
         !goes_on && self.active.iter().any(|backup| backup.phase < Phase::Copying)

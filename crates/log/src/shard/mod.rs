@@ -21,6 +21,7 @@ mod survivors;
 mod tags;
 mod term_history;
 mod ticks;
+mod transactions;
 mod writers;
 
 #[cfg(test)]
@@ -53,6 +54,7 @@ pub use producers::ProducerLimits;
 pub use snapshot::{RetainedTag, ShardSnapshot};
 pub(crate) use tags::Tags;
 pub use term_history::{TermHistory, TermStart, TermSummary};
+pub use transactions::Transactions;
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
 #[derive(Serialize, Deserialize)]
@@ -150,6 +152,9 @@ pub struct ShardState {
     /// How often it has been told to [doubt other shards' seals](Command::DoubtSeals).
     #[serde(with = "FieldSince::<22>")]
     seal_doubts: u64,
+    /// The names whose home it is, and its slots.
+    #[serde(with = "FieldSince::<22>")]
+    pub transactions: Transactions,
 }
 
 impl ShardState {
@@ -173,6 +178,7 @@ impl ShardState {
             skipped: Vec::new(),
             digests: 0,
             seal_doubts: 0,
+            transactions: Transactions::default(),
             has_proposal_in_term: false,
             enforced: Enforced::default(),
             lineage: TermHistory::default(),
@@ -206,6 +212,7 @@ impl ShardState {
             && self.members.is_sound()
             && self.tags.is_sound(self.last_stamp)
             && self.producers.is_sound()
+            && self.transactions.is_sound(shard)
     }
 
     /// How full its table of idempotent producers is.
@@ -277,7 +284,7 @@ impl ShardState {
                     effects.appended.drain(&mut self.tags, &self.clock, &mut take);
                     self.pass_cuts(raised_to);
                 }
-                if matches!(command, Command::Publish(_)) && self.format >= 21 {
+                if command.items().is_some() && self.format >= 21 {
                     self.backups.spoil_cuts_ahead();
                 } else if self.backups.delays(&command) {
                     outcomes.push(Err(Refusal::Busy));
@@ -308,6 +315,13 @@ impl ShardState {
                 return self.append(append, &mut effects.appended).map(Answer::Saved);
             }
             Command::Publish(items) => return Ok(Answer::Published(self.publish(items, effects))),
+            Command::Stage(stage) => return Ok(Answer::Published(self.stage(stage, effects))),
+            Command::Home(step) => {
+                return Ok(Answer::Name(self.step_name(&step.0, step.1)?.map(Box::new)));
+            }
+            Command::Slot(step) => {
+                return Ok(Answer::Slot(self.step_slot(step.0, step.1, effects)?.into()));
+            }
             Command::Tick(tick) => return self.tick(tick, effects).map(Answer::Ticked),
             Command::Fence { writer, claim, token } => {
                 let position = Position { stamp: self.next_stamp(), shard: self.shard };
@@ -342,7 +356,7 @@ impl ShardState {
             }
             Command::Expire { version, trims } => self.expire(version, &trims, effects)?,
             Command::Compact(what) => self.compact(*what, &mut effects.others)?,
-            Command::Enforce(policy) => self.enforce(*policy, effects)?,
+            Command::Enforce(policy) => return self.enforce(*policy, effects),
             Command::Advance(stamp) => self.last_stamp = self.last_stamp.max(stamp),
             Command::Expect(what) => return self.expect(what),
             Command::Seal(what) => {
@@ -366,7 +380,10 @@ impl ShardState {
                 self.clock.skew().map_or(Ok(()), |skew| Err(Refusal::ClockSkew(skew)))?;
             }
             Command::AcceptLoss(ranges) => self.losses.add(ranges, &self.tags),
-            Command::DoubtSeals(shards) => self.doubt_seals(&shards),
+            Command::DoubtSeals(shards) => {
+                self.doubt_seals(&shards);
+                self.transactions.doubt(&shards, &self.tags, self.clock.uptime_ms());
+            }
             Command::Withdraw(number) => self.withdraw(number),
             Command::RetireWriters(spaces) => self.writers.retire(&spaces)?,
         }

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::producers::MovedProducers;
 use super::tags::MovedTag;
+use super::transactions::MovedSlot;
 use super::writers::Writer;
 use super::{Effect, Effects, ShardState};
 use crate::recovery::{Departure, Hop, LostMoves, MovedItem};
@@ -58,6 +59,9 @@ pub struct MovedState {
     /// The time of the new home's last recovery, as the first step gave it to the mover, who fills it in.
     #[serde(with = "FieldSince::<21>")]
     pub(crate) recovered_at: Stamp,
+    /// Where the tags' staged batches are. Those stay behind.
+    #[serde(with = "FieldSince::<22>")]
+    slots: Vec<MovedSlot>,
 }
 
 impl MovedState {
@@ -72,7 +76,8 @@ impl MovedState {
     pub fn len(&self) -> usize {
         let tags: usize = self.tags.iter().map(|(_, tag)| 1 + tag.holds.len()).sum();
         let named = self.rest.as_ref().map_or(0, |(it, _)| it.writers.len() + it.tags.len());
-        self.writers.len() + tags + self.producers.len() + named
+        let slots: usize = self.slots.iter().map(MovedSlot::len).sum();
+        self.writers.len() + tags + self.producers.len() + named + slots
     }
 
     /// The moves that it proves, if it is in the log of shard `to`, committed or not.
@@ -91,6 +96,7 @@ impl MovedState {
     pub(crate) fn is_sound(&self) -> bool {
         self.writers.iter().all(|(_, writer)| writer.is_sound())
             && self.tags.iter().all(|(_, tag)| tag.is_sound(self.stamp))
+            && self.slots.iter().all(MovedSlot::is_sound)
     }
 }
 
@@ -394,9 +400,14 @@ impl ShardState {
         is_possible.then_some(()).ok_or(Refusal::Unmovable)?;
         self.writers.stays.check_room(writers).and(self.tags.stays.check_room(tags))?;
         // What is sealed and cannot be adopted would wait for ever.
-        let unsealed = tags.iter().filter(|&&tag| self.tags.moved(tag).is_none());
-        let size: usize = unsealed.map(|&tag| 1 + self.tags.holds(tag).len()).sum();
-        (writers.len() + size <= MAX_MOVED).then_some(()).ok_or(Refusal::NoRoom(ShardLimit::Move))
+        let mut unsealed =
+            Vec::from_iter(tags.iter().copied().filter(|&tag| self.tags.moved(tag).is_none()));
+        unsealed.sort_unstable();
+        let size: usize = unsealed.iter().map(|&tag| 1 + self.tags.holds(tag).len()).sum();
+        let slots: usize = self.transactions.pack(&unsealed).iter().map(MovedSlot::len).sum();
+        (writers.len() + size + slots <= MAX_MOVED)
+            .then_some(())
+            .ok_or(Refusal::NoRoom(ShardLimit::Move))
     }
 
     /// Gives the piece of the handover that begins with this producer.
@@ -433,6 +444,7 @@ impl ShardState {
             writers: writers.iter().map(|&it| (it, self.writers.pack(it, position))).collect(),
             tags: tags.iter().map(|&tag| (tag, self.tags.pack(tag))).collect(),
             producers,
+            slots: self.transactions.pack(tags),
             rest: next_producer.map(|next| (what, next)),
             recovered_at: Stamp::ZERO,
         })
@@ -450,8 +462,17 @@ impl ShardState {
     }
 
     pub(super) fn adopt(&mut self, handover: MovedState, effects: &mut Effects) {
-        let MovedState { from, stamp, logged_ms, mut writers, mut tags, producers, rest, .. } =
-            handover;
+        let MovedState {
+            from,
+            stamp,
+            logged_ms,
+            mut writers,
+            mut tags,
+            producers,
+            rest,
+            slots,
+            ..
+        } = handover;
         if let Some((Move { mut tags, .. }, _)) = rest {
             // A tag that has arrived may have been written since, so a late piece must not touch it.
             tags.retain(|&tag| {
@@ -480,6 +501,7 @@ impl ShardState {
         self.barrier = self.next_stamp();
         let has_arrived = |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok();
         self.producers.unpack(producers, has_arrived, self.clock.uptime_ms(), self.tags.retired());
+        self.transactions.unpack(slots, has_arrived, self.shard, self.clock.uptime_ms());
         writers.into_iter().for_each(|(id, writer)| self.writers.unpack(id, writer));
         let mut has_gaps = false;
         for (tag, moved) in tags {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Effect, Effects, ShardState};
-use crate::{CatalogPolicy, Refusal, Spaces, Stamp, Tag};
+use crate::{Answer, CatalogPolicy, Refusal, Spaces, Stamp, Tag};
 
 /// What a shard keeps of its latest policy, apart from what that retired.
 #[derive(Default, Serialize, Deserialize)]
@@ -23,15 +23,16 @@ impl ShardState {
         &mut self,
         policy: CatalogPolicy,
         effects: &mut Effects,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Answer, Refusal> {
         let CatalogPolicy { version, retired, retired_writers, closed } = policy;
         self.enforced.check_version(version)?;
         self.writers.retire(&retired_writers)?;
         if !retired.ranges().is_empty() {
             self.retire(retired, effects)?;
         }
+        let is_staged = self.transactions.may_publish_to(&closed, &self.tags);
         self.enforced = Enforced { version, closed };
-        Ok(())
+        Ok(if is_staged { Answer::StillStaged(()) } else { Answer::Done })
     }
 
     pub(super) fn retire(&mut self, spaces: Spaces, effects: &mut Effects) -> Result<(), Refusal> {

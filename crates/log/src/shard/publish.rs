@@ -66,6 +66,17 @@ impl ShardState {
         verdict: Result<Verdict, Refusal>,
         effects: &mut Effects<'a>,
     ) -> Result<Published, Refusal> {
+        self.settle_by(item, verdict, |shard| shard.store_item(item, effects))
+    }
+
+    /// The same, with another way to store it.
+    #[inline]
+    pub(super) fn settle_by(
+        &mut self,
+        item: &PublishItem<&[u8]>,
+        verdict: Result<Verdict, Refusal>,
+        store: impl FnOnce(&mut Self) -> Published,
+    ) -> Result<Published, Refusal> {
         // A repeat is not refused, even if the tag has moved since.
         if let Ok(Verdict::Repeat(first)) = verdict {
             self.counters.repeats += 1;
@@ -85,7 +96,7 @@ impl ShardState {
             _ => refusal,
         })?;
         self.counters.producers_refused += u64::from(matches!(verdict, Err(Refusal::NoRoom(_))));
-        verdict.map(|_| self.store_item(item, effects))
+        verdict.map(|_| store(self))
     }
 
     /// If an item of several parts can be stored, remembers them all as stored at its tag's end.
@@ -114,7 +125,7 @@ impl ShardState {
         }
     }
 
-    fn store_item<'a>(
+    pub(super) fn store_item<'a>(
         &mut self,
         item: &PublishItem<&'a [u8]>,
         effects: &mut Effects<'a>,
@@ -127,7 +138,7 @@ impl ShardState {
         Published { offset: mark.offset, logged_ms: mark.logged_ms }
     }
 
-    fn begin_record(&mut self) {
+    pub(super) fn begin_record(&mut self) {
         self.next_stamp();
         self.counters.records += 1;
     }

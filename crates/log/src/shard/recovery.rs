@@ -34,6 +34,7 @@ impl ShardState {
         // Tasks and consumers may have read entries that are gone, even if the plan expected to lose
         // none: its operator may have been wrong about a disk.
         self.start_cold();
+        self.transactions.interrupt(self.clock.uptime_ms());
         self.tags.skip_offsets(offset_floor(recovery.at_ms));
         if self.recoveries.len() >= KEPT_RECOVERIES {
             self.recoveries.remove(0);

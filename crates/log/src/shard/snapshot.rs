@@ -143,6 +143,7 @@ impl ShardSnapshot {
         state.skipped.clear();
         state.recoveries.clear();
         state.writers.restart_terms();
+        state.transactions.interrupt(state.clock.uptime_ms());
         state.last_stamp = state.last_stamp.max(stamp);
         state.clock.raise_to(time_ms);
         state.tags.skip_offsets(placement.offset_floor);

@@ -42,7 +42,7 @@ pub use stream::*;
 pub const CATALOG_TAG: Tag = Tag::local(ShardId::CONTROL, 0, 0);
 /// The space of the raw log's named tags.
 pub const NAMED_SPACE: u32 = 3;
-/// Spaces below this belong to the system. The catalog hands out the rest, each only once.
+/// Spaces below this belong to the system, such as [`tagline_log::transaction::STAGING_SPACE`]. The catalog hands out the rest, each only once.
 pub const FIRST_SPACE: u32 = 64;
 
 /// One version of everything that a cluster knows about itself.

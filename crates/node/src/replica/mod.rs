@@ -267,6 +267,7 @@ impl Replica {
             waiting_for: self.waiting_for(cx),
             damaged: self.copier.damaged() + usize::from(cx.store.has_pending_imports(self.shard)),
             producer_table_percent: self.state.producer_table_percent(),
+            unsettled_transactions: self.state.transactions.unsettled(),
             halt: self.halted.as_ref().map(|halted| halted.reason),
             may_have_applied_more: !self.rejoin.is_cleared() || self.applied < self.needed(),
             mends: self.mends,

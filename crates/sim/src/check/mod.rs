@@ -73,6 +73,8 @@ pub enum Promise {
     Deletion,
     /// A complete backup stays so, and a cluster that is restored from it goes on from its cut.
     Backups,
+    /// A transaction is published once and whole if it is committed, and otherwise not at all.
+    Transactions,
     /// Everything gets done once faults stop.
     Progress,
     /// No assertion in the product fails.

@@ -45,6 +45,7 @@ mod state;
 mod swapped_disks;
 mod tasks;
 mod ticks;
+mod transactions;
 mod unmounted;
 mod upgrades;
 mod vm_rollbacks;

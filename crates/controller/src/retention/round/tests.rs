@@ -352,3 +352,12 @@ fn announcements_expire_with_their_streams_records() {
     tags.push(TagInfo { tag, ..tags[0].clone() });
     assert!(rounds(&tags, 1, |_| Some(Stamp::MAX))[0].contains(&(tag, Stamp(50), 0)));
 }
+
+#[test]
+fn staged_batches_never_expire() {
+    let (mut tags, _) = orders(Retention::DEFAULT);
+    let tag = Tag::local(SHARD, tagline_log::transaction::STAGING_SPACE, 0);
+    tags.insert(0, TagInfo { tag, ..tags[0].clone() });
+    let trims = rounds(&tags, 1, |_| Some(Stamp::MAX)).remove(0);
+    assert!(!trims.is_empty() && trims.iter().all(|it| it.0 != tag));
+}

@@ -52,6 +52,7 @@ pub fn explain(failure: Failure) -> ApiError {
             | Refusal::Unmovable
             | Refusal::BackupLapsed
             | Refusal::CopyOutdated
+            | Refusal::Transaction(_)
             | Refusal::GivenUp,
         ) => PolicyViolation,
     };

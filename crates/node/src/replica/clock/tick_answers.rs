@@ -1,7 +1,7 @@
 //! How a leader keeps its [`Intake`], with which it answers ticks.
 
 use tagline_log::shard::Clock;
-use tagline_log::{Answer, Command, Intake, Operation};
+use tagline_log::{Answer, Intake, Operation};
 use tagline_store::DiskSpace;
 
 /// Notes an operation that has come while the group's disks have this much room.
@@ -14,7 +14,9 @@ pub(crate) fn note_call(
     let now_ms = Some(clock.uptime_ms());
     if space >= DiskSpace::Low || clock.skew().is_some() {
         intake.closed_ms = now_ms;
-    } else if let Operation::Command(Command::Publish(items)) = operation {
+    } else if let Operation::Command(command) = operation
+        && let Some(items) = command.items()
+    {
         for item in items.iter().filter(|item| item.is_input) {
             if clock.check_producer(item.time_ms).is_ok() {
                 intake.took_input_ms = now_ms;

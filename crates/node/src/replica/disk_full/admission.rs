@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb;
 use tagline_log::backup::BackupStep;
+use tagline_log::transaction::SlotStep;
 use tagline_log::{Command, NodeId, Operation, ShardId, WriterId};
 use tagline_store::DiskSpace;
 
@@ -84,7 +85,8 @@ struct Stall {
 pub(crate) fn takes_room<B>(command: &Command<B>, shard: ShardId) -> bool {
     match command {
         Command::Append(append) => (shard, append.writer) != (ShardId::CONTROL, WriterId::CONTROL),
-        other => matches!(other, Command::Publish(_)),
+        Command::Slot(step) => matches!(step.1, SlotStep::Publish(_)),
+        other => other.items().is_some(),
     }
 }
 

@@ -30,6 +30,10 @@ pub(crate) fn answer(
         },
         Query::Leader => Answer::Leader(Leader { node: cx.me, term }),
         Query::OnEveryReplica => unreachable!("the leadership answers it"),
+        Query::Name(name) => Answer::Name(state.transactions.name(&name).cloned().map(Box::new)),
+        Query::Overdue(()) => {
+            Answer::Overdue(state.transactions.overdue(shard, state.clock.uptime_ms()))
+        }
         Query::Time => Answer::Time(state.clock.logged_ms()),
         Query::Uptime => Answer::Uptime(state.clock.uptime_ms()),
         Query::Clocks => Answer::Clocks(ShardClocks {

@@ -28,7 +28,7 @@ impl<T> CutPause<T> {
     pub fn must_hold(&mut self, operation: &Operation, now: Duration) -> bool {
         let Operation::Command(command) = operation else { return false };
         match *command {
-            Command::Publish(_) => return !self.cuts.is_empty(),
+            Command::Publish(_) | Command::Stage(_) => return !self.cuts.is_empty(),
             Command::Advance(stamp) => self.cuts.retain(|_, (_, cut)| *cut > stamp),
             Command::Backup((id, BackupStep::Prepare { timeout_ms })) => {
                 let pause = Duration::from_millis(timeout_ms.into()).min(LONGEST_PAUSE);

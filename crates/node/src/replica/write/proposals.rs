@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tagline_log::backup::BackupStep;
 use tagline_log::shard::{Proposal, ShardState};
+use tagline_log::transaction::{MAX_NAME_BYTES, SlotStep};
 use tagline_log::{
     Answer, Command, FORMAT, Failure, Intake, NodeId, Operation, PublishItem, Query, Refusal,
     ShardId, Stamp,
@@ -129,6 +130,7 @@ impl Proposer {
         space: DiskSpace,
         cx: &Context,
     ) -> Option<LeftOut> {
+        let space = space.max(space_after_commits(operation, state, cx));
         tick_answers::note_call(&mut self.intake, operation, space, &state.clock);
         self.group_space = space;
         if space == DiskSpace::Plenty {
@@ -335,11 +337,24 @@ fn is_premature(operation: &Operation, state: &ShardState) -> bool {
     in_use < FORMAT && tagline_log::format::needed_for(operation) > in_use
 }
 
+/// A staged batch is stored again when it is published, so producers may not have the room for that copy.
+fn space_after_commits(operation: &Operation, state: &ShardState, cx: &Context) -> DiskSpace {
+    let staged_bytes = state.transactions.staged_bytes();
+    match operation {
+        Operation::Command(command) if staged_bytes > 0 && command.items().is_some() => {
+            cx.store.space_after(staged_bytes).min(DiskSpace::Low)
+        }
+        _ => DiskSpace::Plenty,
+    }
+}
+
 /// Producers are refused first and markers next, so that there is room for what leads to trimming.
 fn fits(operation: &Operation, shard: ShardId, space: DiskSpace) -> bool {
     match operation {
         Operation::Command(command) if takes_room(command, shard) => match command {
             Command::Append(append) if append.reserved => space < DiskSpace::Critical,
+            // Producers have left room for it, and it frees as much as it takes.
+            Command::Slot(_) => space < DiskSpace::Critical,
             _ => space < DiskSpace::Low,
         },
         _ => true,
@@ -352,11 +367,17 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
     64 + match operation {
         Operation::Command(command) => match command {
             Command::Append(_) => run_bytes,
-            Command::Publish(items) => {
+            Command::Publish(_) | Command::Stage(_) => {
+                let items = command.items().unwrap_or_default();
                 let opening =
                     |it: &PublishItem| it.opening.as_ref().map_or(0, |it| 5 * it.checksums.len());
                 items.iter().map(|it| 32 + 24 * it.parts.len() + it.data.len() + opening(it)).sum()
             }
+            Command::Home(step) => step.0.len(),
+            Command::Slot(step) => match &step.1 {
+                SlotStep::Publish(piece) => piece.batches.iter().map(|it| 32 + it.1.len()).sum(),
+                other => MAX_NAME_BYTES + 10 * other.width(),
+            },
             Command::Admit { tags, .. } | Command::Join { tags, .. } => 10 * tags.len(),
             Command::Backup((_, BackupStep::Renew { copied, .. })) => 20 * copied.len(),
             Command::Backup(_) => 0,
@@ -382,7 +403,7 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
         // Its answer can be megabytes, and a proposal's answers are all in memory at once.
-        Operation::Query(Query::List) => tuning.proposal_bytes / 4,
+        Operation::Query(Query::List | Query::Overdue(())) => tuning.proposal_bytes / 4,
         Operation::Query(_) => 0,
     }
 }

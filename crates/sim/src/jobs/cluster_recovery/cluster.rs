@@ -8,11 +8,11 @@ use tagline_log::{NodeId, Role, ShardId, Topology};
 use tagline_metadata::{Catalog, Edit, Node, Rejection};
 
 use super::agent::Agent;
+use crate::AsyncClient;
 use crate::final_check::PATIENCE;
 use crate::jobs::recovery::Waiter;
 use crate::retention::agent::Agent as Trimmers;
-use crate::retention::compaction::async_client::AsyncClient;
-use crate::retention::compaction::{View, clean, launch};
+use crate::retention::compaction::{View, clean};
 use crate::{Breach, ClientId, Operator, Program, Promise, Stop, World, ms};
 
 /// How often a node and its agent hear of each other.
@@ -59,7 +59,7 @@ impl Cluster {
         let agent = world.embed(node, |_, seed| Agent::new(topology, seed, node, saved));
         let trimmers = world.launch(Trimmers::new);
         world.client(trimmers).deaf_until = Duration::MAX;
-        let cleaners = launch(world, |link, seed| clean(link, seed, view.clone()));
+        let cleaners = world.spawn(|link, seed| clean(link, seed, view.clone()));
         let companions = Companions { agent, trimmers, cleaners, view, topology_version: 0 };
         self.running.insert(node, companions);
     }

@@ -18,8 +18,7 @@ use tagline_stream::{Definition, Job, JobSpec, Sink, Source};
 
 use super::cluster::Cluster;
 use crate::check::{Verdict, require};
-use crate::retention::compaction::async_client::{AsyncClient, Link};
-use crate::retention::compaction::launch;
+use crate::{AsyncClient, Link};
 use crate::{Breach, ClientId, World, ms};
 
 pub(in crate::jobs) const MIRROR: Definition = Definition::new("mirror", define);
@@ -70,7 +69,7 @@ impl Prices {
         for &tag in &self.tags {
             if world.rng.random_bool(chance) {
                 let written = self.written.clone();
-                self.producers.push(launch(world, |link, seed| produce(link, tag, seed, written)));
+                self.producers.push(world.spawn(|link, seed| produce(link, tag, seed, written)));
             }
         }
     }
@@ -124,7 +123,7 @@ impl Mirror {
     pub fn consume(&self, world: &mut World) {
         let spec = ReadSpec { order: Order::Ahead, ..ReadSpec::new(self.output.clone()) };
         let copied = self.copied.clone();
-        launch(world, |link, _| async move {
+        world.spawn(|link, _| async move {
             let (read, mut unpacker) = (link.open(spec).await, Unpacker::new());
             loop {
                 for slice in read.next().await.expect("nobody trims the output").slices {

@@ -14,8 +14,8 @@ use tagline_log::{
     ShardId, Slice, Stamp, Tag,
 };
 
-use super::async_client::Link;
 use super::check::{Evidence, Reading, Row};
+use crate::clients::async_client::Link;
 use crate::ms;
 
 pub(super) const KEYS: u8 = 20;

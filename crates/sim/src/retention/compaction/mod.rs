@@ -4,7 +4,6 @@
 //! An administrator changes the stream's settings and moves its partitions. Besides the usual faults,
 //! cleaners are killed in the middle of a pass, and go on with old catalogs and shards that they have lost.
 
-pub(crate) mod async_client;
 mod check;
 mod clients;
 
@@ -25,8 +24,7 @@ use super::controller::Administered;
 use super::tell_agents;
 use crate::final_check::expect;
 use crate::nemesis::Nemesis;
-use crate::{Breach, ClientId, Promise, World, ms};
-use async_client::{AsyncClient, Link};
+use crate::{Breach, ClientId, Link, Promise, World, ms};
 use clients::{KEYS, Notes, VALUE_BYTES};
 
 const STREAM: &str = "prices";
@@ -61,16 +59,16 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
 
     let end = world.now() + ms(world.rng.random_range(4000..8000));
     let mut clients = Vec::from_iter(tags.iter().map(|&tag| {
-        launch(world, |link, seed| clients::produce(link, tag, seed, end, notes.clone()))
+        world.spawn(|link, seed| clients::produce(link, tag, seed, end, notes.clone()))
     }));
     for holds_on in [Vec::new(), shards.clone()] {
-        clients.push(launch(world, |link, seed| {
+        clients.push(world.spawn(|link, seed| {
             keep_reading(link, seed, tags.clone(), holds_on, end, notes.clone())
         }));
     }
     let mut cleaners = Vec::from_iter(agents.iter().map(|_| {
         let view = View::default();
-        (launch(world, |link, seed| clean(link, seed, view.clone())), view, Duration::ZERO)
+        (world.spawn(|link, seed| clean(link, seed, view.clone())), view, Duration::ZERO)
     }));
     let inform = |world: &mut World, cleaners: &[(_, View, Duration)]| {
         tell_agents(&agents, world);
@@ -102,7 +100,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
         if world.rng.random_bool(0.02) {
             world.mark(*cleaner, "fault: cleaner killed", "");
             world.kill(*cleaner);
-            *cleaner = launch(world, |link, seed| clean(link, seed, view.clone()));
+            *cleaner = world.spawn(|link, seed| clean(link, seed, view.clone()));
         } else if world.rng.random_bool(0.01) {
             world.mark(*cleaner, "fault: cleaner hears no news", "");
             *deaf_until = world.now() + world.up_to(ms(2500));
@@ -118,7 +116,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
 
     let limits = vec![Limit::CleanupPolicy(CleanupPolicy::Compact), Limit::DirtyPpm(None)];
     edit(world, controller, Edit::LimitStream(STREAM.into(), limits))?;
-    let auditor = launch(world, |link, _| audit(link, tags, shards, notes.clone()));
+    let auditor = world.spawn(|link, _| audit(link, tags, shards, notes.clone()));
     let mut next_news = world.now();
     expect(world, "the stream to shrink to three times its values", |world| {
         if world.now() >= next_news {
@@ -144,13 +142,6 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     Ok(Vec::from_iter(
         evidence.judge().err().map(|story| Breach { promise: Promise::Compaction, story }),
     ))
-}
-
-pub(crate) fn launch<F: Future<Output = ()> + 'static>(
-    world: &mut World,
-    task: impl FnOnce(Link, u64) -> F,
-) -> ClientId<AsyncClient> {
-    world.launch(|topology, seed| AsyncClient::new(topology, seed, |link| task(link, seed)))
 }
 
 fn edit(

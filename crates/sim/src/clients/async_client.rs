@@ -9,16 +9,17 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::stream::{iter, try_unfold};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use tagline_compaction::{Error, Log};
 use tagline_log::{
     Answer, Batch, CallId, Event, Failure, Operation, ReadError, ReadKey, ReadSpec, Session,
     ShardId, Slice, Stamp, Tag, Topology,
 };
 
-use crate::Program;
+use crate::{ClientId, Program, World};
 
-pub(crate) struct AsyncClient {
+/// A process that runs one task. See [`World::spawn`].
+pub struct AsyncClient {
     session: Session,
     link: Link,
     task: Option<Pin<Box<dyn Future<Output = ()>>>>,
@@ -26,7 +27,7 @@ pub(crate) struct AsyncClient {
 
 /// The task's way to its session.
 #[derive(Clone, Default)]
-pub(crate) struct Link(Rc<RefCell<Shared>>);
+pub struct Link(Rc<RefCell<Shared>>);
 
 /// It is repeated until it says that it is done.
 type Errand = Box<dyn FnMut(&mut Session) -> bool>;
@@ -35,27 +36,36 @@ type Errand = Box<dyn FnMut(&mut Session) -> bool>;
 struct Shared {
     now: Duration,
     errands: Vec<Errand>,
+    /// They all look again in the next turn.
+    waiting: Vec<Waker>,
     answers: BTreeMap<CallId, Result<Answer, Failure>>,
 }
 
 /// An open read, which is closed when it is dropped.
 pub(crate) struct Read(Link, ReadKey);
 
-async fn until<T>(mut look: impl FnMut() -> Option<T>) -> T {
-    poll_fn(|_| look().map_or(Poll::Pending, Poll::Ready)).await
-}
-
 impl Link {
+    async fn until<T>(&self, mut look: impl FnMut() -> Option<T>) -> T {
+        let poll = |context: &mut Context| {
+            let found = look();
+            self.0.borrow_mut().waiting.extend(found.is_none().then(|| context.waker().clone()));
+            found.map_or(Poll::Pending, Poll::Ready)
+        };
+        poll_fn(poll).await
+    }
+
+    /// The world's time.
     pub fn now(&self) -> Duration {
         self.0.borrow().now
     }
 
+    /// Lets at least this much of it pass.
     pub async fn sleep(&self, time: Duration) {
         let end = self.now() + time;
-        until(|| (self.now() >= end).then_some(())).await;
+        self.until(|| (self.now() >= end).then_some(())).await;
     }
 
-    pub async fn open(&self, spec: ReadSpec) -> Read {
+    pub(crate) async fn open(&self, spec: ReadSpec) -> Read {
         Read(self.clone(), self.with(move |session| Some(session.read(spec.clone()))).await)
     }
 
@@ -68,7 +78,7 @@ impl Link {
         let errand =
             move |session: &mut Session| errand(session).map(|it| slot.replace(Some(it))).is_some();
         self.0.borrow_mut().errands.push(Box::new(errand));
-        until(|| outcome.take()).await
+        self.until(|| outcome.take()).await
     }
 }
 
@@ -92,7 +102,7 @@ impl Drop for Read {
 impl Log for Link {
     async fn call(&self, shard: ShardId, operation: Operation) -> Result<Answer, Failure> {
         let call = self.with(move |session| Some(session.call(shard, operation.clone()))).await;
-        until(|| self.0.borrow_mut().answers.remove(&call)).await
+        self.until(|| self.0.borrow_mut().answers.remove(&call)).await
     }
 
     fn read(
@@ -116,7 +126,7 @@ impl Log for Link {
 }
 
 impl AsyncClient {
-    pub fn new<F: Future<Output = ()> + 'static>(
+    pub(crate) fn new<F: Future<Output = ()> + 'static>(
         topology: Topology,
         seed: u64,
         task: impl FnOnce(Link) -> F,
@@ -129,6 +139,7 @@ impl AsyncClient {
         }
     }
 
+    /// Whether its task has ended.
     pub fn is_done(&self) -> bool {
         self.task.is_none()
     }
@@ -146,9 +157,31 @@ impl Program for AsyncClient {
                 self.link.0.borrow_mut().answers.insert(call, result);
             }
         }
+        let waiting = std::mem::take(&mut self.link.0.borrow_mut().waiting);
+        waiting.into_iter().for_each(Waker::wake);
         self.task
             .take_if(|it| it.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready());
         let errands = &mut self.link.0.borrow_mut().errands;
         errands.extract_if(.., |errand| errand(&mut self.session)).count() > 0
+    }
+}
+
+impl World {
+    /// Starts a process that runs `task`, which is given its way to the log and a seed.
+    pub fn spawn<F: Future<Output = ()> + 'static>(
+        &mut self,
+        task: impl FnOnce(Link, u64) -> F,
+    ) -> ClientId<AsyncClient> {
+        self.launch(|topology, seed| AsyncClient::new(topology, seed, |link| task(link, seed)))
+    }
+
+    /// The same for a task that has a result. That is put in the cell once it has ended.
+    pub fn spawn_for<T: 'static, F: Future<Output = T> + 'static>(
+        &mut self,
+        task: impl FnOnce(Link) -> F,
+    ) -> (ClientId<AsyncClient>, Rc<RefCell<Option<T>>>) {
+        let result = Rc::new(RefCell::new(None));
+        let cell = result.clone();
+        (self.spawn(|link, _| task(link).map(move |it| drop(cell.replace(Some(it))))), result)
     }
 }

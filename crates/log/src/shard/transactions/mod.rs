@@ -1,0 +1,99 @@
+//! A shard's part in [transactions](crate::transaction): the names whose home it is, and its slots.
+
+mod apply;
+mod names;
+mod slot;
+mod slots;
+
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+use super::Tags;
+use crate::transaction::{NameState, Overdue};
+use crate::{ShardId, Spaces, Tag};
+use names::Names;
+use slots::Slots;
+
+pub(super) use slots::MovedSlot;
+
+/// A shard has room for so many owners that are all at their limits.
+const OWNERS_PER_SHARD: usize = 4;
+/// Whoever decides a transaction also settles it. It is overdue once they have been silent for this long.
+const SETTLER_PATIENCE_MS: u64 = 1000;
+/// The most that one answer lists.
+const MAX_OVERDUE: usize = 1000;
+
+/// It is the default until the shard's first transaction, and so is in no checkpoint of an earlier format.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Transactions {
+    names: Names,
+    slots: Slots,
+}
+
+impl Transactions {
+    /// See [`Query::Name`](crate::Query::Name).
+    pub fn name(&self, name: &str) -> Option<&NameState> {
+        self.names.get(name)
+    }
+
+    /// See [`Query::Overdue`](crate::Query::Overdue). If there are too many, each answer begins at another
+    /// place, so that those which wait for a shard that is down cannot hide the rest.
+    pub fn overdue(&self, shard: ShardId, uptime_ms: u64) -> Vec<Overdue> {
+        let mut all = Vec::from_iter(
+            self.names.overdue(shard, uptime_ms).chain(self.slots.overdue(uptime_ms)),
+        );
+        if all.len() > MAX_OVERDUE {
+            let start = (uptime_ms % all.len() as u64) as usize;
+            all.rotate_left(start);
+            all.truncate(MAX_OVERDUE);
+        }
+        all
+    }
+
+    /// How many unfinished transactions and slots it has. While there are none, none can become overdue.
+    pub fn unsettled(&self) -> usize {
+        self.names.unfinished() + self.slots.len()
+    }
+
+    /// How much would be stored if all its slots were published.
+    pub fn staged_bytes(&self) -> u64 {
+        self.slots.bytes()
+    }
+
+    pub(super) fn may_publish_to(&self, spaces: &Spaces, tags: &Tags) -> bool {
+        self.slots.may_publish_to(spaces, tags)
+    }
+
+    /// What must go with `tags`, which are in order.
+    pub(super) fn pack(&self, tags: &[Tag]) -> Vec<MovedSlot> {
+        self.slots.pack(tags)
+    }
+
+    pub(super) fn unpack(
+        &mut self,
+        moved: Vec<MovedSlot>,
+        is_arriving: impl Fn(Tag) -> bool,
+        shard: ShardId,
+        uptime_ms: u64,
+    ) {
+        self.slots.unpack(moved, is_arriving, shard, uptime_ms);
+    }
+
+    /// Other shards are about to be recovered, and may lose batches that they have acknowledged.
+    pub(super) fn doubt(&mut self, lossy: &[ShardId], tags: &Tags, uptime_ms: u64) {
+        self.names.doubt(lossy, uptime_ms);
+        self.slots.doubt(|tag| tags.moved(tag).is_some_and(|it| lossy.contains(&it.to)));
+    }
+
+    /// This shard is being restored or recovered. What is committed goes on, and the rest is aborted.
+    pub(super) fn interrupt(&mut self, uptime_ms: u64) {
+        self.names.void_all(uptime_ms);
+        self.slots.doubt(|_| true);
+    }
+
+    pub(super) fn is_sound(&self, shard: ShardId) -> bool {
+        self.names.is_sound() && self.slots.is_sound(shard)
+    }
+}

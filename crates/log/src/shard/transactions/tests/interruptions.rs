@@ -1,0 +1,144 @@
+//! Backups, restores and recoveries.
+
+use super::moves::{THERE, seal};
+use super::*;
+use crate::backup::{BackupId, BackupStep, ShardSnapshot};
+use crate::recovery::LostMoves;
+use crate::shard::tests::lost_moves::lossy_recovery;
+use crate::{Placement, SliceRange};
+
+/// It is the home of the first transaction, which has staged a batch there.
+fn shard_in_a_transaction() -> Shard {
+    let mut shard = Shard::with_slot(&[A]);
+    shard.register(1, None).unwrap();
+    shard.open(FIRST).unwrap();
+    shard.stage(A, 0, "a").unwrap();
+    shard
+}
+
+fn restore(shard: &mut Shard) {
+    let mut snapshot = ShardSnapshot::decode(&format::encode(&shard.state), HERE).unwrap();
+    snapshot.restart(&Placement::new(vec![NodeId(1)]), Stamp::ZERO, shard.wall_ms);
+    shard.state = snapshot.0;
+}
+
+fn recover(shard: &mut Shard) {
+    let (departures, lossy_shards, guests) = Default::default();
+    shard.state.recover(lossy_recovery(HERE), LostMoves { departures, lossy_shards, guests }, &[]);
+}
+
+#[test]
+fn staging_spoils_a_cut_and_every_other_step_waits_for_it() {
+    let (mut shard, id) = (shard_in_a_transaction(), BackupId(1));
+    shard.run(Command::Backup((id, BackupStep::Prepare { timeout_ms: 5000 }))).unwrap();
+    let decision = HomeStep::Decide { owner: OWNER, id: FIRST, commits: true };
+    assert_eq!(shard.home(decision), Err(Refusal::Busy));
+    assert_eq!(
+        [shard.open_slot(FIRST, &[B]), shard.commit(FIRST, &[])],
+        [Err(Refusal::Busy), Err(Refusal::Busy)]
+    );
+    assert_eq!(shard.stage(A, 1, "b"), Ok(1));
+    assert!(shard.state.backups.get(id).is_none());
+}
+
+#[test]
+fn a_backup_keeps_the_staged_batches_of_its_cut_until_it_has_them() {
+    let (mut shard, id) = (shard_in_a_transaction(), BackupId(1));
+    let mut back_up = |step| shard.run(Command::Backup((id, step)));
+    let Ok(Answer::Reached(prepared)) = back_up(BackupStep::Prepare { timeout_ms: 5000 }) else {
+        panic!()
+    };
+    let cut = prepared.plus(1 << 30);
+    back_up(BackupStep::SetCut { prepared, cut }).unwrap();
+    shard.run(Command::Advance(cut)).unwrap();
+    shard
+        .run(Command::Backup((id, BackupStep::Renew { lease_ms: 5000, copied: Vec::new() })))
+        .unwrap();
+
+    shard.publish(FIRST);
+    shard.open_slot(SECOND, &[A]).unwrap();
+    shard.stage(A, 1, "b").unwrap();
+    assert_eq!(shard.staged_slices(), 2);
+    shard.run(Command::Backup((id, BackupStep::End))).unwrap();
+    assert_eq!(shard.staged_slices(), 1);
+    shard.publish(SECOND);
+    assert_eq!(shard.text(A), "ab");
+}
+
+#[test]
+fn a_restore_or_a_recovery_aborts_what_is_open_and_no_earlier_holder_gets_back_in() {
+    for interrupt in [restore, recover] {
+        let mut shard = shard_in_a_transaction();
+        interrupt(&mut shard);
+        assert_eq!(
+            (shard.stage(A, 1, "b"), shard.overdue()),
+            (Err(NOT_OPEN), vec![OverdueReason::DoubtedSlot])
+        );
+        assert_eq!(shard.decide(FIRST, true), Some(Phase::Aborting));
+        shard.home(HomeStep::Finish(FIRST)).unwrap();
+        assert_eq!(shard.open(SECOND), Err(Refusal::Replaced));
+        assert_eq!(
+            [shard.register(1, None), shard.register(2, Some(FIRST.producer))],
+            [Err(Refusal::Replaced); 2]
+        );
+        // The lost history may have given out epoch 1 of the old source.
+        assert_eq!(shard.register(3, None), Ok(Producer { source: 3, epoch: 1 }));
+    }
+}
+
+#[test]
+fn but_what_was_committed_is_published() {
+    for interrupt in [restore, recover] {
+        let mut shard = shard_in_a_transaction();
+        shard.decide(FIRST, true);
+        interrupt(&mut shard);
+        assert_eq!(shard.last().phase, Phase::Committing);
+        shard.publish(FIRST);
+        assert_eq!(shard.text(A), "a");
+    }
+}
+
+#[test]
+fn a_restart_of_every_replica_aborts_nothing() {
+    let mut shard = shard_in_a_transaction();
+    shard.state.begin_term();
+    shard.state.start_cold();
+    assert_eq!(
+        (shard.stage(A, 1, "b"), shard.decide(FIRST, true)),
+        (Ok(1), Some(Phase::Committing))
+    );
+}
+
+#[test]
+fn a_home_that_is_warned_of_a_recovery_aborts_what_has_written_there_or_reports_it() {
+    let after_warning = |lossy, is_decided| {
+        let mut home = shard_in_a_transaction();
+        if is_decided {
+            home.decide(FIRST, true);
+        }
+        home.run(Command::DoubtSeals(vec![lossy])).unwrap();
+        (home.last().phase, home.last().may_be_torn)
+    };
+    assert_eq!(after_warning(THERE, false), (Phase::Open, false));
+    assert_eq!(after_warning(HERE, false), (Phase::Aborting, false));
+    assert_eq!(after_warning(HERE, true), (Phase::Committing, true));
+}
+
+#[test]
+fn so_does_a_slot_whose_tag_has_moved_there() {
+    let mut old = Shard::with_slot(&[A]);
+    seal(&mut old, &mut Shard::new(THERE), A);
+    old.run(Command::DoubtSeals(vec![THERE])).unwrap();
+    assert_eq!(old.overdue(), [OverdueReason::DoubtedSlot]);
+}
+
+#[test]
+fn a_slot_whose_batches_were_given_up_still_ends() {
+    let mut shard = shard_in_a_transaction();
+    let extent @ Extent { staging, after, through } =
+        shard.commit(FIRST, &[]).unwrap().next.unwrap();
+    shard.run(Command::AcceptLoss(vec![SliceRange { tag: staging, after, through }])).unwrap();
+    let nothing = SlotStep::Publish(Piece { extent, batches: Vec::new() });
+    assert_eq!(shard.slot(FIRST, nothing), Ok(SlotState::default()));
+    assert_eq!(shard.state.transactions.staged_bytes(), 0);
+}

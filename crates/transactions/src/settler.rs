@@ -1,0 +1,142 @@
+//! Publishing or dropping the slots of a transaction that has been decided.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use tagline_compaction::{Error, survey};
+use tagline_log::transaction::{
+    Extent, Phase, Piece, SlotState, SlotStep, Transaction, TransactionId,
+};
+use tagline_log::{Answer, Command, Failure, ReadError, ShardId, Stamp, Tag};
+
+use crate::Log;
+
+/// The usual size of a piece. A slot has one in flight at a time, so other writers wait behind no more.
+pub const PIECE_BYTES: usize = 2 << 20;
+
+/// The way to the log, for whoever works on transactions.
+pub struct Settler<'a, L> {
+    pub(crate) log: &'a L,
+    piece_bytes: usize,
+}
+
+impl<L> Clone for Settler<'_, L> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<L> Copy for Settler<'_, L> {}
+
+pub(crate) fn by_shard(
+    tags: impl IntoIterator<Item = (Tag, ShardId)>,
+) -> BTreeMap<ShardId, Vec<Tag>> {
+    let mut lists = BTreeMap::<_, Vec<_>>::new();
+    tags.into_iter().for_each(|(tag, shard)| lists.entry(shard).or_default().push(tag));
+    lists
+}
+
+impl<'a, L: Log> Settler<'a, L> {
+    /// It publishes in pieces of at most `piece_bytes`, or of one batch if that is larger.
+    pub fn new(log: &'a L, piece_bytes: usize) -> Self {
+        Self { log, piece_bytes }
+    }
+
+    /// The decision stands whatever happens here, so no failure is given as a refusal. A shard that is down
+    /// does not keep the others from publishing.
+    pub(crate) async fn close_slots(self, transaction: &Transaction) -> Result<(), Failure> {
+        let commits = match transaction.phase {
+            Phase::Committing => true,
+            Phase::Aborting => false,
+            Phase::Open | Phase::Committed | Phase::Aborted => return Ok(()),
+        };
+        let closings =
+            transaction.shards.iter().map(|&shard| self.close(shard, transaction.id, commits));
+        let outcome: Result<(), _> = join_all(closings).await.into_iter().collect();
+        outcome.map_err(|failure| {
+            tracing::debug!(%failure, "a decided transaction is not settled yet");
+            Failure::Unknown
+        })
+    }
+
+    /// Ends a slot, and follows the tags that have left it. One that has been committed is published even
+    /// if it is to be dropped: its home can only have lost the decision in a recovery.
+    pub(crate) async fn close(
+        self,
+        shard: ShardId,
+        id: TransactionId,
+        commits: bool,
+    ) -> Result<(), Failure> {
+        // Each visit is to a shard, for the tags that have come there. The first is for all.
+        let (mut visits, mut releases) = (vec![(shard, Vec::new(), commits)], Vec::new());
+        while let Some((shard, followed, commits)) = visits.pop() {
+            let arriving = followed.clone();
+            let step =
+                if commits { SlotStep::Commit { arriving } } else { SlotStep::Abort { arriving } };
+            let mut state = self.step(shard, id, step).await?;
+            if state.is_committed && !commits {
+                tracing::warn!(%shard, ?id, "a recovery has lost a commit, so only part of that transaction is published");
+            }
+            while let Some(extent) = state.next {
+                state =
+                    self.step(shard, id, SlotStep::Publish(self.read_piece(extent).await?)).await?;
+            }
+            // Two tags may have changed places. The other one is followed from where it was staged first.
+            if state.is_committed && !followed.is_empty() {
+                state.departed.retain(|(tag, _)| followed.binary_search(tag).is_ok());
+            }
+            if state.is_committed && !state.departed.is_empty() {
+                releases.push((shard, state.departed.iter().map(|it| it.0).collect()));
+            }
+            let next = by_shard(state.departed).into_iter();
+            visits.extend(next.map(|(to, tags)| (to, tags, state.is_committed)));
+        }
+        // A later home goes first, so that it can still be found if this is cut short.
+        for (shard, tags) in releases.into_iter().rev() {
+            self.step(shard, id, SlotStep::Release(tags)).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn step(
+        self,
+        shard: ShardId,
+        id: TransactionId,
+        step: SlotStep,
+    ) -> Result<SlotState, Failure> {
+        match self.log.call(shard, Command::Slot((id, step).into()).into()).await? {
+            Answer::Slot(state) => Ok(*state),
+            _ => Err(Failure::Unknown),
+        }
+    }
+
+    /// The start of an extent. A staging tag is trimmed only behind all cursors, so whatever is found
+    /// trimmed has been published by somebody else, or is lost for good.
+    async fn read_piece(self, extent: Extent) -> Result<Piece, Failure> {
+        let mut after = extent.after;
+        while after < extent.through {
+            match self.read_above(after, extent).await {
+                Err(Error::Read(ReadError::Trimmed(_))) => {
+                    after = survey(self.log, extent.staging).await?.trimmed
+                }
+                read => return read.or(Err(Failure::Unknown)),
+            }
+        }
+        Ok(Piece { extent, batches: Vec::new() })
+    }
+
+    async fn read_above(self, after: Stamp, mut extent: Extent) -> Result<Piece, Error> {
+        let (mut slices, mut batches, mut bytes) =
+            (self.log.read(extent.staging, after, extent.through), Vec::new(), 0);
+        while let Some(slice) = slices.try_next().await? {
+            bytes += slice.weight();
+            if bytes > self.piece_bytes && !batches.is_empty() {
+                extent.through = slice.mark.stamp.previous();
+                break;
+            }
+            batches.push((slice.mark.stamp, slice.data));
+        }
+        Ok(Piece { extent, batches })
+    }
+}
