@@ -44,6 +44,23 @@ An id has 31 bits, and a restore cannot know how many the lost history gave out.
 
 Ids also never trail the clock by more than a million. That keeps them far from the small ids of other registries, so imports do not collide, and a record from elsewhere is rejected instead of misread.
 
+## How a task gets a schema
+
+A task must not reject a record because the registry is slow or down, since a rejected click is lost revenue.
+
+| Option | Verdict |
+| --- | --- |
+| The broker resolves each id before it stores a job's input | The first plan. Records that were stored before the job, or by the log's own protocol, would still need another way. Producers would stall for one bad record. |
+| Each worker follows the registry's tag, and a record counts only if its schema's stamp is lower | Stamps of two shards are not in wall-clock order, so a skewed clock would reject good records. |
+| The worker scans each slice for ids before the task gets it | It would decompress all input twice, JSON too. |
+| Record each missing id in the registry | Garbage would fill a tag that is never trimmed. |
+| **The source stops at the record, and the worker asks a node** | Chosen. JSON costs one test of a byte, and the task's marker records the outcome. |
+
+An absence is valid only for records that were in the log when it was confirmed, so a task forgets absences when its feed gets new slices. A stream of unknown ids thus costs one question for each batch of slices.
+A JSON object behind an unknown id asks nothing, as in earlier releases. It is validated once for each id, because Avro can begin with `{` and end with `}`.
+
+The type of bare Protobuf is a stream's setting, but a job copies it into its parameters. A task that read the setting itself would decide differently after a takeover, and would need the catalog for any malformed record.
+
 ## Comparing schemas
 
 `apache-avro` parses, but its `can_read` takes no names from references, and reports a union or an enum that only partly fits as a success of a second kind. Our own check is 170 lines.

@@ -4,7 +4,6 @@ import concurrent.futures
 import json
 import shutil
 import signal
-import subprocess
 import tempfile
 import unittest
 from pathlib import Path
@@ -15,8 +14,8 @@ from confluent_kafka.schema_registry import (
     SchemaRegistryClient,
     header_schema_id_serializer,
 )
-from launcher import Nodes
-from local_cluster import TAGLINE, Cluster, wait_for
+from local_cluster import Cluster, wait_for
+from processes import Processes
 from serializers import FORMATS, IMPRESSION, Api, avro_schema, client, read, writer
 
 EVENT = {"impression_id": "i1", "advertiser": "acme", "cpc": 250000, "ts": 1800000000000}
@@ -143,19 +142,11 @@ class Rights(unittest.TestCase):
         self.assertEqual((owner("PUT", "/mode/ads.old", mode="IMPORT"), owner.register("ads.old", '"int"', id=7)), ({"mode": "IMPORT"}, [40301]))
 
 
-class Processes(Nodes):
-    def program_to_start(self) -> str:
-        return TAGLINE
-
-
 class Faults(unittest.TestCase):
     def test_ids_outlast_races_kills_and_the_loss_of_a_majority(self) -> None:
-        nodes = Processes(Path(tempfile.mkdtemp(prefix="tagline-")), 3, 2)
-        self.addCleanup(shutil.rmtree, nodes.folder)
-        self.addCleanup(lambda: nodes.stop(*nodes.processes, how=signal.SIGKILL))
-        nodes.start(*nodes.nodes)
-        for command in ["init", "wait"]:
-            subprocess.run([TAGLINE, command, "--cluster", nodes.addresses], check=True, capture_output=True)
+        nodes = Processes(3, 2)
+        self.addCleanup(nodes.close)
+        nodes.boot()
 
         def register(number: int) -> Any:
             return client(nodes.address(1 + number % 3)).register_schema(f"topic-{number}", Schema(numbered(number), "AVRO"))

@@ -82,6 +82,14 @@ impl<'a> Record<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Headers<'a>(pub(crate) &'a [u8]);
 
+impl Headers<'_> {
+    /// Whether there are none.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl<'a> Iterator for Headers<'a> {
     type Item = Header<'a>;
 

@@ -111,9 +111,20 @@ impl BulkEvent for Impression {
 }
 
 impl Click {
-    pub fn decode(message: &Message<'_>, clocks: LogClocks) -> Decoding<Self> {
-        let [click_id, impression_id, ts, heartbeat] =
-            fields(message, ["click_id", "impression_id", "ts", "heartbeat"])?;
+    pub const FIELDS: [&'static str; 4] = ["click_id", "impression_id", "ts", "heartbeat"];
+
+    pub fn source(stream: &str) -> Source<Self> {
+        Source::with_clocks(stream, |message, clocks| {
+            Self::decode(fields(message, Self::FIELDS)?, message, clocks)
+        })
+    }
+
+    #[inline(always)]
+    pub fn decode(
+        [click_id, impression_id, ts, heartbeat]: [Field<'_>; 4],
+        message: &Message<'_>,
+        clocks: LogClocks,
+    ) -> Decoding<Self> {
         timed(message, ts, heartbeat, || {
             let (click_id, impression_id) = (click_id.id()?, impression_id.id()?);
             Ok(Self { click_id, impression_id, logged: clocks.wall })
@@ -122,9 +133,19 @@ impl Click {
 }
 
 impl Budget {
-    pub fn decode(message: &Message<'_>) -> Decoding<Self> {
-        let [advertiser, budget, ts, heartbeat] =
-            fields(message, ["advertiser", "budget", "ts", "heartbeat"])?;
+    pub const FIELDS: [&'static str; 4] = ["advertiser", "budget", "ts", "heartbeat"];
+
+    pub fn source(stream: &str) -> Source<Self> {
+        Source::with_clocks(stream, |message, clocks| {
+            Self::decode(fields(message, Self::FIELDS)?, message, clocks)
+        })
+    }
+
+    pub fn decode(
+        [advertiser, budget, ts, heartbeat]: [Field<'_>; 4],
+        message: &Message<'_>,
+        _: LogClocks,
+    ) -> Decoding<Self> {
         if heartbeat.is_true() {
             return Err("budgets takes no heartbeats".into());
         }

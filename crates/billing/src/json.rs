@@ -8,7 +8,7 @@ use std::fmt;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use tagline_stream::FlatValue::{Plain, Whole};
-use tagline_stream::{FlatObject, FlatValue, Message};
+use tagline_stream::{FlatObject, FlatValue, JsonField, Message};
 use tagline_stream::{NotWhole, whole_number};
 
 use crate::events::Id;
@@ -56,6 +56,21 @@ pub fn flat_fields<'a, const N: usize>(
         fields[at] = Field { name: names[at], value: values[at].map(Value::Flat) };
     }
     fields
+}
+
+/// The same for values that were read by a schema, or by their paths.
+#[inline(always)]
+pub fn read_fields<'a, const N: usize>(
+    names: [&'static str; N],
+    values: &[Option<JsonField<'a>>; N],
+) -> [Field<'a>; N] {
+    let value = |field| match field {
+        JsonField::Text(text) => Value::Flat(Plain(text)),
+        JsonField::Whole(number) => Value::Flat(Whole(number)),
+        JsonField::Json(text) => Value::Json(text),
+        JsonField::Object => Value::Json("{}"),
+    };
+    std::array::from_fn(|at| Field { name: names[at], value: values[at].map(value) })
 }
 
 #[cold]

@@ -9,6 +9,7 @@
 //! ```
 
 mod events;
+mod inputs;
 mod join;
 mod json;
 mod ledger;
@@ -67,6 +68,20 @@ pub fn billing_with<T: 'static>(
     define::<Version2, T>(job, derive)
 }
 
+/// Version 2 reads only JSON with the usual names.
+fn source<V: Version, T: 'static, const N: usize>(
+    job: &mut Job,
+    stream: &str,
+    usual: fn(&str) -> Source<T>,
+    names: [&'static str; N],
+    decode: inputs::Decode<T, N>,
+) -> Source<T> {
+    match V::REMEMBERS {
+        true => inputs::in_any_form(job, (stream, usual(stream)), names, decode),
+        false => usual(stream),
+    }
+}
+
 fn define<V: Version, T: 'static>(
     job: &mut Job,
     derive: impl Fn(&Billable) -> T + 'static,
@@ -93,13 +108,22 @@ fn define<V: Version, T: 'static>(
     DROPPED_STATES.into_iter().for_each(|name| job.drop_state(name));
 
     // Rules 6 and 7: event time, and bad input. No charge waits after a jump of the clocks.
-    let bids = job.read(Bid::source("bids").lateness(lateness).steady_until_believed());
+    let bids = source::<V, _, _>(job, "bids", Bid::source, Bid::FIELDS, Bid::decode);
+    let bids = job.read(bids.lateness(lateness).steady_until_believed());
     // Nobody waits for an impression, but its click will need it soon.
-    let impressions = Impression::source("impressions").priority(Priority::Normal);
+    let impressions = source::<V, _, _>(
+        job,
+        "impressions",
+        Impression::source,
+        Impression::FIELDS,
+        Impression::decode,
+    )
+    .priority(Priority::Normal);
     let impressions = job.read(impressions.lateness(lateness).steady_until_believed());
-    let clicks = Source::with_clocks("clicks", Click::decode);
+    let clicks = source::<V, _, _>(job, "clicks", Click::source, Click::FIELDS, Click::decode);
     let clicks = job.read(clicks.lateness(lateness).steady_until_believed());
-    let budgets = job.read(Source::new("budgets", Budget::decode));
+    let budgets = source::<V, _, _>(job, "budgets", Budget::source, Budget::FIELDS, Budget::decode);
+    let budgets = job.read(budgets);
     job.rejects().write(Sink::json("rejects"));
 
     // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.

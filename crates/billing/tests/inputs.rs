@@ -99,7 +99,7 @@ fn a_reject_names_its_cause() {
         (br#"{"schema":null,"payload":{},"x":0}"#.into(), "ts is missing"),
         (br#"{"schema":null,"payload":null}"#.into(), "the value is not a JSON object"),
         (b"\xff\xfe{\0}\0".into(), "the value is UTF-16"),
-        (b"\0\0\0\0\x01\x02i\xa0\xc2".into(), "Avro or Protobuf"),
+        (b"\0\0\0\0\x01\x02i\xa0\xc2".into(), "the schema 1 is not in the registry"),
     ];
     for (value, cause) in cases {
         let rejects = job_with(&[("impressions", &value)]).take::<Value>("rejects");

@@ -4,6 +4,7 @@ mod backlogs;
 mod clocks;
 mod contract;
 mod crashes;
+mod formats;
 mod hot_ids;
 mod inputs;
 mod large_state;

@@ -11,6 +11,7 @@ use tagline_batch::{Batch, BatchError, Unpacker};
 use tagline_compaction::CompactedReader;
 use tagline_dataflow::inspect::{self, Explanation};
 use tagline_log::{Client, Failure, ReadSpec, Seek, Slice, Tag, TagInfo};
+use tagline_metadata::{RecordText, SCHEMA_PATIENCE};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -79,7 +80,10 @@ pub async fn records(
     Query(Place { stream, partition, offset }): Query<Place>,
 ) -> Result<Json<Page>, Problem> {
     let tag = visitor.partition(&console, &stream, partition).await?;
-    patiently(read_page(console.host.admin.client(), tag, offset)).await
+    let stream = visitor.catalog.stream(&stream).expect("it has the partition");
+    let text = RecordText::new(console.host.admin.clone(), stream)
+        .on_behalf_of(visitor.caller().0.map(|it| it.name));
+    patiently(read_page(console.host.admin.client(), tag, offset, text)).await
 }
 
 pub async fn explain(
@@ -103,7 +107,12 @@ async fn patiently<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<
     timeout(PATIENCE, work).await.map_err(|_| Failure::Unknown)?.map(Json)
 }
 
-async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Page, Problem> {
+async fn read_page(
+    client: &Client,
+    tag: Tag,
+    offset: Option<u64>,
+    mut text: RecordText,
+) -> Result<Page, Problem> {
     let info = client.survey(&[tag]).await?.pop().ok_or(Failure::Unknown)?;
     let (oldest, end) = (client.first(&info).await?, info.end_offset());
     let start = info.start_offset(oldest);
@@ -113,13 +122,14 @@ async fn read_page(client: &Client, tag: Tag, offset: Option<u64>) -> Result<Pag
     let mut older_end = from;
     if info.live_survivors().is_some() {
         let first_from = |offset| {
-            let page = fill(client, &info, offset, Page::default());
+            let page = fill(client, &info, offset, Page::default(), None);
             page.map_ok(|page| page.records.first().map(|it| it.offset))
         };
         older_end = end_of_older(start, from.min(end), first_from).await?;
     }
     let older = page_before(older_end).max(start);
-    fill(client, &info, from, Page { start, end, older, records: Vec::new() }).await
+    fill(client, &info, from, Page { start, end, older, records: Vec::new() }, Some(&mut text))
+        .await
 }
 
 /// The offset after the last record below `from`, or else `start`. Compaction leaves offsets without records.
@@ -139,7 +149,13 @@ async fn end_of_older<F: Future<Output = Result<Option<u64>, Problem>>>(
     Ok(start)
 }
 
-async fn fill(client: &Client, info: &TagInfo, from: u64, mut page: Page) -> Result<Page, Problem> {
+async fn fill(
+    client: &Client,
+    info: &TagInfo,
+    from: u64,
+    mut page: Page,
+    mut text: Option<&mut RecordText>,
+) -> Result<Page, Problem> {
     let (tag, shard) = (info.tag, info.tag.anchor());
     let (tag_starts, through) = match info.live_survivors().filter(|it| from < it.offsets.end) {
         Some(_) => Default::default(),
@@ -158,10 +174,9 @@ async fn fill(client: &Client, info: &TagInfo, from: u64, mut page: Page) -> Res
     while !page.is_full()
         && let Some(slices) = reader.next().await.map_err(trimmed)?
     {
-        slices
-            .iter()
-            .try_for_each(|slice| page.add(slice, from, &mut unpacker))
-            .map_err(garbled)?;
+        for slice in &slices {
+            page.add(slice, from, &mut unpacker, &mut text).await.map_err(garbled)?;
+        }
     }
     Ok(page)
 }
@@ -171,7 +186,13 @@ impl Page {
         self.records.len() as u64 >= PAGE_RECORDS
     }
 
-    fn add(&mut self, slice: &Slice, from: u64, unpacker: &mut Unpacker) -> Result<(), BatchError> {
+    async fn add(
+        &mut self,
+        slice: &Slice,
+        from: u64,
+        unpacker: &mut Unpacker,
+        decoder: &mut Option<&mut RecordText>,
+    ) -> Result<(), BatchError> {
         if self.is_full() {
             return Ok(());
         }
@@ -179,7 +200,15 @@ impl Page {
             let (record, logged_ms) = (record?, slice.mark.logged_ms);
             let offset = slice.mark.offset + u64::from(record.index);
             if offset >= from && !self.is_full() {
-                let (key, value) = (record.key.map(text), record.value.map(text));
+                let mut shown = [record.key, record.value].map(|it| it.map(Into::into));
+                if let Some(it) = decoder {
+                    // Without the registry, or the right to it, the page shows what is stored.
+                    match timeout(SCHEMA_PATIENCE, it.of(&record)).await {
+                        Ok(Ok(decoded)) => shown = decoded,
+                        _ => *decoder = None,
+                    }
+                }
+                let [key, value] = shown.map(|it| it.as_deref().map(text));
                 self.records.push(Row { offset, logged_ms, key, value });
             }
         }

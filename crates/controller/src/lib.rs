@@ -31,7 +31,7 @@ mod task_placement;
 mod weights;
 mod workers_by_load;
 
-pub use agent::Agent;
+pub use agent::{Agent, Helpers};
 pub use bootstrap::{BootstrapError, InitialNode, default_shards, genesis};
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -27,6 +27,7 @@ pub use api::{
     Placement, Process, Reject, Shortage, Side, Sink, SortedLists, Source, State, Stream,
     TableSource, Timers, Unfinished, VersionedTable,
 };
+pub use api::{INPUT_PARAM, SCHEMA_PARAM};
 pub use error::PlanError;
 pub use evolution::Rollout;
 pub use graph::Params;
@@ -40,5 +41,6 @@ pub use operators::window::{Window, Windowed};
 pub use plan::{JobSpec, RescaleSpec};
 pub use replay::Replay;
 pub use tagline_batch::Field as JsonField;
+pub use tagline_schema::{SchemaId, SchemaTexts};
 pub use test_driver::{Rehearsal, Scheduler, Written};
 pub use watermark::millis;

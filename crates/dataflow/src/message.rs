@@ -39,6 +39,14 @@ pub struct LogClocks {
     pub steady: Time,
 }
 
+impl LogClocks {
+    /// The readings for a record that no jump of the clocks affects, as is any that is read from columns.
+    #[inline]
+    pub fn without_jump(logged: Time) -> Self {
+        Self { wall: logged, steady: logged }
+    }
+}
+
 /// What a [`Message`] turned out to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decoded<T> {

@@ -75,6 +75,9 @@ pub enum Request {
     /// the node that makes it, so it is used whatever the cluster's format is.
     #[serde(with = "VariantSince::<21>")]
     SightingsFor(String),
+    /// For any node. Gives [`Reply::Schema`].
+    #[serde(with = "VariantSince::<22>")]
+    Schema(crate::SchemaQuery),
 }
 
 /// A worker's word that a job is slow to give output.
@@ -122,6 +125,9 @@ pub enum Reply {
     Budgets(Vec<u64>),
     /// What the node has just found out.
     Survey(ClusterSurvey),
+    /// What the node's schema registry says.
+    #[serde(with = "VariantSince::<22>")]
+    Schema(crate::SchemaAnswer),
 }
 
 /// What Kafka clients must be told of the cluster's nodes.

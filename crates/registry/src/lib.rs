@@ -1,7 +1,7 @@
 //! A schema registry with Confluent's REST API, which every node serves.
 //!
 //! It is one tag on the control shard, whose entries are changes to its contents. Each node has a copy, and any
-//! node may append (`store`). `rules` decides what a request changes, and `api` speaks HTTP.
+//! node may append (`store`). `rules` decides what a request changes, `api` speaks HTTP, and `readers` serves jobs.
 //!
 //! An id stands for one schema for good, whatever is deleted or restored (`ids`).
 
@@ -11,16 +11,18 @@ mod compatibility;
 mod contents;
 mod error;
 mod ids;
+mod readers;
 mod rights;
 mod rules;
 mod store;
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use tagline_log::Client;
-use tagline_metadata::{Catalog, SavedFile};
-use tokio::sync::watch;
+use tagline_metadata::{Catalog, SavedFile, SchemaRequest};
+use tokio::sync::{mpsc, watch};
 
 pub use api::routes;
 pub use contents::Entry;
@@ -34,13 +36,23 @@ pub struct Registry {
 }
 
 impl Registry {
-    /// Starts from the copy in the node's folder, and keeps that up to date by tasks of the current runtime.
-    pub fn start(client: Client, catalog: watch::Receiver<Catalog>, dir: &Path) -> Self {
+    /// Starts from the copy in the node's folder. A thread of its own keeps that up to date, and answers `requests`.
+    pub fn start(
+        client: Client,
+        catalog: watch::Receiver<Catalog>,
+        dir: &Path,
+        requests: mpsc::Receiver<SchemaRequest>,
+    ) -> io::Result<Self> {
         let file = SavedFile::new(dir, "schemas", client.cluster().id);
-        let log = ControlShard::new(client, catalog);
+        let log = ControlShard::new(client, catalog.clone());
         let store = Arc::new(Store::new(log, file.load().unwrap_or_default()));
-        tokio::spawn(file.keep_up(store.subscribe(), |_| {}));
-        tokio::spawn(Arc::clone(&store).follow());
-        Self { store }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        runtime.spawn(file.keep_up(store.subscribe(), |_| {}));
+        runtime.spawn(Arc::clone(&store).follow());
+        let serving = readers::serve(Arc::clone(&store), catalog, requests);
+        std::thread::Builder::new()
+            .name("registry".into())
+            .spawn(move || runtime.block_on(serving))?;
+        Ok(Self { store })
     }
 }

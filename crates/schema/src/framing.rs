@@ -11,12 +11,23 @@ use tagline_batch::varint;
 use crate::{DecodeError, Format, MAX_DEPTH};
 
 /// A schema's name in its registry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum SchemaId {
     /// Its number.
     Id(u32),
     /// A digest of its text, which serializers use in headers.
     Guid([u8; 16]),
+}
+
+impl std::fmt::Display for SchemaId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Self::Id(id) => id.fmt(f),
+            Self::Guid(guid) => uuid::Uuid::from_bytes(guid).fmt(f),
+        }
+    }
 }
 
 /// One of a Protobuf file's messages, by its index in the file and in each message around it.

@@ -34,6 +34,7 @@ mod layout;
 mod parse;
 mod projection;
 mod protobuf;
+mod reader;
 mod render;
 #[cfg(test)]
 mod tests;
@@ -44,5 +45,6 @@ pub use framing::{Framed, MessagePath, SchemaId};
 pub use layout::Scratch;
 pub use parse::{Format, MAX_SCHEMA_BYTES, Parsed, SchemaError, Source};
 pub use projection::{Column, Projection};
+pub use reader::{BareType, Binary, RecordReader, SchemaTexts, Schemas, Unread};
 pub use render::Reading;
 pub use tagline_batch::Field;

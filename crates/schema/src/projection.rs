@@ -18,17 +18,30 @@ pub struct Column {
     pub path: Vec<String>,
     /// What it is read into.
     pub reading: Reading,
+    /// See [`Column::in_any_case`].
+    pub ignores_case: bool,
 }
 
 impl Column {
     /// The outermost field with this name, which may contain dots.
     pub fn named(name: &str) -> Self {
-        Self { name: name.into(), path: vec![name.into()], reading: Reading::Plain }
+        Self {
+            name: name.into(),
+            path: vec![name.into()],
+            reading: Reading::Plain,
+            ignores_case: false,
+        }
     }
 
     /// The field at a path with dots between its levels, such as `imp.0.price`.
     pub fn at(path: &str) -> Self {
         Self { path: path.split('.').map(Into::into).collect(), ..Self::named(path) }
+    }
+
+    /// The same, unless the schema has its outermost field only in another case.
+    #[must_use]
+    pub fn in_any_case(self) -> Self {
+        Self { ignores_case: true, ..self }
     }
 
     /// The same field, read this way.
@@ -60,8 +73,14 @@ struct Wanted {
 impl Projection {
     pub(crate) fn new(decoder: Decoder, ty: TypeId, columns: &[Column]) -> Self {
         let mut root = Wanted::default();
+        let fields = with_layout!(decoder, |layout| layout.fields(ty)).unwrap_or_default().1;
         for (index, column) in columns.iter().enumerate() {
-            let wanted = column.path.iter().fold(&mut root, |wanted, name| wanted.member(name));
+            let mut path = Vec::from_iter(column.path.iter().map(String::as_str));
+            if let Some(first) = path.first_mut().filter(|_| column.ignores_case) {
+                let alike = fields.iter().filter(|it| it.0.to_lowercase() == first.to_lowercase());
+                *first = alike.min_by_key(|it| it.0 != *first).map_or(*first, |it| it.0);
+            }
+            let wanted = path.into_iter().fold(&mut root, |wanted, name| wanted.member(name));
             wanted.columns.push((index, column.reading));
         }
         with_layout!(decoder, |layout| root.bind(layout, ty));

@@ -12,7 +12,7 @@ use tagline_log::protocol::{EndReason, NodeQuery, Reply, Request, RequestId, Res
 use tagline_log::transaction::STAGING_SPACE;
 use tagline_log::{Authorization, Command, Operation, PublishItem, Query, Refusal, Stamp, Tag};
 use tagline_metadata::protocol::{self, decode, encode};
-use tagline_metadata::{Account, CATALOG_TAG, Catalog, Rejection, Right, Stream};
+use tagline_metadata::{Account, CATALOG_TAG, Catalog, Rejection, Right, SchemaQuery, Stream};
 use tokio::sync::watch;
 
 use crate::authenticator::owner_of;
@@ -178,6 +178,9 @@ impl Authorizer {
         match Some(body).filter(|it| it.len() <= protocol::MAX_REQUEST_BYTES).and_then(decode) {
             Some(Catalog) => pass(CatalogFor(self.account.name.clone())),
             Some(Sightings) => pass(SightingsFor(self.account.name.clone())),
+            Some(Schema(query)) => {
+                pass(Schema(SchemaQuery { user: Some(self.account.name.clone()), ..query }))
+            }
             Some(Edit { token, edit }) if self.account.may_edit(&edit) => {
                 pass(EditBy { author: Account::clone(&self.account), token, edit })
             }
@@ -244,6 +247,7 @@ mod tests {
             owner: None,
             former_owner: None,
             is_size_asked_for: false,
+            bare_type: None,
         };
         let (clicks, mut catalog) = (stream.tag(0).unwrap(), Catalog::default());
         let [survivors, _] = stream.survivor_tags(0, ShardId(1));

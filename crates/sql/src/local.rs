@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tagline_batch::{Batch, KeyFormat, RAW_KEY_HEADER, Record};
+use tagline_batch::{Batch, KeyFormat, Record};
+use tagline_stream::schema::{Framed, SchemaId, SchemaTexts};
 use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time, millis};
 
 use crate::bind::Column;
@@ -86,10 +87,19 @@ impl Select {
 
     /// Starts it, given how many partitions each of its streams has.
     pub fn start(&self, partitions: &[(&str, u32)]) -> Result<LocalRun<'_>, PlanError> {
+        self.start_with(partitions, Params::new())
+    }
+
+    /// The same with the parameters that name its streams' bare types.
+    pub fn start_with(
+        &self,
+        partitions: &[(&str, u32)],
+        inputs: Params,
+    ) -> Result<LocalRun<'_>, PlanError> {
         let mut plan = self.plan.clone();
         let has_totals = self.is_batch && start_totals(&mut plan.root);
         let mut params = Params::from([(PLAN_PARAM.into(), plan.to_stored())]);
-        params.extend(self.holds.clone());
+        params.extend(self.holds.clone().into_iter().chain(inputs));
         params.insert(BATCH_PARAM.into(), self.is_batch.to_string());
         let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };
         let streams = partitions.iter().copied().chain(has_totals.then_some((EMPTY_ROW, 1)));
@@ -177,7 +187,7 @@ impl LocalRun<'_> {
         self.job.send_announcement(stream, data);
     }
 
-    /// As [`LocalRun::feed`], for records of a batch as the log has them. A header may name the format of a deletion's key.
+    /// As [`LocalRun::feed`], for records of a batch as the log has them. A header may name a schema, or the format of a deletion's key.
     pub fn feed_records(
         &mut self,
         place: (&str, u32),
@@ -186,17 +196,24 @@ impl LocalRun<'_> {
         records: &[Record<'_>],
     ) {
         self.job.set_announced(batch.is_announced());
-        let is_marked =
-            |it: &Record<'_>| it.value.is_none() && KeyFormat::in_headers(it.headers()).is_some();
+        let is_marked = |it: &Record<'_>| {
+            (it.value.is_none() && KeyFormat::in_headers(it.headers()).is_some())
+                || it.headers().any(|it| [Framed::VALUE_HEADER, Framed::KEY_HEADER].contains(&it.0))
+        };
         self.pass_time(logged);
         for run in records.chunk_by(|one, next| !is_marked(one) && !is_marked(next)) {
             if is_marked(&run[0]) {
-                let headers = [(RAW_KEY_HEADER.0, Some(RAW_KEY_HEADER.1))];
-                self.job.send_with_headers(place.0, place.1, (run[0].key, None), &headers);
+                let headers = Vec::from_iter(run[0].headers().filter(|it| it.0 != END_HEADER));
+                self.job.send_with_headers(place.0, place.1, (run[0].key, run[0].value), &headers);
             } else {
                 self.feed(place, logged, run.iter().map(|it| (it.key, it.value)));
             }
         }
+    }
+
+    /// Gives it a schema, before any record that has that is fed.
+    pub fn add_schema(&mut self, id: SchemaId, schema: SchemaTexts) {
+        self.job.register_schema(id, schema);
     }
 
     /// Says that it has been fed all that was logged before it started, so that idle timeouts now count.

@@ -30,6 +30,7 @@ pub use tagline_dataflow::{NotWhole, whole_number};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
 pub use tagline_log::Fullness;
 pub use tagline_metadata::{Partitioner, Priority};
+pub use tagline_schema as schema;
 pub use tagline_state::Id;
 pub use tagline_state::Packed;
 pub use tagline_state::ProgressCounter;

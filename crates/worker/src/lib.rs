@@ -19,6 +19,7 @@ mod repeat_check;
 mod run_queue;
 mod runner;
 mod running_task;
+mod schema_fetch;
 mod start_offset_check;
 mod supervisor;
 mod task_session;

@@ -14,6 +14,7 @@ use super::clock_check::ClockCheck;
 use super::earliest_read::{EarliestRead, Polled};
 use super::gap_check::GapCheck;
 use super::repeat_check::RepeatCheck;
+use super::schema_fetch::SchemaFetch;
 use super::start_offset_check::StartOffsetCheck;
 use super::task_session::TaskSession;
 
@@ -134,6 +135,7 @@ pub(super) struct RunningTask {
     has_joined: bool,
     has_forwarded: bool,
     clock_check: Option<ClockCheck>,
+    pub schema_fetch: Option<SchemaFetch>,
 }
 
 impl RunningTask {
@@ -145,6 +147,7 @@ impl RunningTask {
             has_joined: false,
             has_forwarded: false,
             clock_check: None,
+            schema_fetch: None,
         }
     }
 
@@ -196,7 +199,10 @@ impl RunningTask {
             |it: &Reading| it.repeat_check.as_ref().and_then(RepeatCheck::due).unwrap_or(it.due);
         match takeable.map(due).chain(can_check.then_some(Duration::ZERO)).min() {
             Some(Duration::ZERO) => Some(Duration::ZERO),
-            later => later.into_iter().chain(task.due()).min(),
+            later => {
+                let fetch = self.schema_fetch.as_ref().map(SchemaFetch::due);
+                later.into_iter().chain(task.due()).chain(fetch).min()
+            }
         }
     }
 
@@ -209,6 +215,7 @@ impl RunningTask {
         unpacker: &mut Unpacker,
     ) -> Result<(), TaskError> {
         self.refill(now, link, task)?;
+        SchemaFetch::deliver(&mut self.schema_fetch, task);
         task.turn(now, unpacker)?;
         self.urgency.note_turn(now, task.outputs());
         if let Some(check) = self.clock_check.take_if(|it| it.is_answered()) {
@@ -219,6 +226,7 @@ impl RunningTask {
             std::mem::replace(self, Self::open(link, task)).close(link);
         }
         self.clock_check = check;
+        SchemaFetch::advance(&mut self.schema_fetch, now, link, task);
         while let Some(marker) = task.poll_marker(now) {
             if !self.has_joined && marker.iter().any(|part| part.tag.is_shared()) {
                 self.join(link, task, writer);
@@ -271,6 +279,7 @@ impl RunningTask {
     }
 
     pub fn close(self, link: &mut TaskSession<'_>) {
+        self.schema_fetch.into_iter().for_each(|fetch| fetch.close(link));
         self.clock_check.into_iter().for_each(|check| check.close(link));
         for reading in self.readings {
             reading.read.into_iter().for_each(|read| link.close_read(read));

@@ -1,8 +1,10 @@
 //! One task's use of its thread's session, so that events find their way back to the task.
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tagline_log::{
-    CallId, Command, Event, Query, ReadKey, ReadSpec, Session, ShardId, WriterKey, WriterSpec,
+    CallId, Command, Event, NodeId, Query, ReadKey, ReadSpec, Session, ShardId, WriterKey,
+    WriterSpec,
 };
 use tagline_metadata::TaskId;
 
@@ -25,8 +27,9 @@ impl Owners {
                 self.0.get(&Handle::Writer(writer)).copied()
             }
             Event::Ended { writer, .. } => self.0.remove(&Handle::Writer(writer)),
-            Event::Answered { call, .. } => self.0.remove(&Handle::Call(call)),
-            Event::Told { .. } => None,
+            Event::Answered { call, .. } | Event::Told { call, .. } => {
+                self.0.remove(&Handle::Call(call))
+            }
         }
     }
 }
@@ -63,6 +66,12 @@ impl TaskSession<'_> {
 
     pub fn query(&mut self, shard: ShardId, query: Query) -> CallId {
         let call = self.session.call(shard, query);
+        self.owners.0.insert(Handle::Call(call), self.task);
+        call
+    }
+
+    pub fn ask(&mut self, node: NodeId, question: Bytes) -> CallId {
+        let call = self.session.ask(node, question);
         self.owners.0.insert(Handle::Call(call), self.task);
         call
     }

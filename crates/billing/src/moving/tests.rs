@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tagline_stream::{
-    Definition, Job, JobSpec, Partitioner, Rehearsal, Scheduler, Sink, Source, Time,
-};
+use tagline_stream::{Definition, Job, JobSpec, Partitioner, Rehearsal, Scheduler, Sink, Time};
 
 use crate::events::{BulkEvent, Click, Id, Impression};
 use crate::join::{Join, Limits};
@@ -20,9 +18,7 @@ fn join<const CHECKS: bool>(job: &mut Job) {
     job.grace(MINUTE);
     let impressions = job.read(Impression::source("impressions"));
     let impressions = impressions.key_by(|it| it.impression_id.clone());
-    let clicks = job
-        .read(Source::with_clocks("clicks", Click::decode))
-        .key_by(|it| it.impression_id.clone());
+    let clicks = job.read(Click::source("clicks")).key_by(|it| it.impression_id.clone());
     let both = match CHECKS {
         true => impressions
             .partitioned_by(Partitioner::Murmur2)

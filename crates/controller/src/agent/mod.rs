@@ -26,11 +26,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+pub use self::requests::Helpers;
 use tagline_log::{Client, ClusterIdentity, NodeId, Role, ShardId, Stamp};
 use tagline_metadata::protocol::{JobLatency, NodeHeartbeat, Reply, Request};
-use tagline_metadata::{Admin, Catalog, Node, SavedFile, SurveyRequest};
+use tagline_metadata::{Admin, Catalog, Node, SavedFile};
 use tagline_server::Server;
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{broadcast, watch};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,8 +53,7 @@ pub struct Agent {
 
 impl Agent {
     /// Takes charge of a node of `cluster`, whose folder is `dir`. The current runtime should be one
-    /// that nothing keeps busy: a slow controller is slow to replace workers. Other nodes' wishes for
-    /// surveys are passed on to `surveys`.
+    /// that nothing keeps busy: a slow controller is slow to replace workers.
     ///
     /// # Panics
     /// If the server's questions have been taken.
@@ -62,7 +62,7 @@ impl Agent {
         cluster: &ClusterIdentity,
         dir: PathBuf,
         node: Node,
-        surveys: mpsc::Sender<SurveyRequest>,
+        helpers: Helpers,
     ) -> Self {
         let questions = server.take_questions().expect("the agent answers the node's questions");
         let (publisher, catalog) = watch::channel(Catalog::default());
@@ -84,7 +84,7 @@ impl Agent {
             &cluster.name,
             catalogs,
             was_heard.clone(),
-            surveys,
+            helpers,
         );
         let (mut tasks, job_latencies) = (JoinSet::new(), desk.job_latencies.clone());
         let offered = saver.clone();

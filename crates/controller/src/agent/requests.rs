@@ -13,7 +13,7 @@ use tagline_log::{Client, Failure, NodeId, ShardId, Traffic};
 use tagline_metadata::protocol::{
     JobLatency, MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
 };
-use tagline_metadata::{Catalog, SurveyRequest, Viewer};
+use tagline_metadata::{Catalog, SchemaRequest, SurveyRequest, Viewer};
 use tagline_node::ConnectionId;
 use tagline_server::{Presence, Question};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -61,6 +61,14 @@ impl Catalogs {
     }
 }
 
+/// The other parts of a node, to which its agent passes questions on.
+pub struct Helpers {
+    /// The Kafka broker.
+    pub surveys: mpsc::Sender<SurveyRequest>,
+    /// The schema registry.
+    pub schemas: mpsc::Sender<SchemaRequest>,
+}
+
 pub(super) struct RequestHandler {
     client: Client,
     id: NodeId,
@@ -88,7 +96,7 @@ pub(super) struct RequestHandler {
     /// Each worker's last beat, by its name.
     sightings: BTreeMap<String, (Instant, Asker, WorkerHeartbeat)>,
     sizes: Sizes,
-    surveys: mpsc::Sender<SurveyRequest>,
+    helpers: Helpers,
     pub job_latencies: broadcast::Sender<JobLatency>,
 }
 
@@ -99,7 +107,7 @@ impl RequestHandler {
         cluster: &str,
         catalogs: Catalogs,
         was_heard: Arc<AtomicBool>,
-        surveys: mpsc::Sender<SurveyRequest>,
+        helpers: Helpers,
     ) -> Self {
         Self {
             client,
@@ -119,7 +127,7 @@ impl RequestHandler {
             askers: 0,
             sightings: BTreeMap::new(),
             sizes: Sizes::default(),
-            surveys,
+            helpers,
             job_latencies: broadcast::Sender::new(MAX_UNREAD_LATENCIES),
         }
     }
@@ -220,7 +228,9 @@ impl RequestHandler {
             tokio::spawn(redial::answer(self.client.clone(), topology));
             return drop(reply.send(encode(&Reply::Noted)));
         } else if let Some(Request::Survey(shards)) = request {
-            return drop(self.surveys.try_send(SurveyRequest { shards, reply }));
+            return drop(self.helpers.surveys.try_send(SurveyRequest { shards, reply }));
+        } else if let Some(Request::Schema(query)) = request {
+            return drop(self.helpers.schemas.try_send(SchemaRequest { query, reply }));
         }
         if let Some(Request::Node(beat)) = &request
             && self.office.is_some()
@@ -255,7 +265,13 @@ impl RequestHandler {
         let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
             (
-                None | Some(Request::Topology(_) | Request::Survey(_) | Request::JobLatency(_)),
+                None
+                | Some(
+                    Request::Topology(_)
+                    | Request::Survey(_)
+                    | Request::Schema(_)
+                    | Request::JobLatency(_),
+                ),
                 _,
             ) => {
                 return Some(Reply::Unreadable);

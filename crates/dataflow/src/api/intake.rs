@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tagline_batch::BatchError;
 use tagline_state::Time;
 
+use super::binary_records::BinaryRecords;
 use super::columns::ColumnReader;
 use super::source_batch::{BatchWriter, Decoding, SourceBatch, TimeOf, empty_message};
 use crate::graph::batch::RunAhead;
@@ -40,6 +41,8 @@ pub(super) struct SourceIntake<T> {
     pub stream: String,
     pub decode: Decoder<T>,
     pub read_columns: Option<ColumnReader<T>>,
+    /// Set if it reads Avro and Protobuf.
+    pub binary: Option<BinaryRecords<T>>,
     pub time_of: Option<Box<TimeOf<T>>>,
     pub lateness: Time,
     pub is_steady: bool,
@@ -60,6 +63,21 @@ fn origin_of(step: &mut OperatorContext) -> &mut Origin {
 }
 
 impl<T> SourceIntake<T> {
+    /// Gives nothing if the task must first get the record's schema.
+    fn decode_one(
+        &mut self,
+        step: &mut OperatorContext,
+        message: &Message<'_>,
+        cap: WatermarkCap,
+    ) -> Option<Decoding<T>> {
+        let Some(binary) = &mut self.binary else {
+            return Some((self.decode)(message, cap.clocks()));
+        };
+        let decoded =
+            binary.decode(step.schemas.of_feed(), &mut self.decode, message, cap.clocks());
+        decoded.map_err(|id| step.schemas.wait_for(id)).ok()
+    }
+
     fn timed(&self, mut decoded: Decoded<T>) -> Decoded<T> {
         if let (Decoded::Event(event, time), Some(time_of)) = (&mut decoded, &self.time_of) {
             *time = time_of(event);
@@ -152,12 +170,18 @@ impl<T> SourceIntake<T> {
 
 impl<T: 'static> Intake for SourceIntake<T> {
     fn push(&mut self, step: &mut OperatorContext, message: &Message<'_>, cap: WatermarkCap) {
-        let decoded = (self.decode)(message, cap.clocks());
-        self.admit(step, decoded, message, cap);
+        if let Some(decoded) = self.decode_one(step, message, cap) {
+            self.admit(step, decoded, message, cap);
+        }
     }
 
-    fn peek(&mut self, message: &Message<'_>, cap: WatermarkCap) -> Option<Time> {
-        let decoded = (self.decode)(message, cap.clocks()).ok()?;
+    fn peek(
+        &mut self,
+        step: &mut OperatorContext,
+        message: &Message<'_>,
+        cap: WatermarkCap,
+    ) -> Option<Time> {
+        let decoded = self.decode_one(step, message, cap)?.ok()?;
         Some(self.watermark_of(&self.timed(decoded), message, cap))
     }
 
@@ -181,16 +205,28 @@ impl<T: 'static> Intake for SourceIntake<T> {
     ) -> Result<(), BatchError> {
         self.batch.may_have_ended |= self.has_ended();
         self.batch.rows.reserve(count);
-        let Self { batch, decode, read_columns, time_of, .. } = self;
-        let mut batch =
-            BatchWriter { batch, origin: origin_of(step), time_of: time_of.as_deref(), logged };
+        let Self { batch, decode, read_columns, binary, time_of, .. } = self;
+        let origin = step.origin.as_mut().expect("a partition is being read");
+        let mut batch = BatchWriter { batch, origin, time_of: time_of.as_deref(), logged };
         let clocks = WatermarkCap::plain(logged).clocks();
         match records {
             Unpacked::Records(records) => {
+                let mut binary = binary.as_mut().map(|it| (it, step.schemas.of_feed()));
                 for record in records.take(count) {
                     let (message, record) = (batch.next_message(), record?);
                     let (key, value, headers) = (record.key, record.value, record.headers());
-                    batch.add(decode(&Message { key, value, headers, ..message }, clocks));
+                    let message = Message { key, value, headers, ..message };
+                    let decoded = match &mut binary {
+                        Some((binary, schemas)) => binary.decode(schemas, decode, &message, clocks),
+                        None => Ok(decode(&message, clocks)),
+                    };
+                    match decoded {
+                        Ok(decoded) => batch.add(decoded),
+                        Err(id) => {
+                            step.schemas.wait_for(id);
+                            break;
+                        }
+                    }
                 }
             }
             Unpacked::Columns(columns, first) => {

@@ -144,7 +144,8 @@ impl Job {
     }
 
     /// A parameter that the job has only if it is given, so that it changes no other job's fingerprint.
-    pub(super) fn param_if_given<T>(&mut self, name: &str, if_bad: T) -> Option<T>
+    /// If it does not parse, the job is refused, and is meanwhile built with `if_bad`.
+    pub fn param_if_given<T>(&mut self, name: &str, if_bad: T) -> Option<T>
     where
         T: FromStr<Err: Display> + Display,
     {
@@ -179,13 +180,15 @@ impl Job {
     }
 
     /// The events of a stream. It is created when the job starts, if it does not exist.
-    pub fn read<T: 'static>(&mut self, source: Source<T>) -> Stream<T> {
+    pub fn read<T: 'static>(&mut self, mut source: Source<T>) -> Stream<T> {
+        let bare_type = self.apply_input_params(&mut source);
         let (clock, inlet) = (Watermark::behind(Vec::new()), self.graph.borrow().inlets.len());
         let events =
             Stream::new(self.graph.clone(), Watermark::behind(vec![clock.clone()]), vec![inlet]);
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
         let meter = Rc::new(InputMeter::new(self.graph.borrow().grace.clone()));
-        let inlet = source.into_inlet(clock, meter, events.outlet.clone(), self.rejects.clone());
+        let inlet =
+            source.into_inlet(bare_type, clock, meter, events.outlet.clone(), self.rejects.clone());
         if let Some(Idleness { saved, .. }) = &inlet.idleness {
             let subject = (0, "a table", &*format!("idleness of {}", inlet.stream));
             self.graph.borrow_mut().keep::<(), Quiet>(subject, saved.store(), saved.view());

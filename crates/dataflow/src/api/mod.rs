@@ -2,6 +2,7 @@
 
 mod aged_timers;
 pub(crate) mod arrivals;
+mod binary_records;
 mod chores;
 mod columns;
 mod cooling_pace;
@@ -9,6 +10,7 @@ mod dated_timers;
 mod definition;
 mod evolution;
 mod framing;
+mod inputs;
 mod intake;
 mod job;
 mod keyed;
@@ -31,6 +33,7 @@ pub use aged_timers::{AgedTimers, Birth};
 pub use chores::Chores;
 pub use columns::NumberedFields;
 pub use definition::Definition;
+pub use inputs::{INPUT_PARAM, SCHEMA_PARAM};
 pub use intake::Reject;
 pub use job::Job;
 pub use keyed::Keyed;

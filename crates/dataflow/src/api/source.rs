@@ -4,9 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
+use tagline_batch::Field;
 use tagline_metadata::Priority;
+use tagline_schema::{BareType, Column};
 use tagline_state::{Table, Time};
 
+use super::binary_records::{BinaryOptions, BinaryRecords, FieldDecoder, MAX_FIELDS};
 use super::columns::{ColumnReader, NumberedFields, field_reader, numbered_reader, struct_reader};
 use super::framing::from_json_quickly;
 use super::intake::{Decoder, Reject, SourceIntake};
@@ -32,9 +35,10 @@ use crate::watermark::{Watermark, millis};
 /// one waits for up to 30 s, and is capped like those of a [steady](Source::steady) source if the clocks
 /// go back in that time.
 pub struct Source<T> {
-    stream: String,
+    pub(super) stream: String,
     decode: Decoder<T>,
     read_columns: Option<ColumnReader<T>>,
+    pub(super) binary: Option<BinaryOptions<T>>,
     time_of: Option<Box<TimeOf<T>>>,
     lateness: Time,
     idle_timeout: Option<Time>,
@@ -66,6 +70,7 @@ impl<T: 'static> Source<T> {
             stream: stream.into(),
             decode: Box::new(decode),
             read_columns: None,
+            binary: None,
             time_of: None,
             lateness: 0,
             idle_timeout: None,
@@ -114,6 +119,34 @@ impl<T: 'static> Source<T> {
         decode: impl Fn(NumberedFields<'_>, &Message<'_>) -> Option<Decoded<T>> + 'static,
     ) -> Self {
         Self { read_columns: Some(numbered_reader(number_of, decode)), ..self }
+    }
+
+    /// Also reads Avro and Protobuf. Each such value is decoded by its schema in the cluster's registry, and the
+    /// source's decoder gets the JSON that the same event would have had. So does it for the key of a null value.
+    ///
+    /// The task waits for a schema that it cannot get. A record that is damaged, or whose schema does not exist, is a [`Reject`].
+    pub fn with_schemas(self) -> Self {
+        Self { binary: Some(BinaryOptions { columns: None, decode_fields: None }), ..self }
+    }
+
+    /// The same, but that JSON is a flat object of only these columns. Other fields are skipped, which is quicker.
+    pub fn with_schema_columns(self, columns: Vec<Column>) -> Self {
+        Self { binary: Some(BinaryOptions { columns: Some(columns), decode_fields: None }), ..self }
+    }
+
+    /// The same without any JSON: `decode` makes an event of those values, for at most eight columns.
+    pub fn with_schema_fields<const N: usize>(
+        self,
+        columns: [Column; N],
+        decode: impl Fn(&[Option<Field<'_>>; N], &Message<'_>, LogClocks) -> Result<Decoded<T>, String>
+        + 'static,
+    ) -> Self {
+        const { assert!(N <= MAX_FIELDS) };
+        let decode: FieldDecoder<T> = Box::new(move |fields, message, clocks| {
+            decode(fields.first_chunk().expect("there are enough"), message, clocks)
+        });
+        let binary = BinaryOptions { columns: Some(columns.into()), decode_fields: Some(decode) };
+        Self { binary: Some(binary), ..self }
     }
 
     /// Takes each event's time from the event.
@@ -176,6 +209,7 @@ impl<T: 'static> Source<T> {
 
     pub(super) fn into_inlet(
         self,
+        bare_type: Option<BareType>,
         clock: Watermark,
         meter: Rc<InputMeter>,
         events: Downstream<T>,
@@ -185,6 +219,7 @@ impl<T: 'static> Source<T> {
             stream,
             decode,
             read_columns,
+            binary,
             time_of,
             lateness,
             idle_timeout,
@@ -202,6 +237,7 @@ impl<T: 'static> Source<T> {
             stream: stream.clone(),
             decode,
             read_columns,
+            binary: binary.map(|it| BinaryRecords::new(it, bare_type)),
             time_of,
             lateness,
             is_steady,

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tagline_metadata::Priority;
+use tagline_schema::Column;
 use tagline_state::{Key, Time};
 
+use super::binary_records::BinaryOptions;
 use super::framing::from_json_quickly;
 use super::job::Job;
 use super::source::Source;
@@ -29,6 +31,7 @@ pub struct TableSource<K, R> {
     decode: Decoder<K, R>,
     wait: Duration,
     has_untimed_deletions: bool,
+    binary: Option<BinaryOptions<Upsert<K, R>>>,
 }
 
 impl<K: Key, R: 'static> TableSource<K, R> {
@@ -43,6 +46,7 @@ impl<K: Key, R: 'static> TableSource<K, R> {
             decode: Box::new(decode),
             wait: Duration::ZERO,
             has_untimed_deletions: false,
+            binary: None,
         }
     }
 
@@ -66,7 +70,7 @@ impl<K: Key, R: 'static> TableSource<K, R> {
 
     /// Takes the time from which a row holds from that row. A deletion has no row, and so keeps its time.
     pub fn timed_by(self, time_of: impl Fn(&R) -> Time + 'static) -> Self {
-        let Self { stream, mut decode, wait, has_untimed_deletions } = self;
+        let Self { stream, mut decode, wait, has_untimed_deletions, binary } = self;
         let timed = Self::new(&stream, move |message| {
             let mut decoded = decode(message)?;
             if let Decoded::Event((_, Some(row)), time) = &mut decoded {
@@ -74,13 +78,23 @@ impl<K: Key, R: 'static> TableSource<K, R> {
             }
             Ok(decoded)
         });
-        Self { wait, has_untimed_deletions, ..timed }
+        Self { wait, has_untimed_deletions, binary, ..timed }
     }
 
     /// Says that a deletion's time is only when it was logged, as in [`TableSource::json`]. A row that is written
     /// again right afterwards can have an earlier time than that. So such a deletion ends no row that is logged after it.
     pub fn with_untimed_deletions(self) -> Self {
         Self { has_untimed_deletions: true, ..self }
+    }
+
+    /// As [`Source::with_schemas`].
+    pub fn with_schemas(self) -> Self {
+        Self { binary: Some(BinaryOptions { columns: None, decode_fields: None }), ..self }
+    }
+
+    /// As [`Source::with_schema_columns`].
+    pub fn with_schema_columns(self, columns: Vec<Column>) -> Self {
+        Self { binary: Some(BinaryOptions { columns: Some(columns), decode_fields: None }), ..self }
     }
 
     /// Lets an event also see the versions that are logged up to this long after it. Every event that is joined
@@ -113,8 +127,10 @@ impl Job {
         &mut self,
         source: TableSource<K, R>,
     ) -> VersionedTable<K, R> {
-        let TableSource { stream, decode, wait, has_untimed_deletions } = source;
-        let versions = self.read(Source::new(&stream, decode).priority(Priority::Normal));
+        let TableSource { stream, decode, wait, has_untimed_deletions, binary } = source;
+        let mut source = Source::new(&stream, decode).priority(Priority::Normal);
+        source.binary = binary;
+        let versions = self.read(source);
         let clock = Watermark::behind(Vec::new());
         let mut graph = self.graph.borrow_mut();
         graph.inlets.last_mut().expect("one was just added").frontier = Some(clock.clone());

@@ -94,6 +94,8 @@ pub struct OperatorContext {
     pub serial_announcers: Vec<InlineWatermarkSender>,
     /// What its operators have rejected, for `status` and the metrics.
     pub rejected: RejectedEvents,
+    /// What its sources know of the schema registry.
+    pub schemas: super::task_schemas::TaskSchemas,
     /// What the next marker will carry.
     pub outbox: Outbox,
 }

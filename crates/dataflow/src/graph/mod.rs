@@ -19,6 +19,7 @@ pub(crate) mod key_warmer;
 mod operator;
 pub(crate) mod outbox;
 pub(crate) mod shuffle;
+pub mod task_schemas;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -150,11 +151,17 @@ pub enum Unpacked<'a> {
 
 /// What makes events of one partition's records.
 pub trait Intake {
-    /// Decodes one record, and pushes it on.
+    /// Decodes one record, and pushes it on. Like the other methods that decode, it does nothing with a record for
+    /// which the task must first [get a schema](task_schemas::TaskSchemas::wanted).
     fn push(&mut self, step: &mut OperatorContext, message: &Message<'_>, cap: WatermarkCap);
 
     /// Decodes one record only for the watermark that it brings. A record that would be rejected has none.
-    fn peek(&mut self, message: &Message<'_>, cap: WatermarkCap) -> Option<Time>;
+    fn peek(
+        &mut self,
+        step: &mut OperatorContext,
+        message: &Message<'_>,
+        cap: WatermarkCap,
+    ) -> Option<Time>;
 
     /// Says whether the events that are pushed or released from now on leave the watermark where it is.
     fn hold_watermark(&mut self, is_held: bool);

@@ -180,7 +180,7 @@ impl ClockJumpCheck {
 
 impl Task {
     /// Says whether the slice at the front of a feed has to wait, or is behind one that does. It is
-    /// then dropped, and will be offered again.
+    /// then dropped, and will be offered again, unless it only waits for a schema.
     pub(super) fn is_on_probation(
         &mut self,
         feed: InputGroup,
@@ -199,6 +199,8 @@ impl Task {
         } else if !self.would_leap(slice, unpacker)? {
             self.watch_provisional(slice);
             return Ok(false);
+        } else if self.step.awaits_schema() {
+            return Ok(true);
         }
         let deadline = (self.probation.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
         let (task, shard, mark) = (self.id, slice.shard, slice.mark);
@@ -274,7 +276,8 @@ impl Task {
         self.inputs.rewind();
     }
 
-    /// Whether a new record of the slice takes a watermark that results wait for beyond the steady time.
+    /// Whether a new record of the slice takes a watermark that results wait for beyond the steady time, or
+    /// may do so once the task has its schema.
     fn would_leap(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<bool, TaskError> {
         let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&slice.tag) else {
             return Ok(false);
@@ -300,10 +303,17 @@ impl Task {
                 offset,
                 logged,
             };
-            let believed =
-                inlet.intake.peek(&message, WatermarkCap::new(&mark, record.timestamp_ms));
-            let capped = inlet.intake.peek(&message, WatermarkCap::new(&mark, 0).disproved(true));
-            if believed > capped.max(Some(inlet.clock.get())) {
+            let believed = inlet.intake.peek(
+                &mut self.step,
+                &message,
+                WatermarkCap::new(&mark, record.timestamp_ms),
+            );
+            let capped = inlet.intake.peek(
+                &mut self.step,
+                &message,
+                WatermarkCap::new(&mark, 0).disproved(true),
+            );
+            if believed > capped.max(Some(inlet.clock.get())) || self.step.awaits_schema() {
                 return Ok(true);
             }
         }

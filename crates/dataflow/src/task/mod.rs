@@ -52,6 +52,7 @@ use tagline_state::{Age, Changelog, Shown, Table, Time, Viewer};
 use crate::api::Definition;
 use crate::graph::inline_watermarks::InlineWatermarkSender;
 use crate::graph::outbox::Outbox;
+use crate::graph::task_schemas::TaskSchemas;
 use crate::graph::{InputGroup, NamedStore, OperatorContext, Output, StreamRecord, position_of};
 use crate::plan::PlannedJob;
 use crate::watermark::Watermark;
@@ -243,6 +244,7 @@ impl Task {
                 stage_lanes: if serial_announcers.is_empty() { stage_lanes } else { 1 },
                 serial_announcers,
                 rejected: Default::default(),
+                schemas: Default::default(),
                 outbox,
             },
             markers: Markers::sharing_shard(wiring.changelog(index), neighbours),
@@ -385,7 +387,7 @@ impl Task {
 
     /// Whether it has finished all that it was offered of this feed.
     pub fn wants(&self, feed: InputGroup) -> bool {
-        self.inputs.queues[&feed].is_empty() && self.reads(feed)
+        self.inputs.queues[&feed].is_empty() && self.reads(feed) && !self.step.awaits_schema()
     }
 
     /// Whether it has taken slices that it has not yet processed.
@@ -402,7 +404,15 @@ impl Task {
 
     /// Hands it the feed's next slices. A record's slices must come together.
     pub fn offer(&mut self, feed: InputGroup, slices: Vec<Slice>) {
+        if !slices.is_empty() {
+            self.step.schemas.note_new_slices(feed);
+        }
         self.inputs.offer(feed, slices);
+    }
+
+    /// Where its driver sees which schema it waits for, and gives it that.
+    pub fn schemas(&mut self) -> &mut TaskSchemas {
+        &mut self.step.schemas
     }
 
     /// The tags that it shuffles to.

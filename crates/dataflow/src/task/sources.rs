@@ -112,11 +112,11 @@ impl OperatorChain {
             let (intake, count) =
                 (&mut self.graph.inlets[inlet].intake, BATCH_RECORDS.min(end - offset));
             intake.decode(step, &mut records, count as usize, slice.mark.logged_ms as Time)?;
-            if offset + count == end {
+            if offset + count == end && !step.awaits_schema() {
                 break;
             }
             intake.run_ahead(step);
-            if !self.release(step, source, &mut offset, end) {
+            if !self.release(step, source, &mut offset, end) || step.awaits_schema() {
                 return Ok(offset);
             }
         }
@@ -149,7 +149,11 @@ impl OperatorChain {
         for slice in upcoming.take(BATCH_SLICES).filter(|it| it.tag == first.tag) {
             let is_next = (slice.shard, slice.mark.offset) == (first.shard, offset);
             offset = slice.mark.end_offset();
-            if !is_next || offset > limit || slice.data.len() > SMALL_SLICE_BYTES {
+            if !is_next
+                || offset > limit
+                || step.awaits_schema()
+                || slice.data.len() > SMALL_SLICE_BYTES
+            {
                 break;
             }
             let Some(batch) =
@@ -192,6 +196,9 @@ impl OperatorChain {
             step.origin = Some(source.origin(offset));
             let message = Message { key, value, headers, partition, offset, logged };
             self.graph.inlets[inlet].intake.push(step, &message, cap);
+            if step.awaits_schema() {
+                break;
+            }
             step.raise(&self.graph.source_clocks[inlet], self.graph.inlets[inlet].clock.get());
             offset += 1;
         }

@@ -42,12 +42,16 @@ impl Task {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
             let mut position = Time::MIN;
-            while self.step.fuel > 0 && !self.is_blocked() {
+            while self.step.fuel > 0 && !self.is_blocked() && !self.step.awaits_schema() {
                 let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
                 else {
                     break;
                 };
+                self.step.schemas.enter(feed);
                 if self.is_on_probation(feed, &slice, unpacker)? {
+                    if self.step.awaits_schema() {
+                        self.inputs.queues.entry(feed).or_default().push_front(slice);
+                    }
                     self.step.fuel -= 1;
                     continue;
                 }
@@ -106,7 +110,8 @@ impl Task {
                 return due;
             }
         }
-        match (self.is_blocked() || self.step.is_deferring(), self.has_backlog()) {
+        let has_input = self.has_backlog() && !self.step.awaits_schema();
+        match (self.is_blocked() || self.step.is_deferring(), has_input) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
             (false, false) => {

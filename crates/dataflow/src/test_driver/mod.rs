@@ -25,6 +25,7 @@ use tagline_log::{
     Topology,
 };
 use tagline_metadata::{Catalog, Change, Edit, Settings};
+use tagline_schema::{SchemaId, SchemaTexts};
 use tagline_state::encoding::partition_hash;
 use tagline_state::{Memory, Time};
 
@@ -33,7 +34,7 @@ use crate::error::PlanError;
 use crate::graph::InputGroup;
 use crate::plan::{JobSpec, PlannedJob};
 use crate::task::{Part, Task, TaskError};
-use services::{supply, tell_of_clocks, trim};
+use services::{supply, tell_of_clocks, tell_of_schema, trim};
 
 pub use scheduler::Scheduler;
 
@@ -94,6 +95,8 @@ pub struct Rehearsal {
     /// The inputs that they are told another job writes.
     job_outputs: BTreeMap<u32, bool>,
     is_announced: bool,
+    /// What its tasks find in the schema registry.
+    schemas: BTreeMap<SchemaId, SchemaTexts>,
 }
 
 /// A task, with the last stamp that each of its feeds was offered.
@@ -205,6 +208,7 @@ impl Rehearsal {
             format,
             job_outputs: BTreeMap::new(),
             is_announced: false,
+            schemas: BTreeMap::new(),
         };
         rehearsal.crash();
         Ok(rehearsal)
@@ -357,6 +361,7 @@ impl Rehearsal {
                 task.saved(Position { stamp: self.append(marker), shard });
             }
             tell_of_clocks(self.clocks(), task);
+            tell_of_schema(&self.schemas, task);
             trim(&mut self.log, task);
             if task.poll_rewound() {
                 reader.subscribe();

@@ -12,7 +12,7 @@ use tagline_log::{Position, Slice, Stamp};
 use tagline_metadata::TaskId;
 use tagline_state::Fetch;
 
-use super::services::{answer, supply, tell_of_clocks, trim};
+use super::services::{answer, supply, tell_of_clocks, tell_of_schema, trim};
 use super::{Reader, Rehearsal, SHARD};
 use crate::task::{Part, Task, TaskError};
 
@@ -113,6 +113,9 @@ impl Scheduler {
         match self.rng.random_range(0..100) {
             0..30 if self.job.tasks[index].feeds.is_empty() => self.follow_parents(index)?,
             0..30 => self.offer(index),
+            30..35 if self.job.tasks[index].task.schemas().wanted().is_some() => {
+                tell_of_schema(&self.job.schemas, &mut self.job.tasks[index].task);
+            }
             30..55 => self.turn(index)?,
             55..65 => _ = self.answer_fetch(index)?,
             65..75 if self.save(index) => self.maybe_crash(index)?,

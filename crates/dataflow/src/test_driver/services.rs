@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tagline_log::{ShardClocks, Tag};
+use tagline_schema::{SchemaId, SchemaTexts};
 use tagline_state::{Fetch, Time};
 
 use super::{Rehearsal, Tail};
@@ -27,7 +28,18 @@ pub(super) fn answer(
     task.supply(fetch, &Vec::from_iter(wanted.cloned()))
 }
 
+pub(super) fn tell_of_schema(registry: &BTreeMap<SchemaId, SchemaTexts>, task: &mut Task) {
+    if let Some(id) = task.schemas().wanted() {
+        task.schemas().learn(id, registry.get(&id));
+    }
+}
+
 impl Rehearsal {
+    /// Puts a schema in the registry, for sources that read [with schemas](crate::Source::with_schemas).
+    pub fn register_schema(&mut self, id: SchemaId, schema: SchemaTexts) {
+        self.schemas.insert(id, schema);
+    }
+
     /// Frees the records and shuffled events that the tasks have been given. No crash or rescale may follow.
     #[doc(hidden)]
     pub fn forget_input(&mut self) {

@@ -132,6 +132,7 @@ mod tests {
                 owner: None,
                 former_owner: None,
                 is_size_asked_for: false,
+                bare_type: None,
             };
             catalog.apply(&Change::Stream(stream.into()));
         }

@@ -110,6 +110,7 @@ mod tests {
                 owner: None,
                 former_owner: None,
                 is_size_asked_for: false,
+                bare_type: None,
             };
 
             catalog.apply(&Change::Stream(stream.into()));

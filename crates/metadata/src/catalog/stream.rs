@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{FieldSince, ShardId, Tag};
+use tagline_log::{FieldSince, ShardId, Tag, VariantSince};
+use tagline_schema::BareType;
 
 use crate::{Cleanup, CleanupPolicy, JobId};
 
@@ -42,6 +43,9 @@ pub struct Stream {
     /// Any other setting that a Kafka client made is listed too, with an empty value.
     #[serde(with = "FieldSince::<19>")]
     pub inert_settings: BTreeMap<String, String>,
+    /// The type of its Protobuf values that do not name their schema.
+    #[serde(with = "FieldSince::<22>")]
+    pub bare_type: Option<BareType>,
 }
 
 impl Stream {
@@ -59,6 +63,7 @@ impl Stream {
             cleanup: Cleanup::default(),
             has_append_time: false,
             inert_settings: BTreeMap::new(),
+            bare_type: None,
         }
     }
 
@@ -85,6 +90,7 @@ impl Stream {
                 Limit::MaxLagMs(it) => self.cleanup.max_lag_ms = it,
                 Limit::DirtyPpm(it) => self.cleanup.dirty_ppm = it,
                 Limit::AppendTime(it) => self.has_append_time = it,
+                Limit::BareType(ref it) => self.bare_type.clone_from(it),
                 Limit::Inert(ref name, None) => _ = self.inert_settings.remove(name),
                 Limit::Inert(ref name, Some(ref value)) => {
                     self.inert_settings.insert(name.clone(), value.clone());
@@ -162,6 +168,9 @@ pub enum Limit {
     AppendTime(bool),
     /// For one of [`Stream::inert_settings`].
     Inert(String, Option<String>),
+    /// For [`Stream::bare_type`].
+    #[serde(with = "VariantSince::<22>")]
+    BareType(Option<BareType>),
 }
 
 /// When a stream's old records may go: once any limit is passed, and no job still needs them.

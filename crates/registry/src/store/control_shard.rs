@@ -7,7 +7,7 @@ use tagline_log::{
     Client, Cursor, Failure, Order, Position, ReadSpec, Reader, Record, Refusal, ShardId, Stamp,
     Start, Tag, WriterId, WriterSpec,
 };
-use tagline_metadata::{Catalog, Rejection};
+use tagline_metadata::{Catalog, REGISTRY_FORMAT, Rejection};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
 
@@ -21,7 +21,6 @@ const TAG: Tag = Tag::local(HOME, tagline_metadata::CATALOG_TAG.space(), 1);
 /// It is never written, so it ends at the shard's offset floor.
 const UNUSED_TAG: Tag = Tag::local(HOME, TAG.space(), Tag::MAX_INDEX);
 const WRITER: WriterId = WriterId(104);
-const FIRST_FORMAT: u32 = 22;
 /// How many cores the parsing of schemas can keep busy.
 const DECISIONS_AT_ONCE: usize = 2;
 
@@ -47,8 +46,8 @@ impl Log for ControlShard {
         let catalog = self.catalog.borrow();
         if catalog.version == 0 {
             Err(Failure::Unknown.into())
-        } else if catalog.format() < FIRST_FORMAT {
-            Err(RegistryError::NotPermitted(Rejection::NeedsFormat(FIRST_FORMAT).to_string()))
+        } else if catalog.format() < REGISTRY_FORMAT {
+            Err(RegistryError::NotPermitted(Rejection::NeedsFormat(REGISTRY_FORMAT).to_string()))
         } else {
             Ok(())
         }

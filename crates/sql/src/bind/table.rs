@@ -15,11 +15,13 @@ use crate::value::json::Field;
 
 const KEY_FORMAT: &str = "key.format";
 const IDLE_TIMEOUT: &str = "scan.watermark.idle-timeout";
+/// Each record shows its own format, so these are all read alike.
+const FORMATS: &[&str] = &["json", "avro-confluent", "protobuf"];
 /// Flink's options that say what is so anyway, each with the values that do.
 const IMPLIED_OPTIONS: [(&str, &[&str]); 4] = [
     ("connector", &["kafka", "upsert-kafka"]),
-    ("format", &["json"]),
-    ("value.format", &["json"]),
+    ("format", FORMATS),
+    ("value.format", FORMATS),
     ("scan.startup.mode", &["earliest-offset"]),
 ];
 
@@ -94,10 +96,16 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
         } else if name == "connector" && value == "upsert-kafka" && table.primary_key.is_empty() {
             return refuse(*span, "a table of 'upsert-kafka' needs a PRIMARY KEY");
         }
+        table.is_declared_binary |=
+            name.ends_with("format") && FORMATS[1..].contains(&value.as_str());
         match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
             Some((_, values)) if values.contains(&value.as_str()) => {}
             Some((_, values)) => {
                 return refuse(*span, format!("'{name}' can only be '{}'", values.join("' or '")));
+            }
+            None if name.contains("avro-confluent.") || name.contains("protobuf.") => {
+                let advice = "schemas come from the cluster's own registry, and `tagline stream alter --protobuf` names the message of bare Protobuf";
+                return refuse(*span, format!("'{name}' is not supported: {advice}"));
             }
             None if name == "topic" => table.stream.clone_from(value),
             None if name == KEY_FORMAT => {
@@ -129,12 +137,14 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
 fn key_format(table: &Table, name: &str) -> std::result::Result<Option<KeyFormat>, &'static str> {
     match (name, &table.primary_key[..]) {
         (_, []) => Err("is only for a table with a PRIMARY KEY"),
-        ("json", key) => Ok((key.len() == 1).then_some(KeyFormat::Json)),
+        ("json" | "avro-confluent" | "protobuf", key) => {
+            Ok((key.len() == 1).then_some(KeyFormat::Json))
+        }
         ("raw", &[at]) if table.columns[at].0.ty == Type::Text => Ok(Some(KeyFormat::Raw)),
         ("raw", _) => Err(
             "can be 'raw' only for a key of one STRING, since keys are never binary. Leave it out for keys that are text",
         ),
-        _ => Err("can only be 'json' or 'raw'"),
+        _ => Err("can only be 'json', 'avro-confluent', 'protobuf' or 'raw'"),
     }
 }
 
@@ -165,6 +175,12 @@ pub(crate) fn fit(
     name: &Ident,
     names: &[Ident],
 ) -> Result<(Node, Table)> {
+    if table.is_declared_binary {
+        return refuse(
+            name.span,
+            format!("{name} is declared as Avro or Protobuf, and SQL writes only JSON"),
+        );
+    }
     let is_field = |(_, origin): &(Field, Origin)| *origin == Origin::Field;
     table.primary_key = table
         .primary_key

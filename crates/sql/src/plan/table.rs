@@ -25,6 +25,9 @@ pub(crate) struct Table {
     /// Whether Connect's schema is ignored, because the plan is of the first version and has made keys without it.
     #[serde(skip)]
     pub ignores_schema: bool,
+    /// Whether its options name Avro or Protobuf. That matters only to a query that would write it.
+    #[serde(skip)]
+    pub is_declared_binary: bool,
 }
 
 impl Table {

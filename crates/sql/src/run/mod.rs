@@ -6,6 +6,7 @@
 mod accumulator;
 mod aggregate;
 mod arrival;
+mod binary;
 mod calculation;
 mod deduplication;
 mod first_logged;
@@ -88,11 +89,12 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     }
     job.param(QUERY_PARAM, String::new());
     job.adjustable(QUERY_PARAM);
+    let reads_schemas = binary::is_read(job, version);
     let rejects = Rejects(plan.rejects.clone());
     job.rejects().write(Sink::json(&plan.rejects));
     let mut root = plan.root.clone();
     root.append_partitions();
-    let mut builder = Builder { scans: Scans::new(job, &root, can_end), rejects };
+    let mut builder = Builder { scans: Scans::new(job, &root, can_end, reads_schemas), rejects };
     let result = builder.input(&root, false, plan.upsert_key());
     Some((plan, result))
 }

@@ -8,6 +8,7 @@ use tagline_stream::{
 };
 
 use super::arrival::Arrival;
+use super::binary;
 use super::flow::{Changes, Flow, replacement};
 use super::reader::RowReader;
 use super::rejects::{Rejected, Rejects};
@@ -36,7 +37,7 @@ pub(super) struct Scans {
 }
 
 impl Scans {
-    pub fn new(job: &mut Job, root: &Node, can_end: bool) -> Self {
+    pub fn new(job: &mut Job, root: &Node, can_end: bool, reads_schemas: bool) -> Self {
         let mut copies = BTreeMap::<_, Vec<Flow>>::new();
         let has_windows = root.all().iter().any(|it| {
             matches!(it.operator, Operator::WindowAggregate(..) | Operator::AssignWindows { .. })
@@ -45,7 +46,7 @@ impl Scans {
         let timed_by_log = root.streams_timed_by_log();
         for table in root.tables() {
             let is_timed_by_log = timed_by_log.contains(table.stream.as_str());
-            let timing = Timing { is_batch, has_windows, is_timed_by_log };
+            let timing = Timing { is_batch, has_windows, is_timed_by_log, reads_schemas };
             let flows = copies.entry(table.stream.clone()).or_default();
             match flows.pop() {
                 Some(flow) => flows.extend(<[Flow; 2]>::from(flow.branch())),
@@ -56,6 +57,11 @@ impl Scans {
         for table in root.versioned_tables() {
             let all = versions.entry(table.stream.clone()).or_default();
             let source = TableSource::new(&table.stream, decoder(table, can_end, decode_upsert));
+            let source = if reads_schemas {
+                source.with_schema_columns(binary::columns(table))
+            } else {
+                source
+            };
             match all.pop() {
                 Some(copy) => all.extend(<[_; 2]>::from(copy.branch())),
                 None => all.push(job.read_table(
@@ -92,17 +98,23 @@ impl Scans {
     }
 }
 
-/// What decides how a table's watermark moves, besides the table itself.
+/// What decides how a table is read and its watermark moves, besides the table itself.
 #[derive(Clone, Copy)]
 struct Timing {
     is_batch: bool,
     has_windows: bool,
     /// Whether its rows have the times at which they were logged, even if it has a `WATERMARK`.
     is_timed_by_log: bool,
+    reads_schemas: bool,
 }
 
 impl Timing {
     fn apply<T: 'static>(self, source: Source<T>, table: &Table) -> Source<T> {
+        let source = if self.reads_schemas {
+            source.with_schema_columns(binary::columns(table))
+        } else {
+            source
+        };
         let is_appended = table.primary_key.is_empty();
         if self.is_batch {
             return source.lateness(BATCH_LATENESS);

@@ -5,6 +5,7 @@
 
 mod config;
 mod disk_check;
+mod inputs;
 mod lookup;
 mod outputs;
 mod replay;

@@ -9,6 +9,7 @@ use tagline_dataflow::graph::Graph;
 use tagline_dataflow::inspect::Outline;
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Plan, TaskPlan};
 
+use super::inputs;
 use super::outputs::{Command, OutputClaim};
 use super::replay::{ReplayArgs, find_shortfall};
 use crate::{Definition, JobSpec, Replay};
@@ -38,6 +39,9 @@ pub struct StartArgs {
     /// A parameter of the job, such as lateness=5s. May be repeated
     #[arg(long = "param", value_name = "NAME=VALUE", value_parser = parameter)]
     params: Vec<(String, String)>,
+    /// Read an input under another name, such as clicks=ad-clicks. May be repeated
+    #[arg(long = "input", value_name = "NAME=OTHER", value_parser = inputs::renaming)]
+    inputs: Vec<(String, String)>,
     /// How long to keep input that the job has read, such as 10s [default: 7 days, up to 1 GiB]
     #[arg(long, value_name = "TIME")]
     input_retention: Option<humantime::Duration>,
@@ -157,7 +161,11 @@ impl StartArgs {
         let definition = Definition::find(definitions, newest.kind(), version).unwrap_or(newest);
         let standbys = standbys.unwrap_or(earlier.standbys);
         let build = |params: &_| definition.build(params).context("the job cannot start");
+        let params = params.into_iter().chain(self.inputs.clone()).collect();
         let mut params = definition.inherit(&earlier.release.params, params);
+        if catalog.job(name).is_none() {
+            inputs::pin_bare_types(definition, &mut params, catalog)?;
+        }
         self.replay.check(name, &build(&params)?, catalog)?;
         params.extend(self.replay.replay().params());
         let graph = build(&params)?;

@@ -66,6 +66,7 @@ impl UpgradeArgs {
             let format = admin.catalog().await?.format();
             let definition = self.definition(&job, definitions, format)?;
             let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
+            super::inputs::pin_bare_types(definition, &mut params, &admin.catalog().await?)?;
             let (rollout, code) =
                 (Rollout::upgrade(&job, &definition, &params, definitions)?, definition.code());
             let graph = definition.build(&params)?;

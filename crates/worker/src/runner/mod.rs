@@ -286,6 +286,11 @@ impl Runner {
                 self.inheritance.handle_answer(link, task, *call, result);
                 self.hold_transfer.iter_mut().for_each(|it| it.handle_answer(link, *call, result));
             }
+            (Event::Told { call, reply }, State::Running(live, _)) => {
+                live.schema_fetch
+                    .iter_mut()
+                    .for_each(|it| it.handle_reply(now, *call, reply.as_ref()));
+            }
             (Event::Opened { fence, .. }, State::Fencing(_)) => {
                 if self.waits_for_claim(link) {
                     return;

@@ -87,6 +87,7 @@ fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
         owner: None,
         former_owner: None,
         is_size_asked_for: false,
+        bare_type: None,
     };
     let info = |tag| TagInfo {
         first_lost: None,

@@ -206,7 +206,7 @@ impl Task {
         } else if !self.settle_first_stage() {
             return Ok(false);
         }
-        let Self { writers: receiver, lanes, inputs, received, probation, .. } = self;
+        let Self { writers: receiver, lanes, inputs, received, probation, step, .. } = self;
         let inlet = receiver.inputs.iter().find(|it| it.tag == slice.tag).ok_or(DecodeError)?.inlet;
         let said: Announcement = format::decode(&slice.data).map_err(|_| DecodeError)?;
         let (graph, mut witnesses) = (&mut lanes[0].graph, Vec::new());
@@ -220,7 +220,11 @@ impl Task {
                 .disproved(probation.is_disproved(slice))
                 .believed(probation.is_believed(slice));
             // A heartbeat can end only its own partition.
-            let watermark = graph.inlets[inlet].intake.peek(&message, cap).filter(|&it| it < ENDED);
+            let watermark =
+                graph.inlets[inlet].intake.peek(step, &message, cap).filter(|&it| it < ENDED);
+            if step.awaits_schema() {
+                return Ok(false);
+            }
             witnesses.extend(watermark.map(|watermark| Witness { timestamp, watermark }));
         }
         let known = receiver.writers.get(&space).map(|it| it.clone());

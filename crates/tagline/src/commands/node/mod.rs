@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 use tagline_controller::startup::Startup;
-use tagline_controller::{Agent, InitialNode, default_shards, genesis};
+use tagline_controller::{Agent, Helpers, InitialNode, default_shards, genesis};
 use tagline_kafka::{Broker, Host, Threads};
 use tagline_log::{ClusterId, Identity, Membership, NodeId, OtherProtocol, Topology};
 use tagline_metadata::{Admin, AdminError, Edit, Node, SurveyRequest, WorkerId};
@@ -26,8 +26,8 @@ use tokio::sync::{mpsc, watch};
 
 use startup::{Found, check_address, find_cluster};
 
-/// How many wishes of other nodes for a survey may wait for the Kafka broker.
-const MAX_WAITING_SURVEYS: usize = 1024;
+/// How many questions may wait for the Kafka broker, and for the schema registry.
+const MAX_WAITING_QUESTIONS: usize = 1024;
 
 const DEFAULT_NAME: &str = "tagline";
 
@@ -141,20 +141,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let lookups =
         tagline_console::Lookups::start(memory, super::job::key_normalizer, || server.client())?;
     let topologies = server.topology();
-    let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_SURVEYS);
+    let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_QUESTIONS);
     let described = Node { memory_bytes: Some(memory_bytes), ..node.clone() };
-    let mut agent = Agent::start(server, &cluster, args.dir.clone(), described, survey_sender);
+    let (schema_sender, schema_requests) = mpsc::channel(MAX_WAITING_QUESTIONS);
+    let helpers = Helpers { surveys: survey_sender, schemas: schema_sender };
+    let mut agent = Agent::start(server, &cluster, args.dir.clone(), described, helpers);
     let gatekeeper = args.tls.is_some().then(|| Authenticator::new(agent.catalog()));
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
     }
-    // Unpacking, compressing and parsing must delay neither the controller nor any client.
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let cleaning = builder.worker_threads(1).thread_name("cleaner").enable_time().build()?;
-    let registry = {
-        let _inside = cleaning.enter();
-        Registry::start(client.clone(), agent.catalog(), &args.dir)
-    };
+    let registry = Registry::start(client.clone(), agent.catalog(), &args.dir, schema_requests)?;
     let console = tagline_console::Host {
         node: id,
         admin: admin.clone(),
@@ -165,7 +161,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         registry,
         gatekeeper: gatekeeper.clone(),
     };
+    // Unpacking and compressing must delay neither the controller nor any client.
     let cleaner = tagline_compaction::run(client.clone(), id, agent.catalog(), leading.clone());
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let cleaning = builder.worker_threads(1).thread_name("cleaner").enable_time().build()?;
     let cleaner = cleaning.spawn(cleaner);
     let catalog = agent.routing_catalog();
     let farewell = std::sync::Arc::new(tagline_kafka::Farewell::default());

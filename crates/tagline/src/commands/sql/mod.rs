@@ -2,6 +2,7 @@
 
 mod compaction;
 mod empty_partitions;
+mod schema_supply;
 mod select;
 mod shell;
 

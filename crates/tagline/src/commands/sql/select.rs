@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tagline_batch::{Batch, Unpacker};
+use tagline_dataflow::SCHEMA_PARAM;
 use tagline_dataflow::task::ANNOUNCEMENT_FORMAT;
 use tagline_log::{Client, ReadSpec, SliceMeta, Tag, TagInfo};
 use tagline_metadata::{Admin, Catalog, Stream};
 use tagline_monitor::print_to_stderr;
 use tagline_sql::{LocalRun, Select};
 
+use super::schema_supply::SchemaSupply;
 use crate::commands::stream::read::{last_stamp, next_addition, read_compacted};
 use crate::output::line;
 
@@ -47,8 +49,12 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
         spec.tags.extend(written.map(Stream::announcements));
     }
 
-    let mut run = select
-        .start(&Vec::from_iter(streams.iter().map(|it| (it.name.as_str(), it.partitions()))))?;
+    let bare_type = |it: &Stream| {
+        Some((format!("{SCHEMA_PARAM}{}", it.name), it.bare_type.as_ref()?.to_string()))
+    };
+    let partitions = Vec::from_iter(streams.iter().map(|it| (it.name.as_str(), it.partitions())));
+    let mut run = select.start_with(&partitions, streams.iter().filter_map(bare_type).collect())?;
+    let mut schemas = SchemaSupply::new(admin, &streams);
     if !json {
         line(
             Vec::from_iter(
@@ -95,6 +101,7 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
             return print(&mut run, select, json);
         };
         last = slices.last().map(|it| (it.mark, Instant::now())).or(last);
+        schemas.forget_absences();
         for slice in &slices {
             let stream = streams
                 .iter()
@@ -109,6 +116,7 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
             let mut records = unpacker.records(batch)?.collect::<Result<Vec<_>, _>>()?;
             records.retain(|it| slice.mark.offset + u64::from(it.index) >= starts[&slice.tag]);
             let place = (stream.name.as_str(), slice.tag.index());
+            schemas.supply(&mut run, stream, &records).await?;
             run.feed_records(place, logged, batch, &records);
             if Some(slice.mark.stamp) >= start {
                 run.catch_up();

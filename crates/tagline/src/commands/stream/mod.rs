@@ -1,6 +1,7 @@
 //! `tagline stream`: streams for people with no Kafka tool at hand.
 
 mod backlog;
+mod bare_type;
 pub(super) mod read;
 mod write;
 
@@ -29,8 +30,10 @@ pub enum Action {
         partitions: Option<u32>,
         #[command(flatten)]
         limits: Limits,
+        #[command(flatten)]
+        bare_type: bare_type::Args,
     },
-    /// Add partitions to a stream, or change its retention
+    /// Add partitions to a stream, or change its retention or its Protobuf message
     Alter {
         name: String,
         /// How many partitions it should have in all
@@ -38,6 +41,8 @@ pub enum Action {
         partitions: Option<u32>,
         #[command(flatten)]
         limits: Limits,
+        #[command(flatten)]
+        bare_type: bare_type::Args,
     },
     /// Show a stream's retention, and each partition's offsets and size
     Describe { name: String },
@@ -110,18 +115,23 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (catalog, client) = (super::catalog::to_show(&admin, has_names).await?, admin.client());
     match args.action {
         Action::List => list(&catalog, args.json),
-        Action::Create { name, partitions, limits } => {
-            edit(&admin, Edit::CreateStream { name, partitions, limits: limits.given() }).await
+        Action::Create { name, partitions, limits, bare_type } => {
+            let mut limits = limits.given();
+            limits.extend(bare_type.resolve(&admin, &name).await?);
+            edit(&admin, Edit::CreateStream { name, partitions, limits }).await
         }
-        Action::Alter { name, partitions, limits } => {
+        Action::Alter { name, partitions, limits, bare_type } => {
             let stream = known(&catalog, &name)?;
-            let limit = Edit::LimitStream(name.clone(), limits.given());
+            let bare_type = bare_type.resolve(&admin, &name).await?;
+            let limits = limits.given().into_iter().chain(bare_type.clone()).collect();
+            let limit = Edit::LimitStream(name.clone(), limits);
             if let Some(partitions) = partitions.filter(|&it| it != stream.partitions()) {
                 // Partitions cannot be taken away again.
                 catalog.judge(&limit)?;
-                edit(&admin, Edit::GrowStream { name, partitions }).await?;
+                edit(&admin, Edit::GrowStream { name: name.clone(), partitions }).await?;
             }
-            edit(&admin, limit).await
+            edit(&admin, limit).await?;
+            bare_type.map_or(Ok(()), |_| bare_type::tell_of_jobs(&catalog, &name))
         }
         Action::Describe { name } => describe(client, &catalog, &name, args.json).await,
         Action::Delete { name } => edit(&admin, Edit::DeleteStream(name)).await,
@@ -160,6 +170,8 @@ struct Summary<'a> {
     is_confirmed: bool,
     /// The job whose output it is.
     written_by: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    protobuf: Option<&'a tagline_schema::BareType>,
 }
 
 impl<'a> Summary<'a> {
@@ -173,6 +185,7 @@ impl<'a> Summary<'a> {
             retention: stream.retention,
             cleanup: stream.cleanup.policy.name(),
             is_confirmed: catalog.unaware_of(&Subject::Stream(stream.name.clone())).is_none(),
+            protobuf: stream.bare_type.as_ref(),
             written_by: owner.map(|job| job.plan.name.as_str()),
         }
     }
@@ -247,6 +260,12 @@ async fn describe(
         return Ok(output::json(&described)?);
     }
     output::table(Summary::HEADER, [summary.row()])?;
+    if let Some(it) = summary.protobuf {
+        line(format_args!(
+            "values that name no schema are {} of the schema {}",
+            it.message, it.id
+        ))?;
+    }
     line("")?;
     let row = |Extent { partition, shard, start, end, bytes }| {
         [&partition as &dyn ToString, &shard, &start, &end, &ByteSize(bytes)]
@@ -278,6 +297,7 @@ mod tests {
                 owner: None,
                 former_owner: None,
                 is_size_asked_for: false,
+                bare_type: None,
             };
             catalog.apply(&Change::Stream(stream.clone().into()));
             Summary::of(&catalog, &stream).row()[2].clone()

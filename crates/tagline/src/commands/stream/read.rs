@@ -12,7 +12,7 @@ use futures::stream::{BoxStream, SelectAll, StreamExt, try_unfold};
 use tagline_batch::{Batch, Record, Unpacker};
 use tagline_compaction::CompactedReader;
 use tagline_log::{Client, Cursor, Position, ReadSpec, Seek, Slice, Stamp, Start, Tag, TagInfo};
-use tagline_metadata::{Admin, Catalog, Stream};
+use tagline_metadata::{Admin, Catalog, RecordText, Stream};
 
 use crate::output;
 
@@ -40,6 +40,9 @@ pub struct Args {
     /// Print each record's key and this character before its value
     #[arg(long, short = 'K', value_name = "CHAR")]
     key_separator: Option<char>,
+    /// Print Avro and Protobuf as they are stored, and not as JSON
+    #[arg(long)]
+    raw: bool,
 }
 
 pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> anyhow::Result<()> {
@@ -71,6 +74,7 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
     // A slice stays whole when only its first records are deleted.
     let starts = BTreeMap::from_iter(infos.iter().map(|it| (it.tag, it.expired_below)));
     let mut left = args.limit.unwrap_or(usize::MAX);
+    let mut text = (!args.raw).then(|| RecordText::new(admin.clone(), stream));
     while left > 0 {
         let slices = tokio::select! {
             slices = readers.next() => slices.transpose()?,
@@ -81,6 +85,7 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
             }
         };
         let Some(slices) = slices else { break };
+        text.iter_mut().for_each(RecordText::forget_absences);
         for slice in &slices {
             let start = args.offset.max(starts.get(&slice.tag).copied());
             let first = start.unwrap_or(0).saturating_sub(slice.mark.offset);
@@ -90,6 +95,15 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
             {
                 let record = record?;
                 let offset = slice.mark.offset + u64::from(record.index);
+                let [key, value] = match &mut text {
+                    Some(text) => text
+                        .of(&record)
+                        .await
+                        .context("--raw prints records without their schemas")?,
+                    None => [record.key, record.value].map(|it| it.map(Into::into)),
+                };
+                let mut record = record;
+                (record.key, record.value) = (key.as_deref(), value.as_deref());
                 match json {
                     true => writeln!(out, "{}", to_json(slice.tag.index(), offset, &record))?,
                     false => print(&mut out, &record, args.key_separator)?,

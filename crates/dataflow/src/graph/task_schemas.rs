@@ -1,0 +1,58 @@
+//! The schemas that a task has been given, and the one that it waits for.
+//!
+//! A task neither processes nor is offered input while it waits. It rejects a record for its schema only if the registry lacked that when
+//! it was asked, which was after the record had been read from the log.
+
+use std::collections::BTreeMap;
+
+use tagline_schema::{SchemaId, SchemaTexts, Schemas};
+
+use super::{InputGroup, OperatorContext};
+
+/// What a task knows of the registry.
+#[derive(Default)]
+pub struct TaskSchemas {
+    /// Each feed has its own, since an absence holds only for the slices that the feed has now.
+    by_feed: BTreeMap<InputGroup, Schemas>,
+    /// The feed that is being read.
+    feed: Option<InputGroup>,
+    wanted: Option<SchemaId>,
+}
+
+impl TaskSchemas {
+    /// The schema that it waits for.
+    #[inline]
+    pub fn wanted(&self) -> Option<SchemaId> {
+        self.wanted
+    }
+
+    /// Takes the registry's answer, which must have been asked for since [`TaskSchemas::wanted`] named the schema.
+    pub fn learn(&mut self, id: SchemaId, texts: Option<&SchemaTexts>) {
+        if self.wanted.take_if(|it| *it == id).is_some() {
+            self.of_feed().learn(id, texts);
+        }
+    }
+
+    pub(crate) fn enter(&mut self, feed: InputGroup) {
+        self.feed = Some(feed);
+    }
+
+    pub(crate) fn note_new_slices(&mut self, feed: InputGroup) {
+        self.by_feed.get_mut(&feed).into_iter().for_each(Schemas::forget_absences);
+    }
+
+    pub(crate) fn of_feed(&mut self) -> &mut Schemas {
+        self.by_feed.entry(self.feed.unwrap_or(InputGroup::Ordered)).or_default()
+    }
+
+    pub(crate) fn wait_for(&mut self, id: SchemaId) {
+        self.wanted = Some(id);
+    }
+}
+
+impl OperatorContext {
+    #[inline]
+    pub(crate) fn awaits_schema(&self) -> bool {
+        self.schemas.wanted.is_some()
+    }
+}

@@ -1,0 +1,67 @@
+//! A stream's records as people are shown them: Avro and Protobuf as JSON, and all else as it is.
+
+use std::borrow::Cow;
+
+use tagline_batch::{Record, Unframed};
+use tagline_schema::{RecordReader, Schemas};
+
+use crate::{Admin, SchemaClient, SchemaLookupError, Stream};
+
+/// A record's key and value.
+pub type KeyAndValue<'a> = [Option<Cow<'a, [u8]>>; 2];
+
+/// Turns one stream's binary records into JSON.
+pub struct RecordText {
+    client: SchemaClient,
+    schemas: Schemas,
+    keys: RecordReader,
+    values: RecordReader,
+}
+
+impl RecordText {
+    /// It asks for schemas with the rights of `admin`.
+    pub fn new(admin: Admin, stream: &Stream) -> Self {
+        let values = RecordReader::of_values(stream.bare_type.clone(), None);
+        Self {
+            client: SchemaClient::new(admin),
+            schemas: Schemas::default(),
+            keys: RecordReader::of_keys(None),
+            values,
+        }
+    }
+
+    /// The same with the rights of this user, if there is one.
+    pub fn on_behalf_of(mut self, user: Option<String>) -> Self {
+        self.client.user = user;
+        self
+    }
+
+    /// See [`Schemas::forget_absences`].
+    pub fn forget_absences(&mut self) {
+        self.schemas.forget_absences();
+    }
+
+    /// A key or a value that is damaged, or whose schema does not exist, stays as it is.
+    pub async fn of<'a>(
+        &mut self,
+        record: &Record<'a>,
+    ) -> Result<KeyAndValue<'a>, SchemaLookupError> {
+        let Self { client, schemas, keys, values } = self;
+        let [mut key, mut value] = [record.key, record.value].map(|it| it.map(Cow::Borrowed));
+        if let Some(bytes) = record.value {
+            let read = |it: &mut _| values.value_as_json(it, bytes, record.headers());
+            match client.read(schemas, read).await? {
+                Ok(Some(json)) => value = Some(json.into()),
+                // Its key is unlikely to have a schema, and one binary key in 128 would seem to.
+                Ok(None) | Err(_) => return Ok([key, value]),
+            }
+        }
+        if let Some(bytes) = record.key {
+            let read = |it: &mut _| keys.key_as_json(it, bytes, record.headers());
+            if let Ok(Some(json)) = client.read(schemas, read).await? {
+                key = Some(Unframed::new(&json).whole.to_vec().into());
+            }
+        }
+        Ok([key, value])
+    }
+}

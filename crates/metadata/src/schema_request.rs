@@ -1,0 +1,148 @@
+//! How readers of streams get schemas: they ask any node, whose agent passes the question to its registry.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tagline_schema::{SchemaId, SchemaTexts, Schemas, Unread};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::Admin;
+use crate::protocol::{Reply, Request, encode};
+
+/// The first format that has a registry.
+pub const REGISTRY_FORMAT: u32 = 22;
+/// A node that cannot reach the control shard gives up sooner than this.
+pub const SCHEMA_PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(15);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Which schema is wanted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaName {
+    /// The one that a record names.
+    Id(SchemaId),
+    /// The latest version of a subject.
+    Latest(String),
+}
+
+/// See [`Request::Schema`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaQuery {
+    /// The schema.
+    pub name: SchemaName,
+    /// The user who asks. The node sets it, whatever that user has sent.
+    pub user: Option<String>,
+}
+
+/// What a node's registry says. One that cannot tell gives no reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaAnswer {
+    /// The schema, with its number.
+    Found(u32, SchemaTexts),
+    /// It had not been registered when the question was asked.
+    Absent,
+    /// The user may see none of its subjects.
+    Forbidden,
+}
+
+/// A question on its way to the registry. Dropping it tells the asker to try elsewhere.
+pub struct SchemaRequest {
+    /// The question.
+    pub query: SchemaQuery,
+    /// Where the encoded reply goes.
+    pub reply: oneshot::Sender<Bytes>,
+}
+
+impl SchemaRequest {
+    /// Sends the answer to the asker.
+    pub fn answer(self, answer: SchemaAnswer) {
+        drop(self.reply.send(encode(&Reply::Schema(answer))));
+    }
+}
+
+/// Why it is not known whether there is a schema.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SchemaLookupError {
+    /// No node has it, and none can reach the control shard.
+    #[error(
+        "the schema registry does not answer; `tagline status` shows whether shard 0 has a leader"
+    )]
+    Unavailable,
+    /// See [`SchemaAnswer::Forbidden`].
+    #[error("this user has no right over any subject of a schema that is needed")]
+    Forbidden,
+}
+
+/// Asks a cluster's nodes for schemas.
+#[derive(Clone)]
+pub struct SchemaClient {
+    admin: Admin,
+    pub(crate) user: Option<String>,
+}
+
+impl SchemaClient {
+    /// It has the rights of `admin`.
+    pub fn new(admin: Admin) -> Self {
+        Self { admin, user: None }
+    }
+
+    /// A schema with its number, or none if it is certain that there is none. It asks the nodes in turn.
+    pub async fn get(
+        &self,
+        name: SchemaName,
+    ) -> Result<Option<(u32, SchemaTexts)>, SchemaLookupError> {
+        let request = Request::Schema(SchemaQuery { name, user: self.user.clone() });
+        let admin = Admin::new(self.admin.client().with_patience(SCHEMA_PATIENCE));
+        let attempts = async {
+            loop {
+                let topology = admin.client().topology().await;
+                if topology.format() < REGISTRY_FORMAT
+                    && self
+                        .admin
+                        .confirmed_catalog()
+                        .await
+                        .is_ok_and(|it| it.format() < REGISTRY_FORMAT)
+                {
+                    return Ok(None);
+                }
+                let mut nodes = Vec::from_iter(topology.nodes.keys().copied());
+                let first = rand::random_range(0..nodes.len().max(1));
+                nodes.rotate_left(first);
+                for node in nodes {
+                    match admin.ask(node, &request).await {
+                        Some(Reply::Schema(SchemaAnswer::Found(id, texts))) => {
+                            return Ok(Some((id, texts)));
+                        }
+                        Some(Reply::Schema(SchemaAnswer::Absent)) => return Ok(None),
+                        Some(Reply::Schema(SchemaAnswer::Forbidden)) => {
+                            return Err(SchemaLookupError::Forbidden);
+                        }
+                        _ => {}
+                    }
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        timeout(PATIENCE, attempts).await.unwrap_or(Err(SchemaLookupError::Unavailable))
+    }
+
+    /// Calls `read` until it has the schemas that it wants. The inner error says why the record is bad.
+    pub async fn read<T>(
+        &self,
+        schemas: &mut Schemas,
+        mut read: impl FnMut(&mut Schemas) -> Result<T, Unread>,
+    ) -> Result<Result<T, String>, SchemaLookupError> {
+        loop {
+            match read(schemas) {
+                Ok(read) => return Ok(Ok(read)),
+                Err(Unread::Bad(reason)) => return Ok(Err(reason)),
+                Err(Unread::Wants(id)) => {
+                    let found = self.get(SchemaName::Id(id)).await?;
+                    schemas.learn(id, found.as_ref().map(|it| &it.1));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! A job's parameters for its inputs: other names for them, and the types of their bare Protobuf.
+
+use anyhow::ensure;
+use tagline_dataflow::{INPUT_PARAM, SCHEMA_PARAM};
+use tagline_metadata::{Catalog, REGISTRY_FORMAT};
+
+use crate::{Definition, Params};
+
+/// The parameter for an `--input`.
+pub(super) fn renaming(text: &str) -> Result<(String, String), &'static str> {
+    let (name, other) = text.split_once('=').ok_or("write it like clicks=ad-clicks")?;
+    Ok((format!("{INPUT_PARAM}{name}"), other.into()))
+}
+
+/// Sets the parameters from which tasks learn their inputs' bare types, as the catalog has those now.
+pub(super) fn pin_bare_types(
+    definition: Definition,
+    params: &mut Params,
+    catalog: &Catalog,
+) -> anyhow::Result<()> {
+    ensure!(
+        catalog.format() >= REGISTRY_FORMAT || !params.keys().any(|it| it.starts_with(INPUT_PARAM)),
+        "an input can have another name only after `tagline upgrade finish`"
+    );
+    let Ok(graph) = definition.build(params) else { return Ok(()) };
+    let mut wanted = params.clone();
+    for stream in graph.inlets.iter().map(|it| &it.stream) {
+        let name = format!("{SCHEMA_PARAM}{stream}");
+        match catalog.stream(stream).and_then(|it| it.bare_type.as_ref()) {
+            Some(bare_type) => wanted.insert(name, bare_type.to_string()),
+            None => wanted.remove(&name),
+        };
+    }
+    // A source that does not read with schemas has no such parameter.
+    *params = definition.inherit(&wanted, Vec::new());
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! Getting the schema that a task waits for. Nodes are asked in turn until one can tell, however long that takes.
+
+use std::time::Duration;
+
+use tagline_dataflow::task::Task;
+use tagline_dataflow::{SchemaId, SchemaTexts};
+use tagline_log::{CallId, protocol};
+use tagline_metadata::protocol::{Reply, Request, decode, encode};
+use tagline_metadata::{SCHEMA_PATIENCE, SchemaAnswer, SchemaName, SchemaQuery};
+
+use super::task_session::TaskSession;
+
+/// The first failures are retried at once, since one dead node must not delay a task.
+const QUICK_ATTEMPTS: usize = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub(super) struct SchemaFetch {
+    id: SchemaId,
+    attempts: usize,
+    call: Option<CallId>,
+    /// When to ask another node.
+    retry_at: Duration,
+    answer: Option<Option<SchemaTexts>>,
+}
+
+impl SchemaFetch {
+    /// Gives the task what has come for it. Call this before its turn.
+    pub fn deliver(fetch: &mut Option<Self>, task: &mut Task) {
+        if let Some(Self { id, answer: Some(texts), .. }) = fetch.take_if(|it| it.answer.is_some())
+        {
+            task.schemas().learn(id, texts.as_ref());
+        }
+    }
+
+    /// Asks for what the task wants, if that is due. Call this after its turn.
+    pub fn advance(
+        fetch: &mut Option<Self>,
+        now: Duration,
+        link: &mut TaskSession<'_>,
+        task: &mut Task,
+    ) {
+        let wanted = task.schemas().wanted();
+        fetch.take_if(|it| Some(it.id) != wanted).into_iter().for_each(|it| it.close(link));
+        let Some(id) = wanted else { return };
+        let fetch =
+            fetch.get_or_insert(Self { id, attempts: 0, call: None, retry_at: now, answer: None });
+        if now < fetch.retry_at {
+            return;
+        } else if fetch.attempts == QUICK_ATTEMPTS {
+            tracing::warn!(task = ?link.task, %id, "waiting for the schema registry to tell of a record's schema");
+        }
+        fetch.call.take().into_iter().for_each(|call| link.cancel(call));
+        let nodes = &link.session.topology().nodes;
+        let turn = (link.task.index as usize + fetch.attempts) % nodes.len().max(1);
+        let question =
+            encode(&Request::Schema(SchemaQuery { name: SchemaName::Id(id), user: None }));
+        fetch.call = nodes.keys().nth(turn).copied().map(|node| link.ask(node, question));
+        (fetch.attempts, fetch.retry_at) = (fetch.attempts + 1, now + SCHEMA_PATIENCE);
+    }
+
+    pub fn handle_reply(&mut self, now: Duration, call: CallId, reply: Option<&protocol::Reply>) {
+        if self.call.take_if(|it| *it == call).is_none() {
+            return;
+        }
+        let reply = if let Some(protocol::Reply::Owner(Some(bytes))) = reply {
+            decode(bytes)
+        } else {
+            None
+        };
+        self.answer = match reply {
+            Some(Reply::Schema(SchemaAnswer::Found(_, texts))) => Some(Some(texts)),
+            Some(Reply::Schema(SchemaAnswer::Absent)) => Some(None),
+            _ => None,
+        };
+        let is_quick = self.answer.is_some() || self.attempts < QUICK_ATTEMPTS;
+        self.retry_at = if is_quick { Duration::ZERO } else { now + RETRY_PAUSE };
+    }
+
+    /// When the task needs a turn for its sake.
+    pub fn due(&self) -> Duration {
+        self.retry_at
+    }
+
+    pub fn close(self, link: &mut TaskSession<'_>) {
+        self.call.into_iter().for_each(|call| link.cancel(call));
+    }
+}
